@@ -1,0 +1,3 @@
+//! Distributed online aggregation: estimates with honest bounds, until the exact answer lands.
+
+fn main() {}

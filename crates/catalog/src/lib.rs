@@ -1,0 +1,1 @@
+//! Tables, snapshots and placement, embedded or on etcd.

@@ -1,0 +1,1 @@
+//! Rounds, hedging and the merge tree; loading and repair.

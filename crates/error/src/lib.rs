@@ -1,0 +1,134 @@
+//! The one error type. An error is the user's, or worth retrying on another copy, or a bug, and its
+//! message says what happened and what to do next. It crosses the network unchanged.
+
+use std::fmt;
+
+use arrow::error::ArrowError;
+use datafusion::error::DataFusionError;
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// The request itself is at fault. Asking again gives the same error.
+    User,
+    /// A machine, a disk or a link is at fault. Another copy, or a later attempt, may succeed.
+    Transient,
+    /// Ballpark is at fault.
+    Bug,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Error {
+    pub kind: Kind,
+    /// A stable word for programs, such as `unknown_column` or `overflow`.
+    pub code: String,
+    pub message: String,
+}
+
+impl Error {
+    pub fn user(code: &str, message: impl fmt::Display) -> Self {
+        Self { kind: Kind::User, code: code.into(), message: message.to_string() }
+    }
+
+    pub fn transient(code: &str, message: impl fmt::Display) -> Self {
+        Self { kind: Kind::Transient, code: code.into(), message: message.to_string() }
+    }
+
+    pub fn bug(message: impl fmt::Display) -> Self {
+        Self { kind: Kind::Bug, code: "internal".into(), message: message.to_string() }
+    }
+
+    pub fn overflow(what: impl fmt::Display) -> Self {
+        Self::user("overflow", format!("arithmetic overflow: {what}; cast to a wider type or to DOUBLE"))
+    }
+
+    pub fn is_transient(&self) -> bool {
+        self.kind == Kind::Transient
+    }
+
+    /// Says what was being done, in front of the message.
+    pub fn during(mut self, what: impl fmt::Display) -> Self {
+        self.message = format!("{what}: {}", self.message);
+        self
+    }
+
+    fn from_arrow(error: &ArrowError) -> Self {
+        match error {
+            ArrowError::ExternalError(inner) => Self::from_foreign(inner.as_ref()),
+            ArrowError::ArithmeticOverflow(what) => Self::overflow(what),
+            ArrowError::DivideByZero => Self::user("division_by_zero", "division by zero"),
+            ArrowError::CastError(what) | ArrowError::ParseError(what) => Self::user("bad_value", what),
+            ArrowError::InvalidArgumentError(what) if what.contains("too large to store") => {
+                Self::overflow(what)
+            }
+            ArrowError::ComputeError(what) | ArrowError::InvalidArgumentError(what) => {
+                Self::user("bad_value", what)
+            }
+            ArrowError::IoError(..) => Self::transient("io", error),
+            _ => Self::bug(error),
+        }
+    }
+
+    fn from_datafusion(error: &DataFusionError) -> Self {
+        match error.find_root() {
+            DataFusionError::ArrowError(inner, _) => Self::from_arrow(inner),
+            DataFusionError::External(inner) => Self::from_foreign(inner.as_ref()),
+            DataFusionError::SQL(inner, _) => Self::user("bad_sql", inner),
+            DataFusionError::Plan(what) => Self::user("bad_sql", what),
+            DataFusionError::SchemaError(inner, _) => Self::user("bad_sql", inner),
+            DataFusionError::NotImplemented(what) => Self::user("unsupported", what),
+            DataFusionError::Execution(what) => Self::user("bad_value", what),
+            DataFusionError::ResourcesExhausted(what) => Self::user("too_large", what),
+            DataFusionError::IoError(inner) => Self::transient("io", inner),
+            other => Self::bug(other),
+        }
+    }
+
+    /// Recovers one of our own errors from the box that a library carried it in.
+    fn from_foreign(error: &(dyn std::error::Error + 'static)) -> Self {
+        if let Some(ours) = error.downcast_ref::<Self>() {
+            ours.clone()
+        } else if let Some(inner) = error.downcast_ref::<DataFusionError>() {
+            Self::from_datafusion(inner)
+        } else {
+            Self::bug(error)
+        }
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl From<ArrowError> for Error {
+    fn from(error: ArrowError) -> Self {
+        Self::from_arrow(&error)
+    }
+}
+
+impl From<DataFusionError> for Error {
+    fn from(error: DataFusionError) -> Self {
+        Self::from_datafusion(&error)
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        match error.kind() {
+            std::io::ErrorKind::StorageFull => Self::transient("disk_full", error),
+            _ => Self::transient("io", error),
+        }
+    }
+}
+
+impl From<Error> for DataFusionError {
+    fn from(error: Error) -> Self {
+        Self::External(Box::new(error))
+    }
+}

@@ -1,0 +1,1 @@
+//! The Larkspur data generator and the analyst load.

@@ -1,0 +1,153 @@
+//! What workers run: the part of a query that is a sum over joined rows.
+//!
+//! A recipe turns one slice of its *driver* table into totals for each group. Those totals add up, over
+//! any division of the driver's rows into slices, to the totals of the whole query. That one property
+//! gives the estimates and the exact answer alike, and everything here is chosen to keep it.
+
+use arrow::datatypes::DataType;
+use serde::{Deserialize, Serialize};
+
+use crate::Scalar;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recipe {
+    /// Every table reference of the query. [`Step::Scan`] names them by index.
+    pub inputs: Vec<Input>,
+    /// Sides that are read whole and indexed by key before the first round. Each may use those before it.
+    pub lookups: Vec<Lookup>,
+    /// Joined rows. Its leftmost scan is the driver.
+    pub rows: Step,
+    pub groups: Vec<Scalar>,
+    /// The first counts joined rows. A group exists once a row of `rows` has reached it.
+    pub measures: Vec<Measure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Input {
+    /// The name under which updates report its fraction. Unique within the query.
+    pub alias: String,
+    pub table: String,
+    /// The type of each of the table's columns.
+    pub types: Vec<DataType>,
+}
+
+/// A tree of steps over numbered columns. The path of `input` and `left` children leads to the driver.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Step {
+    /// Yields `columns` of the rows that pass every filter. Filters number the table's own columns, and
+    /// run in order, each on the rows that the ones before it kept.
+    Scan {
+        input: usize,
+        filters: Vec<Filter>,
+        columns: Vec<usize>,
+    },
+    Filter {
+        input: Box<Step>,
+        predicate: Scalar,
+    },
+    Project {
+        input: Box<Step>,
+        columns: Vec<Scalar>,
+    },
+    /// Aggregation below a join. Yields `keys`, then `sums`.
+    Fold {
+        input: Box<Step>,
+        keys: Vec<Scalar>,
+        sums: Vec<Polynomial>,
+        reach: Reach,
+    },
+    Join(Box<Join>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Filter {
+    /// `low <= value <= high`, on the stored integer of an integer, date, timestamp or short decimal
+    /// column. NULL fails. It costs nothing in a segment whose stored range lies inside.
+    Between {
+        column: usize,
+        low: i64,
+        high: i64,
+    },
+    Predicate(Scalar),
+}
+
+/// Which rows with equal keys a fold must merge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// Any or none: merging only saves work. Neighbours that share a shard key are merged.
+    Neighbours,
+    /// As many as possible, by hashing, but a key may still come out more than once.
+    Hashed,
+    /// All of them. The keys include the shard key, so no slice may then hold only part of one.
+    Complete,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub kind: JoinKind,
+    pub left: Step,
+    /// Of the same types as the right keys. NULL matches nothing. With no keys, every pair matches.
+    pub left_keys: Vec<Scalar>,
+    pub right: Right,
+    /// A further condition on a pair. It numbers the left columns, then the right.
+    pub condition: Option<Scalar>,
+    /// The columns to yield, numbered as in `condition`. Semi and anti joins yield only left columns.
+    pub columns: Vec<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Semi,
+    Anti,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Right {
+    /// Sharded by the same key as the driver, so its partners lie at the same positions.
+    Aligned { rows: Step, keys: Vec<Scalar> },
+    /// An index into [`Recipe::lookups`].
+    Lookup(usize),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lookup {
+    /// A tree with a driver of its own, all of whose slices are read.
+    pub rows: Step,
+    pub keys: Vec<Scalar>,
+    pub source: Source,
+}
+
+/// How a lookup's rows reach the workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// Its tables are small. Each worker keeps their segments, and the index, across queries.
+    Cached,
+    /// Its tables are large, but few rows are left. They are read where they lie and sent to all.
+    Gathered,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Measure {
+    Sum(Polynomial),
+    Min(Scalar),
+    Max(Scalar),
+}
+
+/// A number computed from each row, to be summed. A row in which a factor is NULL adds nothing to that term.
+///
+/// It is exact unless a factor is a float. Decimals count as their unscaled integers, so the coefficients
+/// carry the powers of ten that align the scales. An exact sum has the type `Decimal128(38, 0)`, and any
+/// other `Float64`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Polynomial {
+    pub terms: Vec<Term>,
+}
+
+/// `coefficient · Π factors`. With no factors, it counts rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Term {
+    pub coefficient: i128,
+    pub factors: Vec<Scalar>,
+}

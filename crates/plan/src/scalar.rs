@@ -1,0 +1,100 @@
+//! A DataFusion expression over numbered columns, in a form that travels to workers.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use ballpark_error::Result;
+use datafusion::common::DFSchema;
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::execution_props::ExecutionProps;
+use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion::prelude::SessionContext;
+use datafusion_proto::bytes::Serializeable;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scalar {
+    columns: Vec<usize>,
+    data_type: DataType,
+    /// Absent for a bare column.
+    formula: Option<Formula>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Formula {
+    /// One field for each of `columns`.
+    fields: Vec<(String, DataType)>,
+    expr: Vec<u8>,
+    #[serde(skip)]
+    compiled: OnceLock<Result<(SchemaRef, Arc<dyn PhysicalExpr>)>>,
+}
+
+impl Scalar {
+    pub fn column(index: usize, data_type: DataType) -> Self {
+        Self { columns: vec![index], data_type, formula: None }
+    }
+
+    /// `expr` is already type-coerced, and names `fields` without a qualifier. Each field comes with the
+    /// number of the column that holds it.
+    pub fn computed(expr: &Expr, fields: Vec<(usize, String, DataType)>) -> Result<Self> {
+        let (columns, fields): (_, Vec<_>) =
+            fields.into_iter().map(|(at, name, of)| (at, (name, of))).unzip();
+        let data_type = expr.get_type(&DFSchema::try_from(schema_of(&fields))?)?;
+        let formula = Formula { fields, expr: expr.to_bytes()?.into(), compiled: OnceLock::new() };
+        Ok(Self { columns, data_type, formula: Some(formula) })
+    }
+
+    pub fn as_column(&self) -> Option<usize> {
+        self.formula.is_none().then(|| self.columns[0])
+    }
+
+    /// The columns it reads.
+    pub fn columns(&self) -> &[usize] {
+        &self.columns
+    }
+
+    pub fn data_type(&self) -> &DataType {
+        &self.data_type
+    }
+
+    /// Takes one array for each of [`Self::columns`]. Arrays may be narrower than their declared type (see
+    /// [`widen`]); a bare column comes back as narrow as it went in.
+    pub fn evaluate(&self, mut arguments: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef> {
+        let Some(formula) = &self.formula else { return Ok(arguments.swap_remove(0)) };
+        let (schema, expr) = formula.compiled.get_or_init(|| formula.compile()).clone()?;
+        let arguments = arguments.iter().zip(&formula.fields).map(|(array, (_, of))| widen(array, of));
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(schema, arguments.collect::<Result<_>>()?, &options)?;
+        Ok(expr.evaluate(&batch)?.into_array(rows)?)
+    }
+}
+
+impl Formula {
+    fn compile(&self) -> Result<(SchemaRef, Arc<dyn PhysicalExpr>)> {
+        static FUNCTIONS: OnceLock<Arc<TaskContext>> = OnceLock::new();
+        let functions = FUNCTIONS.get_or_init(|| SessionContext::new().task_ctx());
+        let expr = Expr::from_bytes_with_ctx(&self.expr, functions)?;
+        let schema = schema_of(&self.fields);
+        let compiled =
+            create_physical_expr(&expr, &DFSchema::try_from(schema.clone())?, &ExecutionProps::new())?;
+        Ok((schema, compiled))
+    }
+}
+
+fn schema_of(fields: &[(String, DataType)]) -> SchemaRef {
+    Arc::new(Schema::new(
+        fields.iter().map(|(name, of)| Field::new(name, of.clone(), true)).collect::<Vec<_>>(),
+    ))
+}
+
+/// Decimals and exact sums stay in 64 bits while they fit, which is several times faster. This gives such
+/// an array its declared type, for code that needs it.
+pub fn widen(array: &ArrayRef, declared: &DataType) -> Result<ArrayRef> {
+    if array.data_type() == declared {
+        return Ok(array.clone());
+    }
+    Ok(cast_with_options(array, declared, &CastOptions { safe: false, ..CastOptions::default() })?)
+}

@@ -1,0 +1,1 @@
+//! HTTP, the PostgreSQL wire, Flight SQL and authentication.

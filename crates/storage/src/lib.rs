@@ -1,0 +1,1 @@
+//! Segments, slices, the key hash, and what is set aside.
