@@ -1,0 +1,3 @@
+//! Tests against clusters of real processes. They are modules of one binary, so that it is linked once.
+
+mod harness;

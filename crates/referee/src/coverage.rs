@@ -1,0 +1,123 @@
+//! Counts how often stated intervals hold the truth.
+//!
+//! The intervals of one update share their sample, so they are not independent trials. Each run gives one
+//! observation: the share of its intervals that covered. Nothing is pooled across queries, moments, or
+//! large and small groups, since a pool lets the many hide the few.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Result, ensure};
+
+use crate::table::close;
+use crate::{Interval, Question, Update};
+
+const CONFIDENCE: f64 = 0.95;
+/// With fewer runs than this a shortfall cannot be told from bad luck.
+const ENOUGH_RUNS: usize = 30;
+
+#[derive(Default)]
+pub struct Coverage {
+    runs: BTreeMap<String, Vec<Run>>,
+}
+
+struct Run {
+    covered: f64,
+    median_error: f64,
+}
+
+pub struct Verdict {
+    /// The query, the moment and the size of group.
+    pub label: String,
+    pub runs: usize,
+    pub covered: f64,
+    /// The median relative half-width, which shows bounds that cover only by being useless.
+    pub median_error: f64,
+    /// Whether coverage is more than three standard errors under 95%.
+    pub short: bool,
+}
+
+impl Coverage {
+    /// Counts the intervals of one update. `moment` says which it was, such as "first" or "stopping".
+    pub fn record(&mut self, question: &Question, moment: &str, update: &Update) {
+        let (large, small): (Vec<_>, _) = question.claims(update).into_iter().partition(|claim| claim.large);
+        for (size, claims) in [("large", large), ("small", small)] {
+            if claims.is_empty() {
+                continue;
+            }
+            let hits = claims.iter().filter(|claim| claim.truth.is_some_and(|it| covers(claim.interval, it)));
+            let run = Run {
+                covered: hits.count() as f64 / claims.len() as f64,
+                median_error: median(claims.iter().map(|claim| claim.interval.error()).collect()),
+            };
+            self.runs.entry(format!("{}, {moment}, {size} groups", question.name)).or_default().push(run);
+        }
+    }
+
+    pub fn verdicts(&self) -> Vec<Verdict> {
+        let judged = self.runs.iter().filter(|(_, runs)| runs.len() >= ENOUGH_RUNS);
+        judged.map(|(label, runs)| Verdict::new(label, runs)).collect()
+    }
+
+    /// Prints every verdict, and fails if one is short or there is none.
+    pub fn must_be_honest(&self) -> Result<()> {
+        let verdicts = self.verdicts();
+        verdicts.iter().for_each(|verdict| println!("{verdict}"));
+        ensure!(!verdicts.is_empty(), "too few intervals were stated to judge them");
+        let short: Vec<_> = verdicts.iter().filter(|it| it.short).map(Verdict::to_string).collect();
+        ensure!(short.is_empty(), "dishonest intervals:\n{}", short.join("\n"));
+        Ok(())
+    }
+}
+
+impl Verdict {
+    fn new(label: &str, runs: &[Run]) -> Self {
+        let n = runs.len() as f64;
+        let covered = runs.iter().map(|run| run.covered).sum::<f64>() / n;
+        let variance = runs.iter().map(|run| (run.covered - covered).powi(2)).sum::<f64>() / (n - 1.0);
+        // An honest share varies no more than a single interval's hit or miss, so a wild one buys no slack.
+        let standard_error = (variance.min(CONFIDENCE * (1.0 - CONFIDENCE)) / n).sqrt();
+        Self {
+            label: label.into(),
+            runs: runs.len(),
+            covered,
+            median_error: median(runs.iter().map(|run| run.median_error).collect()),
+            short: covered + 3.0 * standard_error < CONFIDENCE,
+        }
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { label, runs, .. } = self;
+        let (covered, error) = (100.0 * self.covered, 100.0 * self.median_error);
+        let mark = if self.short { "SHORT" } else { "ok   " };
+        write!(f, "{mark} {label}: covers {covered:.1}% in {runs} runs, median ±{error:.2}%")
+    }
+}
+
+fn covers(Interval { low, high, .. }: Interval, truth: f64) -> bool {
+    (low..=high).contains(&truth) || close(low, truth) || close(high, truth)
+}
+
+fn median(mut values: Vec<f64>) -> f64 {
+    let middle = values.len() / 2;
+    *values.select_nth_unstable_by(middle, f64::total_cmp).1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_short(hits: usize, runs: usize) -> bool {
+        let runs: Vec<_> = (0..runs).map(|i| Run { covered: f64::from(i < hits), median_error: 0.0 }).collect();
+        Verdict::new("", &runs).short
+    }
+
+    #[test]
+    fn a_shortfall_is_judged_against_the_number_of_runs() {
+        assert!(!is_short(90, 100));
+        assert!(is_short(900, 1000));
+        assert!(!is_short(940, 1000));
+    }
+}
