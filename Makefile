@@ -1,0 +1,31 @@
+# Each target first installs what it lacks, under .tools/ wherever that is possible.
+
+export PATH := $(CURDIR)/.tools/bin:$(PATH):$(HOME)/.cargo/bin
+
+# The same flags everywhere: any other choice of packages or profile would compile DataFusion again.
+CARGO_FLAGS := --release --workspace --locked
+# Most tests start a whole cluster.
+TEST_THREADS ?= $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 2 : n / 4)))
+EVENTS ?= 40e6,400e6
+
+.PHONY: build tools lint test demo bench
+
+build:
+	@scripts/install-tools build
+	cargo build $(CARGO_FLAGS)
+
+tools:
+	@scripts/install-tools build test
+
+lint: tools
+	cargo fmt --all --check
+	cargo clippy $(CARGO_FLAGS) --all-targets -- --deny warnings
+
+test: lint
+	cargo test $(CARGO_FLAGS) --no-fail-fast -- --test-threads $(TEST_THREADS)
+
+demo: build
+	@scripts/demo
+
+bench: build tools
+	target/release/ballpark bench --events $(EVENTS)
