@@ -208,7 +208,8 @@ fn strings(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
 
 fn decimals(precision: u8, scale: i8, values: impl Iterator<Item = f64>) -> ArrayRef {
     let unit = 10f64.powi(scale.into());
-    let array = Decimal128Array::from_iter_values(values.map(|value| i128::from((value * unit + 0.5) as i64)));
+    let array =
+        Decimal128Array::from_iter_values(values.map(|value| i128::from((value * unit + 0.5) as i64)));
     Arc::new(array.with_precision_and_scale(precision, scale).expect("a valid decimal type"))
 }
 
@@ -239,7 +240,8 @@ mod tests {
     #[test]
     fn events_are_skewed_and_agree_with_their_quotes() {
         let data = DataSet::new(1_000_000, 1);
-        let [events, quotes] = [Table::Events, Table::Quotes].map(|table| data.batch(table, 0..data.rows(table)));
+        let [events, quotes] =
+            [Table::Events, Table::Quotes].map(|table| data.batch(table, 0..data.rows(table)));
         let quote_lanes = quotes["lane_id"].as_primitive::<Int32Type>().values();
         let event_lanes = events["lane_id"].as_primitive::<Int32Type>().values();
         let mut fan_out = HashMap::new();

@@ -34,7 +34,11 @@ impl Query {
             ("{carrier}", random.random_range(100..=2000).to_string()),
         ];
         let fill = |sql: &str| literals.iter().fold(sql.to_owned(), |sql, (name, it)| sql.replace(name, it));
-        Draft { name: self.name, sql: fill(self.sql), reference_sql: fill(self.restatement.unwrap_or(self.sql)) }
+        Draft {
+            name: self.name,
+            sql: fill(self.sql),
+            reference_sql: fill(self.restatement.unwrap_or(self.sql)),
+        }
     }
 }
 
@@ -117,7 +121,7 @@ pub const MIX: [Query; 7] = [
               WHERE e.event_type = 'delivered' AND e.event_time >= DATE '{recent}' \
               GROUP BY q.kind",
         restatement: Some(
-"SELECT q.kind, SUM(e.total * q.n - q.total * e.n) / SUM(e.n * q.n) AS headroom \
+            "SELECT q.kind, SUM(e.total * q.n - q.total * e.n) / SUM(e.n * q.n) AS headroom \
               FROM (SELECT lane_id, CAST(event_time AS DATE) AS day, SUM(revenue) AS total, COUNT(*) AS \
               n \
               FROM shipment_events \
@@ -128,7 +132,7 @@ pub const MIX: [Query; 7] = [
               FROM carrier_quotes \
               GROUP BY ALL) q USING (lane_id, day) \
               GROUP BY q.kind",
-),
+        ),
     },
     // Selective, on a key that neither table is sharded by: most events have no partner.
     Query {

@@ -162,7 +162,8 @@ impl Cluster {
 
     /// The processor time that the nodes, which must all be alive, have used since they started.
     pub fn cpu(&self) -> Result<Duration> {
-        let used = |node: &Node| Ok(Duration::from(ClockId::pid_cpu_clock_id(Pid::from_raw(node.pid))?.now()?));
+        let used =
+            |node: &Node| Ok(Duration::from(ClockId::pid_cpu_clock_id(Pid::from_raw(node.pid))?.now()?));
         self.nodes()?.iter().map(used).sum()
     }
 

@@ -110,7 +110,8 @@ mod tests {
     use super::*;
 
     fn is_short(hits: usize, runs: usize) -> bool {
-        let runs: Vec<_> = (0..runs).map(|i| Run { covered: f64::from(i < hits), median_error: 0.0 }).collect();
+        let runs: Vec<_> =
+            (0..runs).map(|i| Run { covered: f64::from(i < hits), median_error: 0.0 }).collect();
         Verdict::new("", &runs).short
     }
 

@@ -142,7 +142,9 @@ impl Shape {
         let is_key = |column: &usize| {
             let mut names = vec![(column + 1).to_string()];
             match &select.projection[*column] {
-                SelectItem::ExprWithAlias { expr, alias } => names.extend([expr.to_string(), alias.to_string()]),
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    names.extend([expr.to_string(), alias.to_string()])
+                }
                 item => names.push(item.to_string()),
             }
             group_by.iter().any(|key| names.contains(&key.to_string()))

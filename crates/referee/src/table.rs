@@ -102,7 +102,8 @@ fn spell(value: &Value) -> Cow<'_, str> {
     let text = value.as_str().map_or_else(|| Cow::Owned(value.to_string()), Cow::Borrowed);
     match text.rsplit_once('.') {
         Some((whole, fraction))
-            if whole.ends_with(|c: char| c.is_ascii_digit()) && fraction.bytes().all(|b| b.is_ascii_digit()) =>
+            if whole.ends_with(|c: char| c.is_ascii_digit())
+                && fraction.bytes().all(|b| b.is_ascii_digit()) =>
         {
             text.trim_end_matches('0').trim_end_matches('.').to_owned().into()
         }
@@ -138,7 +139,8 @@ mod tests {
 
     #[test]
     fn order_counts_only_when_asked_for() {
-        let (truth, swapped) = (table(json!([["1", 1.0], ["2", 2.0]])), table(json!([["2", 2.0], ["1", 1.0]])));
+        let (truth, swapped) =
+            (table(json!([["1", 1.0], ["2", 2.0]])), table(json!([["2", 2.0], ["1", 1.0]])));
         assert!(swapped.must_equal(&truth, false).is_ok());
         assert!(swapped.must_equal(&truth, true).is_err());
     }

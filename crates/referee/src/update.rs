@@ -80,7 +80,10 @@ impl Update {
             ensure!((0.0..=1.0).contains(fraction), "the fraction of {input} is {fraction}");
             ensure!(self.state != State::Exact || *fraction == 1.0, "exact with {fraction} of {input}");
         }
-        ensure!(self.state != State::Exact || !self.cells().any(Value::is_object), "an exact cell has bounds");
+        ensure!(
+            self.state != State::Exact || !self.cells().any(Value::is_object),
+            "an exact cell has bounds"
+        );
         let inverted = self.cells().filter_map(Interval::of).find(|interval| interval.low > interval.high);
         ensure!(inverted.is_none(), "{inverted:?} is inside out");
         Ok(())

@@ -123,7 +123,8 @@ impl Harness {
             Ok(())
         };
         thread::scope(|scope| {
-            let share = |first| scope.spawn(move || (first..runs).step_by(AT_ONCE as usize).try_for_each(run));
+            let share =
+                |first| scope.spawn(move || (first..runs).step_by(AT_ONCE as usize).try_for_each(run));
             let threads: Vec<_> = (0..AT_ONCE).map(share).collect();
             threads.into_iter().try_for_each(|thread| thread.join().expect("a run panicked"))
         })?;
