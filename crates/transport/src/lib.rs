@@ -1,1 +1,29 @@
 //! How nodes talk to each other.
+//!
+//! Each node serves one gRPC port, under mutual TLS. A [`Router`] answers on it, and [`Peers`] asks.
+//! There are two ways to ask:
+//!
+//! - A **call** is a plain request and reply: store this segment, send me that one.
+//! - A **task** is a query's work. It runs under a [`Lease`] that the asker renews for as long as it
+//!   wants the reply, so the work stops by itself when the asker is gone or cannot be heard.
+//!
+//! Neither has a time limit, since an honest request may take long. Instead the asker checks that the
+//! node is alive while it waits (`link`), and gives up on a node that has fallen silent.
+//!
+//! Nothing here retries. Only the caller knows which other node could answer.
+
+mod credentials;
+mod lease;
+mod link;
+mod peers;
+mod router;
+mod server;
+mod task;
+mod wire;
+
+pub use credentials::Credentials;
+pub use lease::Lease;
+pub use link::Traffic;
+pub use peers::Peers;
+pub use router::Router;
+pub use wire::Request;

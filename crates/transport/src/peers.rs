@@ -1,0 +1,77 @@
+//! The asking side: one handle to every other node.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use ballpark_error::Result;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+use uuid::Uuid;
+
+use crate::link::{Link, Traffic, unary};
+use crate::{Credentials, Request, task, wire};
+
+/// Connections open when they are first needed, and clones share them. Addresses are `HOST:PORT`.
+#[derive(Clone)]
+pub struct Peers(Arc<Shared>);
+
+struct Shared {
+    credentials: Credentials,
+    network: Handle,
+    links: Mutex<HashMap<String, Watched>>,
+}
+
+struct Watched {
+    link: Arc<Link>,
+    _watcher: AbortOnDropHandle<()>,
+}
+
+impl Peers {
+    /// Must be called on the runtime that is to drive the connections.
+    pub fn new(credentials: &Credentials) -> Self {
+        let credentials = credentials.clone();
+        Self(Arc::new(Shared { credentials, network: Handle::current(), links: Mutex::default() }))
+    }
+
+    /// Asks a node, and waits for as long as it shows signs of life. After a transient error, or when
+    /// this future is dropped, the request may have been carried out wholly, in part or not at all.
+    pub async fn call<R: Request>(&self, address: &str, request: &R) -> Result<R::Reply> {
+        let link = self.link(address)?;
+        let reply = link.await_reply(None, unary(link.channel(), R::METHOD, wire::encode(request)?)).await?;
+        wire::decode(&reply)?
+    }
+
+    /// Runs a task under a lease, which is renewed while this future lives. Dropping it cancels the task.
+    pub async fn run<R: Request>(&self, address: &str, task: &R) -> Result<R::Reply> {
+        let link = self.link(address)?;
+        let id = Uuid::new_v4();
+        let sent = task::send(link.channel(), id, R::METHOD, wire::encode(task)?);
+        wire::decode(&link.await_reply(Some(id), sent).await?)?
+    }
+
+    /// Whether the node has failed or left a request unanswered, and not been heard from since. It is
+    /// probed until it answers. A node that was never asked anything is not silent.
+    pub fn is_silent(&self, address: &str) -> bool {
+        self.0.links.lock().get(address).is_some_and(|watched| watched.link.is_silent())
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let links = self.0.links.lock();
+        links.values().map(|watched| watched.link.traffic()).fold(Traffic::default(), |all, one| Traffic {
+            sent: all.sent + one.sent,
+            received: all.received + one.received,
+        })
+    }
+
+    fn link(&self, address: &str) -> Result<Arc<Link>> {
+        let mut links = self.0.links.lock();
+        if let Some(watched) = links.get(address) {
+            return Ok(watched.link.clone());
+        }
+        let link = Arc::new(Link::new(address, &self.0.credentials, self.0.network.clone())?);
+        let watcher = AbortOnDropHandle::new(self.0.network.spawn(link.clone().watch()));
+        links.insert(address.into(), Watched { link: link.clone(), _watcher: watcher });
+        Ok(link)
+    }
+}

@@ -1,0 +1,105 @@
+//! The answering side: which handler takes which request.
+//!
+//! Handlers run on the threads that also answer pulses. One that computes or waits for a disk must move
+//! that work elsewhere, or its node will be taken for dead.
+
+use std::collections::HashMap;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use ballpark_error::{Error, Result};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::net::TcpListener;
+use uuid::Uuid;
+
+use crate::lease::{Leases, Renew};
+use crate::{Credentials, Lease, Request, server, wire};
+
+type Reply = BoxFuture<'static, Result<Bytes>>;
+type CallHandler = Box<dyn Fn(Bytes) -> Result<Reply> + Send + Sync>;
+type TaskHandler = Box<dyn Fn(Bytes, Lease) -> Result<Reply> + Send + Sync>;
+
+pub struct Router {
+    calls: HashMap<&'static str, CallHandler>,
+    tasks: HashMap<&'static str, TaskHandler>,
+    leases: Arc<Leases>,
+}
+
+impl Default for Router {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Router {
+    pub fn new() -> Self {
+        let leases = Arc::new(Leases::default());
+        let router = Self { calls: HashMap::new(), tasks: HashMap::new(), leases: leases.clone() };
+        router.call(move |renew: Renew| {
+            leases.renew(&renew.tasks);
+            std::future::ready(Ok(()))
+        })
+    }
+
+    /// Answers [`Peers::call`](crate::Peers::call). The future is dropped if the asker goes away.
+    pub fn call<R, F>(mut self, handler: impl Fn(R) -> F + Send + Sync + 'static) -> Self
+    where
+        R: Request,
+        F: Future<Output = Result<R::Reply>> + Send + 'static,
+    {
+        let erased = move |request: Bytes| Ok(encoded::<R>(handler(wire::decode(&request)?)));
+        assert!(self.calls.insert(R::METHOD, Box::new(erased)).is_none(), "two calls named {}", R::METHOD);
+        self
+    }
+
+    /// Answers [`Peers::run`](crate::Peers::run). The future is dropped when the lease ends.
+    pub fn task<R, F>(mut self, handler: impl Fn(R, Lease) -> F + Send + Sync + 'static) -> Self
+    where
+        R: Request,
+        F: Future<Output = Result<R::Reply>> + Send + 'static,
+    {
+        let erased = move |task: Bytes, lease| Ok(encoded::<R>(handler(wire::decode(&task)?, lease)));
+        assert!(self.tasks.insert(R::METHOD, Box::new(erased)).is_none(), "two tasks named {}", R::METHOD);
+        self
+    }
+
+    /// Serves until `shutdown`, and then gives the requests under way a moment to finish.
+    pub fn serve<S: Future<Output = ()>>(
+        self,
+        listener: TcpListener,
+        credentials: &Credentials,
+        shutdown: S,
+    ) -> impl Future<Output = Result<()>> + use<S> {
+        server::serve(Arc::new(self), listener, credentials.server.clone().into(), shutdown)
+    }
+
+    pub(crate) async fn answer_call(&self, method: &str, request: Bytes) -> Bytes {
+        contained(method, async { self.calls.get(method).ok_or_else(|| unknown(method))?(request)?.await })
+            .await
+    }
+
+    pub(crate) async fn answer_task(&self, id: Uuid, method: &str, task: Bytes) -> Bytes {
+        let work = async |lease| self.tasks.get(method).ok_or_else(|| unknown(method))?(task, lease)?.await;
+        contained(method, self.leases.hold(id, work)).await
+    }
+}
+
+fn encoded<R: Request>(reply: impl Future<Output = Result<R::Reply>> + Send + 'static) -> Reply {
+    reply.map(|reply| wire::encode(&reply)).boxed()
+}
+
+fn unknown(method: &str) -> Error {
+    Error::bug(format!("this node has no handler for {method:?}; check that the address is a worker's"))
+}
+
+/// Turns every way of failing into a reply. A panic fails its own request and no other.
+async fn contained(method: &str, reply: impl Future<Output = Result<Bytes>>) -> Bytes {
+    let reply = AssertUnwindSafe(reply).catch_unwind().await.unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        Err(Error::bug(format!("the handler of {method:?} panicked: {text}")))
+    });
+    reply.unwrap_or_else(wire::encode_error)
+}

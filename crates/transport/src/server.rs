@@ -1,0 +1,112 @@
+//! A node's port: accepts connections, turns strangers away, and sorts requests by their path.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_error::Result;
+use bytes::Bytes;
+use datafusion_distributed::Worker;
+use hyper::body::Incoming;
+use hyper::server::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tonic::body::Body;
+use tower::{BoxError, ServiceExt};
+
+use crate::wire::{self, Frames};
+use crate::{Router, task};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Frees the connections of nodes that vanished without closing them.
+const KEEPALIVE: Duration = Duration::from_secs(120);
+const SHUTDOWN_GRACE: Duration = Duration::from_secs(2);
+/// Accepting fails when file descriptors run out, and trying again at once would only spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+struct Server {
+    router: Arc<Router>,
+    worker: Worker,
+    tls: TlsAcceptor,
+    closing: CancellationToken,
+}
+
+pub(crate) async fn serve(
+    router: Arc<Router>,
+    listener: TcpListener,
+    tls: TlsAcceptor,
+    shutdown: impl Future<Output = ()>,
+) -> Result<()> {
+    let worker = task::worker(router.clone());
+    let server = Arc::new(Server { router, worker, tls, closing: CancellationToken::new() });
+    let mut connections = JoinSet::new();
+    let mut shutdown = pin!(shutdown);
+    loop {
+        tokio::select! {
+            () = &mut shutdown => break,
+            Some(ended) = connections.join_next() => if let Ok(Err(error)) = ended {
+                tracing::debug!(%error, "a connection failed");
+            },
+            accepted = listener.accept() => match accepted {
+                Ok((socket, _)) => drop(connections.spawn(server.clone().converse(socket))),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            },
+        }
+    }
+    drop(listener);
+    server.closing.cancel();
+    timeout(SHUTDOWN_GRACE, connections.join_all()).await.ok();
+    Ok(())
+}
+
+impl Server {
+    async fn converse(self: Arc<Self>, socket: TcpStream) -> Result<(), BoxError> {
+        socket.set_nodelay(true)?;
+        let socket = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket)).await??;
+        let server = self.clone();
+        let service = hyper::service::service_fn(move |request| server.clone().answer(request));
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .auto_date_header(false)
+            .keep_alive_interval(KEEPALIVE)
+            .initial_stream_window_size(wire::STREAM_WINDOW)
+            .initial_connection_window_size(wire::CONNECTION_WINDOW)
+            .max_frame_size(wire::FRAME_BYTES)
+            .max_concurrent_streams(wire::MAX_STREAMS)
+            .max_pending_accept_reset_streams(wire::MAX_STREAMS as usize)
+            .max_local_error_reset_streams(None)
+            .serve_connection(TokioIo::new(socket), service);
+        let mut connection = pin!(connection);
+        tokio::select! {
+            ended = &mut connection => return Ok(ended?),
+            () = self.closing.cancelled() => connection.as_mut().graceful_shutdown(),
+        }
+        Ok(connection.await?)
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        request: http::Request<Incoming>,
+    ) -> Result<http::Response<Body>, Infallible> {
+        if let Some(mismatch) = wire::protocol_mismatch(request.headers()) {
+            return Ok(mismatch.into_http());
+        }
+        let Some(method) = request.uri().path().strip_prefix(wire::CALL_PATH).map(String::from) else {
+            return self.worker.clone().into_worker_server().oneshot(request).await;
+        };
+        let (router, method) = (&self.router, &method);
+        let handler = tower::service_fn(|request: tonic::Request<Bytes>| async move {
+            Ok(tonic::Response::new(router.answer_call(method, request.into_inner()).await))
+        });
+        let mut grpc = tonic::server::Grpc::new(Frames).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
+        Ok(grpc.unary(handler, request).await)
+    }
+}

@@ -1,0 +1,113 @@
+//! What crosses a link: postcard messages in gRPC frames.
+//!
+//! A reply is always a `Result`, so a handler's error arrives as it was made. A gRPC status means that
+//! the link failed, and never that the handler did.
+
+use ballpark_error::{Error, Result};
+use bytes::{Buf, BufMut, Bytes};
+use http::{HeaderMap, HeaderName, HeaderValue};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tonic::Status;
+use tonic::codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
+
+/// Something that one node asks of another. Keep bulk data in `Bytes`: serde walks a `Vec<u8>` a byte
+/// at a time.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Unique in the cluster, and fit for a URL's path.
+    const METHOD: &'static str;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Postcard does not describe itself, so this must rise whenever any message changes shape.
+pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("1");
+pub(crate) const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("ballpark-protocol");
+
+pub(crate) const CALL_PATH: &str = "/ballpark.Node/";
+pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 30;
+
+/// HTTP/2 flow control. One stream's window keeps a fast link full. The connection's is so much larger
+/// that streams whose readers are busy cannot use it up and stall the others.
+pub(crate) const STREAM_WINDOW: u32 = 4 << 20;
+pub(crate) const CONNECTION_WINDOW: u32 = 1 << 30;
+pub(crate) const FRAME_BYTES: u32 = 64 << 10;
+/// Requests at once on one connection. As many may be cancelled at once, which HTTP/2 libraries take
+/// for an attack unless told otherwise.
+pub(crate) const MAX_STREAMS: u32 = 8192;
+
+/// Why a request with these headers cannot be understood, if it cannot.
+pub(crate) fn protocol_mismatch(headers: &HeaderMap) -> Option<Status> {
+    let theirs = headers.get(PROTOCOL_HEADER).cloned().unwrap_or(HeaderValue::from_static("none"));
+    (theirs != PROTOCOL).then(|| {
+        Status::failed_precondition(format!(
+            "it speaks version {PROTOCOL:?} of the node protocol and was asked in version {theirs:?}; \
+             run the same release of Ballpark on every node"
+        ))
+    })
+}
+
+pub(crate) fn encode<T: Serialize>(message: &T) -> Result<Bytes> {
+    let size = postcard::experimental::serialized_size(message).map_err(Error::bug)?;
+    if size > MAX_MESSAGE_BYTES {
+        let advice = "ask for fewer groups or rows";
+        return Err(Error::user("too_large", format!("a message of {size} bytes is too large; {advice}")));
+    }
+    let mut bytes = vec![0; size];
+    postcard::to_slice(message, &mut bytes).map_err(Error::bug)?;
+    Ok(bytes.into())
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let malformed = |why: &dyn std::fmt::Display| {
+        let advice = "check that every node runs the same release of Ballpark";
+        Error::bug(format!("malformed {}: {why}; {advice}", std::any::type_name::<T>()))
+    };
+    match postcard::take_from_bytes(bytes) {
+        Ok((message, [])) => Ok(message),
+        Ok(_) => Err(malformed(&"bytes left over")),
+        Err(error) => Err(malformed(&error)),
+    }
+}
+
+/// A failure as a reply to any request: the encoding of `Err` does not depend on the `Ok` type.
+pub(crate) fn encode_error(error: Error) -> Bytes {
+    encode(&Err::<(), _>(error)).unwrap_or_default()
+}
+
+/// Frames messages that are already encoded.
+#[derive(Clone, Copy)]
+pub(crate) struct Frames;
+
+impl Codec for Frames {
+    type Encode = Bytes;
+    type Decode = Bytes;
+    type Encoder = Self;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self {
+        Self
+    }
+
+    fn decoder(&mut self) -> Self {
+        Self
+    }
+}
+
+impl Encoder for Frames {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn encode(&mut self, message: Bytes, frame: &mut EncodeBuf<'_>) -> Result<(), Status> {
+        frame.put_slice(&message);
+        Ok(())
+    }
+}
+
+impl Decoder for Frames {
+    type Item = Bytes;
+    type Error = Status;
+
+    fn decode(&mut self, frame: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
+        Ok(Some(frame.copy_to_bytes(frame.remaining())))
+    }
+}
