@@ -1,1 +1,27 @@
-//! Segments, slices, the key hash, and what is set aside.
+//! How rows lie on a worker's disk, and how they are read back.
+//!
+//! One hash of the shard key gives each row a [`Position`]. A [`Segment`] is an immutable file of rows
+//! sorted by position, so a range of positions is both a random sample of keys and a contiguous read.
+//! Its footer names what a sample must not be left to find by luck: hot keys and extreme values.
+//!
+//! A load goes from [`read_file`] through [`build_segments`] into a [`Store`]. A query seeks with
+//! [`Segment::rows_at`], collects the ranges in [`Rows`], and decodes only the columns it needs.
+//! Nothing here knows about SQL, the network or async.
+
+mod build;
+mod file;
+mod info;
+mod position;
+mod rows;
+mod schema;
+mod segment;
+mod store;
+
+pub use build::{Layout, build_segments};
+pub use file::{FileReader, Progress, read_file};
+pub use info::{ColumnStats, SegmentId, SegmentInfo};
+pub use position::{Position, partition_of, positions, positions_agree, positions_of_partition};
+pub use rows::{KeyRuns, Rows};
+pub use schema::{conform, normalize, stored_schema};
+pub use segment::Segment;
+pub use store::{Kept, Store};

@@ -1,0 +1,72 @@
+//! What the catalog knows of a segment: enough to prune and to plan without opening it.
+
+use std::fmt;
+use std::str::FromStr;
+
+use ballpark_error::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+/// Drawn at random, so that any node can name a segment without asking another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId([u8; 16]);
+
+impl SegmentId {
+    pub fn random() -> Self {
+        Self(rand::random())
+    }
+
+    pub fn as_u128(self) -> u128 {
+        u128::from_be_bytes(self.0)
+    }
+}
+
+impl From<u128> for SegmentId {
+    fn from(number: u128) -> Self {
+        Self(number.to_be_bytes())
+    }
+}
+
+impl fmt::Display for SegmentId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.as_u128())
+    }
+}
+
+impl fmt::Debug for SegmentId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl FromStr for SegmentId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let number = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
+        number.map(Self::from).ok_or_else(|| Error::user("bad_value", format!("{text:?} is no segment id")))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentInfo {
+    pub id: SegmentId,
+    /// `None` for a small load, whose one file holds rows of every partition.
+    pub partition: Option<u32>,
+    pub rows: u64,
+    pub bytes: u64,
+    pub columns: Vec<ColumnStats>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ColumnStats {
+    pub nulls: u64,
+    /// The least and greatest stored integer of an integer, date, timestamp or short decimal column.
+    /// `None` for other types, and when every value is NULL.
+    pub range: Option<(i64, i64)>,
+    /// The same for a float column. `None` also when it holds a NaN.
+    pub float_range: Option<(f64, f64)>,
+    /// An estimate, good to a few percent. NULL is not counted.
+    pub distinct: u64,
+    /// Extreme values that did not fit in the segment's list, and that only sampling can find.
+    pub unlisted_extremes: u64,
+}

@@ -1,0 +1,150 @@
+//! The few types that are stored, and how other Arrow data becomes them.
+//!
+//! Stored types are Boolean, Int8 to Int64, Float32, Float64, Decimal128, Date32, microsecond timestamps
+//! with no zone, and Utf8View. All are nullable. A conversion keeps every value or is refused, with one
+//! exception: timestamps lose their zone (they become UTC) and any digits beyond the microsecond.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, make_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Decimal128Type, Field, Schema, SchemaRef, TimeUnit};
+use ballpark_error::{Error, Result};
+
+/// Decimals of up to this many digits are stored, and computed on, as 64-bit integers.
+#[allow(dead_code)]
+pub(crate) const SHORT_DECIMAL_DIGITS: u8 = 18;
+
+/// The schema of the table that would hold rows of `schema`.
+pub fn stored_schema(schema: &Schema) -> Result<SchemaRef> {
+    if schema.fields().is_empty() {
+        return Err(Error::user("bad_schema", "a table needs at least one column"));
+    }
+    let mut fields: Vec<Field> = Vec::new();
+    for field in schema.fields() {
+        let name = field.name();
+        if fields.iter().any(|earlier| earlier.name() == name) {
+            return Err(Error::user("bad_schema", format!("two columns are named {name:?}; rename one")));
+        }
+        let data_type = stored_type(field.data_type()).ok_or_else(|| {
+            let advice = "convert it to a number, a date, a timestamp or text";
+            let message = format!("column {name:?} is {}, which is not stored; {advice}", field.data_type());
+            Error::user("bad_schema", message)
+        })?;
+        fields.push(Field::new(name, data_type, true));
+    }
+    Ok(Arc::new(Schema::new(fields)))
+}
+
+/// The same rows, in stored types.
+pub fn normalize(batch: &RecordBatch) -> Result<RecordBatch> {
+    conform(batch, &stored_schema(batch.schema_ref())?)
+}
+
+/// The same rows, in the columns of `table`. Columns are matched by name and widened without loss.
+pub fn conform(batch: &RecordBatch, table: &SchemaRef) -> Result<RecordBatch> {
+    let sources = match_columns(batch.schema_ref(), table)?;
+    let columns = table.fields().iter().zip(sources).map(|(field, source)| {
+        convert(batch.column(source), field.data_type())
+            .map_err(|error| error.during(format_args!("column {:?}", field.name())))
+    });
+    Ok(RecordBatch::try_new(table.clone(), columns.collect::<Result<_>>()?)?)
+}
+
+/// For each column of `table`, the column of `given` that fills it.
+pub(crate) fn match_columns(given: &Schema, table: &Schema) -> Result<Vec<usize>> {
+    let mismatch = |message: String| Error::user("schema_mismatch", message);
+    let mut sources = Vec::new();
+    for field in table.fields() {
+        let (name, to) = (field.name(), field.data_type());
+        let source =
+            find_column(given, name).filter(|source| !sources.contains(source)).ok_or_else(|| {
+                mismatch(format!("the table's column {name:?} is missing; the rows have {}", names(given)))
+            })?;
+        let from = given.field(source).data_type();
+        if *from != DataType::Null && !stored_type(from).is_some_and(|from| widens(&from, to)) {
+            return Err(mismatch(format!("column {name:?} is {from}, but the table's is {to}; convert it")));
+        }
+        sources.push(source);
+    }
+    if let Some(extra) = (0..given.fields().len()).find(|column| !sources.contains(column)) {
+        let name = given.field(extra).name();
+        return Err(mismatch(format!("column {name:?} is not in the table, which has {}", names(table))));
+    }
+    Ok(sources)
+}
+
+/// By its exact name, or else whatever the case.
+pub(crate) fn find_column(schema: &Schema, name: &str) -> Option<usize> {
+    let exact = schema.fields().iter().position(|field| field.name() == name);
+    exact.or_else(|| schema.fields().iter().position(|field| field.name().eq_ignore_ascii_case(name)))
+}
+
+fn names(schema: &Schema) -> String {
+    schema.fields().iter().map(|field| field.name().as_str()).collect::<Vec<_>>().join(", ")
+}
+
+fn stored_type(data_type: &DataType) -> Option<DataType> {
+    use DataType::*;
+    Some(match data_type {
+        Boolean | Int8 | Int16 | Int32 | Int64 | Float32 | Float64 => data_type.clone(),
+        UInt8 => Int16,
+        UInt16 => Int32,
+        UInt32 => Int64,
+        UInt64 => Decimal128(20, 0),
+        Float16 => Float32,
+        Decimal32(digits, scale)
+        | Decimal64(digits, scale)
+        | Decimal128(digits, scale)
+        | Decimal256(digits, scale)
+            if (1..=38).contains(digits) && (0..=*digits as i8).contains(scale) =>
+        {
+            Decimal128(*digits, *scale)
+        }
+        Date32 | Date64 => Date32,
+        Timestamp(..) => Timestamp(TimeUnit::Microsecond, None),
+        Null | Utf8 | LargeUtf8 | Utf8View => Utf8View,
+        Dictionary(_, values) => return stored_type(values),
+        _ => return None,
+    })
+}
+
+/// Whether a value of the stored type `from` either converts to `to` exactly or is refused by [`convert`].
+/// So a BIGINT column may fill an INTEGER one, as long as its values do fit.
+fn widens(from: &DataType, to: &DataType) -> bool {
+    use DataType::*;
+    match (from, to) {
+        (Int8 | Int16 | Int32 | Int64 | Decimal128(_, 0), Int8 | Int16 | Int32 | Int64 | Decimal128(..)) => {
+            true
+        }
+        (Decimal128(_, from_scale), Decimal128(_, to_scale)) => from_scale <= to_scale,
+        (Int8 | Int16, Float32) | (Int8 | Int16 | Int32 | Float32, Float64) => true,
+        (Date32, Timestamp(..)) => true,
+        _ => from == to,
+    }
+}
+
+fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let strictly = |values: &dyn Array, to: &DataType| {
+        let options = CastOptions { safe: false, ..CastOptions::default() };
+        cast_with_options(values, to, &options).map_err(|error| Error::user("bad_value", error))
+    };
+    let converted = match values.data_type() {
+        DataType::Dictionary(_, plain) => return convert(&strictly(values, plain)?, to),
+        DataType::Timestamp(unit, Some(_)) => {
+            let in_utc = values.to_data().into_builder().data_type(DataType::Timestamp(*unit, None));
+            strictly(&make_array(in_utc.build()?), to)?
+        }
+        // Arrow's direct cast of a date to microseconds does not check for overflow.
+        DataType::Date32 if *to != DataType::Date32 => {
+            strictly(&strictly(values, &DataType::Timestamp(TimeUnit::Second, None))?, to)?
+        }
+        _ => strictly(values, to)?,
+    };
+    // Files and clients can claim a precision that their values exceed, and short decimals rely on it.
+    if let DataType::Decimal128(digits, _) = to {
+        let checked = converted.as_primitive::<Decimal128Type>().validate_decimal_precision(*digits);
+        checked.map_err(|error| Error::user("bad_value", error))?;
+    }
+    Ok(converted)
+}
