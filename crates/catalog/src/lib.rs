@@ -1,1 +1,26 @@
 //! Tables, snapshots and placement, embedded or on etcd.
+//!
+//! The catalog is a log of [`Change`]s that all coordinators share. A [`Snapshot`] is the fold of the
+//! log up to some entry, and its version is that entry's index. A coordinator checks a change against
+//! the snapshot at the end of the log, and appends it only if the log still ends there. So every rule
+//! holds on the very state that the change lands on, whoever else is writing and however long the
+//! writer was paused, and nothing here needs a lock, a lease or a leader.
+//!
+//! - `change`: what can happen, and `rules`: when it may.
+//! - `snapshot`, `placement`: what is true at one version.
+//! - `history`: the versions that can still be read, and their encoding.
+//! - `log`: the two places where the log can live.
+
+mod catalog;
+mod change;
+mod history;
+mod log;
+mod placement;
+mod rules;
+mod snapshot;
+
+pub use catalog::{Backend, Catalog, Settings};
+pub use change::{Change, Definition, Holder, HolderChange, Placed};
+pub use history::Receipt;
+pub use log::etcd::EtcdAccess;
+pub use snapshot::{Snapshot, Stored, Table, Worker};

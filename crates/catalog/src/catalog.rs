@@ -1,0 +1,187 @@
+//! One coordinator's door to the catalog: reading the log up to its end, and appending to it.
+
+use std::collections::HashSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use ballpark_error::{Error, Result};
+use ballpark_storage::SegmentId;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::history::{Entry, History, Lasting, encode};
+use crate::log::embedded::Embedded;
+use crate::log::etcd::Etcd;
+use crate::log::{Log, Tail};
+use crate::{Change, EtcdAccess, Receipt, Snapshot, rules};
+
+/// How long a commit keeps trying to learn whether an unanswered append went in.
+const SETTLE_WITHIN: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub enum Backend {
+    /// A SQLite file. It is a single copy, shared only by the coordinators of one machine.
+    Embedded(PathBuf),
+    Etcd(EtcdAccess),
+}
+
+/// What a new cluster is founded with. A cluster that exists keeps its own.
+#[derive(Clone, Copy)]
+pub struct Settings {
+    pub partitions: u32,
+    pub copies: u32,
+}
+
+pub struct Catalog {
+    log: Box<dyn Log>,
+    history: Mutex<History>,
+    known: watch::Sender<Arc<Snapshot>>,
+    /// This coordinator's commits take turns, so that they race only with other coordinators'.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Catalog {
+    /// Reads the catalog, and founds the cluster if it is empty.
+    pub async fn open(backend: &Backend, Settings { partitions, copies }: Settings) -> Result<Self> {
+        if !partitions.is_power_of_two() || copies == 0 {
+            return Err(Error::user("bad_settings", "partitions must be a power of two, and copies at least 1"));
+        }
+        let log: Box<dyn Log> = match backend {
+            Backend::Embedded(path) => Box::new(Embedded::open(path)?),
+            Backend::Etcd(access) => Box::new(Etcd::connect(access).await?),
+        };
+        let catalog = Self::over(log);
+        match catalog.commit(Change::Found { cluster: rand::random(), secret: rand::random(), partitions, copies }).await {
+            Err(error) if error.code != "founded" => Err(error),
+            _ => Ok(catalog),
+        }
+    }
+
+    pub(crate) fn over(log: Box<dyn Log>) -> Self {
+        let history = Mutex::new(History::starting_at(Arc::default(), Lasting::default()));
+        Self { log, history, known: watch::Sender::default(), turn: tokio::sync::Mutex::default() }
+    }
+
+    /// A snapshot with every change that anyone committed before this call. Never a stale one.
+    pub async fn latest(&self) -> Result<Arc<Snapshot>> {
+        let mut end = None;
+        loop {
+            let after = self.known().version;
+            let tail = self.log.read(after).await?;
+            if tail.end < after {
+                let message = format!("the catalog has gone back from version {after} to {}; see the runbook", tail.end);
+                return Err(Error::transient("catalog_rolled_back", message));
+            }
+            let snapshot = self.absorb(&tail)?;
+            if snapshot.version >= *end.get_or_insert(tail.end) {
+                return Ok(snapshot);
+            }
+            if snapshot.version == after {
+                return Err(Error::transient("corrupt_catalog", format!("the catalog has no entry after {after}")));
+            }
+        }
+    }
+
+    fn absorb(&self, tail: &Tail) -> Result<Arc<Snapshot>> {
+        let mut history = self.history.lock();
+        history.absorb(tail)?;
+        let latest = history.latest().clone();
+        if latest.version > self.known().version {
+            self.known.send_replace(latest.clone());
+        }
+        Ok(latest)
+    }
+
+    /// The last snapshot seen. It may be stale: good for holders and addresses, never for rows.
+    pub fn known(&self) -> Arc<Snapshot> {
+        self.known.borrow().clone()
+    }
+
+    /// Wakes whenever [`Self::known`] moves on.
+    pub fn watch(&self) -> watch::Receiver<Arc<Snapshot>> {
+        self.known.subscribe()
+    }
+
+    /// An earlier snapshot, for as long as history is kept: see [`Self::forget_older_than`].
+    pub async fn at(&self, version: u64) -> Result<Arc<Snapshot>> {
+        if version > self.known().version {
+            self.latest().await?;
+        }
+        let gone = || Error::user("snapshot_gone", format!("snapshot {version} is no longer kept; run the query again"));
+        self.history.lock().at(version).ok_or_else(gone)
+    }
+
+    /// Appends the change if the rules allow it on the state that it lands on, and returns the snapshot
+    /// that it made. After the error `outcome_unknown`, or if this future is dropped, the change may yet
+    /// go in, once. After any other error it never will.
+    pub async fn commit(&self, change: Change) -> Result<Arc<Snapshot>> {
+        let entry = Entry { nonce: rand::random(), written: SystemTime::now(), change };
+        let record = encode(&entry)?;
+        // Without a quorum everyone fails here, together, instead of one after another in the queue.
+        self.latest().await?;
+        let _turn = self.turn.lock().await;
+        loop {
+            let version = {
+                let history = self.history.lock();
+                rules::check(&history, &entry.change)?;
+                history.latest().version + 1
+            };
+            if self.contend(version, entry.nonce, &record).await? {
+                return self.at(version).await;
+            }
+        }
+    }
+
+    /// Offers a record as `version` until some entry has that version, and says whether it is ours. An
+    /// offer that got no reply may still land, but only as this version, so repeating it is safe.
+    async fn contend(&self, version: u64, nonce: u128, record: &[u8]) -> Result<bool> {
+        let began = Instant::now();
+        loop {
+            let offered = self.log.append(version, record).await;
+            let trouble = match self.latest().await {
+                Ok(latest) if latest.version < version => offered.err(),
+                Ok(_) => match self.history.lock().entry(version) {
+                    Some(winner) => return Ok(winner.nonce == nonce),
+                    None => return Err(outcome_unknown("its entry is older than the history kept")),
+                },
+                Err(error) => Some(error),
+            };
+            if began.elapsed() > SETTLE_WITHIN {
+                return Err(outcome_unknown(&trouble.map_or("it was not taken".into(), |error| error.message)));
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// What the load with this id did, if it is in [`Self::known`].
+    pub fn receipt(&self, table: &str, load_id: &str) -> Option<Receipt> {
+        self.history.lock().receipt(table, load_id)
+    }
+
+    /// The segments of every snapshot that can still be read, up to [`Self::known`].
+    pub fn referenced(&self) -> HashSet<SegmentId> {
+        self.history.lock().referenced()
+    }
+
+    /// Folds into a checkpoint the versions that stopped being the latest more than `age` ago.
+    pub async fn forget_older_than(&self, age: Duration) -> Result<()> {
+        let Some(checkpoint) = self.history.lock().checkpoint_at(SystemTime::now() - age) else { return Ok(()) };
+        self.log.checkpoint(checkpoint.0.version, &encode(&checkpoint)?).await?;
+        self.latest().await.map(drop)
+    }
+
+    /// Tells this cluster from all others, and from one founded again after its catalog was lost.
+    pub fn cluster(&self) -> u128 {
+        self.history.lock().lasting.cluster
+    }
+
+    /// A key that all coordinators share and nobody else has.
+    pub fn secret(&self) -> [u8; 32] {
+        self.history.lock().lasting.secret
+    }
+}
+
+fn outcome_unknown(why: &str) -> Error {
+    Error::transient("outcome_unknown", format!("the catalog may or may not have taken the change: {why}"))
+}

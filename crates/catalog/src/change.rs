@@ -1,0 +1,183 @@
+//! Everything that can happen to the catalog, and what each change does to a snapshot.
+//!
+//! Applying never fails: `rules` has passed a change before it enters the log.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use arrow_schema::SchemaRef;
+use ballpark_storage::{DiskId, SegmentId, SegmentInfo};
+use serde::{Deserialize, Serialize};
+
+use crate::{Snapshot, Stored, Table, Worker};
+
+/// A change that names files carries `begun`: a version read before any of those files was written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// The first entry of every log.
+    Found { cluster: u128, secret: [u8; 32], partitions: u32, copies: u32 },
+    CreateTable(Definition),
+    DropTable { name: String },
+    /// Appends segments, and creates the table if there is none. `table_id` names the table that the
+    /// load began with, if there was one. A `load_id` that the table has seen is refused with the code
+    /// `repeated_load`.
+    Load { table: Definition, table_id: Option<u64>, load_id: Option<String>, begun: u64, segments: Vec<Placed> },
+    /// Swaps segments for others with the same rows.
+    Replace { table_id: u64, begun: u64, removed: Vec<SegmentId>, added: Vec<Placed> },
+    /// Records copies made and lost. Segments that have left the catalog are skipped.
+    Holders { begun: u64, changes: Vec<HolderChange> },
+    /// The fence before files are removed: no change begun before `horizon` commits after this one.
+    Sweep { horizon: u64 },
+    /// Workers that have started. One that comes with another disk, or on another host, holds nothing.
+    Join(Vec<Worker>),
+    /// The worker stops being anyone's home, and keeps serving what it holds.
+    Retire { worker: String },
+    /// Forgets a retiring worker that holds nothing.
+    Remove { worker: String },
+    /// A coordinator has started, and other nodes reach it at `address`.
+    Coordinator { name: String, address: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    pub name: String,
+    pub schema: SchemaRef,
+    pub shard_key: Option<usize>,
+    pub time_column: Option<usize>,
+}
+
+/// A new segment, and where it has been synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Placed {
+    pub info: SegmentInfo,
+    pub copies: Vec<Holder>,
+}
+
+/// Where a copy was written. It counts only while the worker still has that disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub worker: String,
+    pub disk: DiskId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HolderChange {
+    pub segment: SegmentId,
+    pub gained: Vec<Holder>,
+    /// Workers' names.
+    pub lost: Vec<String>,
+}
+
+impl Change {
+    /// The segments that this change brings into the catalog.
+    pub(crate) fn added(&self) -> &[Placed] {
+        match self {
+            Self::Load { segments: added, .. } | Self::Replace { added, .. } => added,
+            _ => &[],
+        }
+    }
+}
+
+impl Snapshot {
+    /// Moves on to the next version. Only the parts that other snapshots share, and that change, are copied.
+    pub(crate) fn apply(&mut self, change: &Change) {
+        self.version += 1;
+        match change {
+            Change::Found { partitions, copies, .. } => (self.partitions, self.copies) = (*partitions, *copies),
+            Change::CreateTable(table) => self.add_segments(table, &[]),
+            Change::DropTable { name } => drop(self.tables.remove(name)),
+            Change::Load { table, segments, .. } => self.add_segments(table, segments),
+            Change::Replace { table_id, removed, added, .. } => self.replace(*table_id, removed, added),
+            Change::Holders { changes, .. } => self.change_holders(changes),
+            Change::Sweep { horizon } => self.horizon = self.horizon.max(*horizon),
+            Change::Join(workers) => self.join(workers),
+            Change::Retire { worker } => {
+                if let Some(worker) = Arc::make_mut(&mut self.workers).get_mut(worker) {
+                    worker.retiring = true;
+                }
+                self.place();
+            }
+            Change::Remove { worker } => drop(Arc::make_mut(&mut self.workers).remove(worker)),
+            Change::Coordinator { name, address } => {
+                Arc::make_mut(&mut self.coordinators).insert(name.clone(), address.clone());
+            }
+        }
+    }
+
+    fn add_segments(&mut self, definition: &Definition, segments: &[Placed]) {
+        let segments = self.stored(segments);
+        let new = || Arc::new(Table::new(self.version, definition.clone()));
+        let table = self.tables.entry(definition.name.clone()).or_insert_with(new);
+        Arc::make_mut(table).segments.extend(segments);
+    }
+
+    fn replace(&mut self, table_id: u64, removed: &[SegmentId], added: &[Placed]) {
+        let added = self.stored(added);
+        let removed: HashSet<_> = removed.iter().collect();
+        if let Some(table) = self.tables.values_mut().find(|table| table.id == table_id) {
+            let segments = &mut Arc::make_mut(table).segments;
+            segments.retain(|stored| !removed.contains(&stored.info.id));
+            segments.extend(added);
+        }
+    }
+
+    fn stored(&self, segments: &[Placed]) -> Vec<Arc<Stored>> {
+        let stored = |placed: &Placed| Stored {
+            info: placed.info.clone(),
+            holders: self.standing(&placed.copies).map(|worker| worker.name.clone()).collect(),
+        };
+        segments.iter().map(stored).map(Arc::new).collect()
+    }
+
+    fn change_holders(&mut self, changes: &[HolderChange]) {
+        let changes: HashMap<_, _> = changes.iter().map(|change| (change.segment, change)).collect();
+        let before = self.clone();
+        self.rewrite_holders(|stored| Some(before.holders_after(stored, changes.get(&stored.info.id)?)));
+    }
+
+    pub(crate) fn holders_after(&self, stored: &Stored, change: &HolderChange) -> Vec<String> {
+        let mut holders = stored.holders.clone();
+        holders.retain(|name| !change.lost.contains(name));
+        for worker in self.standing(&change.gained) {
+            if !holders.contains(&worker.name) {
+                holders.push(worker.name.clone());
+            }
+        }
+        holders
+    }
+
+    fn join(&mut self, joining: &[Worker]) {
+        let workers = Arc::make_mut(&mut self.workers);
+        let mut emptied = HashSet::new();
+        for worker in joining {
+            let before = workers.get(&worker.name);
+            if before.is_some_and(|before| before.disk != worker.disk || before.host != worker.host) {
+                emptied.insert(&worker.name);
+            }
+            let retiring = before.is_some_and(|before| before.retiring);
+            workers.insert(worker.name.clone(), Worker { retiring, joined: self.version, ..worker.clone() });
+        }
+        if !emptied.is_empty() {
+            self.rewrite_holders(|stored| {
+                let kept = stored.holders.iter().filter(|name| !emptied.contains(name));
+                (kept.clone().count() < stored.holders.len()).then(|| kept.cloned().collect())
+            });
+        }
+        self.place();
+    }
+
+    /// Gives new holders to each segment for which `holders` returns some.
+    fn rewrite_holders(&mut self, holders: impl Fn(&Stored) -> Option<Vec<String>>) {
+        for table in self.tables.values_mut() {
+            for index in 0..table.segments.len() {
+                if let Some(holders) = holders(&table.segments[index]) {
+                    Arc::make_mut(&mut Arc::make_mut(table).segments[index]).holders = holders;
+                }
+            }
+        }
+    }
+
+    fn place(&mut self) {
+        self.placement = Arc::new(self.placement.rebalanced(self.partitions, self.copies, &self.workers));
+    }
+}

@@ -1,0 +1,245 @@
+//! The log on etcd.
+//!
+//! ```text
+//! ballpark/end                       the last entry's version: every append compares and sets it
+//! ballpark/oldest                    the checkpoint's version
+//! ballpark/checkpoint                a value
+//! ballpark/entry/VERSION             a value
+//! ballpark/chunk/KIND/VERSION/ID/N   the pieces of a large record
+//! ```
+//!
+//! A value is a record, or says where its chunks are. Chunks are written first and mean nothing until
+//! one small transaction names them. Those of a writer that lost its race go with the next checkpoint.
+//!
+//! Every request is safe to repeat, so one that a member is slow to answer is also sent to the next.
+//! Reads are linearizable: a member without a quorum gives no answer, never an old one.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use ballpark_error::{Error, Result};
+use etcd_client::{
+    Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions, Identity, KeyValue,
+    KvClient, TlsOptions, Txn, TxnOp, TxnOpResponse, TxnResponse,
+};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
+
+use super::{Log, PAGE, Tail};
+
+const END: &str = "ballpark/end";
+const OLDEST: &str = "ballpark/oldest";
+const CHECKPOINT: &str = "ballpark/checkpoint";
+const ENTRIES: &str = "ballpark/entry";
+const ENTRY_CHUNKS: &str = "ballpark/chunk/entry";
+const CHECKPOINT_CHUNKS: &str = "ballpark/chunk/checkpoint";
+
+/// Well under etcd's limit of 1.5 MiB for a request.
+const CHUNK_BYTES: usize = 512 << 10;
+const FIRST_HEDGE: Duration = Duration::from_millis(40);
+const LONGEST_HEDGE: Duration = Duration::from_millis(250);
+/// Long enough for several elections.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+
+/// Where the members are, and the PEM texts with which both sides prove who they are.
+#[derive(Clone)]
+pub struct EtcdAccess {
+    /// Each member's `host:port` for clients.
+    pub members: Vec<String>,
+    pub authority: String,
+    pub certificate: String,
+    pub key: String,
+}
+
+impl EtcdAccess {
+    /// A client of one member. It connects when first used, and again whenever it must.
+    pub async fn client(&self, member: &str) -> Result<Client> {
+        let tls = TlsOptions::new()
+            .ca_certificate(Certificate::from_pem(&self.authority))
+            .identity(Identity::from_pem(&self.certificate, &self.key));
+        let options = ConnectOptions::new()
+            .with_tls(tls)
+            .with_connect_timeout(Duration::from_secs(1))
+            .with_keep_alive(Duration::from_secs(10), Duration::from_secs(3));
+        let client = Client::connect([format!("https://{member}")], Some(options)).await;
+        client.map_err(|error| Error::user("bad_settings", format!("catalog member {member}: {error}")))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Value<'a> {
+    Whole(&'a [u8]),
+    Chunked { prefix: &'a str, chunks: u64 },
+}
+
+pub struct Etcd {
+    members: Vec<KvClient>,
+    /// The member that answered last, and is asked first.
+    favourite: AtomicUsize,
+}
+
+impl Etcd {
+    pub async fn connect(access: &EtcdAccess) -> Result<Self> {
+        let mut members = Vec::new();
+        for member in &access.members {
+            let client = access.client(member).await?.kv_client();
+            members.push(client.max_decoding_message_size(2 * PAGE * CHUNK_BYTES));
+        }
+        Ok(Self { members, favourite: AtomicUsize::new(0) })
+    }
+
+    /// Sends the transaction to one member after another, without giving up on any, until one answers.
+    async fn send(&self, transaction: Txn) -> Result<TxnResponse> {
+        let (began, first) = (Instant::now(), self.favourite.load(Ordering::Relaxed));
+        let (mut next_at, mut patience) = (began, FIRST_HEDGE);
+        let mut attempts = FuturesUnordered::new();
+        let mut trouble = "no member answered".to_string();
+        let mut sent = 0;
+        while began.elapsed() < GIVE_UP_AFTER {
+            if Instant::now() >= next_at {
+                let member = (first + sent) % self.members.len();
+                let (mut client, transaction) = (self.members[member].clone(), transaction.clone());
+                attempts.push(async move { (member, client.txn(transaction).await) });
+                (next_at, patience, sent) = (Instant::now() + patience, LONGEST_HEDGE.min(patience * 2), sent + 1);
+            }
+            tokio::select! {
+                Some((member, reply)) = attempts.next() => match reply {
+                    Ok(reply) => {
+                        self.favourite.store(member, Ordering::Relaxed);
+                        return Ok(reply);
+                    }
+                    Err(error) => {
+                        trouble = error.to_string();
+                        if sent < self.members.len() {
+                            next_at = Instant::now();
+                        }
+                    }
+                },
+                () = sleep_until(next_at) => {}
+            }
+        }
+        let message = format!("the catalog has no quorum that this coordinator can reach ({trouble}); try again");
+        Err(Error::transient("catalog_unavailable", message))
+    }
+
+    /// Runs reads as of one instant, and returns what each found.
+    async fn get<const N: usize>(&self, reads: [TxnOp; N]) -> Result<[Vec<KeyValue>; N]> {
+        let mut replies = self.send(Txn::new().and_then(reads)).await?.op_responses().into_iter();
+        Ok(std::array::from_fn(|_| match replies.next() {
+            Some(TxnOpResponse::Get(mut reply)) => reply.take_kvs(),
+            _ => Vec::new(),
+        }))
+    }
+
+    /// The value that stands for the record, once any chunks are stored.
+    async fn pack(&self, folder: &str, version: u64, record: &[u8]) -> Result<Vec<u8>> {
+        if record.len() <= CHUNK_BYTES {
+            return postcard::to_stdvec(&Value::Whole(record)).map_err(Error::bug);
+        }
+        let prefix = &format!("{}/{:016x}", key(folder, version), rand::random::<u64>());
+        for (n, chunk) in (0..).zip(record.chunks(CHUNK_BYTES)) {
+            self.send(Txn::new().and_then([TxnOp::put(key(prefix, n), chunk, None)])).await?;
+        }
+        let chunks = record.len().div_ceil(CHUNK_BYTES) as u64;
+        postcard::to_stdvec(&Value::Chunked { prefix, chunks }).map_err(Error::bug)
+    }
+
+    /// `None` if a checkpoint has removed the chunks meanwhile.
+    async fn unpack(&self, value: &KeyValue) -> Result<Option<Vec<u8>>> {
+        match postcard::from_bytes(value.value()).map_err(|_| damaged())? {
+            Value::Whole(record) => Ok(Some(record.to_vec())),
+            Value::Chunked { prefix, chunks } => {
+                let mut record = Vec::new();
+                for n in 0..chunks {
+                    let [found] = self.get([TxnOp::get(key(prefix, n), None)]).await?;
+                    let Some(chunk) = found.first() else { return Ok(None) };
+                    record.extend_from_slice(chunk.value());
+                }
+                Ok(Some(record))
+            }
+        }
+    }
+
+    /// `None` if a checkpoint got in the way.
+    async fn try_read(&self, after: u64) -> Result<Option<Tail>> {
+        let page = GetOptions::new().with_range(key(ENTRIES, u64::MAX)).with_limit(PAGE as i64);
+        let entries = TxnOp::get(key(ENTRIES, after + 1), Some(page));
+        let [oldest, end, values] = self.get([TxnOp::get(OLDEST, None), TxnOp::get(END, None), entries]).await?;
+        let mut tail = Tail { oldest: version_in(&oldest)?, end: version_in(&end)?, checkpoint: None, entries: vec![] };
+        if after < tail.oldest {
+            let [oldest, checkpoint] = self.get([TxnOp::get(OLDEST, None), TxnOp::get(CHECKPOINT, None)]).await?;
+            tail.checkpoint = self.unpack(checkpoint.first().ok_or_else(damaged)?).await?;
+            if tail.checkpoint.is_none() || version_in(&oldest)? != tail.oldest {
+                return Ok(None);
+            }
+        }
+        for value in &values {
+            let Some(record) = self.unpack(value).await? else { return Ok(None) };
+            tail.entries.push((parse(&value.key()[ENTRIES.len() + 1..])?, record));
+        }
+        Ok(Some(tail))
+    }
+}
+
+#[async_trait]
+impl Log for Etcd {
+    async fn read(&self, after: u64) -> Result<Tail> {
+        for _ in 0..3 {
+            if let Some(tail) = self.try_read(after).await? {
+                return Ok(tail);
+            }
+        }
+        Err(damaged())
+    }
+
+    async fn append(&self, version: u64, record: &[u8]) -> Result<()> {
+        let value = self.pack(ENTRY_CHUNKS, version, record).await?;
+        let mut writes = vec![TxnOp::put(key(ENTRIES, version), value, None), TxnOp::put(END, digits(version), None)];
+        let ends_before = if version == 1 {
+            writes.push(TxnOp::put(OLDEST, digits(0), None));
+            Compare::version(END, CompareOp::Equal, 0)
+        } else {
+            Compare::value(END, CompareOp::Equal, digits(version - 1))
+        };
+        self.send(Txn::new().when([ends_before]).and_then(writes)).await.map(drop)
+    }
+
+    async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()> {
+        let remove_before = |folder, version| {
+            TxnOp::delete(key(folder, 0), Some(DeleteOptions::new().with_range(key(folder, version))))
+        };
+        let writes = [
+            TxnOp::put(CHECKPOINT, self.pack(CHECKPOINT_CHUNKS, version, record).await?, None),
+            TxnOp::put(OLDEST, digits(version), None),
+            remove_before(ENTRIES, version + 1),
+            remove_before(ENTRY_CHUNKS, version + 1),
+            remove_before(CHECKPOINT_CHUNKS, version),
+        ];
+        let is_later = Compare::value(OLDEST, CompareOp::Less, digits(version));
+        self.send(Txn::new().when([is_later]).and_then(writes)).await.map(drop)
+    }
+}
+
+/// Padded, so that etcd's order of bytes is the order of numbers.
+fn digits(number: u64) -> String {
+    format!("{number:020}")
+}
+
+fn key(folder: &str, number: u64) -> String {
+    format!("{folder}/{}", digits(number))
+}
+
+fn parse(digits: &[u8]) -> Result<u64> {
+    str::from_utf8(digits).ok().and_then(|digits| digits.parse().ok()).ok_or_else(damaged)
+}
+
+fn version_in(found: &[KeyValue]) -> Result<u64> {
+    found.first().map_or(Ok(0), |found| parse(found.value()))
+}
+
+fn damaged() -> Error {
+    Error::transient("corrupt_catalog", "a key of the catalog is missing or damaged")
+}

@@ -1,0 +1,35 @@
+//! Where the log lives. A backend stores numbered records and one checkpoint, and knows nothing of
+//! what they mean. It must be linearizable, and have synced whatever it lets anyone read.
+
+pub mod embedded;
+pub mod etcd;
+
+use async_trait::async_trait;
+use ballpark_error::Result;
+
+/// The most entries that one read returns.
+const PAGE: usize = 256;
+
+#[async_trait]
+pub trait Log: Send + Sync {
+    /// What follows version `after`, all as of one instant during the call.
+    async fn read(&self, after: u64) -> Result<Tail>;
+
+    /// Adds the record if the log ends just before `version`, and otherwise does nothing. Only a read
+    /// tells which.
+    async fn append(&self, version: u64, record: &[u8]) -> Result<()>;
+
+    /// Puts the record in place of the entries up to `version`, unless a later checkpoint is there.
+    async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()>;
+}
+
+pub struct Tail {
+    /// The checkpoint's version, or 0.
+    pub oldest: u64,
+    /// The last entry's version, or 0.
+    pub end: u64,
+    /// Only for a reader that is behind it.
+    pub checkpoint: Option<Vec<u8>>,
+    /// The next entries, in order, with their versions.
+    pub entries: Vec<(u64, Vec<u8>)>,
+}

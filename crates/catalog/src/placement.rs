@@ -1,0 +1,192 @@
+//! Which workers a partition belongs on.
+//!
+//! Hashing alone is too lumpy for a few dozen partitions: the busiest of six workers would get a third
+//! more than its share, and every round waits for it. So the homes are part of the catalog's state, and
+//! are mended whenever the workers change, with three aims, in this order:
+//!
+//! 1. *Even.* No worker has two partitions more than another that could take one from it.
+//! 2. *Stable.* A copy moves only to fill a gap or to even out two workers.
+//! 3. *Spread.* Two workers share as few partitions as can be, so a lost worker's load falls on many.
+//!
+//! All of it is a pure function of the log, so every coordinator agrees.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Worker;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Placement {
+    /// Workers' names, by partition.
+    homes: Vec<Vec<String>>,
+    /// Worked out on first use: most placements of a starting cluster are never used.
+    #[serde(skip)]
+    rankings: OnceLock<Rankings>,
+}
+
+#[derive(Debug)]
+struct Rankings {
+    workers: Vec<Worker>,
+    /// By partition, indexes into `workers`.
+    order: Vec<Vec<usize>>,
+}
+
+impl Placement {
+    pub(crate) fn rebalanced(&self, partitions: u32, copies: u32, workers: &BTreeMap<String, Worker>) -> Self {
+        let mut deal = Deal::new(&self.homes, partitions as usize, workers);
+        deal.fill(copies as usize);
+        deal.even_out();
+        let names = |homes: &Vec<usize>| homes.iter().map(|&w| deal.workers[w].name.clone()).collect();
+        Self { homes: deal.homes.iter().map(names).collect(), rankings: OnceLock::new() }
+    }
+
+    /// Every worker that is not retiring: the partition's homes, then those to stand in for them.
+    pub(crate) fn ranking<'a>(
+        &'a self,
+        partition: u32,
+        workers: &BTreeMap<String, Worker>,
+    ) -> impl Iterator<Item = &'a Worker> + use<'a> {
+        let rankings = self.rankings.get_or_init(|| Deal::new(&self.homes, self.homes.len(), workers).rankings());
+        rankings.order.get(partition as usize).into_iter().flatten().map(|&w| &rankings.workers[w])
+    }
+}
+
+/// A placement being worked on, with workers and hosts as small numbers.
+struct Deal<'a> {
+    workers: Vec<&'a Worker>,
+    host: Vec<usize>,
+    hash: Vec<u64>,
+    homes: Vec<Vec<usize>>,
+    /// By worker, the partitions that it is a home of.
+    held: Vec<Vec<usize>>,
+}
+
+impl<'a> Deal<'a> {
+    /// Keeps as much of `before` as is still allowed.
+    fn new(before: &[Vec<String>], partitions: usize, workers: &'a BTreeMap<String, Worker>) -> Self {
+        let workers: Vec<_> = workers.values().filter(|worker| !worker.retiring).collect();
+        let mut hosts = HashMap::new();
+        let mut deal = Self {
+            host: workers.iter().enumerate().map(|(w, worker)| *hosts.entry(&worker.host).or_insert(w)).collect(),
+            hash: workers.iter().map(|worker| xxh3_64(worker.name.as_bytes())).collect(),
+            homes: vec![Vec::new(); partitions],
+            held: vec![Vec::new(); workers.len()],
+            workers,
+        };
+        for (partition, names) in before.iter().enumerate() {
+            for name in names {
+                match deal.workers.binary_search_by_key(&name, |worker| &worker.name) {
+                    Ok(w) if deal.fits(partition, w, None) => deal.add(partition, w),
+                    _ => {}
+                }
+            }
+        }
+        deal
+    }
+
+    fn add(&mut self, partition: usize, w: usize) {
+        self.homes[partition].push(w);
+        self.held[w].push(partition);
+    }
+
+    fn remove(&mut self, partition: usize, w: usize) {
+        self.homes[partition].retain(|&home| home != w);
+        self.held[w].retain(|&held| held != partition);
+    }
+
+    fn others(&self, partition: usize, leaving: Option<usize>) -> impl Iterator<Item = usize> {
+        self.homes[partition].iter().copied().filter(move |&home| Some(home) != leaving)
+    }
+
+    fn fits(&self, partition: usize, w: usize, leaving: Option<usize>) -> bool {
+        self.others(partition, leaving).all(|home| self.host[home] != self.host[w])
+    }
+
+    /// How many partitions `w` already shares with the partition's other homes.
+    fn overlap(&self, partition: usize, w: usize, leaving: Option<usize>) -> isize {
+        let shared = |home| self.held[w].iter().filter(|&&held| self.homes[held].contains(&home)).count();
+        self.others(partition, leaving).map(shared).sum::<usize>() as isize
+    }
+
+    /// Breaks ties differently for each partition.
+    fn lot(&self, partition: usize, w: usize) -> u64 {
+        xxh3_64_with_seed(&(partition as u64).to_le_bytes(), self.hash[w])
+    }
+
+    fn fill(&mut self, copies: usize) {
+        for partition in 0..self.homes.len() {
+            while self.homes[partition].len() < copies {
+                let fitting = (0..self.workers.len()).filter(|&w| self.fits(partition, w, None));
+                let cost = |&w: &usize| (self.held[w].len(), self.overlap(partition, w, None), self.lot(partition, w));
+                let Some(w) = fitting.min_by_key(cost) else { break };
+                self.add(partition, w);
+            }
+        }
+    }
+
+    /// Moves one copy at a time to the emptiest worker. Each move lowers the sum of squared loads, so it ends.
+    fn even_out(&mut self) {
+        let mut stuck = HashSet::new();
+        let takers = 0..self.workers.len();
+        while let Some(taker) = takers.clone().filter(|w| !stuck.contains(w)).min_by_key(|&w| self.held[w].len()) {
+            let most = self.held.iter().map(Vec::len).max().unwrap_or(0);
+            if most < self.held[taker].len() + 2 {
+                return;
+            }
+            if let Some((partition, giver)) = self.best_gift(taker) {
+                self.remove(partition, giver);
+                self.add(partition, taker);
+            } else {
+                stuck.insert(taker);
+            }
+        }
+    }
+
+    /// The partition that `taker` should get, and from whom: the fullest worker that has one that fits.
+    fn best_gift(&self, taker: usize) -> Option<(usize, usize)> {
+        let mut givers: Vec<_> =
+            (0..self.workers.len()).filter(|&w| self.held[w].len() >= self.held[taker].len() + 2).collect();
+        givers.sort_by_key(|&w| Reverse(self.held[w].len()));
+        givers.chunk_by(|&a, &b| self.held[a].len() == self.held[b].len()).find_map(|equals| {
+            let gifts = equals.iter().flat_map(|&giver| self.held[giver].iter().map(move |&held| (held, giver)));
+            gifts.filter(|&(partition, giver)| self.fits(partition, taker, Some(giver))).min_by_key(
+                |&(partition, giver)| {
+                    let overlap = |w| self.overlap(partition, w, Some(giver));
+                    (overlap(taker) - overlap(giver), self.lot(partition, taker), giver)
+                },
+            )
+        })
+    }
+
+    /// Orders each partition's workers. Homes take turns at being first. The first stand-in is the one
+    /// that stands in least for these homes, so that one worker's absence is shared evenly.
+    fn rankings(self) -> Rankings {
+        let mut firsts = vec![0; self.workers.len()];
+        let mut unranked: Vec<_> = self.held.iter().map(Vec::len).collect();
+        let mut stands_in: HashMap<(usize, usize), usize> = HashMap::new();
+        let mut order = Vec::new();
+        for (partition, homes) in self.homes.iter().enumerate() {
+            let mut ranking = homes.clone();
+            // Among those that were first least often, the one with the fewest chances left.
+            ranking.sort_by_key(|&w| (firsts[w], unranked[w], self.lot(partition, w)));
+            ranking.first().inspect(|&&first| firsts[first] += 1);
+            homes.iter().for_each(|&w| unranked[w] -= 1);
+
+            let mut rest: Vec<_> = (0..self.workers.len()).filter(|w| !homes.contains(w)).collect();
+            rest.sort_by_cached_key(|&w| {
+                let duty: usize = homes.iter().filter_map(|&home| stands_in.get(&(home, w))).sum();
+                (!self.fits(partition, w, None), duty, self.lot(partition, w))
+            });
+            if let Some(&spare) = rest.first() {
+                homes.iter().for_each(|&home| *stands_in.entry((home, spare)).or_default() += 1);
+            }
+            ranking.extend(rest);
+            order.push(ranking);
+        }
+        Rankings { workers: self.workers.into_iter().cloned().collect(), order }
+    }
+}

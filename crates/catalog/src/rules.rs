@@ -1,0 +1,136 @@
+//! When a change may enter the log. These are the promises that do not depend on anyone's good timing:
+//! each is checked against the very snapshot that the change lands on.
+
+use std::collections::{HashMap, HashSet};
+
+use ballpark_error::{Error, Result};
+use ballpark_storage::SegmentId;
+
+use crate::history::History;
+use crate::{Change, Definition, HolderChange, Placed, Snapshot, Worker};
+
+pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
+    let now = history.latest().as_ref();
+    match change {
+        Change::Found { .. } if now.version > 0 => Err(Error::user("founded", "the cluster already exists")),
+        Change::CreateTable(Definition { name, .. }) if now.tables.contains_key(name) => {
+            Err(Error::user("table_exists", format!("table {name} already exists")))
+        }
+        Change::DropTable { name } => now.table(name).map(drop),
+        Change::Load { table, table_id, load_id, begun, segments } => {
+            if let Some(id) = load_id.as_ref().filter(|id| history.receipt(&table.name, id).is_some()) {
+                return Err(Error::user("repeated_load", format!("load {id} is already in {}", table.name)));
+            }
+            same_table(now, table, *table_id)?;
+            not_swept(now, *begun)?;
+            durable(now, segments)
+        }
+        Change::Replace { table_id, begun, removed, added } => {
+            same_rows(now, *table_id, removed, added)?;
+            not_swept(now, *begun)?;
+            durable(now, added)
+        }
+        Change::Holders { begun, changes } => {
+            not_swept(now, *begun)?;
+            moves_lose_nothing(now, changes)
+        }
+        Change::Sweep { horizon } if *horizon > now.version + 1 => {
+            Err(Error::bug(format!("a sweep's horizon, {horizon}, lies in the future")))
+        }
+        Change::Retire { worker } => can_retire(now, named(now, worker)?),
+        Change::Remove { worker } => can_remove(now, named(now, worker)?),
+        Change::Found { .. }
+        | Change::CreateTable(_)
+        | Change::Sweep { .. }
+        | Change::Join(_)
+        | Change::Coordinator { .. } => Ok(()),
+    }
+}
+
+fn same_table(now: &Snapshot, wanted: &Definition, id: Option<u64>) -> Result<()> {
+    let refusal = |what| {
+        let name = &wanted.name;
+        Err(Error::user("table_changed", format!("table {name} was {what} during the load; nothing was loaded")))
+    };
+    match now.tables.get(&wanted.name) {
+        table if id.is_some() && table.map(|table| table.id) != id => refusal("dropped"),
+        Some(table) if table.definition() != *wanted => refusal("created with other columns or keys"),
+        _ => Ok(()),
+    }
+}
+
+fn not_swept(now: &Snapshot, begun: u64) -> Result<()> {
+    if begun < now.horizon {
+        return Err(Error::transient("swept", "it took so long that its files were taken for orphans; try again"));
+    }
+    Ok(())
+}
+
+fn durable(now: &Snapshot, segments: &[Placed]) -> Result<()> {
+    let needed = now.hosts_needed();
+    for Placed { info, copies } in segments {
+        let hosts = count_hosts(now.standing(copies));
+        if hosts < needed {
+            let message = format!("segment {} is on {hosts} of the {needed} hosts it needs; try again", info.id);
+            return Err(Error::transient("too_few_copies", message));
+        }
+    }
+    Ok(())
+}
+
+fn same_rows(now: &Snapshot, table_id: u64, removed: &[SegmentId], added: &[Placed]) -> Result<()> {
+    let removed: HashSet<_> = removed.iter().collect();
+    let table = now.tables.values().find(|table| table.id == table_id);
+    let segments = table.iter().flat_map(|table| &table.segments);
+    let found: Vec<_> = segments.filter(|stored| removed.contains(&stored.info.id)).collect();
+    if table.is_none() || found.len() < removed.len() {
+        return Err(Error::transient("conflict", "some of the segments to replace are already gone"));
+    }
+    let before: u64 = found.iter().map(|stored| stored.info.rows).sum();
+    let after: u64 = added.iter().map(|placed| placed.info.rows).sum();
+    if before != after {
+        return Err(Error::bug(format!("segments of {before} rows were to be replaced by {after} rows")));
+    }
+    Ok(())
+}
+
+/// A loss is a fact, and is always recorded. A move is a choice, made on a view that may have aged: it
+/// is refused if by now it would leave the segment on too few hosts.
+fn moves_lose_nothing(now: &Snapshot, changes: &[HolderChange]) -> Result<()> {
+    let is_move = |change: &&HolderChange| !change.gained.is_empty() && !change.lost.is_empty();
+    let moves: HashMap<_, _> = changes.iter().filter(is_move).map(|change| (change.segment, change)).collect();
+    let hosts = |names: &[String]| count_hosts(names.iter().filter_map(|name| now.workers.get(name)));
+    for stored in now.segments() {
+        let Some(change) = moves.get(&stored.info.id) else { continue };
+        if hosts(&now.holders_after(stored, change)) < hosts(&stored.holders).min(now.hosts_needed()) {
+            let message = format!("moving segment {} would leave it on too few hosts", stored.info.id);
+            return Err(Error::transient("conflict", message));
+        }
+    }
+    Ok(())
+}
+
+fn can_retire(now: &Snapshot, worker: &Worker) -> Result<()> {
+    let staying = now.workers.values().filter(|other| !other.retiring && other.name != worker.name);
+    if count_hosts(staying) < now.hosts_needed() {
+        let message = format!("without {} too few hosts would be left; add a worker first", worker.name);
+        return Err(Error::user("too_few_hosts", message));
+    }
+    Ok(())
+}
+
+fn can_remove(now: &Snapshot, worker: &Worker) -> Result<()> {
+    if !worker.retiring || now.segments().any(|stored| stored.holders.contains(&worker.name)) {
+        return Err(Error::transient("conflict", format!("{} has not finished retiring", worker.name)));
+    }
+    Ok(())
+}
+
+fn named<'a>(now: &'a Snapshot, name: &str) -> Result<&'a Worker> {
+    let unknown = || Error::user("unknown_worker", format!("there is no worker {name}; see `ballpark status`"));
+    now.workers.get(name).ok_or_else(unknown)
+}
+
+fn count_hosts<'a>(workers: impl Iterator<Item = &'a Worker>) -> usize {
+    workers.map(|worker| &worker.host).collect::<HashSet<_>>().len()
+}

@@ -1,0 +1,134 @@
+//! What is true at one version of the catalog. A snapshot never changes, and shares with its
+//! neighbours whatever did not change between them.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use arrow_schema::SchemaRef;
+use ballpark_error::{Error, Result};
+use ballpark_storage::{DiskId, SegmentInfo};
+use serde::{Deserialize, Serialize};
+
+use crate::placement::Placement;
+use crate::{Definition, Holder};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub version: u64,
+    /// A power of two, fixed for the life of the cluster.
+    pub partitions: u32,
+    /// How many copies of each segment to aim for.
+    pub copies: u32,
+    pub tables: BTreeMap<String, Arc<Table>>,
+    pub workers: Arc<BTreeMap<String, Worker>>,
+    /// Each coordinator's name, and the address at which other nodes reach it.
+    pub coordinators: Arc<BTreeMap<String, String>>,
+    /// Changes begun before this version can no longer commit: their files may have been removed.
+    pub horizon: u64,
+    pub placement: Arc<Placement>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Table {
+    /// The version that created it. A table made again under the same name has another id.
+    pub id: u64,
+    pub name: String,
+    pub schema: SchemaRef,
+    pub shard_key: Option<usize>,
+    pub time_column: Option<usize>,
+    pub segments: Vec<Arc<Stored>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stored {
+    pub info: SegmentInfo,
+    /// The names of the workers that have it on disk.
+    pub holders: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Worker {
+    pub name: String,
+    /// The machine. Copies on one host count as one.
+    pub host: String,
+    pub address: String,
+    pub disk: DiskId,
+    /// The version at which it last started. Set by the catalog.
+    pub joined: u64,
+    /// Set by the catalog.
+    pub retiring: bool,
+}
+
+impl Snapshot {
+    pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
+        self.tables.get(name).ok_or_else(|| {
+            let likeness = |known: &str| strsim::jaro_winkler(&known.to_lowercase(), &name.to_lowercase());
+            let nearest = self.tables.keys().max_by(|a, b| likeness(a).total_cmp(&likeness(b)));
+            let advice = match nearest.filter(|known| likeness(known) > 0.8) {
+                Some(known) => format!("did you mean {known}?"),
+                None => "SHOW TABLES lists the tables".into(),
+            };
+            Error::user("unknown_table", format!("there is no table {name}; {advice}"))
+        })
+    }
+
+    /// Every segment of every table.
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<Stored>> {
+        self.tables.values().flat_map(|table| &table.segments)
+    }
+
+    /// One worker of each host, best first. The first `copies` are where the partition belongs.
+    pub fn homes(&self, partition: u32) -> Vec<&Worker> {
+        self.on_distinct_hosts(partition, |_| true).collect()
+    }
+
+    /// Where the partition's copies belong while only the `available` workers can take them: at most
+    /// `copies` workers, on distinct hosts.
+    pub fn homes_among(&self, partition: u32, available: impl Fn(&Worker) -> bool) -> Vec<&Worker> {
+        self.on_distinct_hosts(partition, available).take(self.copies as usize).collect()
+    }
+
+    fn on_distinct_hosts(
+        &self,
+        partition: u32,
+        available: impl Fn(&Worker) -> bool,
+    ) -> impl Iterator<Item = &Worker> {
+        let mut hosts = HashSet::new();
+        let ranking = self.placement.ranking(partition, &self.workers);
+        ranking.filter(move |worker| available(worker) && hosts.insert(&worker.host))
+    }
+
+    /// On how many hosts a segment must be before it is acknowledged: two, unless the cluster has only
+    /// one host or was told to keep one copy. Hosts that are down count.
+    pub fn hosts_needed(&self) -> usize {
+        let first = self.workers.values().next().map(|worker| &worker.host);
+        let several = self.workers.values().any(|worker| Some(&worker.host) != first);
+        if several && self.copies > 1 { 2 } else { 1 }
+    }
+
+    /// The workers that still have the disks to which these copies were written.
+    pub(crate) fn standing(&self, copies: &[Holder]) -> impl Iterator<Item = &Worker> {
+        copies.iter().filter_map(|copy| self.workers.get(&copy.worker).filter(|worker| worker.disk == copy.disk))
+    }
+}
+
+impl Table {
+    pub fn new(id: u64, Definition { name, schema, shard_key, time_column }: Definition) -> Self {
+        Self { id, name, schema, shard_key, time_column, segments: Vec::new() }
+    }
+
+    pub fn definition(&self) -> Definition {
+        let (name, schema) = (self.name.clone(), self.schema.clone());
+        Definition { name, schema, shard_key: self.shard_key, time_column: self.time_column }
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.segments.iter().map(|stored| stored.info.rows).sum()
+    }
+}
+
+impl Worker {
+    pub fn holder(&self) -> Holder {
+        Holder { worker: self.name.clone(), disk: self.disk }
+    }
+}
