@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
-use ballpark_storage::{DiskId, SegmentId, SegmentInfo};
+use ballpark_storage::{SegmentId, SegmentInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::{Snapshot, Stored, Table, Worker};
@@ -57,7 +57,7 @@ pub struct Placed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
     pub worker: String,
-    pub disk: DiskId,
+    pub disk: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_storage::{DiskId, SegmentInfo};
+use ballpark_storage::{SegmentInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
@@ -52,7 +52,7 @@ pub struct Worker {
     /// The machine. Copies on one host count as one.
     pub host: String,
     pub address: String,
-    pub disk: DiskId,
+    pub disk: String,
     /// The version at which it last started. Set by the catalog.
     pub joined: u64,
     /// Set by the catalog.
@@ -129,6 +129,6 @@ impl Table {
 
 impl Worker {
     pub fn holder(&self) -> Holder {
-        Holder { worker: self.name.clone(), disk: self.disk }
+        Holder { worker: self.name.clone(), disk: self.disk.clone() }
     }
 }
