@@ -45,14 +45,20 @@ impl Catalog {
     /// Reads the catalog, and founds the cluster if it is empty.
     pub async fn open(backend: &Backend, Settings { partitions, copies }: Settings) -> Result<Self> {
         if !partitions.is_power_of_two() || copies == 0 {
-            return Err(Error::user("bad_settings", "partitions must be a power of two, and copies at least 1"));
+            return Err(Error::user(
+                "bad_settings",
+                "partitions must be a power of two, and copies at least 1",
+            ));
         }
         let log: Box<dyn Log> = match backend {
             Backend::Embedded(path) => Box::new(Embedded::open(path)?),
             Backend::Etcd(access) => Box::new(Etcd::connect(access).await?),
         };
         let catalog = Self::over(log);
-        match catalog.commit(Change::Found { cluster: rand::random(), secret: rand::random(), partitions, copies }).await {
+        match catalog
+            .commit(Change::Found { cluster: rand::random(), secret: rand::random(), partitions, copies })
+            .await
+        {
             Err(error) if error.code != "founded" => Err(error),
             _ => Ok(catalog),
         }
@@ -70,7 +76,10 @@ impl Catalog {
             let after = self.known().version;
             let tail = self.log.read(after).await?;
             if tail.end < after {
-                let message = format!("the catalog has gone back from version {after} to {}; see the runbook", tail.end);
+                let message = format!(
+                    "the catalog has gone back from version {after} to {}; see the runbook",
+                    tail.end
+                );
                 return Err(Error::transient("catalog_rolled_back", message));
             }
             let snapshot = self.absorb(&tail)?;
@@ -78,7 +87,10 @@ impl Catalog {
                 return Ok(snapshot);
             }
             if snapshot.version == after {
-                return Err(Error::transient("corrupt_catalog", format!("the catalog has no entry after {after}")));
+                return Err(Error::transient(
+                    "corrupt_catalog",
+                    format!("the catalog has no entry after {after}"),
+                ));
             }
         }
     }
@@ -108,7 +120,9 @@ impl Catalog {
         if version > self.known().version {
             self.latest().await?;
         }
-        let gone = || Error::user("snapshot_gone", format!("snapshot {version} is no longer kept; run the query again"));
+        let gone = || {
+            Error::user("snapshot_gone", format!("snapshot {version} is no longer kept; run the query again"))
+        };
         self.history.lock().at(version).ok_or_else(gone)
     }
 
@@ -148,7 +162,9 @@ impl Catalog {
                 Err(error) => Some(error),
             };
             if began.elapsed() > SETTLE_WITHIN {
-                return Err(outcome_unknown(&trouble.map_or("it was not taken".into(), |error| error.message)));
+                return Err(outcome_unknown(
+                    &trouble.map_or("it was not taken".into(), |error| error.message),
+                ));
             }
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
@@ -166,7 +182,9 @@ impl Catalog {
 
     /// Folds into a checkpoint the versions that stopped being the latest more than `age` ago.
     pub async fn forget_older_than(&self, age: Duration) -> Result<()> {
-        let Some(checkpoint) = self.history.lock().checkpoint_at(SystemTime::now() - age) else { return Ok(()) };
+        let Some(checkpoint) = self.history.lock().checkpoint_at(SystemTime::now() - age) else {
+            return Ok(());
+        };
         self.log.checkpoint(checkpoint.0.version, &encode(&checkpoint)?).await?;
         self.latest().await.map(drop)
     }

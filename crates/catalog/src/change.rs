@@ -15,27 +15,57 @@ use crate::{Snapshot, Stored, Table, Worker};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     /// The first entry of every log.
-    Found { cluster: u128, secret: [u8; 32], partitions: u32, copies: u32 },
+    Found {
+        cluster: u128,
+        secret: [u8; 32],
+        partitions: u32,
+        copies: u32,
+    },
     CreateTable(Definition),
-    DropTable { name: String },
+    DropTable {
+        name: String,
+    },
     /// Appends segments, and creates the table if there is none. `table_id` names the table that the
     /// load began with, if there was one. A `load_id` that the table has seen is refused with the code
     /// `repeated_load`.
-    Load { table: Definition, table_id: Option<u64>, load_id: Option<String>, begun: u64, segments: Vec<Placed> },
+    Load {
+        table: Definition,
+        table_id: Option<u64>,
+        load_id: Option<String>,
+        begun: u64,
+        segments: Vec<Placed>,
+    },
     /// Swaps segments for others with the same rows.
-    Replace { table_id: u64, begun: u64, removed: Vec<SegmentId>, added: Vec<Placed> },
+    Replace {
+        table_id: u64,
+        begun: u64,
+        removed: Vec<SegmentId>,
+        added: Vec<Placed>,
+    },
     /// Records copies made and lost. Segments that have left the catalog are skipped.
-    Holders { begun: u64, changes: Vec<HolderChange> },
+    Holders {
+        begun: u64,
+        changes: Vec<HolderChange>,
+    },
     /// The fence before files are removed: no change begun before `horizon` commits after this one.
-    Sweep { horizon: u64 },
+    Sweep {
+        horizon: u64,
+    },
     /// Workers that have started. One that comes with another disk, or on another host, holds nothing.
     Join(Vec<Worker>),
     /// The worker stops being anyone's home, and keeps serving what it holds.
-    Retire { worker: String },
+    Retire {
+        worker: String,
+    },
     /// Forgets a retiring worker that holds nothing.
-    Remove { worker: String },
+    Remove {
+        worker: String,
+    },
     /// A coordinator has started, and other nodes reach it at `address`.
-    Coordinator { name: String, address: String },
+    Coordinator {
+        name: String,
+        address: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,7 +113,9 @@ impl Snapshot {
     pub(crate) fn apply(&mut self, change: &Change) {
         self.version += 1;
         match change {
-            Change::Found { partitions, copies, .. } => (self.partitions, self.copies) = (*partitions, *copies),
+            Change::Found { partitions, copies, .. } => {
+                (self.partitions, self.copies) = (*partitions, *copies)
+            }
             Change::CreateTable(table) => self.add_segments(table, &[]),
             Change::DropTable { name } => drop(self.tables.remove(name)),
             Change::Load { table, segments, .. } => self.add_segments(table, segments),

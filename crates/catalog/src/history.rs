@@ -96,9 +96,12 @@ impl History {
         Arc::make_mut(&mut self.latest).apply(&entry.change);
         let Snapshot { version, tables, .. } = self.latest.as_ref();
         match &entry.change {
-            Change::Found { cluster, secret, .. } => (self.lasting.cluster, self.lasting.secret) = (*cluster, *secret),
+            Change::Found { cluster, secret, .. } => {
+                (self.lasting.cluster, self.lasting.secret) = (*cluster, *secret)
+            }
             Change::Load { table, load_id: Some(id), segments, .. } => {
-                let receipt = Receipt { rows: segments.iter().map(|placed| placed.info.rows).sum(), version: *version };
+                let receipt =
+                    Receipt { rows: segments.iter().map(|placed| placed.info.rows).sum(), version: *version };
                 self.lasting.receipts.insert((tables[&table.name].id, xxh3_128(id.as_bytes())), receipt);
             }
             Change::DropTable { .. } => {
@@ -162,11 +165,15 @@ fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
     let (format, rest) = record.split_first_chunk().ok_or_else(corrupt)?;
     let (checksum, body) = rest.split_first_chunk().ok_or_else(corrupt)?;
     match u32::from_le_bytes(*format) {
-        FORMAT if xxh3_64(body) == u64::from_le_bytes(*checksum) => postcard::from_bytes(body).map_err(Error::bug),
+        FORMAT if xxh3_64(body) == u64::from_le_bytes(*checksum) => {
+            postcard::from_bytes(body).map_err(Error::bug)
+        }
         FORMAT => Err(corrupt()),
         other => Err(Error::user(
             "format_mismatch",
-            format!("the catalog is in format {other} and this Ballpark reads {FORMAT}; run the release that wrote it"),
+            format!(
+                "the catalog is in format {other} and this Ballpark reads {FORMAT}; run the release that wrote it"
+            ),
         )),
     }
 }

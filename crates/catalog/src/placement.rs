@@ -36,7 +36,12 @@ struct Rankings {
 }
 
 impl Placement {
-    pub(crate) fn rebalanced(&self, partitions: u32, copies: u32, workers: &BTreeMap<String, Worker>) -> Self {
+    pub(crate) fn rebalanced(
+        &self,
+        partitions: u32,
+        copies: u32,
+        workers: &BTreeMap<String, Worker>,
+    ) -> Self {
         let mut deal = Deal::new(&self.homes, partitions as usize, workers);
         deal.fill(copies as usize);
         deal.even_out();
@@ -50,7 +55,8 @@ impl Placement {
         partition: u32,
         workers: &BTreeMap<String, Worker>,
     ) -> impl Iterator<Item = &'a Worker> + use<'a> {
-        let rankings = self.rankings.get_or_init(|| Deal::new(&self.homes, self.homes.len(), workers).rankings());
+        let rankings =
+            self.rankings.get_or_init(|| Deal::new(&self.homes, self.homes.len(), workers).rankings());
         rankings.order.get(partition as usize).into_iter().flatten().map(|&w| &rankings.workers[w])
     }
 }
@@ -71,7 +77,11 @@ impl<'a> Deal<'a> {
         let workers: Vec<_> = workers.values().filter(|worker| !worker.retiring).collect();
         let mut hosts = HashMap::new();
         let mut deal = Self {
-            host: workers.iter().enumerate().map(|(w, worker)| *hosts.entry(&worker.host).or_insert(w)).collect(),
+            host: workers
+                .iter()
+                .enumerate()
+                .map(|(w, worker)| *hosts.entry(&worker.host).or_insert(w))
+                .collect(),
             hash: workers.iter().map(|worker| xxh3_64(worker.name.as_bytes())).collect(),
             homes: vec![Vec::new(); partitions],
             held: vec![Vec::new(); workers.len()],
@@ -121,7 +131,9 @@ impl<'a> Deal<'a> {
         for partition in 0..self.homes.len() {
             while self.homes[partition].len() < copies {
                 let fitting = (0..self.workers.len()).filter(|&w| self.fits(partition, w, None));
-                let cost = |&w: &usize| (self.held[w].len(), self.overlap(partition, w, None), self.lot(partition, w));
+                let cost = |&w: &usize| {
+                    (self.held[w].len(), self.overlap(partition, w, None), self.lot(partition, w))
+                };
                 let Some(w) = fitting.min_by_key(cost) else { break };
                 self.add(partition, w);
             }
@@ -132,7 +144,9 @@ impl<'a> Deal<'a> {
     fn even_out(&mut self) {
         let mut stuck = HashSet::new();
         let takers = 0..self.workers.len();
-        while let Some(taker) = takers.clone().filter(|w| !stuck.contains(w)).min_by_key(|&w| self.held[w].len()) {
+        while let Some(taker) =
+            takers.clone().filter(|w| !stuck.contains(w)).min_by_key(|&w| self.held[w].len())
+        {
             let most = self.held.iter().map(Vec::len).max().unwrap_or(0);
             if most < self.held[taker].len() + 2 {
                 return;
@@ -152,7 +166,8 @@ impl<'a> Deal<'a> {
             (0..self.workers.len()).filter(|&w| self.held[w].len() >= self.held[taker].len() + 2).collect();
         givers.sort_by_key(|&w| Reverse(self.held[w].len()));
         givers.chunk_by(|&a, &b| self.held[a].len() == self.held[b].len()).find_map(|equals| {
-            let gifts = equals.iter().flat_map(|&giver| self.held[giver].iter().map(move |&held| (held, giver)));
+            let gifts =
+                equals.iter().flat_map(|&giver| self.held[giver].iter().map(move |&held| (held, giver)));
             gifts.filter(|&(partition, giver)| self.fits(partition, taker, Some(giver))).min_by_key(
                 |&(partition, giver)| {
                     let overlap = |w| self.overlap(partition, w, Some(giver));

@@ -50,7 +50,10 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
 fn same_table(now: &Snapshot, wanted: &Definition, id: Option<u64>) -> Result<()> {
     let refusal = |what| {
         let name = &wanted.name;
-        Err(Error::user("table_changed", format!("table {name} was {what} during the load; nothing was loaded")))
+        Err(Error::user(
+            "table_changed",
+            format!("table {name} was {what} during the load; nothing was loaded"),
+        ))
     };
     match now.tables.get(&wanted.name) {
         table if id.is_some() && table.map(|table| table.id) != id => refusal("dropped"),
@@ -61,7 +64,10 @@ fn same_table(now: &Snapshot, wanted: &Definition, id: Option<u64>) -> Result<()
 
 fn not_swept(now: &Snapshot, begun: u64) -> Result<()> {
     if begun < now.horizon {
-        return Err(Error::transient("swept", "it took so long that its files were taken for orphans; try again"));
+        return Err(Error::transient(
+            "swept",
+            "it took so long that its files were taken for orphans; try again",
+        ));
     }
     Ok(())
 }
@@ -71,7 +77,8 @@ fn durable(now: &Snapshot, segments: &[Placed]) -> Result<()> {
     for Placed { info, copies } in segments {
         let hosts = count_hosts(now.standing(copies));
         if hosts < needed {
-            let message = format!("segment {} is on {hosts} of the {needed} hosts it needs; try again", info.id);
+            let message =
+                format!("segment {} is on {hosts} of the {needed} hosts it needs; try again", info.id);
             return Err(Error::transient("too_few_copies", message));
         }
     }
@@ -98,7 +105,8 @@ fn same_rows(now: &Snapshot, table_id: u64, removed: &[SegmentId], added: &[Plac
 /// is refused if by now it would leave the segment on too few hosts.
 fn moves_lose_nothing(now: &Snapshot, changes: &[HolderChange]) -> Result<()> {
     let is_move = |change: &&HolderChange| !change.gained.is_empty() && !change.lost.is_empty();
-    let moves: HashMap<_, _> = changes.iter().filter(is_move).map(|change| (change.segment, change)).collect();
+    let moves: HashMap<_, _> =
+        changes.iter().filter(is_move).map(|change| (change.segment, change)).collect();
     let hosts = |names: &[String]| count_hosts(names.iter().filter_map(|name| now.workers.get(name)));
     for stored in now.segments() {
         let Some(change) = moves.get(&stored.info.id) else { continue };
@@ -127,7 +135,8 @@ fn can_remove(now: &Snapshot, worker: &Worker) -> Result<()> {
 }
 
 fn named<'a>(now: &'a Snapshot, name: &str) -> Result<&'a Worker> {
-    let unknown = || Error::user("unknown_worker", format!("there is no worker {name}; see `ballpark status`"));
+    let unknown =
+        || Error::user("unknown_worker", format!("there is no worker {name}; see `ballpark status`"));
     now.workers.get(name).ok_or_else(unknown)
 }
 

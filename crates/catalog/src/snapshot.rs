@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_storage::{SegmentInfo};
+use ballpark_storage::SegmentInfo;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
@@ -108,7 +108,9 @@ impl Snapshot {
 
     /// The workers that still have the disks to which these copies were written.
     pub(crate) fn standing(&self, copies: &[Holder]) -> impl Iterator<Item = &Worker> {
-        copies.iter().filter_map(|copy| self.workers.get(&copy.worker).filter(|worker| worker.disk == copy.disk))
+        copies
+            .iter()
+            .filter_map(|copy| self.workers.get(&copy.worker).filter(|worker| worker.disk == copy.disk))
     }
 }
 

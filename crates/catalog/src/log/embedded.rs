@@ -31,7 +31,9 @@ impl Embedded {
         let connect = || {
             let connection = Connection::open(&path)?;
             connection.busy_timeout(Duration::from_secs(5))?;
-            connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON")?;
+            connection.execute_batch(
+                "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON",
+            )?;
             connection.execute_batch(SCHEMA)?;
             Ok(Arc::new(Mutex::new(connection)))
         };
@@ -51,8 +53,12 @@ impl Log for Embedded {
             let read_checkpoint = || db.query_row("SELECT record FROM checkpoint", [], |row| row.get(0));
             let checkpoint = (after < oldest).then(read_checkpoint).transpose()?;
             let entries = db
-                .prepare_cached("SELECT version, record FROM entries WHERE version > ? ORDER BY version LIMIT ?")?
-                .query_map([after as i64, PAGE as i64], |row| Ok((row.get::<_, i64>(0)? as u64, row.get(1)?)))?
+                .prepare_cached(
+                    "SELECT version, record FROM entries WHERE version > ? ORDER BY version LIMIT ?",
+                )?
+                .query_map([after as i64, PAGE as i64], |row| {
+                    Ok((row.get::<_, i64>(0)? as u64, row.get(1)?))
+                })?
                 .collect::<rusqlite::Result<_>>()?;
             Ok(Tail { oldest, end, checkpoint, entries })
         })

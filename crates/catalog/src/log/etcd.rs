@@ -103,7 +103,8 @@ impl Etcd {
                 let member = (first + sent) % self.members.len();
                 let (mut client, transaction) = (self.members[member].clone(), transaction.clone());
                 attempts.push(async move { (member, client.txn(transaction).await) });
-                (next_at, patience, sent) = (Instant::now() + patience, LONGEST_HEDGE.min(patience * 2), sent + 1);
+                (next_at, patience, sent) =
+                    (Instant::now() + patience, LONGEST_HEDGE.min(patience * 2), sent + 1);
             }
             tokio::select! {
                 Some((member, reply)) = attempts.next() => match reply {
@@ -121,7 +122,8 @@ impl Etcd {
                 () = sleep_until(next_at) => {}
             }
         }
-        let message = format!("the catalog has no quorum that this coordinator can reach ({trouble}); try again");
+        let message =
+            format!("the catalog has no quorum that this coordinator can reach ({trouble}); try again");
         Err(Error::transient("catalog_unavailable", message))
     }
 
@@ -167,10 +169,13 @@ impl Etcd {
     async fn try_read(&self, after: u64) -> Result<Option<Tail>> {
         let page = GetOptions::new().with_range(key(ENTRIES, u64::MAX)).with_limit(PAGE as i64);
         let entries = TxnOp::get(key(ENTRIES, after + 1), Some(page));
-        let [oldest, end, values] = self.get([TxnOp::get(OLDEST, None), TxnOp::get(END, None), entries]).await?;
-        let mut tail = Tail { oldest: version_in(&oldest)?, end: version_in(&end)?, checkpoint: None, entries: vec![] };
+        let [oldest, end, values] =
+            self.get([TxnOp::get(OLDEST, None), TxnOp::get(END, None), entries]).await?;
+        let mut tail =
+            Tail { oldest: version_in(&oldest)?, end: version_in(&end)?, checkpoint: None, entries: vec![] };
         if after < tail.oldest {
-            let [oldest, checkpoint] = self.get([TxnOp::get(OLDEST, None), TxnOp::get(CHECKPOINT, None)]).await?;
+            let [oldest, checkpoint] =
+                self.get([TxnOp::get(OLDEST, None), TxnOp::get(CHECKPOINT, None)]).await?;
             tail.checkpoint = self.unpack(checkpoint.first().ok_or_else(damaged)?).await?;
             if tail.checkpoint.is_none() || version_in(&oldest)? != tail.oldest {
                 return Ok(None);
@@ -197,7 +202,8 @@ impl Log for Etcd {
 
     async fn append(&self, version: u64, record: &[u8]) -> Result<()> {
         let value = self.pack(ENTRY_CHUNKS, version, record).await?;
-        let mut writes = vec![TxnOp::put(key(ENTRIES, version), value, None), TxnOp::put(END, digits(version), None)];
+        let mut writes =
+            vec![TxnOp::put(key(ENTRIES, version), value, None), TxnOp::put(END, digits(version), None)];
         let ends_before = if version == 1 {
             writes.push(TxnOp::put(OLDEST, digits(0), None));
             Compare::version(END, CompareOp::Equal, 0)

@@ -1,0 +1,104 @@
+//! A coordinator: the node that clients talk to, and the only kind that talks to the catalog.
+//!
+//! It keeps nothing that matters. Any coordinator can take any load, query or cancel, and one that is
+//! lost is replaced by starting another.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_catalog::{Backend, Catalog, Change, Settings};
+use ballpark_error::Result;
+use ballpark_transport::{Credentials, Peers, Router};
+use tokio::net::TcpListener;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::membership;
+
+/// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
+const FOLLOW_EVERY: Duration = Duration::from_millis(250);
+
+pub struct CoordinatorOptions {
+    pub name: String,
+    /// Where other nodes reach this one.
+    pub address: String,
+    pub dir: PathBuf,
+    pub backend: Backend,
+    pub settings: Settings,
+    pub history: Duration,
+}
+
+pub struct Coordinator {
+    pub name: String,
+    pub address: String,
+    /// For files that need not outlive the process.
+    pub dir: PathBuf,
+    pub catalog: Catalog,
+    pub peers: Peers,
+    /// Shared by all coordinators, to sign what a client carries from one to another.
+    pub(crate) secret: [u8; 32],
+    /// How long a snapshot, and so its files, can still be read after a later one has been committed.
+    history: Duration,
+    pub(crate) arrivals: membership::Arrivals,
+}
+
+impl Coordinator {
+    /// Opens the catalog, and tells the other coordinators where this one is.
+    pub async fn open(options: &CoordinatorOptions, credentials: &Credentials) -> Result<Arc<Self>> {
+        let CoordinatorOptions { name, address, dir, backend, settings, history } = options;
+        std::fs::create_dir_all(dir)?;
+        let catalog = Catalog::open(backend, *settings).await?;
+        catalog.commit(Change::Coordinator { name: name.clone(), address: address.clone() }).await?;
+        Ok(Arc::new(Self {
+            name: name.clone(),
+            address: address.clone(),
+            dir: dir.clone(),
+            peers: Peers::new(credentials),
+            secret: catalog.secret(),
+            history: *history,
+            arrivals: membership::Arrivals::default(),
+            catalog,
+        }))
+    }
+
+    /// Answers other nodes and does the background work, until `shutdown`.
+    pub async fn run(
+        self: &Arc<Self>,
+        listener: TcpListener,
+        credentials: &Credentials,
+        shutdown: CancellationToken,
+    ) -> Result<()> {
+        let mut router = Router::new();
+        router = membership::routes(router, self);
+        tokio::select! {
+            served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
+            () = self.follow_catalog() => Ok(()),
+            () = self.bound_history() => Ok(()),
+        }
+    }
+
+    async fn follow_catalog(&self) {
+        let mut was_reachable = true;
+        loop {
+            sleep(FOLLOW_EVERY).await;
+            let latest = self.catalog.latest().await;
+            match &latest {
+                Err(error) if was_reachable => tracing::warn!(%error, "lost the catalog"),
+                Ok(snapshot) if !was_reachable => tracing::info!(snapshot.version, "the catalog is back"),
+                _ => {}
+            }
+            was_reachable = latest.is_ok();
+        }
+    }
+
+    /// Every coordinator does this: a checkpoint is the same whoever writes it.
+    async fn bound_history(&self) {
+        loop {
+            sleep(self.history / 8).await;
+            if let Err(error) = self.catalog.forget_older_than(self.history).await {
+                tracing::warn!(%error, "could not checkpoint the catalog");
+            }
+        }
+    }
+}

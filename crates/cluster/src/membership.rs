@@ -1,0 +1,123 @@
+//! How workers enter and leave the cluster.
+//!
+//! A worker joins each time it starts, through any coordinator, with its address and the identity of
+//! its disk. It sends no heartbeats: whoever needs a worker finds out by asking it.
+//!
+//! A disk remembers its cluster and joins no other. Otherwise a catalog that was lost and founded again
+//! would take every file on it for an orphan.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_catalog::{Change, Worker};
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Request, Router};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{Coordinator, WorkerNode};
+
+const CLUSTER_FILE: &str = "cluster-id";
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct Join {
+    worker: Worker,
+    /// The cluster that the disk belongs to, unless it is new.
+    cluster: Option<u128>,
+}
+
+impl Request for Join {
+    const METHOD: &'static str = "join";
+    type Reply = u128;
+}
+
+/// Workers that arrive while a commit is under way share the next one, so that a thousand can start at once.
+#[derive(Default)]
+pub(crate) struct Arrivals {
+    waiting: Mutex<Vec<Worker>>,
+    committing: tokio::sync::Mutex<()>,
+}
+
+pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    let coordinator = coordinator.clone();
+    router.call(move |join: Join| coordinator.clone().admit(join))
+}
+
+impl Coordinator {
+    async fn admit(self: Arc<Self>, Join { worker, cluster }: Join) -> Result<u128> {
+        if cluster.is_some_and(|cluster| cluster != self.catalog.cluster()) {
+            let advice = "restore that cluster's catalog, or give the worker an empty folder";
+            return Err(Error::user(
+                "other_cluster",
+                format!("{} has another cluster's data; {advice}", worker.name),
+            ));
+        }
+        let asked_at = self.catalog.known().version;
+        self.arrivals.waiting.lock().push(worker.clone());
+        let _turn = self.arrivals.committing.lock().await;
+        let is_in = |known: &Worker| {
+            known.joined > asked_at && (&known.disk, &known.address) == (&worker.disk, &worker.address)
+        };
+        if !self.catalog.known().workers.get(&worker.name).is_some_and(is_in) {
+            let mut joining = std::mem::take(&mut *self.arrivals.waiting.lock());
+            // It is missing if it was part of a commit that failed.
+            if !joining.contains(&worker) {
+                joining.push(worker);
+            }
+            let workers = joining.len();
+            let snapshot = self.catalog.commit(Change::Join(joining)).await?;
+            tracing::info!(workers, snapshot.version, "workers joined");
+        }
+        Ok(self.catalog.cluster())
+    }
+
+    /// Starts moving the worker's copies elsewhere. It leaves the catalog once it holds none.
+    pub async fn retire(&self, worker: &str) -> Result<()> {
+        self.catalog.commit(Change::Retire { worker: worker.into() }).await.map(drop)
+    }
+}
+
+impl WorkerNode {
+    /// Keeps trying the coordinators at these addresses until one admits this worker, or refuses it.
+    pub async fn join(&self, coordinators: &[String]) -> Result<()> {
+        let worker = Worker {
+            name: self.name.clone(),
+            host: self.host.clone(),
+            address: self.address.clone(),
+            disk: self.store.disk().into(),
+            joined: 0,
+            retiring: false,
+        };
+        let join = Join { worker, cluster: self.remembered_cluster()? };
+        let mut pause = Duration::from_millis(20);
+        for address in coordinators.iter().cycle().skip(rand::random::<u8>().into()) {
+            match self.peers.call(address, &join).await {
+                Ok(_) if join.cluster.is_some() => return Ok(()),
+                Ok(cluster) => return self.remember_cluster(cluster),
+                Err(error) if error.is_transient() => tracing::warn!(address, %error, "could not join yet"),
+                Err(error) => return Err(error),
+            }
+            tokio::time::sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+        Err(Error::user("bad_settings", "a worker needs the address of a coordinator"))
+    }
+
+    fn remembered_cluster(&self) -> Result<Option<u128>> {
+        match fs::read(self.dir.join(CLUSTER_FILE)) {
+            Ok(text) => Ok(uuid::Uuid::try_parse_ascii(&text).ok().map(|id| id.as_u128())),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn remember_cluster(&self, cluster: u128) -> Result<()> {
+        let mut file = File::create(self.dir.join(CLUSTER_FILE))?;
+        file.write_all(uuid::Uuid::from_u128(cluster).to_string().as_bytes())?;
+        file.sync_all()?;
+        Ok(File::open(&self.dir)?.sync_all()?)
+    }
+}

@@ -1,0 +1,60 @@
+//! A worker: a folder of segments, and the handlers that build, copy and read them.
+//!
+//! It knows nothing of the catalog or of the other workers. Each request names the segments it is
+//! about and where else they can be had, so an old disk can make a worker slow but never wrong.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use ballpark_error::Result;
+use ballpark_storage::Store;
+use ballpark_transport::{Credentials, Peers, Router};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+pub struct WorkerOptions {
+    pub name: String,
+    /// The machine. Copies on one host count as one.
+    pub host: String,
+    /// Where other nodes reach this one.
+    pub address: String,
+    pub dir: PathBuf,
+    /// How many threads may compute at once.
+    pub threads: usize,
+}
+
+pub struct WorkerNode {
+    pub name: String,
+    pub host: String,
+    pub address: String,
+    pub dir: PathBuf,
+    pub threads: usize,
+    pub store: Store,
+    pub peers: Peers,
+}
+
+impl WorkerNode {
+    pub fn open(options: WorkerOptions, credentials: &Credentials) -> Result<Arc<Self>> {
+        let WorkerOptions { name, host, address, dir, threads } = options;
+        Ok(Arc::new(Self {
+            store: Store::open(&dir)?,
+            peers: Peers::new(credentials),
+            name,
+            host,
+            address,
+            dir,
+            threads,
+        }))
+    }
+
+    /// Answers other nodes until `shutdown`. They learn of this one when it calls [`Self::join`].
+    pub async fn run(
+        self: &Arc<Self>,
+        listener: TcpListener,
+        credentials: &Credentials,
+        shutdown: CancellationToken,
+    ) -> Result<()> {
+        let router = Router::new();
+        router.serve(listener, credentials, shutdown.cancelled_owned()).await
+    }
+}
