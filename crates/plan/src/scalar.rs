@@ -79,7 +79,7 @@ impl Formula {
         let expr = Expr::from_bytes_with_ctx(&self.expr, functions)?;
         let schema = schema_of(&self.fields);
         let compiled =
-            create_physical_expr(&expr, &DFSchema::try_from(schema.clone())?, &ExecutionProps::new())?;
+            create_physical_expr(&expr, &DFSchema::try_from(schema.clone())?, &ExecutionProps::new(), &Default::default())?;
         Ok((schema, compiled))
     }
 }
