@@ -1,0 +1,249 @@
+//! The transport's promises, over real sockets. A relay between the two ends stands for the network, and
+//! can hold up either direction. Nothing is timed: a promise that is broken hangs until `eventually` gives up.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use ballpark_error::{Error, Kind, Result};
+use ballpark_transport::{Credentials, Lease, Peers, Request, Router};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+#[derive(Serialize, Deserialize)]
+enum Do {
+    Echo(Bytes),
+    Fail(Error),
+    Panic,
+    Sleep(Duration),
+    /// Works on another thread until the lease ends.
+    Work,
+}
+
+impl Request for Do {
+    const METHOD: &'static str = "do";
+    type Reply = Bytes;
+}
+
+async fn handle(request: Do, lease: Option<Lease>, working: Arc<AtomicUsize>) -> Result<Bytes> {
+    match request {
+        Do::Echo(bytes) => return Ok(bytes),
+        Do::Fail(error) => return Err(error),
+        Do::Panic => panic!("on purpose"),
+        Do::Sleep(time) => sleep(time).await,
+        Do::Work => {
+            let work = tokio::task::spawn_blocking(move || {
+                working.fetch_add(1, SeqCst);
+                while lease.as_ref().is_some_and(|lease| lease.check().is_ok()) {
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+                working.fetch_sub(1, SeqCst);
+            });
+            work.await.unwrap();
+            return Err(Error::transient("lease_lapsed", "stopped"));
+        }
+    }
+    Ok(Bytes::new())
+}
+
+const TO_NODE: usize = 0;
+const FROM_NODE: usize = 1;
+
+struct Setup {
+    peers: Peers,
+    address: String,
+    working: Arc<AtomicUsize>,
+    flows: [watch::Sender<bool>; 2],
+    running: JoinSet<()>,
+}
+
+fn credentials() -> Credentials {
+    Credentials::generate(tempfile::tempdir().unwrap().path()).unwrap()
+}
+
+impl Setup {
+    async fn new() -> Self {
+        Self::with(&credentials()).await
+    }
+
+    async fn with(credentials: &Credentials) -> Self {
+        let working = Arc::new(AtomicUsize::new(0));
+        let (calls, tasks) = (working.clone(), working.clone());
+        let router = Router::new()
+            .call(move |request| handle(request, None, calls.clone()))
+            .task(move |task, lease| handle(task, Some(lease), tasks.clone()));
+        let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (target, address) = (node.local_addr().unwrap(), relay.local_addr().unwrap().to_string());
+        let flows = [watch::Sender::new(true), watch::Sender::new(true)];
+
+        let mut running = JoinSet::new();
+        let serving = router.serve(node, credentials, std::future::pending());
+        running.spawn(async { serving.await.unwrap() });
+        let gates = flows.clone();
+        running.spawn(async move {
+            let mut copies = JoinSet::new();
+            while let Ok((asker, _)) = relay.accept().await {
+                let (asker, node) =
+                    (asker.into_split(), TcpStream::connect(target).await.unwrap().into_split());
+                copies.spawn(forward(asker.0, node.1, gates[TO_NODE].subscribe()));
+                copies.spawn(forward(node.0, asker.1, gates[FROM_NODE].subscribe()));
+            }
+        });
+        Self { peers: Peers::new(credentials), address, working, flows, running }
+    }
+
+    async fn both_ways(&self, request: &Do) -> [Result<Bytes>; 2] {
+        [self.peers.call(&self.address, request).await, self.peers.run(&self.address, request).await]
+    }
+
+    async fn until_working(&self, tasks: usize) {
+        eventually(|| self.working.load(SeqCst) == tasks).await;
+    }
+}
+
+async fn forward(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    mut flows: watch::Receiver<bool>,
+) -> Option<()> {
+    let mut buffer = vec![0; 1 << 16];
+    loop {
+        let read = from.read(&mut buffer).await.unwrap_or(0);
+        flows.wait_for(|flows| *flows).await.ok()?;
+        to.write_all(buffer.get(..read).filter(|bytes| !bytes.is_empty())?).await.ok()?;
+    }
+}
+
+async fn eventually(condition: impl Fn() -> bool) {
+    let waiting = async {
+        while !condition() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), waiting).await.expect("it never happened");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_and_large_messages_arrive_whole() {
+    let setup = Setup::new().await;
+    for size in [0, 50_000_001] {
+        let bytes: Bytes = (0..size).map(|i| (i % 251) as u8).collect();
+        for reply in setup.both_ways(&Do::Echo(bytes.clone())).await {
+            assert!(reply.unwrap() == bytes);
+        }
+    }
+    let traffic = setup.peers.traffic();
+    assert!(traffic.sent > 100_000_000 && traffic.received > 100_000_000);
+}
+
+#[tokio::test]
+async fn errors_cross_unchanged_and_say_nothing_of_the_link() {
+    let setup = Setup::new().await;
+    let error = Error::transient("corrupt", "page 7");
+    assert_eq!(setup.both_ways(&Do::Fail(error.clone())).await, [Err(error.clone()), Err(error)]);
+    assert!(!setup.peers.is_silent(&setup.address));
+}
+
+#[tokio::test]
+async fn a_panic_fails_only_its_own_request() {
+    let setup = Setup::new().await;
+    for reply in setup.both_ways(&Do::Panic).await {
+        let error = reply.unwrap_err();
+        assert!(error.kind == Kind::Bug && error.message.contains("on purpose"), "{error}");
+    }
+    assert!(setup.both_ways(&Do::Echo(Bytes::new())).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
+async fn another_clusters_node_is_refused() {
+    let setup = Setup::new().await;
+    let error = Peers::new(&credentials()).call(&setup.address, &Do::Panic).await.unwrap_err();
+    assert!(error.code == "unreachable" && error.message.contains("certificate"), "{error}");
+}
+
+#[tokio::test]
+async fn trusting_the_node_is_not_enough_to_be_trusted() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let setup = Setup::with(&Credentials::generate(&ours).unwrap()).await;
+    Credentials::generate(&theirs).unwrap();
+    let authority = Credentials::AUTHORITY_FILE;
+    std::fs::copy(ours.path().join(authority), theirs.path().join(authority)).unwrap();
+    let stranger = Peers::new(&Credentials::load(&theirs).unwrap());
+    assert_eq!(stranger.call(&setup.address, &Do::Echo(Bytes::new())).await.unwrap_err().code, "unreachable");
+}
+
+#[tokio::test]
+async fn slow_requests_outlive_a_lease_term_and_then_the_link_goes_quiet() {
+    let setup = Setup::new().await;
+    let slow = Do::Sleep(Duration::from_secs(4));
+    let (peers, address) = (&setup.peers, &setup.address);
+    tokio::try_join!(peers.call(address, &slow), peers.run(address, &slow)).unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let traffic = peers.traffic();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(peers.traffic(), traffic);
+}
+
+#[tokio::test]
+async fn dropping_tasks_stops_them_and_spares_the_rest() {
+    let setup = Setup::new().await;
+    let work = || setup.peers.run(&setup.address, &Do::Work);
+    let cancel_many = async {
+        tokio::select! {
+            _ = futures::future::join_all((0..200).map(|_| work())) => panic!("tasks ended by themselves"),
+            () = setup.until_working(201) => setup.until_working(1).await,
+        }
+    };
+    tokio::select! {
+        ended = work() => panic!("the task that was kept ended: {ended:?}"),
+        () = cancel_many => {}
+    }
+}
+
+#[tokio::test]
+async fn a_cut_in_either_direction_stops_the_work_and_is_noticed_and_so_is_its_end() {
+    for direction in [TO_NODE, FROM_NODE] {
+        let setup = Setup::new().await;
+        let (peers, address) = (&setup.peers, &setup.address);
+        let (task, call, ()) = tokio::join!(
+            peers.run(address, &Do::Work),
+            peers.call(address, &Do::Sleep(Duration::MAX)),
+            async {
+                setup.until_working(1).await;
+                setup.flows[direction].send_replace(false);
+                setup.until_working(0).await;
+            }
+        );
+        assert!(task.unwrap_err().is_transient() && call.unwrap_err().is_transient());
+        assert!(peers.is_silent(address));
+
+        setup.flows[direction].send_replace(true);
+        eventually(|| !peers.is_silent(address)).await;
+        assert!(setup.both_ways(&Do::Echo(Bytes::new())).await.iter().all(Result::is_ok));
+    }
+}
+
+#[tokio::test]
+async fn a_node_whose_tasks_are_all_given_up_early_is_still_found_out() {
+    let setup = Setup::new().await;
+    setup.flows[TO_NODE].send_replace(false);
+    timeout(Duration::from_millis(10), setup.peers.run(&setup.address, &Do::Work)).await.unwrap_err();
+    eventually(|| setup.peers.is_silent(&setup.address)).await;
+}
+
+#[tokio::test]
+async fn a_dead_node_fails_its_requests() {
+    let mut setup = Setup::new().await;
+    assert!(setup.both_ways(&Do::Echo(Bytes::new())).await.iter().all(Result::is_ok));
+    setup.running.shutdown().await;
+    for reply in setup.both_ways(&Do::Echo(Bytes::new())).await {
+        assert_eq!(reply.unwrap_err().code, "unreachable");
+    }
+    assert!(setup.peers.is_silent(&setup.address));
+}
