@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Scalar;
 
+/// The type of a sum of integers, and of the unscaled integers of decimals.
+pub const EXACT_SUM: DataType = DataType::Decimal128(38, 0);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recipe {
     /// Every table reference of the query. [`Step::Scan`] names them by index.
@@ -117,6 +120,8 @@ pub struct Lookup {
     pub rows: Step,
     pub keys: Vec<Scalar>,
     pub source: Source,
+    /// How many rows `rows` is likely to yield, by the statistics.
+    pub expected_rows: u64,
 }
 
 /// How a lookup's rows reach the workers.
@@ -150,4 +155,72 @@ pub struct Polynomial {
 pub struct Term {
     pub coefficient: i128,
     pub factors: Vec<Scalar>,
+}
+
+impl Step {
+    /// The input whose slices this tree is run on.
+    pub fn driver(&self) -> usize {
+        match self {
+            Self::Scan { input, .. } => *input,
+            Self::Filter { input, .. } | Self::Project { input, .. } | Self::Fold { input, .. } => input.driver(),
+            Self::Join(join) => join.left.driver(),
+        }
+    }
+
+    /// The inputs that are read at the driver's positions, the driver first. Those of lookups are not.
+    pub fn aligned_inputs(&self) -> Vec<usize> {
+        match self {
+            Self::Scan { input, .. } => vec![*input],
+            Self::Filter { input, .. } | Self::Project { input, .. } | Self::Fold { input, .. } => {
+                input.aligned_inputs()
+            }
+            Self::Join(join) => match &join.right {
+                Right::Aligned { rows, .. } => [join.left.aligned_inputs(), rows.aligned_inputs()].concat(),
+                Right::Lookup(_) => join.left.aligned_inputs(),
+            },
+        }
+    }
+
+    /// The declared types of the columns that it yields.
+    pub fn types(&self, recipe: &Recipe) -> Vec<DataType> {
+        let of = |scalars: &[Scalar]| scalars.iter().map(|scalar| scalar.data_type().clone()).collect();
+        let pick = |types: &[DataType], columns: &[usize]| columns.iter().map(|&at| types[at].clone()).collect();
+        match self {
+            Self::Scan { input, columns, .. } => pick(&recipe.inputs[*input].types, columns),
+            Self::Filter { input, .. } => input.types(recipe),
+            Self::Project { columns, .. } => of(columns),
+            Self::Fold { keys, sums, .. } => [of(keys), sums.iter().map(Polynomial::data_type).collect()].concat(),
+            Self::Join(join) => {
+                pick(&[join.left.types(recipe), join.right.rows(recipe).types(recipe)].concat(), &join.columns)
+            }
+        }
+    }
+}
+
+impl Right {
+    pub fn rows<'a>(&'a self, recipe: &'a Recipe) -> &'a Step {
+        match self {
+            Self::Aligned { rows, .. } => rows,
+            Self::Lookup(lookup) => &recipe.lookups[*lookup].rows,
+        }
+    }
+}
+
+impl Measure {
+    pub fn data_type(&self) -> DataType {
+        match self {
+            Self::Sum(polynomial) => polynomial.data_type(),
+            Self::Min(scalar) | Self::Max(scalar) => scalar.data_type().clone(),
+        }
+    }
+}
+
+impl Polynomial {
+    pub fn is_exact(&self) -> bool {
+        !self.terms.iter().flat_map(|term| &term.factors).any(|factor| factor.data_type().is_floating())
+    }
+
+    pub fn data_type(&self) -> DataType {
+        if self.is_exact() { EXACT_SUM } else { DataType::Float64 }
+    }
 }

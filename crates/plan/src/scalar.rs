@@ -75,11 +75,15 @@ impl Scalar {
 impl Formula {
     fn compile(&self) -> Result<(SchemaRef, Arc<dyn PhysicalExpr>)> {
         static FUNCTIONS: OnceLock<Arc<TaskContext>> = OnceLock::new();
-        let functions = FUNCTIONS.get_or_init(|| SessionContext::new().task_ctx());
+        let functions = FUNCTIONS.get_or_init(|| {
+            let session = SessionContext::new();
+            crate::scalar_functions().into_iter().for_each(|function| session.register_udf(function));
+            session.task_ctx()
+        });
         let expr = Expr::from_bytes_with_ctx(&self.expr, functions)?;
         let schema = schema_of(&self.fields);
-        let compiled =
-            create_physical_expr(&expr, &DFSchema::try_from(schema.clone())?, &ExecutionProps::new(), &Default::default())?;
+        let named = DFSchema::try_from(schema.clone())?;
+        let compiled = create_physical_expr(&expr, &named, &ExecutionProps::new(), &Default::default())?;
         Ok((schema, compiled))
     }
 }

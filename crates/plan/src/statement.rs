@@ -1,0 +1,66 @@
+//! What a piece of SQL asks for, in the form that the coordinator acts on.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use ballpark_catalog::Stored;
+use datafusion::logical_expr::{LogicalPlan, TableScan};
+
+use crate::sql::Reference;
+use crate::{Finish, Input, Recipe};
+
+#[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "there is one for each query")]
+pub enum Statement {
+    Online(OnlinePlan),
+    Exact(ExactPlan),
+    /// SHOW TABLES, DESCRIBE and EXPLAIN, which the snapshot alone answers.
+    Listing(RecordBatch),
+    CreateTable {
+        name: String,
+        schema: SchemaRef,
+        shard_key: Option<usize>,
+        time_column: Option<usize>,
+        if_not_exists: bool,
+    },
+    DropTable {
+        name: String,
+        if_exists: bool,
+    },
+    ExplainAnalyze(Box<Statement>),
+}
+
+/// A query that is estimated from samples on its way to the exact answer.
+#[derive(Clone, Debug)]
+pub struct OnlinePlan {
+    pub recipe: Recipe,
+    /// For each of the recipe's inputs, the segments that its predicates do not rule out.
+    pub segments: Vec<Vec<Arc<Stored>>>,
+    pub finish: Finish,
+    /// The columns of the exact answer.
+    pub schema: SchemaRef,
+    /// Present when totals are good for estimates but cannot give every digit, as for a median. After the
+    /// last round, this gives the exact answer in place of [`Finish::exact`].
+    pub second_pass: Option<ExactPlan>,
+}
+
+/// A query that DataFusion runs to its end, with no estimates on the way.
+#[derive(Clone, Debug)]
+pub struct ExactPlan {
+    /// Optimised. Its scans know only schemas: whoever runs it gives them their rows.
+    pub logical: LogicalPlan,
+    /// Why there are no estimates, as a clause: "it uses a window function".
+    pub reason: String,
+    pub inputs: Vec<Input>,
+    /// For each input, the segments that its predicates do not rule out.
+    pub segments: Vec<Vec<Arc<Stored>>>,
+    pub schema: SchemaRef,
+}
+
+impl ExactPlan {
+    /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads.
+    pub fn input_of(scan: &TableScan) -> usize {
+        Reference::of(scan).input
+    }
+}
