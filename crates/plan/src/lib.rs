@@ -15,5 +15,9 @@ pub fn plan(_sql: &str, _snapshot: &ballpark_catalog::Snapshot) -> ballpark_erro
     Err(ballpark_error::Error::bug("not written yet"))
 }
 
-pub fn scalar_functions() -> Vec<datafusion::logical_expr::ScalarUDF> { Vec::new() }
-pub fn aggregate_functions() -> Vec<datafusion::logical_expr::AggregateUDF> { Vec::new() }
+pub fn scalar_functions() -> Vec<datafusion::logical_expr::ScalarUDF> {
+    Vec::new()
+}
+pub fn aggregate_functions() -> Vec<datafusion::logical_expr::AggregateUDF> {
+    Vec::new()
+}

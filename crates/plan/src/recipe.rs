@@ -162,7 +162,9 @@ impl Step {
     pub fn driver(&self) -> usize {
         match self {
             Self::Scan { input, .. } => *input,
-            Self::Filter { input, .. } | Self::Project { input, .. } | Self::Fold { input, .. } => input.driver(),
+            Self::Filter { input, .. } | Self::Project { input, .. } | Self::Fold { input, .. } => {
+                input.driver()
+            }
             Self::Join(join) => join.left.driver(),
         }
     }
@@ -184,15 +186,19 @@ impl Step {
     /// The declared types of the columns that it yields.
     pub fn types(&self, recipe: &Recipe) -> Vec<DataType> {
         let of = |scalars: &[Scalar]| scalars.iter().map(|scalar| scalar.data_type().clone()).collect();
-        let pick = |types: &[DataType], columns: &[usize]| columns.iter().map(|&at| types[at].clone()).collect();
+        let pick =
+            |types: &[DataType], columns: &[usize]| columns.iter().map(|&at| types[at].clone()).collect();
         match self {
             Self::Scan { input, columns, .. } => pick(&recipe.inputs[*input].types, columns),
             Self::Filter { input, .. } => input.types(recipe),
             Self::Project { columns, .. } => of(columns),
-            Self::Fold { keys, sums, .. } => [of(keys), sums.iter().map(Polynomial::data_type).collect()].concat(),
-            Self::Join(join) => {
-                pick(&[join.left.types(recipe), join.right.rows(recipe).types(recipe)].concat(), &join.columns)
+            Self::Fold { keys, sums, .. } => {
+                [of(keys), sums.iter().map(Polynomial::data_type).collect()].concat()
             }
+            Self::Join(join) => pick(
+                &[join.left.types(recipe), join.right.rows(recipe).types(recipe)].concat(),
+                &join.columns,
+            ),
         }
     }
 }

@@ -45,7 +45,13 @@ impl Finish {
         Err(Error::bug("not written yet"))
     }
 
-    pub fn estimate(&self, _: &Groups, _: &dyn Estimator, _confidence: f64, _max_rows: usize) -> Result<Answer> {
+    pub fn estimate(
+        &self,
+        _: &Groups,
+        _: &dyn Estimator,
+        _confidence: f64,
+        _max_rows: usize,
+    ) -> Result<Answer> {
         Err(Error::bug("not written yet"))
     }
 }
