@@ -8,6 +8,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use anyhow::{Result, ensure};
 use arrow::array::{
     ArrayRef, Decimal128Array, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
 };
@@ -192,6 +193,13 @@ impl DataSet {
         let charter = if self.draw.uniform(quote, Purpose::Charter) < 1e-5 { 200.0 } else { 1.0 };
         self.miles(lane) * per_mile * self.draw.log_normal(quote, Purpose::Market, 0.3) * charter
     }
+}
+
+/// Reads a number of rows, such as `400e6`.
+pub fn parse_count(text: &str) -> Result<u64> {
+    let count: f64 = text.parse()?;
+    ensure!((1.0..1e15).contains(&count) && count.fract() == 0.0, "give a whole number, such as 400e6");
+    Ok(count as u64)
 }
 
 fn integers(values: impl Iterator<Item = u64>) -> ArrayRef {

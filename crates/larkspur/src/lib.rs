@@ -1,11 +1,18 @@
-//! Larkspur Logistics, the made-up freight broker that Ballpark is measured on: its data and the
-//! questions that its analysts ask. The engine never depends on this crate, so it cannot be tuned to it.
+//! Larkspur Logistics, the made-up freight broker that Ballpark is measured on: its data, the questions
+//! that its analysts ask, and the two measurements. The engine never depends on this crate, so it cannot
+//! be tuned to it.
 
+mod analysts;
+mod bench;
 mod data;
 mod draw;
+mod faults;
 mod files;
 mod mix;
 
-pub use data::{DataSet, Table};
+pub use analysts::{Report, Workload};
+pub use bench::Bench;
+pub use data::{DataSet, Table, parse_count};
+pub use faults::under_faults;
 pub use files::{Part, write_parquet};
 pub use mix::{Draft, HEADLINE, MIX, Query};

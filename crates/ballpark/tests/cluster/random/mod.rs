@@ -1,0 +1,112 @@
+//! Random queries on random data in random layouts, each compared with DuckDB.
+//!
+//! A *world* is a cluster, three tables and 200 queries, all fixed by one seed. `WORLDS=100..600` runs
+//! other worlds than the usual few, and `SQL='SELECT ...'` asks that instead, to narrow down a failure.
+
+mod data;
+mod expression;
+mod query;
+
+use std::cell::RefCell;
+use std::env;
+
+use anyhow::{Context, Result, ensure};
+use ballpark_referee::Oracle;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+
+use crate::harness::Harness;
+
+const QUERIES_IN_A_WORLD: usize = 200;
+/// Skewed keys can join to billions of rows, which DuckDB would list one by one.
+const MOST_JOINED_ROWS: u64 = 1_000_000;
+
+/// A seeded source of choices that can be used twice in one expression.
+struct Dice(RefCell<StdRng>);
+
+impl Dice {
+    fn below(&self, n: usize) -> usize {
+        self.0.borrow_mut().random_range(0..n)
+    }
+
+    fn one_in(&self, n: usize) -> bool {
+        self.below(n) == 0
+    }
+
+    fn pick<T: Clone>(&self, choices: &[T]) -> T {
+        choices[self.below(choices.len())].clone()
+    }
+}
+
+#[derive(Debug, Default)]
+struct Tally {
+    equal: usize,
+    /// Of the equal ones, those that showed an estimate on the way.
+    estimated: usize,
+    failed: usize,
+}
+
+#[test]
+fn random_queries_equal_duckdb() -> Result<()> {
+    let worlds = env::var("WORLDS").unwrap_or("0..4".into());
+    let (first, end) = worlds.split_once("..").context("write WORLDS as FIRST..END")?;
+    let mut tally = Tally::default();
+    for seed in first.parse()?..end.parse()? {
+        explore(seed, &mut tally).with_context(|| format!("in world {seed}"))?;
+        println!("after world {seed}: {tally:?}");
+    }
+    ensure!(tally.failed == 0, "{tally:?}");
+    Ok(())
+}
+
+fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
+    let dice = Dice(StdRng::seed_from_u64(seed).into());
+    let harness = Harness::start(&format!("--workers {} --copies 2", dice.pick(&[2, 3, 4])))?;
+    harness.duckdb.execute("SET threads = 1")?;
+    data::load(&harness, &dice)?;
+    let queries = match env::var("SQL") {
+        Ok(sql) => sql.split(';').map(String::from).collect(),
+        Err(_) => {
+            (0..QUERIES_IN_A_WORLD).map(|_| affordable_query(&harness, &dice)).collect::<Result<Vec<_>>>()?
+        }
+    };
+    for sql in queries {
+        let mut request = json!({"sql": sql, "seed": dice.below(1 << 30)});
+        if dice.one_in(2) {
+            request["max_step"] = json!(dice.pick(&[0.25, 0.5]));
+        }
+        match compare(&harness, &sql, request.clone()) {
+            Ok(estimated) => {
+                tally.equal += 1;
+                tally.estimated += usize::from(estimated);
+            }
+            Err(error) => {
+                tally.failed += 1;
+                println!("FAILED in world {seed}: {}\n  {request}", error.root_cause());
+            }
+        }
+    }
+    Ok(())
+}
+
+fn affordable_query(harness: &Harness, dice: &Dice) -> Result<String> {
+    'drawing: loop {
+        let query = query::draw(dice);
+        for joined in &query.joins {
+            let count = format!("SELECT COUNT(*) FROM (SELECT 1 FROM {joined} LIMIT {MOST_JOINED_ROWS})");
+            if harness.duckdb.answer(&count).context(count)?.rows[0][0] == MOST_JOINED_ROWS {
+                continue 'drawing;
+            }
+        }
+        return Ok(query.sql);
+    }
+}
+
+/// Returns whether the query showed an estimate before its exact answer.
+fn compare(harness: &Harness, sql: &str, request: serde_json::Value) -> Result<bool> {
+    let updates = harness.client().query(request)?.collect::<Result<Vec<_>>>()?;
+    let (last, earlier) = updates.split_last().context("no update")?;
+    last.table.must_answer(sql, &harness.duckdb)?;
+    Ok(earlier.iter().any(|update| !update.table.rows.is_empty()))
+}

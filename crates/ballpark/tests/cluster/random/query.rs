@@ -1,0 +1,144 @@
+//! The shape of a random query: up to four tables, joined in every way that runs online, then grouped,
+//! and perhaps picked from and ordered.
+
+use std::slice;
+
+use super::Dice;
+use super::data::TABLES;
+use super::expression::Scope;
+
+pub struct Query {
+    pub sql: String,
+    /// A FROM clause for each join, with nothing filtered, whose size bounds what the query can cost.
+    pub joins: Vec<String>,
+}
+
+#[derive(Default)]
+struct Sources {
+    with: Vec<String>,
+    from: String,
+    conditions: Vec<String>,
+    /// The tables whose columns can be used.
+    aliases: Vec<String>,
+    unfiltered: String,
+    joins: Vec<String>,
+}
+
+pub fn draw(dice: &Dice) -> Query {
+    let mut sources = Sources::new(dice);
+    let commas = dice.one_in(6);
+    for alias in ["b", "c", "d"].into_iter().take(dice.pick(&[0, 1, 1, 1, 1, 2, 2, 3])) {
+        sources.join(dice, alias, commas);
+    }
+    let Sources { with, from, mut conditions, aliases, joins, .. } = sources;
+    let scope = Scope { dice, aliases: &aliases };
+    conditions.extend((0..dice.below(3)).map(|_| scope.test()));
+    let keys: Vec<_> = (0..dice.pick(&[0, 1, 1, 1, 2])).map(|_| scope.group_key()).collect();
+    let mut columns = keys.clone();
+    columns.extend((0..1 + dice.below(3)).map(|_| scope.aggregate()));
+
+    let places = || (1..=keys.len()).map(|place| place.to_string());
+    let mut tail = clause(" GROUP BY ", &places().collect::<Vec<_>>(), ", ");
+    if dice.one_in(6) {
+        tail += &format!(
+            " HAVING {} {} {}",
+            scope.exact_aggregate(),
+            scope.comparison(),
+            dice.pick(&[1, 40, 5000])
+        );
+    }
+    if !keys.is_empty() && dice.one_in(3) {
+        // Ending in every key leaves no ties, so there is one right order.
+        let leading = dice.one_in(2).then(|| scope.exact_aggregate());
+        let direction =
+            |by| format!("{by} {} NULLS {}", dice.pick(&["ASC", "DESC"]), dice.pick(&["FIRST", "LAST"]));
+        tail += &clause(
+            " ORDER BY ",
+            &leading.into_iter().chain(places()).map(direction).collect::<Vec<_>>(),
+            ", ",
+        );
+        tail += dice.pick(&["", " LIMIT 1", " LIMIT 10", " LIMIT 5 OFFSET 2"]);
+    }
+    let columns: Vec<_> = columns.iter().enumerate().map(|(i, column)| format!("{column} AS c{i}")).collect();
+    let (with, filter) = (clause("WITH ", &with, ", "), clause(" WHERE ", &conditions, " AND "));
+    Query { sql: format!("{with} SELECT {} FROM {from}{filter}{tail}", columns.join(", ")), joins }
+}
+
+fn clause(keyword: &str, items: &[String], between: &str) -> String {
+    if items.is_empty() { String::new() } else { format!("{keyword}{}", items.join(between)) }
+}
+
+impl Sources {
+    fn new(dice: &Dice) -> Self {
+        let table = dice.pick(&["big", "big", "big", "mid", "mid", "tiny"]);
+        let mut sources =
+            Self { aliases: vec!["a".into()], unfiltered: format!("{table} a"), ..Self::default() };
+        sources.from = sources.reference(dice, table, "a");
+        sources
+    }
+
+    /// The table itself, or some of its rows by way of a subquery or a CTE.
+    fn reference(&mut self, dice: &Dice, table: &str, alias: &str) -> String {
+        let some_rows =
+            format!("SELECT * FROM {table} WHERE {}", Scope { dice, aliases: &[table.into()] }.test());
+        match dice.below(10) {
+            0 => format!("({some_rows}) {alias}"),
+            1 => {
+                self.with.push(format!("some_{alias} AS ({some_rows})"));
+                format!("some_{alias} {alias}")
+            }
+            _ => format!("{table} {alias}"),
+        }
+    }
+
+    fn join(&mut self, dice: &Dice, alias: &str, commas: bool) {
+        let (table, partner, new) = (dice.pick(&TABLES), dice.pick(&self.aliases), alias.to_owned());
+        let keys = equal_keys(dice, &partner, alias);
+        let joined = format!("{} LEFT JOIN {table} {alias} ON {keys}", self.unfiltered);
+        self.joins.push(joined.clone());
+        let source = self.reference(dice, table, alias);
+        let own = Scope { dice, aliases: slice::from_ref(&new) };
+        let on = match dice.below(8) {
+            0 => format!("{keys} AND {}", own.test()),
+            1 => format!(
+                "{keys} AND {partner}.{0} {1} {alias}.{0}",
+                dice.pick(&["price", "moment"]),
+                own.comparison()
+            ),
+            2 => format!("{keys} AND {}", Scope { dice, aliases: &[partner.clone(), new.clone()] }.test()),
+            _ => keys,
+        };
+        let not = dice.pick(&["", "NOT "]);
+        match dice.below(10) {
+            0 => return self.conditions.push(format!("{not}EXISTS (SELECT 1 FROM {source} WHERE {on})")),
+            1 => {
+                let (ours, theirs) = (dice.pick(&["k", "j", "id"]), dice.pick(&["k", "id"]));
+                let subquery = format!("SELECT {alias}.{theirs} FROM {source} WHERE {}", own.test());
+                return self.conditions.push(format!("{partner}.{ours} {not}IN ({subquery})"));
+            }
+            _ if commas => {
+                self.from += &format!(", {source}");
+                self.conditions.push(on);
+            }
+            2..5 => self.from += &format!(" LEFT JOIN {source} ON {on}"),
+            _ => self.from += &format!(" JOIN {source} ON {on}"),
+        }
+        self.aliases.push(new);
+        self.unfiltered = joined;
+    }
+}
+
+fn equal_keys(dice: &Dice, a: &str, b: &str) -> String {
+    match dice.below(16) {
+        0..3 => format!("{a}.k = {b}.id"),
+        3..7 => format!("{a}.k = {b}.k"),
+        7 => format!("{b}.k = {a}.id"),
+        8 => format!("{a}.id = {b}.id"),
+        9 => format!("{a}.j = {b}.{}", dice.pick(&["id", "id", "j"])),
+        10 => format!("{a}.name = {b}.name"),
+        11 | 12 => format!("{a}.k = {b}.k AND {a}.{0} = {b}.{0}", dice.pick(&["j", "kind", "day", "flag"])),
+        13 => format!("{a}.j = {b}.j AND CAST({a}.moment AS DATE) = {b}.day"),
+        14 => format!("{a}.k + 1 = {b}.id"),
+        _ => format!("{a}.id % 1000 = {b}.k"),
+    }
+}

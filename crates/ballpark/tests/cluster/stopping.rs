@@ -1,0 +1,40 @@
+//! The ways that a query ends before it is exact.
+
+use anyhow::{Context, Result};
+use ballpark_larkspur::{DataSet, Part};
+use ballpark_referee::State;
+use serde_json::json;
+
+use crate::harness::Harness;
+
+const SQL: &str = "SELECT event_type, AVG(weight_lb) FROM shipment_events GROUP BY event_type";
+
+#[test]
+fn until_stops_a_query_once_it_is_usable() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    harness.load_larkspur(DataSet::new(3_000_000, 3), Part::WHOLE)?;
+    let request = json!({"sql": SQL, "until": 0.01, "max_step": 0.05, "seed": 1});
+    let last = harness.client().query(request)?.finish()?;
+    assert_eq!(last.state, State::Stopped);
+    assert!(last.inputs["shipment_events"] < 0.5, "{:?}", last.inputs);
+    assert!(harness.question("weights", SQL)?.is_usable(&last));
+    Ok(())
+}
+
+#[test]
+fn any_coordinator_cancels_a_query() -> Result<()> {
+    let harness = Harness::start("--workers 2 --coordinators 2")?;
+    harness.load_larkspur(DataSet::new(1_000_000, 3), Part::WHOLE)?;
+    // With the workers paused, no query can end by itself before its cancel arrives.
+    let workers = ["worker-0", "worker-1"];
+    workers.iter().try_for_each(|worker| harness.cluster.pause(worker))?;
+    let (urls, token) = (harness.cluster.urls()?, harness.cluster.token()?);
+    let through = |url: &String| ballpark_referee::Client::new(vec![url.clone()], &token);
+    for url in &urls {
+        let mut updates = through(&urls[0])?.query(json!({"sql": SQL}))?;
+        through(url)?.cancel(&updates.next().context("no first line")??.query_id)?;
+        assert_eq!(updates.finish()?.state, State::Cancelled);
+    }
+    workers.iter().try_for_each(|worker| harness.cluster.resume(worker))?;
+    harness.check(SQL)
+}
