@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::membership;
+use crate::{load, membership};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
 const FOLLOW_EVERY: Duration = Duration::from_millis(250);
@@ -41,6 +41,7 @@ pub struct Coordinator {
     /// How long a snapshot, and so its files, can still be read after a later one has been committed.
     history: Duration,
     pub(crate) arrivals: membership::Arrivals,
+    pub(crate) loads: load::Loads,
 }
 
 impl Coordinator {
@@ -58,6 +59,7 @@ impl Coordinator {
             secret: catalog.secret(),
             history: *history,
             arrivals: membership::Arrivals::default(),
+            loads: load::Loads::default(),
             catalog,
         }))
     }
@@ -71,6 +73,7 @@ impl Coordinator {
     ) -> Result<()> {
         let mut router = Router::new();
         router = membership::routes(router, self);
+        router = load::coordinator_routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             () = self.follow_catalog() => Ok(()),

@@ -12,6 +12,8 @@ use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::{copies, load};
+
 pub struct WorkerOptions {
     pub name: String,
     /// The machine. Copies on one host count as one.
@@ -31,6 +33,8 @@ pub struct WorkerNode {
     pub threads: usize,
     pub store: Store,
     pub peers: Peers,
+    pub(crate) copies: copies::Copies,
+    pub(crate) builds: load::Builds,
 }
 
 impl WorkerNode {
@@ -39,6 +43,8 @@ impl WorkerNode {
         Ok(Arc::new(Self {
             store: Store::open(&dir)?,
             peers: Peers::new(credentials),
+            copies: copies::Copies::default(),
+            builds: load::Builds::new(threads),
             name,
             host,
             address,
@@ -54,7 +60,12 @@ impl WorkerNode {
         credentials: &Credentials,
         shutdown: CancellationToken,
     ) -> Result<()> {
-        let router = Router::new();
-        router.serve(listener, credentials, shutdown.cancelled_owned()).await
+        let mut router = Router::new();
+        router = copies::routes(router, self);
+        router = load::worker_routes(router, self);
+        tokio::select! {
+            served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
+            () = self.scrub() => Ok(()),
+        }
     }
 }

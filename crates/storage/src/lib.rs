@@ -22,6 +22,6 @@ pub use file::{FileReader, Progress, read_file};
 pub use info::{ColumnStats, SegmentId, SegmentInfo};
 pub use position::{Position, partition_of, positions, positions_agree, positions_of_partition};
 pub use rows::{KeyRuns, Rows};
-pub use schema::{conform, normalize, stored_schema};
+pub use schema::{conform, find_column, normalize, stored_schema};
 pub use segment::Segment;
 pub use store::{Kept, Store};

@@ -75,7 +75,7 @@ pub(crate) fn match_columns(given: &Schema, table: &Schema) -> Result<Vec<usize>
 }
 
 /// By its exact name, or else whatever the case.
-pub(crate) fn find_column(schema: &Schema, name: &str) -> Option<usize> {
+pub fn find_column(schema: &Schema, name: &str) -> Option<usize> {
     let exact = schema.fields().iter().position(|field| field.name() == name);
     exact.or_else(|| schema.fields().iter().position(|field| field.name().eq_ignore_ascii_case(name)))
 }

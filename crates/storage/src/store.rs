@@ -109,9 +109,14 @@ impl Store {
         Ok(segment)
     }
 
+    /// A segment that is already open. This is the one call that never blocks.
+    pub fn opened(&self, id: SegmentId) -> Option<Arc<Segment>> {
+        self.open.get(&id).or_else(|| self.cached.get(&id))
+    }
+
     /// A kept or cached segment.
     pub fn get(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-        if let Some(segment) = self.open.get(&id).or_else(|| self.cached.get(&id)) {
+        if let Some(segment) = self.opened(id) {
             return Ok(Some(segment));
         }
         let _names = self.names.read();

@@ -1,0 +1,64 @@
+//! Everything outside itself that the protocols of loading and upkeep can touch.
+//!
+//! A coordinator is the real thing. The only other implementation is the simulation, which runs the very
+//! same protocol code through delays, crashes and lost replies that a seed decides.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_catalog::{Catalog, Change, Snapshot, Worker};
+use ballpark_error::Result;
+use ballpark_transport::Request;
+
+use crate::Coordinator;
+
+pub(crate) trait Fleet: Sync {
+    fn call<R: Request + Sync>(
+        &self,
+        worker: &Worker,
+        request: &R,
+    ) -> impl Future<Output = Result<R::Reply>> + Send;
+
+    fn is_silent(&self, worker: &Worker) -> bool;
+
+    /// For what it already knows. Reading and writing the log go through `latest` and `commit`.
+    fn catalog(&self) -> &Catalog;
+
+    fn latest(&self) -> impl Future<Output = Result<Arc<Snapshot>>> + Send;
+
+    fn commit(&self, change: Change) -> impl Future<Output = Result<Arc<Snapshot>>> + Send;
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send;
+}
+
+impl Fleet for Coordinator {
+    async fn call<R: Request + Sync>(&self, worker: &Worker, request: &R) -> Result<R::Reply> {
+        self.peers.call(&worker.address, request).await
+    }
+
+    fn is_silent(&self, worker: &Worker) -> bool {
+        self.peers.is_silent(&worker.address)
+    }
+
+    fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    async fn latest(&self) -> Result<Arc<Snapshot>> {
+        self.catalog.latest().await
+    }
+
+    async fn commit(&self, change: Change) -> Result<Arc<Snapshot>> {
+        self.catalog.commit(change).await
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        tokio::time::sleep(duration).await;
+    }
+}
+
+/// The partition whose homes should keep a segment. A table's unpartitioned segments all go to one, so that
+/// the worker that builds the next has the others at hand.
+pub(crate) fn home_partition(table: &str, partition: Option<u32>, partitions: u32) -> u32 {
+    partition.unwrap_or_else(|| crc32fast::hash(table.as_bytes()) % partitions)
+}

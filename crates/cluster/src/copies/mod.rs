@@ -1,0 +1,275 @@
+//! A worker's copies of segments.
+//!
+//! Any worker can read any segment: from its own disk, or else by fetching it from a holder into its
+//! cache. That one mechanism serves small tables, small loads and a worker that has returned with an old or
+//! empty disk, so placement decides only what is durable and what is fast, never what is right.
+//!
+//! Copies also travel one way only. A coordinator tells a worker to [`Keep`] a segment, and the worker
+//! fetches it. Loading, repair and rebalancing all say just that.
+//!
+//! - `fetch`: getting a segment's bytes from whichever holder answers.
+//! - `custody`: when a file may be removed.
+//! - `scrub`: finding copies that have rotted.
+//! - `fleet`: the cluster as the protocols that place copies see it.
+
+mod custody;
+mod fetch;
+mod fleet;
+mod scrub;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use ballpark_catalog::{Holder, Snapshot, Stored};
+use ballpark_error::{Error, Result};
+use ballpark_storage::{Segment, SegmentId, Store};
+use ballpark_transport::{Request, Router};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedMutexGuard, Semaphore};
+
+pub(crate) use self::custody::{Custody, Stamp};
+pub(crate) use self::fetch::download;
+pub(crate) use self::fleet::{Fleet, home_partition};
+use crate::WorkerNode;
+
+/// A segment is whole in memory while it is fetched. Readers and keepers each have this many places, so
+/// that a query never waits behind a repair.
+const FETCHES_AT_ONCE: usize = 8;
+
+/// A segment, and the addresses of the workers that should have it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Located {
+    pub id: SegmentId,
+    pub holders: Vec<String>,
+}
+
+impl Located {
+    pub fn of(stored: &Stored, snapshot: &Snapshot) -> Self {
+        Self::on(stored.info.id, &stored.holders, snapshot)
+    }
+
+    pub(crate) fn on<'a>(
+        id: SegmentId,
+        names: impl IntoIterator<Item = &'a String>,
+        snapshot: &Snapshot,
+    ) -> Self {
+        let workers = names.into_iter().filter_map(|name| snapshot.workers.get(name));
+        Self { id, holders: workers.map(|worker| worker.address.clone()).collect() }
+    }
+}
+
+/// Have these segments synced on your disk. Repeating it is cheap.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Keep(pub Vec<Located>);
+
+impl Request for Keep {
+    const METHOD: &'static str = "keep";
+    type Reply = Holder;
+}
+
+/// Say which segments you keep.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TakeInventory;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub holder: Holder,
+    pub taken: Stamp,
+    pub segments: Vec<SegmentId>,
+}
+
+impl Request for TakeInventory {
+    const METHOD: &'static str = "take_inventory";
+    type Reply = Inventory;
+}
+
+/// Remove these segments.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Remove {
+    pub segments: Vec<SegmentId>,
+    /// Spares those that anyone has asked to keep since. `None` is for segments that only the asker knows of.
+    pub unless_kept_since: Option<Stamp>,
+}
+
+impl Request for Remove {
+    const METHOD: &'static str = "remove";
+    type Reply = ();
+}
+
+pub(crate) struct Copies {
+    custody: Mutex<Custody>,
+    /// Whoever fetches, writes or removes a segment holds its turn, so it is fetched once for all who wait.
+    turns: Mutex<HashMap<SegmentId, Weak<tokio::sync::Mutex<()>>>>,
+    readers: Semaphore,
+    keepers: Semaphore,
+}
+
+impl Default for Copies {
+    fn default() -> Self {
+        Self {
+            custody: Mutex::new(Custody::new(rand::random())),
+            turns: Mutex::default(),
+            readers: Semaphore::new(FETCHES_AT_ONCE),
+            keepers: Semaphore::new(FETCHES_AT_ONCE),
+        }
+    }
+}
+
+impl Copies {
+    async fn turn(&self, id: SegmentId) -> OwnedMutexGuard<()> {
+        let turn = {
+            let mut turns = self.turns.lock();
+            turns.retain(|_, turn| turn.strong_count() > 0);
+            let turn = turns.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+            turns.insert(id, Arc::downgrade(&turn));
+            turn
+        };
+        turn.lock_owned().await
+    }
+}
+
+pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
+    fetch::routes(router, node)
+        .call(with(node, |node, Keep(segments)| async move { node.keep_all(segments).await }))
+        .call(with(node, |node, TakeInventory| async move { node.take_inventory().await }))
+        .call(with(node, |node, request: Remove| async move { node.remove(request).await }))
+}
+
+/// A handler that is given its own reference to the node.
+pub(crate) fn with<N, R, F>(node: &Arc<N>, handler: fn(Arc<N>, R) -> F) -> impl Fn(R) -> F + use<N, R, F> {
+    let node = node.clone();
+    move |request| handler(node.clone(), request)
+}
+
+/// Runs work that computes, or waits for a disk, away from the network's threads.
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(Error::bug)?
+}
+
+impl WorkerNode {
+    /// The segment, from this worker's disk or cache, or else from a holder.
+    pub async fn segment(self: &Arc<Self>, located: &Located) -> Result<Arc<Segment>> {
+        let id = located.id;
+        if let Some(segment) = self.store.opened(id) {
+            return Ok(segment);
+        }
+        let turn = self.copies.turn(id).await;
+        if let Some(segment) = self.on_disk(move |store| open_or_drop(store, id)).await? {
+            return Ok(segment);
+        }
+        let _place = self.copies.readers.acquire().await;
+        let bytes = download(&self.peers, located).await?;
+        self.in_turn(turn, move |store| store.cache(id, &bytes)).await
+    }
+
+    /// To be called after reading one of these segments gave the error `corrupt`. Drops the bad copies, so
+    /// that the next reader fetches good ones. Upkeep finds them missing, and restores them.
+    pub async fn distrust(self: &Arc<Self>, segments: &[SegmentId]) {
+        for &id in segments {
+            let turn = self.copies.turn(id).await;
+            if let Err(error) = self.in_turn(turn, move |store| verified_or_drop(store, id)).await {
+                tracing::warn!(segment = %id, %error, "could not check a copy");
+            }
+        }
+    }
+
+    pub(crate) fn holder(&self) -> Holder {
+        Holder { worker: self.name.clone(), disk: self.store.disk().into() }
+    }
+
+    /// Keeps a segment that was built here.
+    pub(crate) async fn keep_new(self: &Arc<Self>, id: SegmentId, bytes: Bytes) -> Result<()> {
+        let turn = self.copies.turn(id).await;
+        self.copies.custody.lock().promise(id);
+        self.in_turn(turn, move |store| store.put(id, &bytes)).await
+    }
+
+    async fn keep_all(self: &Arc<Self>, segments: Vec<Located>) -> Result<Holder> {
+        let keeping = stream::iter(segments).map(|located| self.keep(located));
+        keeping.buffer_unordered(FETCHES_AT_ONCE / 2).try_collect::<()>().await?;
+        Ok(self.holder())
+    }
+
+    async fn keep(self: &Arc<Self>, located: Located) -> Result<()> {
+        let id = located.id;
+        {
+            let _turn = self.copies.turn(id).await;
+            self.copies.custody.lock().promise(id);
+            if self.on_disk(move |store| Ok(store.keeps(id))).await? {
+                return Ok(());
+            }
+        }
+        // The place is taken before the turn: a reader of this segment must not wait in the keepers' queue.
+        let _place = self.copies.keepers.acquire().await;
+        let turn = self.copies.turn(id).await;
+        let bytes = match self.on_disk(move |store| verified_or_drop(store, id)).await? {
+            Some(cached) => cached.bytes().clone(),
+            None => download(&self.peers, &located).await?,
+        };
+        self.in_turn(turn, move |store| store.put(id, &bytes)).await
+    }
+
+    async fn take_inventory(self: &Arc<Self>) -> Result<Inventory> {
+        let taken = self.copies.custody.lock().now();
+        let kept = self.on_disk(Store::list).await?;
+        Ok(Inventory { holder: self.holder(), taken, segments: kept.iter().map(|kept| kept.id).collect() })
+    }
+
+    pub(crate) async fn remove(
+        self: &Arc<Self>,
+        Remove { segments, unless_kept_since }: Remove,
+    ) -> Result<()> {
+        for id in segments {
+            let turn = self.copies.turn(id).await;
+            if self.copies.custody.lock().release(id, unless_kept_since) {
+                self.in_turn(turn, move |store| store.remove(id)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The turn lasts until the disk is done, even if the caller stops waiting for it.
+    async fn in_turn<T: Send + 'static>(
+        self: &Arc<Self>,
+        turn: OwnedMutexGuard<()>,
+        work: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.on_disk(move |store| {
+            let _turn = turn;
+            work(store)
+        })
+        .await
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let node = self.clone();
+        blocking(move || work(&node.store).map_err(|error| error.during(&node.name))).await
+    }
+}
+
+fn open_or_drop(store: &Store, id: SegmentId) -> Result<Option<Arc<Segment>>> {
+    drop_if_corrupt(store, id, store.get(id))
+}
+
+fn verified_or_drop(store: &Store, id: SegmentId) -> Result<Option<Arc<Segment>>> {
+    let Some(segment) = open_or_drop(store, id)? else { return Ok(None) };
+    drop_if_corrupt(store, id, segment.verify().map(|()| Some(segment)))
+}
+
+fn drop_if_corrupt<T>(store: &Store, id: SegmentId, read: Result<Option<T>>) -> Result<Option<T>> {
+    match read {
+        Err(error) if error.code == "corrupt" => {
+            tracing::error!(segment = %id, %error, "dropping a corrupt copy");
+            store.remove(id).map(|()| None)
+        }
+        other => other,
+    }
+}

@@ -1,0 +1,135 @@
+//! A worker's part in a load or a compaction: turning one partition's rows into segments, and keeping them.
+//!
+//! A build has all its rows in memory, so builds take turns for a fixed budget of it.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use ballpark_catalog::Holder;
+use ballpark_error::{Error, Result};
+use ballpark_storage::{Layout, Rows, Segment, SegmentInfo, build_segments, positions_of_partition};
+use ballpark_transport::{Request, Router};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use super::spool::SpooledRows;
+use crate::copies::{Remove, blocking, with};
+use crate::{Located, WorkerNode};
+
+const BUDGET_MIB: u32 = 2048;
+const OPENS_AT_ONCE: usize = 4;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Build {
+    pub source: Source,
+    pub schema: SchemaRef,
+    pub layout: Layout,
+    /// The table's other segments that may share keys with these rows. They tell which keys are hot.
+    pub earlier: Vec<Located>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Source {
+    Spool(SpooledRows),
+    /// The rows of these segments that lie in the partition being built.
+    Segments {
+        segments: Vec<Located>,
+        decoded_bytes: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Built {
+    pub segments: Vec<SegmentInfo>,
+    pub holder: Holder,
+}
+
+impl Request for Build {
+    const METHOD: &'static str = "build";
+    type Reply = Built;
+}
+
+pub(crate) struct Builds {
+    budget: Arc<Semaphore>,
+    /// What even the smallest build is charged, so that no more run at once than there are threads.
+    least_mib: u32,
+}
+
+impl Builds {
+    pub fn new(threads: usize) -> Self {
+        let least_mib = BUDGET_MIB / threads.clamp(1, 64) as u32;
+        Self { budget: Arc::new(Semaphore::new(BUDGET_MIB as usize)), least_mib }
+    }
+}
+
+pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
+    router.call(with(node, |node, order: Build| async move { node.build(order).await }))
+}
+
+impl WorkerNode {
+    async fn build(self: &Arc<Self>, Build { source, schema, layout, earlier }: Build) -> Result<Built> {
+        let decoded_bytes = match &source {
+            Source::Spool(rows) => rows.decoded_bytes(),
+            Source::Segments { decoded_bytes, .. } => *decoded_bytes,
+        };
+        let charge = (decoded_bytes >> 20).clamp(self.builds.least_mib.into(), BUDGET_MIB.into());
+        let memory = self.builds.budget.clone().acquire_many_owned(charge as u32).await;
+
+        let earlier = self.reachable(earlier).await;
+        let rows = match source {
+            Source::Spool(rows) => rows.read(&self.peers).await?,
+            Source::Segments { segments, .. } => self.read_segments(segments, schema, layout).await?,
+        };
+        let suspects: Vec<_> = earlier.iter().map(|segment| segment.info().id).collect();
+        // The thread holds the charge, since it carries on if this request is dropped.
+        let built = blocking(move || Ok((build_segments(&rows, layout, &earlier)?, memory))).await;
+        if built.as_ref().is_err_and(|error| error.code == "corrupt") {
+            self.distrust(&suspects).await;
+        }
+        let (files, _memory) = built?;
+
+        let segments: Vec<_> = files.iter().map(|(info, _)| info.clone()).collect();
+        let writes = stream::iter(files).map(|(info, bytes)| self.keep_new(info.id, bytes));
+        if let Err(error) = writes.buffer_unordered(OPENS_AT_ONCE).try_collect::<()>().await {
+            let segments = segments.iter().map(|info| info.id).collect();
+            self.remove(Remove { segments, unless_kept_since: None }).await?;
+            return Err(error);
+        }
+        Ok(Built { segments, holder: self.holder() })
+    }
+
+    /// New rows are not refused for want of old ones. At worst a key's heat is noticed by a later build.
+    async fn reachable(self: &Arc<Self>, segments: Vec<Located>) -> Vec<Arc<Segment>> {
+        let opened = stream::iter(segments).map(|located| async move {
+            let segment = self.segment(&located).await;
+            segment.inspect_err(|error| tracing::warn!(%error, "building without an earlier segment")).ok()
+        });
+        opened.buffer_unordered(OPENS_AT_ONCE).filter_map(std::future::ready).collect().await
+    }
+
+    async fn read_segments(
+        self: &Arc<Self>,
+        segments: Vec<Located>,
+        schema: SchemaRef,
+        layout: Layout,
+    ) -> Result<Vec<RecordBatch>> {
+        let ids: Vec<_> = segments.iter().map(|located| located.id).collect();
+        let opening = stream::iter(segments).map(|located| async move { self.segment(&located).await });
+        let segments: Vec<_> = opening.buffered(OPENS_AT_ONCE).try_collect().await?;
+        let positions =
+            layout.partition.map_or(0..=u32::MAX, |p| positions_of_partition(p, layout.partitions));
+        let columns: Vec<_> = (0..schema.fields().len()).collect();
+        let read = move |segment: &Arc<Segment>| {
+            let mut rows = Rows::new();
+            rows.push(segment, segment.rows_at(positions.clone())?);
+            rows.batch(&schema, &columns)
+        };
+        let batches = blocking(move || segments.iter().map(read).collect()).await;
+        if batches.as_ref().is_err_and(|error: &Error| error.code == "corrupt") {
+            self.distrust(&ids).await;
+        }
+        batches
+    }
+}

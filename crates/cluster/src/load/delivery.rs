@@ -1,0 +1,305 @@
+//! The load protocol: getting new segments onto enough hosts, and then into the catalog exactly once.
+//!
+//! 1. **Build.** Each partition's rows go to its first home that answers. The segments made are a *parcel*.
+//! 2. **Spread.** The partition's other homes fetch the parcel. A home that fails is replaced by the next
+//!    host in line. If too few hosts have it, as when the builder died, the parcel is built again.
+//! 3. **Confirm.** Read the catalog's version, and spread every parcel once more. This costs a round trip
+//!    when all is well, and otherwise mends whatever was lost in a long load.
+//! 4. **Commit**, naming that version. The catalog refuses if a sweep has passed since, if too few of the
+//!    disks still stand, or if the load's id is already in. The first two lead back to 3.
+//!
+//! A commit whose reply is lost is simply sent again: the id makes it count once. But from then on the files
+//! may belong to the table, so only the sweep may remove them.
+//!
+//! A compaction is delivered the same way, with another change to commit.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::Duration;
+
+use ballpark_catalog::{Change, Definition, Holder, Placed, Receipt, Snapshot, Worker};
+use ballpark_error::{Error, Result};
+use ballpark_storage::{Layout, SegmentId, SegmentInfo};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use super::build::Built;
+use super::{Build, Loaded, Source};
+use crate::Located;
+use crate::copies::{Fleet, Keep, Remove, home_partition};
+
+const PARCELS_AT_ONCE: usize = 32;
+/// Together, how long a step waits for machines to come back.
+const ATTEMPTS: u32 = 40;
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
+
+/// The segments that this coordinator's deliveries have written and not yet committed. The sweep spares
+/// them, or else a load longer than its grace could never finish.
+#[derive(Default)]
+pub(crate) struct Uncommitted(Mutex<HashSet<SegmentId>>);
+
+impl Uncommitted {
+    pub fn list(&self) -> Vec<SegmentId> {
+        self.0.lock().iter().copied().collect()
+    }
+}
+
+#[derive(Clone)]
+struct Parcel {
+    partition: Option<u32>,
+    segments: Vec<SegmentInfo>,
+    holders: Vec<Holder>,
+}
+
+pub(crate) struct Delivery<'a, F> {
+    fleet: &'a F,
+    uncommitted: &'a Uncommitted,
+    table: Definition,
+    parcels: Mutex<Vec<Parcel>>,
+    /// Every segment built, those of abandoned parcels too.
+    built: Mutex<Vec<SegmentId>>,
+    /// By worker, those that it may have.
+    litter: Mutex<BTreeMap<String, BTreeSet<SegmentId>>>,
+    /// Those that the catalog has taken, or may yet.
+    offered: Mutex<HashSet<SegmentId>>,
+}
+
+impl<'a, F: Fleet> Delivery<'a, F> {
+    pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, table: Definition) -> Self {
+        let (parcels, built, litter, offered) = Default::default();
+        Self { fleet, uncommitted, table, parcels, built, litter, offered }
+    }
+
+    /// The order to build these rows. `replacing` are segments that the new ones will take the place of.
+    pub fn order(&self, partition: Option<u32>, source: Source, replacing: &[SegmentId]) -> Build {
+        let snapshot = self.fleet.catalog().known();
+        let may_share_keys = |other: Option<u32>| other.is_none() || other == partition;
+        let stored = snapshot.tables.get(&self.table.name).into_iter().flat_map(|table| &table.segments);
+        let stored =
+            stored.filter(|old| may_share_keys(old.info.partition) && !replacing.contains(&old.info.id));
+        let mut earlier: Vec<_> = stored.map(|stored| Located::of(stored, &snapshot)).collect();
+        for parcel in self.parcels.lock().iter().filter(|parcel| may_share_keys(parcel.partition)) {
+            earlier.extend(parcel.located(&snapshot));
+        }
+        let Definition { shard_key, time_column, .. } = self.table;
+        let layout = Layout { shard_key, time_column, partition, partitions: snapshot.partitions };
+        Build { source, schema: self.table.schema.clone(), layout, earlier }
+    }
+
+    /// Steps 1 and 2. When it returns, the builds' sources are no longer needed.
+    pub async fn build_all(&self, builds: Vec<Build>) -> Result<()> {
+        let parcels = stream::iter(builds).map(|build| async move {
+            let parcel = self.patiently(|| self.build_and_spread(&build)).await?;
+            self.parcels.lock().push(parcel);
+            Ok(())
+        });
+        parcels.buffer_unordered(PARCELS_AT_ONCE).try_collect().await
+    }
+
+    async fn build_and_spread(&self, build: &Build) -> Result<Parcel> {
+        let snapshot = self.fleet.catalog().known();
+        let partition = build.layout.partition;
+        let mut failures = Failures::default();
+        loop {
+            let homes = self.homes(&snapshot, partition, &failures);
+            if homes.len() < snapshot.hosts_needed() {
+                return Err(failures.too_few(homes.len(), &snapshot));
+            }
+            match self.fleet.call(homes[0], build).await {
+                Ok(Built { segments, holder }) => {
+                    let ids = segments.iter().map(|info| info.id);
+                    self.uncommitted.0.lock().extend(ids.clone());
+                    self.built.lock().extend(ids);
+                    let parcel = Parcel { partition, segments, holders: vec![holder] };
+                    self.note_litter(homes[0], &parcel);
+                    return self.spread(&snapshot, &parcel).await;
+                }
+                Err(error) if error.is_transient() => failures.note(homes[0], error),
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Has as many hosts keep the parcel as should and can. Those returned have said so during this call.
+    async fn spread(&self, snapshot: &Snapshot, parcel: &Parcel) -> Result<Parcel> {
+        let mut failures = Failures::default();
+        let mut confirmed: Vec<Holder> = Vec::new();
+        let mut known = parcel.clone();
+        loop {
+            let mut homes = self.homes(snapshot, parcel.partition, &failures);
+            homes.retain(|home| confirmed.iter().all(|holder| holder.worker != home.name));
+            if homes.is_empty() {
+                break;
+            }
+            homes.iter().for_each(|home| self.note_litter(home, parcel));
+            let keep = Keep(known.located(snapshot));
+            let replies = join_all(homes.iter().map(|home| self.fleet.call(home, &keep))).await;
+            for (home, reply) in homes.into_iter().zip(replies) {
+                match reply {
+                    Ok(holder) if holder.worker == home.name => {
+                        if !known.holders.contains(&holder) {
+                            known.holders.push(holder.clone());
+                        }
+                        confirmed.push(holder);
+                    }
+                    Ok(other) => failures.note(home, answered_by(&other)),
+                    Err(error) => failures.note(home, error),
+                }
+            }
+        }
+        let hosts: HashSet<_> =
+            confirmed.iter().map(|holder| &snapshot.workers[&holder.worker].host).collect();
+        if hosts.len() < snapshot.hosts_needed() {
+            return Err(failures.too_few(hosts.len(), snapshot));
+        }
+        Ok(Parcel { holders: confirmed, ..known })
+    }
+
+    fn homes<'s>(
+        &self,
+        snapshot: &'s Snapshot,
+        partition: Option<u32>,
+        failures: &Failures,
+    ) -> Vec<&'s Worker> {
+        let partition = home_partition(&self.table.name, partition, snapshot.partitions);
+        snapshot.homes_among(partition, |worker| failures.allow(worker) && !self.fleet.is_silent(worker))
+    }
+
+    /// Steps 3 and 4, for a load.
+    pub async fn commit_load(&self, table_id: Option<u64>, load_id: &str) -> Result<Loaded> {
+        let attempt = || async {
+            let snapshot = self.fleet.latest().await?;
+            if self.fleet.catalog().receipt(&self.table.name, load_id).is_some() {
+                return Ok(None);
+            }
+            let segments = self.confirm(&snapshot).await?;
+            let rows = segments.iter().map(|placed| placed.info.rows).sum();
+            let (table, load_id, begun) = (self.table.clone(), Some(load_id.into()), snapshot.version);
+            match self.commit(Change::Load { table, table_id, load_id, begun, segments }).await {
+                Ok(snapshot) => Ok(Some(Loaded { rows, snapshot, repeated: false })),
+                Err(error) if error.code == "repeated_load" => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        if let Some(loaded) = self.patiently(attempt).await? {
+            return Ok(loaded);
+        }
+        let dropped = || Error::user("table_changed", "the table was dropped as soon as it was loaded");
+        let Receipt { rows, version } =
+            self.fleet.catalog().receipt(&self.table.name, load_id).ok_or_else(dropped)?;
+        let referenced = self.fleet.catalog().referenced();
+        let was_ours = self.built.lock().iter().any(|id| referenced.contains(id));
+        Ok(Loaded { rows, snapshot: version, repeated: !was_ours })
+    }
+
+    /// Steps 3 and 4, for a compaction. It is not worth a second attempt.
+    pub async fn commit_replacing(&self, table_id: u64, removed: Vec<SegmentId>) -> Result<()> {
+        let snapshot = self.fleet.latest().await?;
+        let added = self.confirm(&snapshot).await?;
+        self.commit(Change::Replace { table_id, begun: snapshot.version, removed, added }).await.map(drop)
+    }
+
+    async fn confirm(&self, snapshot: &Snapshot) -> Result<Vec<Placed>> {
+        let parcels = self.parcels.lock().clone();
+        let confirming =
+            stream::iter(parcels).map(|parcel| async move { self.spread(snapshot, &parcel).await });
+        let parcels: Vec<Parcel> = confirming.buffer_unordered(PARCELS_AT_ONCE).try_collect().await?;
+        let placed = parcels.iter().flat_map(|parcel| {
+            parcel.segments.iter().map(|info| Placed { info: info.clone(), copies: parcel.holders.clone() })
+        });
+        let placed = placed.collect();
+        *self.parcels.lock() = parcels;
+        Ok(placed)
+    }
+
+    async fn commit(&self, change: Change) -> Result<u64> {
+        let outcome = self.fleet.commit(change).await;
+        if outcome.as_ref().err().is_none_or(|error| error.code == "outcome_unknown") {
+            let parcels = self.parcels.lock();
+            let offered = parcels.iter().flat_map(|parcel| &parcel.segments);
+            self.offered.lock().extend(offered.map(|info| info.id));
+        }
+        outcome.map(|snapshot| snapshot.version)
+    }
+
+    /// Removes the files that were certainly not committed, where it can. The sweep finds the rest.
+    pub async fn clear_away(self) {
+        let snapshot = self.fleet.catalog().known();
+        let (litter, offered) = (self.litter.lock().clone(), self.offered.lock().clone());
+        let removals = litter.into_iter().filter_map(|(name, mut segments)| {
+            segments.retain(|id| !offered.contains(id));
+            let worker = snapshot.workers.get(&name).filter(|worker| !self.fleet.is_silent(worker))?;
+            let remove = Remove { segments: segments.into_iter().collect(), unless_kept_since: None };
+            (!remove.segments.is_empty()).then_some(async move { self.fleet.call(worker, &remove).await })
+        });
+        join_all(removals.collect::<Vec<_>>()).await;
+    }
+
+    fn note_litter(&self, worker: &Worker, parcel: &Parcel) {
+        let ids = parcel.segments.iter().map(|info| info.id);
+        self.litter.lock().entry(worker.name.clone()).or_default().extend(ids);
+    }
+
+    /// Repeats a step for as long as waiting may help. It does not help a full disk.
+    async fn patiently<T, A: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> A) -> Result<T> {
+        for _ in 1..ATTEMPTS {
+            match attempt().await {
+                Err(error) if error.is_transient() && error.code != "disk_full" => {
+                    tracing::debug!(table = self.table.name, %error, "trying again");
+                    self.fleet.sleep(BETWEEN_ATTEMPTS).await;
+                }
+                outcome => return outcome,
+            }
+        }
+        attempt().await
+    }
+}
+
+impl<F> Drop for Delivery<'_, F> {
+    fn drop(&mut self) {
+        let mut uncommitted = self.uncommitted.0.lock();
+        for id in self.built.get_mut() {
+            uncommitted.remove(id);
+        }
+    }
+}
+
+impl Parcel {
+    fn located(&self, snapshot: &Snapshot) -> Vec<Located> {
+        let holders = self.holders.iter().map(|holder| &holder.worker);
+        self.segments.iter().map(|info| Located::on(info.id, holders.clone(), snapshot)).collect()
+    }
+}
+
+/// The workers that have failed in one attempt at one parcel, and why.
+#[derive(Default)]
+struct Failures(BTreeMap<String, Error>);
+
+impl Failures {
+    fn note(&mut self, worker: &Worker, error: Error) {
+        self.0.insert(worker.name.clone(), error);
+    }
+
+    fn allow(&self, worker: &Worker) -> bool {
+        !self.0.contains_key(&worker.name)
+    }
+
+    fn too_few(self, hosts: usize, snapshot: &Snapshot) -> Error {
+        let situation =
+            format!("the rows must be on {} hosts, and {hosts} can take them", snapshot.hosts_needed());
+        if let Some((name, _)) = self.0.iter().find(|(_, error)| error.code == "disk_full") {
+            let advice = "free some space or add a worker";
+            return Error::transient(
+                "disk_full",
+                format!("{situation}: the disk of {name} is full; {advice}"),
+            );
+        }
+        let cause = self.0.values().next().map_or("the others do not answer", |error| &error.message);
+        Error::transient("too_few_copies", format!("{situation}: {cause}; see `ballpark status`"))
+    }
+}
+
+/// Addresses are reused, so the worker that answers may not be the one that was meant.
+fn answered_by(other: &Holder) -> Error {
+    Error::transient("unreachable", format!("its address now belongs to {}", other.worker))
+}

@@ -1,0 +1,153 @@
+//! Sorting a stream of rows into partitions, on many cores.
+//!
+//! Batches come in any size, so they are first gathered, or cut, into *blocks* large enough that each
+//! partition's share is worth writing. A load that ends within its first block is small: cutting it up would
+//! leave crumbs, so it stays whole and becomes one unpartitioned segment.
+
+use std::mem;
+use std::pin::pin;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{concat_batches, take};
+use ballpark_catalog::Definition;
+use ballpark_error::{Error, Result};
+use ballpark_storage::{conform, partition_of, positions};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::spool::{Piece, Spool};
+use crate::Coordinator;
+
+const BLOCK_BYTES: usize = 64 << 20;
+/// What an array costs besides its values, so that a flood of tiny batches fills a block too.
+const ARRAY_OVERHEAD_BYTES: usize = 256;
+
+/// The most rows that a small load has.
+pub(crate) fn small_load_rows(partitions: u32) -> u64 {
+    (4096 * u64::from(partitions)).max(256 << 10)
+}
+
+#[derive(Default)]
+struct Block {
+    batches: Vec<RecordBatch>,
+    rows: usize,
+    bytes: usize,
+    is_whole_load: bool,
+}
+
+impl Coordinator {
+    /// Routes every row into a spool, and hands on each spool when it is full or the rows end.
+    pub(super) async fn route(
+        &self,
+        batches: BoxStream<'_, Result<RecordBatch>>,
+        table: &Definition,
+        partitions: u32,
+        full: mpsc::Sender<Spool>,
+    ) -> Result<()> {
+        let table = Arc::new(table.clone());
+        let mut blocks = pin!(blocks(batches, small_load_rows(partitions) as usize).peekable());
+        loop {
+            // Waiting for room first means that at most two spools exist: one filling, one being built.
+            let room = full.reserve().await.map_err(Error::bug)?;
+            if blocks.as_mut().peek().await.is_none() {
+                return Ok(());
+            }
+            let spool = Arc::new(Spool::create(&self.dir)?);
+            let mut routing = JoinSet::new();
+            while !spool.is_full()?
+                && let Some(block) = blocks.next().await
+            {
+                let core = self.loads.cores.clone().acquire_owned().await;
+                let (block, spool, table) = (block?, spool.clone(), table.clone());
+                routing.spawn_blocking(move || {
+                    let _core = core;
+                    split(block, &table, partitions).and_then(|pieces| spool.append(&pieces))
+                });
+                while let Some(routed) = routing.try_join_next() {
+                    routed.map_err(Error::bug)??;
+                }
+            }
+            while let Some(routed) = routing.join_next().await {
+                routed.map_err(Error::bug)??;
+            }
+            room.send(
+                Arc::into_inner(spool).ok_or_else(|| Error::bug("a full spool is still being written"))?,
+            );
+        }
+    }
+}
+
+fn blocks(
+    mut batches: BoxStream<'_, Result<RecordBatch>>,
+    most_rows: usize,
+) -> impl Stream<Item = Result<Block>> {
+    async_stream::try_stream! {
+        let mut block = Block { is_whole_load: true, ..Block::default() };
+        while let Some(batch) = batches.next().await {
+            let batch = batch?;
+            let row_bytes = bytes_of(&batch).div_ceil(batch.num_rows().max(1));
+            let mut taken = 0;
+            while taken < batch.num_rows() {
+                if block.rows >= most_rows || block.bytes >= BLOCK_BYTES {
+                    yield Block { is_whole_load: false, ..mem::take(&mut block) };
+                }
+                let room = (most_rows - block.rows).min((BLOCK_BYTES - block.bytes).div_ceil(row_bytes));
+                let rows = room.min(batch.num_rows() - taken);
+                block.batches.push(batch.slice(taken, rows));
+                block.rows += rows;
+                block.bytes += rows * row_bytes;
+                taken += rows;
+            }
+        }
+        if block.rows > 0 {
+            yield block;
+        }
+    }
+}
+
+/// Counts what the rows use. Arrow's own measure counts a buffer again for each column that shares it.
+fn bytes_of(batch: &RecordBatch) -> usize {
+    let bytes = |column: &ArrayRef| match column.as_string_view_opt() {
+        Some(strings) => 16 * strings.len() + strings.total_buffer_bytes_used(),
+        None => column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size()),
+    };
+    batch.columns().iter().map(|column| ARRAY_OVERHEAD_BYTES + bytes(column)).sum()
+}
+
+fn split(block: Block, table: &Definition, partitions: u32) -> Result<Vec<Piece>> {
+    let batches = block.batches.into_iter().map(|batch| conform(&batch, &table.schema));
+    let rows = concat_batches(&table.schema, &batches.collect::<Result<Vec<_>>>()?)?;
+    let piece = |partition, columns: Vec<ArrayRef>| {
+        let batch =
+            RecordBatch::try_new(table.schema.clone(), columns.into_iter().map(own_strings).collect())?;
+        Piece::encode(partition, &batch, bytes_of(&batch))
+    };
+    if block.is_whole_load {
+        return Ok(vec![piece(None, rows.columns().to_vec())?]);
+    }
+
+    let mut shares = vec![Vec::new(); partitions as usize];
+    let key = table.shard_key.map(|column| rows.column(column));
+    for (row, position) in positions(key, rows.num_rows(), rand::random()).into_iter().enumerate() {
+        shares[partition_of(position, partitions) as usize].push(row as u32);
+    }
+    let shares = (0..).zip(shares).filter(|(_, share)| !share.is_empty());
+    shares
+        .map(|(partition, share)| {
+            let share = UInt32Array::from(share);
+            let columns = rows.columns().iter().map(|column| take(column, &share, None));
+            piece(Some(partition), columns.collect::<Result<_, _>>()?)
+        })
+        .collect()
+}
+
+/// A share of a string column still points at the text of the whole block, all of which would be written.
+fn own_strings(column: ArrayRef) -> ArrayRef {
+    match column.as_string_view_opt() {
+        Some(strings) if !strings.data_buffers().is_empty() => Arc::new(strings.gc()),
+        _ => column,
+    }
+}

@@ -1,0 +1,215 @@
+//! A load's rows on the coordinator's disk, from when they are routed until their segments are safe.
+//!
+//! A spool is a file with no name, so a load that ends in any way, a crash included, leaves nothing. It is
+//! never synced: until the commit, the client still has the rows. Builders read it over the network.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::ipc::CompressionType;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Peers, Request, Router};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::Coordinator;
+use crate::copies::{blocking, with};
+
+/// A builder holds one partition's share of a spool in memory. The more that is, the larger its time bands.
+const BUILD_ROWS: u64 = 16 << 20;
+const BUILD_BYTES: u64 = 1 << 30;
+/// However little disk is free, a spool smaller than this would only make crumbs.
+const LEAST_SPOOL_BYTES: u64 = 64 << 20;
+const PIECES_A_READ: usize = 16;
+const READS_AT_ONCE: usize = 3;
+
+/// Some rows of one partition, encoded.
+pub(super) struct Piece {
+    partition: Option<u32>,
+    rows: u64,
+    decoded_bytes: u64,
+    bytes: Vec<u8>,
+}
+
+impl Piece {
+    pub fn encode(partition: Option<u32>, batch: &RecordBatch, decoded_bytes: usize) -> Result<Self> {
+        let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::LZ4_FRAME))?;
+        let mut writer = StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?;
+        writer.write(batch)?;
+        let (rows, decoded_bytes) = (batch.num_rows() as u64, decoded_bytes as u64);
+        Ok(Self { partition, rows, decoded_bytes, bytes: writer.into_inner()? })
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Vec<RecordBatch>> {
+        Ok(StreamReader::try_new(bytes, None)?.collect::<Result<_, _>>()?)
+    }
+}
+
+/// Where a piece lies in the file.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Extent {
+    offset: u64,
+    length: usize,
+    checksum: u32,
+}
+
+/// The pieces of one partition.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Share {
+    extents: Vec<Extent>,
+    rows: u64,
+    decoded_bytes: u64,
+}
+
+pub(super) struct Spool {
+    file: File,
+    contents: Mutex<Contents>,
+}
+
+#[derive(Default)]
+struct Contents {
+    length: u64,
+    shares: BTreeMap<Option<u32>, Share>,
+}
+
+impl Spool {
+    pub fn create(dir: &Path) -> Result<Self> {
+        Ok(Self { file: tempfile::tempfile_in(dir).map_err(cannot_write)?, contents: Mutex::default() })
+    }
+
+    pub fn append(&self, pieces: &[Piece]) -> Result<()> {
+        for piece in pieces {
+            let (length, checksum) = (piece.bytes.len(), crc32fast::hash(&piece.bytes));
+            let offset = {
+                let mut contents = self.contents.lock();
+                let offset = contents.length;
+                contents.length += length as u64;
+                let share = contents.shares.entry(piece.partition).or_default();
+                share.extents.push(Extent { offset, length, checksum });
+                share.rows += piece.rows;
+                share.decoded_bytes += piece.decoded_bytes;
+                offset
+            };
+            self.file.write_all_at(&piece.bytes, offset).map_err(cannot_write)?;
+        }
+        Ok(())
+    }
+
+    /// Full when some partition has all that a builder can take, or the file is a quarter of the size of the
+    /// free space: the next spool needs room too, and on one machine so do the segments.
+    pub fn is_full(&self) -> Result<bool> {
+        let disk = nix::sys::statvfs::fstatvfs(&self.file).map_err(std::io::Error::from)?;
+        let free = disk.blocks_available() * disk.fragment_size();
+        let contents = self.contents.lock();
+        let is_enough = |share: &Share| share.rows >= BUILD_ROWS || share.decoded_bytes >= BUILD_BYTES;
+        Ok(contents.length >= (free / 4).max(LEAST_SPOOL_BYTES) || contents.shares.values().any(is_enough))
+    }
+
+    fn read(&self, extent: Extent) -> Result<Bytes> {
+        let mut bytes = vec![0; extent.length];
+        self.file.read_exact_at(&mut bytes, extent.offset)?;
+        if crc32fast::hash(&bytes) != extent.checksum {
+            return Err(Error::transient(
+                "corrupt",
+                "the coordinator's disk damaged the rows; load them again",
+            ));
+        }
+        Ok(bytes.into())
+    }
+}
+
+fn cannot_write(error: std::io::Error) -> Error {
+    Error::from(error).during("nothing was loaded, since the coordinator could not put the rows on its disk")
+}
+
+/// The spools that builders can read.
+#[derive(Default)]
+pub(super) struct Spools(Mutex<HashMap<u128, Arc<Spool>>>);
+
+/// Keeps a spool readable.
+pub(super) struct Offered<'a> {
+    spools: &'a Spools,
+    spool: Arc<Spool>,
+    id: u128,
+    address: &'a str,
+}
+
+impl Spools {
+    pub fn offer<'a>(&'a self, spool: Spool, address: &'a str) -> Offered<'a> {
+        let (id, spool) = (rand::random(), Arc::new(spool));
+        self.0.lock().insert(id, spool.clone());
+        Offered { spools: self, spool, id, address }
+    }
+}
+
+impl Offered<'_> {
+    pub fn partitions(&self) -> impl Iterator<Item = (Option<u32>, SpooledRows)> {
+        let shares = self.spool.contents.lock().shares.clone();
+        shares.into_iter().map(|(partition, share)| {
+            (partition, SpooledRows { address: self.address.into(), spool: self.id, share })
+        })
+    }
+}
+
+impl Drop for Offered<'_> {
+    fn drop(&mut self) {
+        self.spools.0.lock().remove(&self.id);
+    }
+}
+
+/// What a builder needs to know to read one partition's rows.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SpooledRows {
+    address: String,
+    spool: u128,
+    share: Share,
+}
+
+impl SpooledRows {
+    pub fn decoded_bytes(&self) -> u64 {
+        self.share.decoded_bytes
+    }
+
+    pub async fn read(&self, peers: &Peers) -> Result<Vec<RecordBatch>> {
+        let requests = self.share.extents.chunks(PIECES_A_READ);
+        let requests: Vec<_> =
+            requests.map(|some| ReadSpool { spool: self.spool, extents: some.into() }).collect();
+        let reads = stream::iter(requests).map(|request| async move {
+            let pieces = peers.call(&self.address, &request).await?;
+            let decode = move || pieces.iter().map(|piece| Piece::decode(piece)).collect::<Result<Vec<_>>>();
+            Ok::<_, Error>(blocking(decode).await?.concat())
+        });
+        let batches: Vec<RecordBatch> = reads.buffered(READS_AT_ONCE).try_concat().await?;
+        match batches.iter().map(|batch| batch.num_rows() as u64).sum::<u64>() {
+            rows if rows == self.share.rows => Ok(batches),
+            rows => Err(Error::bug(format!("read {rows} of {} spooled rows", self.share.rows))),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReadSpool {
+    spool: u128,
+    extents: Vec<Extent>,
+}
+
+impl Request for ReadSpool {
+    const METHOD: &'static str = "read_spool";
+    type Reply = Vec<Bytes>;
+}
+
+pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router.call(with(coordinator, |coordinator, ReadSpool { spool, extents }| async move {
+        let spool = coordinator.loads.spools.0.lock().get(&spool).cloned();
+        let spool = spool.ok_or_else(|| Error::transient("missing", "the load has ended"))?;
+        blocking(move || extents.into_iter().map(|extent| spool.read(extent)).collect()).await
+    }))
+}
