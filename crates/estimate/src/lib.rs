@@ -1,4 +1,14 @@
 //! Moments, strata and intervals. Pure: no I/O, no async, no SQL.
+//!
+//! [`Sampling`] names what is read, [`Moments`] adds up what was found, and [`interval`] decides how much
+//! may be claimed from it.
+
+pub mod interval;
+mod moments;
+mod sampling;
+
+pub use moments::{Moments, PairedSample, Pairs, Unlisted};
+pub use sampling::Sampling;
 
 /// What a sample says about each group's totals. A query has a few *measures*, each a plain sum over
 /// joined rows; every aggregate and every expression over aggregates is a function of them.

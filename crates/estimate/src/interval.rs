@@ -1,0 +1,87 @@
+//! From a variance to an honest half-width.
+//!
+//! The textbook interval, 1.96 standard errors, is too narrow on skewed data: a sample that lacks the rare
+//! large values is low *and* looks precise. So the width also depends on how much evidence lies behind the
+//! variance, and with too little there is no interval at all.
+//!
+//! For example, a standard error of 10 from 64 pairs of slices and 400 keys, with a tenth of the data
+//! read, gives 10 × 2.00 (Student's t) × 1.30 (for 400 keys) × 1.05 (slack) = 27.3.
+
+use statrs::distribution::{ContinuousCDF, Normal};
+
+/// No interval rests on fewer independent contributions than this.
+pub const LEAST_EVIDENCE: f64 = 30.0;
+/// Nor on fewer degrees of freedom.
+const LEAST_FREEDOM: f64 = 8.0;
+/// Analysts stop at the first update that looks good, which favours variances that came out low.
+const SLACK: f64 = 1.05;
+/// Enough to restore 95% on lognormal values with σ = 1.5, from 30 contributions upward.
+const SKEW: f64 = 6.0;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Evidence {
+    /// Independent squared terms in the variance.
+    pub freedom: f64,
+    /// Independent contributions seen, such as keys.
+    pub seen: f64,
+    /// The share of the data that they came from.
+    pub fraction: f64,
+}
+
+pub fn half_width(variance: f64, evidence: Evidence, confidence: f64) -> Option<f64> {
+    let Evidence { freedom, seen, fraction } = evidence;
+    // A variance of zero only says that the exceptions, if any, have not been met yet.
+    if !(variance > 0.0 && variance.is_finite()) || seen < LEAST_EVIDENCE || freedom < LEAST_FREEDOM {
+        return None;
+    }
+    // Near the end the error is the sum of the few contributions still unread, and as skewed as they are.
+    let unseen = seen * (1.0 - fraction) / fraction;
+    let skew = 1.0 + SKEW / seen.min(unseen).sqrt();
+    Some(variance.sqrt() * student(confidence, freedom) * skew * SLACK)
+}
+
+/// How many contributions fell at random into `cells`, given that `hit` of the cells got at least one.
+pub fn contributions(hit: f64, cells: f64) -> f64 {
+    if hit >= cells { f64::INFINITY } else { -cells * (-hit / cells).ln_1p() }
+}
+
+/// The two-sided quantile of Student's t, by its Cornish-Fisher series. This runs for every cell of every
+/// update, and inverting the distribution itself costs a hundred times as much.
+fn student(confidence: f64, freedom: f64) -> f64 {
+    let z = Normal::standard().inverse_cdf(0.5 + confidence / 2.0);
+    let s = z * z;
+    let first = (s + 1.0) / 4.0;
+    let second = ((5.0 * s + 16.0) * s + 3.0) / 96.0;
+    let third = (((3.0 * s + 19.0) * s + 17.0) * s - 15.0) / 384.0;
+    z * (1.0 + (first + (second + third / freedom) / freedom) / freedom)
+}
+
+#[cfg(test)]
+mod tests {
+    use statrs::distribution::StudentsT;
+
+    use super::*;
+
+    #[test]
+    fn the_worked_example() {
+        let width = half_width(100.0, Evidence { freedom: 64.0, seen: 400.0, fraction: 0.1 }, 0.95).unwrap();
+        assert!((width - 27.3).abs() < 0.05, "{width}");
+    }
+
+    #[test]
+    fn thin_evidence_gets_no_interval() {
+        let ample = Evidence { freedom: 64.0, seen: 400.0, fraction: 0.1 };
+        assert_eq!(half_width(0.0, ample, 0.95), None);
+        assert_eq!(half_width(f64::NAN, ample, 0.95), None);
+        assert_eq!(half_width(1.0, Evidence { seen: 29.0, ..ample }, 0.95), None);
+        assert_eq!(half_width(1.0, Evidence { freedom: 3.0, ..ample }, 0.95), None);
+    }
+
+    #[test]
+    fn the_series_matches_the_distribution() {
+        for (confidence, freedom) in [(0.95, LEAST_FREEDOM), (0.99, 12.0), (0.999, 30.0), (0.5, 500.0)] {
+            let exact = StudentsT::new(0.0, 1.0, freedom).unwrap().inverse_cdf(0.5 + confidence / 2.0);
+            assert!((student(confidence, freedom) / exact - 1.0).abs() < 1e-3);
+        }
+    }
+}

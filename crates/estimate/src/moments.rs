@@ -1,0 +1,329 @@
+//! Totals and variances from slices drawn in pairs.
+//!
+//! Two slices drawn from one partition, with totals `a` and `b`, say `(a - b)² / 2` about the variance of
+//! that partition's slices. With a share `f` of every partition read, the total is estimated by `Σ (a + b) / f`
+//! with variance `(1 - f) / f² · Σ (a - b)²`. Both are plain sums over pairs: they merge by addition in any
+//! order, no large mean is ever subtracted, and differences *between* partitions, such as a hot key that
+//! lives in one of them, add no variance.
+//!
+//! For example, two partitions of eight slices, with the pairs (10, 14) and (100, 97) read, have `f = 1/4`.
+//! The estimate is 221 × 4 = 884, with variance 12 × (16 + 9) = 300.
+//!
+//! Rows that are read in full, such as extreme values, add to the estimate as they are and to no variance.
+
+use serde::{Deserialize, Serialize};
+
+use crate::interval::{self, Evidence, LEAST_EVIDENCE, contributions};
+use crate::{Estimator, Sampling};
+
+/// For each group, what the pairs read so far add up to. Measure 0 counts joined rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Moments {
+    measures: usize,
+    /// For each group: each measure's total, then the upper triangle of `Σ (a - b)(a - b)ᵀ`.
+    #[serde(with = "raw")]
+    sums: Vec<f64>,
+    /// For each group: the slices in which each measure was not zero; its keys; and for each measure after
+    /// the first, the pairs whose two slices had different means.
+    #[serde(with = "raw")]
+    counts: Vec<f32>,
+}
+
+impl Moments {
+    pub fn new(measures: usize) -> Self {
+        Self { measures, sums: Vec::new(), counts: Vec::new() }
+    }
+
+    pub fn groups(&self) -> usize {
+        self.counts.len() / self.counts_each()
+    }
+
+    pub fn grow(&mut self, groups: usize) {
+        self.sums.resize(groups * self.sums_each(), 0.0);
+        self.counts.resize(groups * self.counts_each(), 0.0);
+    }
+
+    /// Whether these are moments of `measures` measures for `groups` groups.
+    pub fn has_shape(&self, measures: usize, groups: usize) -> bool {
+        self.measures == measures
+            && self.sums.len() == groups * self.sums_each()
+            && self.counts.len() == groups * self.counts_each()
+    }
+
+    /// Adds the other's group `i` to our group `into[i]`.
+    pub fn merge(&mut self, other: &Self, into: &[u32]) {
+        fn add<T: Copy + std::ops::AddAssign>(ours: &mut [T], theirs: &[T], each: usize, into: &[u32]) {
+            for (theirs, &group) in theirs.chunks_exact(each).zip(into) {
+                ours[group as usize * each..][..each].iter_mut().zip(theirs).for_each(|(a, &b)| *a += b);
+            }
+        }
+        add(&mut self.sums, &other.sums, other.sums_each(), into);
+        add(&mut self.counts, &other.counts, other.counts_each(), into);
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.sums) + size_of_val(&*self.counts)
+    }
+
+    fn add_pair(&mut self, group: usize, a: &[f64], b: &[f64], keys: f32) {
+        let (measures, sums_each, counts_each) = (self.measures, self.sums_each(), self.counts_each());
+        let (totals, products) = self.sums[group * sums_each..][..sums_each].split_at_mut(measures);
+        let (present, varied) = self.counts[group * counts_each..][..counts_each].split_at_mut(measures);
+        let mut products = products.iter_mut();
+        varied[0] += keys;
+        for m in 0..measures {
+            totals[m] += a[m] + b[m];
+            present[m] += f32::from(u8::from(a[m] != 0.0) + u8::from(b[m] != 0.0));
+            for (other, product) in (m..measures).zip(&mut products) {
+                *product += (a[m] - b[m]) * (a[other] - b[other]);
+            }
+            if m > 0 {
+                let (left, right) = (a[m] * b[0], b[m] * a[0]);
+                let alone = (a[0] * b[0] == 0.0) & (a[m] + b[m] != 0.0);
+                varied[m] += f32::from(u8::from(alone | ((left - right).abs() > 1e-12 * left.abs())));
+            }
+        }
+    }
+
+    fn sums_each(&self) -> usize {
+        self.measures * (self.measures + 3) / 2
+    }
+
+    fn counts_each(&self) -> usize {
+        2 * self.measures
+    }
+}
+
+/// Turns the totals of one slice after another into [`Moments`]. Its cost follows the groups that a pair
+/// touches, not all the groups there are.
+#[derive(Debug)]
+pub struct Pairs {
+    measures: usize,
+    /// For each group: the first slice's totals, then the second's.
+    totals: Vec<f64>,
+    keys: Vec<f32>,
+    touched: Vec<u32>,
+}
+
+impl Pairs {
+    pub fn new(measures: usize) -> Self {
+        Self { measures, totals: Vec::new(), keys: Vec::new(), touched: Vec::new() }
+    }
+
+    pub fn grow(&mut self, groups: usize) {
+        self.totals.resize(groups * 2 * self.measures, 0.0);
+        self.keys.resize(groups, 0.0);
+    }
+
+    /// Notes that `keys` keys, at least one, of the pair's slice 0 or 1 fell in a group. The caller fills
+    /// in their totals.
+    pub fn note(&mut self, group: u32, slice: usize, keys: f32) -> &mut [f64] {
+        if self.keys[group as usize] == 0.0 {
+            self.touched.push(group);
+        }
+        self.keys[group as usize] += keys;
+        &mut self.totals[(group as usize * 2 + slice) * self.measures..][..self.measures]
+    }
+
+    /// Ends the pair. A slice that did not touch a group counts as a zero for it.
+    pub fn close(&mut self, moments: &mut Moments) {
+        for group in self.touched.drain(..).map(|group| group as usize) {
+            let totals = &mut self.totals[group * 2 * self.measures..][..2 * self.measures];
+            let (a, b) = totals.split_at(self.measures);
+            moments.add_pair(group, a, b, std::mem::take(&mut self.keys[group]));
+            totals.fill(0.0);
+        }
+    }
+}
+
+/// How common the extreme values are that were too many to read in full, in the columns that are summed.
+/// A group that cannot yet expect to have met several of them knows nothing of its own variance.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Unlisted {
+    /// In the driver, for each of its rows.
+    pub per_row: Option<f64>,
+    /// In its partners, for each key.
+    pub per_key: Option<f64>,
+}
+
+/// The estimator of a query with one sampled input.
+pub struct PairedSample<'a> {
+    pub moments: &'a Moments,
+    /// For each measure, each group's total over every row read, sampled or not.
+    pub read: &'a [Vec<f64>],
+    pub sampling: Sampling,
+    pub pairs_done: u32,
+    pub unlisted: Unlisted,
+}
+
+impl PairedSample<'_> {
+    fn fraction(&self) -> f64 {
+        f64::from(self.pairs_done) / f64::from(self.sampling.pairs())
+    }
+
+    fn sums(&self, group: usize) -> (&[f64], &[f64]) {
+        let each = self.moments.sums_each();
+        self.moments.sums[group * each..][..each].split_at(self.moments.measures)
+    }
+
+    /// `Σ (gradient · (a - b))²`, or zero where rounding may be all that is left of it.
+    fn spread(&self, group: usize, gradient: &[f64]) -> f64 {
+        let mut products = self.sums(group).1.iter();
+        let (mut spread, mut magnitude) = (0.0, 0.0);
+        for (m, slope) in gradient.iter().enumerate() {
+            for (other, product) in (m..gradient.len()).zip(&mut products) {
+                let term = slope * gradient[other] * product * if other == m { 1.0 } else { 2.0 };
+                (spread, magnitude) = (spread + term, magnitude + term.abs());
+            }
+        }
+        if spread > 1e-12 * magnitude { spread } else { 0.0 }
+    }
+
+    /// A group's keys are its evidence, unless what is asked about rests on fewer: a measure that is zero
+    /// for most of them, a ratio that is the same for most of them, or extreme values.
+    fn evidence(&self, group: usize, gradient: &[f64]) -> Evidence {
+        let each = self.moments.counts_each();
+        let (present, varied) = self.moments.counts[group * each..][..each].split_at(self.moments.measures);
+        let pairs = f64::from(self.pairs_done) * f64::from(self.sampling.partitions);
+        let used = || (0..gradient.len()).filter(|&m| gradient[m] != 0.0);
+
+        let keys = f64::from(varied[0]);
+        let slices = used().map(|m| f64::from(present[m])).fold(f64::INFINITY, f64::min);
+        let mut seen = keys.min(contributions(slices, 2.0 * pairs));
+        if used().count() > 1 {
+            let most = used().filter(|&m| m > 0).map(|m| f64::from(varied[m])).fold(0.0, f64::max);
+            seen = seen.min(contributions(most, pairs));
+        }
+        let rows = self.sums(group).0[0];
+        for (rate, among) in [(self.unlisted.per_row, rows), (self.unlisted.per_key, keys)] {
+            // Ten are enough for an interval, since they are of about one size.
+            seen = rate.map_or(seen, |rate| seen.min(rate * among * LEAST_EVIDENCE / 10.0));
+        }
+        Evidence { freedom: pairs.min(slices / 2.0), seen, fraction: self.fraction() }
+    }
+}
+
+impl Estimator for PairedSample<'_> {
+    fn groups(&self) -> usize {
+        self.moments.groups()
+    }
+
+    fn total(&self, group: usize, measure: usize) -> f64 {
+        self.read[measure][group] + self.sums(group).0[measure] * (1.0 / self.fraction() - 1.0)
+    }
+
+    fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<f64> {
+        let fraction = self.fraction();
+        let variance = self.spread(group, gradient) * (1.0 - fraction) / (fraction * fraction);
+        interval::half_width(variance, self.evidence(group, gradient), confidence)
+    }
+}
+
+/// Sends a vector of numbers as its bytes, since a task's result holds hundreds of thousands.
+mod raw {
+    use bytemuck::Pod;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<T: Pod, S: Serializer>(numbers: &[T], to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(bytemuck::cast_slice(numbers))
+    }
+
+    pub fn deserialize<'a, T: Pod, D: Deserializer<'a>>(from: D) -> Result<Vec<T>, D::Error> {
+        let bytes = <&[u8]>::deserialize(from)?;
+        if bytes.len() % size_of::<T>() != 0 {
+            return Err(D::Error::custom("a number is cut short"));
+        }
+        Ok(bytemuck::pod_collect_to_vec(bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+    use rand_distr::LogNormal;
+
+    use super::*;
+
+    /// Reads `pairs_done` pairs of every partition. A slice is a count of keys and their sum.
+    fn read(slices: &[Vec<[f64; 2]>], sampling: Sampling, pairs_done: u32) -> (Moments, Vec<Vec<f64>>) {
+        let (mut moments, mut pairs) = (Moments::new(2), Pairs::new(2));
+        moments.grow(1);
+        pairs.grow(1);
+        for (partition, slices) in slices.iter().enumerate() {
+            for pair in sampling.order(partition as u32).chunks(2).take(pairs_done as usize) {
+                for (which, totals) in pair.iter().map(|&slice| slices[slice as usize]).enumerate() {
+                    if totals[0] > 0.0 {
+                        pairs.note(0, which, totals[0] as f32).copy_from_slice(&totals);
+                    }
+                }
+                pairs.close(&mut moments);
+            }
+        }
+        let read = vec![vec![moments.sums[0]], vec![moments.sums[1]]];
+        (moments, read)
+    }
+
+    /// The shares of 1,000 runs that state an interval for the mean, and of those that cover it.
+    fn coverage(keys: usize, pairs_done: u32, mut value: impl FnMut(&mut ChaCha8Rng) -> f64) -> (f64, f64) {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut slices = vec![vec![[0.0; 2]; 32]; 32];
+        for _ in 0..keys {
+            let slice = &mut slices[random.random_range(0..32)][random.random_range(0..32)];
+            *slice = [slice[0] + 1.0, slice[1] + value(&mut random)];
+        }
+        let truth = slices.iter().flatten().map(|slice| slice[1]).sum::<f64>() / keys as f64;
+        let (mut stated, mut covered) = (0.0, 0.0);
+        for seed in 0..1000 {
+            let sampling = Sampling { seed, partitions: 32, grain: 32 };
+            let (moments, read) = read(&slices, sampling, pairs_done);
+            let unlisted = Unlisted::default();
+            let sample = PairedSample { moments: &moments, read: &read, sampling, pairs_done, unlisted };
+            let (count, mean) = (sample.total(0, 0), sample.total(0, 1) / sample.total(0, 0));
+            if let Some(width) = sample.half_width(0, &[-mean / count, 1.0 / count], 0.95) {
+                stated += 1.0;
+                covered += f64::from((mean - truth).abs() <= width);
+            }
+        }
+        (stated / 1000.0, covered / stated)
+    }
+
+    #[test]
+    fn the_worked_example() {
+        let (mut moments, mut pairs) = (Moments::new(1), Pairs::new(1));
+        moments.grow(1);
+        pairs.grow(1);
+        for (a, b) in [(10.0, 14.0), (100.0, 97.0)] {
+            pairs.note(0, 0, 1.0)[0] = a;
+            pairs.note(0, 1, 1.0)[0] = b;
+            pairs.close(&mut moments);
+        }
+        let sampling = Sampling { seed: 0, partitions: 2, grain: 8 };
+        let (read, unlisted) = (&[vec![221.0]], Unlisted::default());
+        let sample = PairedSample { moments: &moments, read, sampling, pairs_done: 1, unlisted };
+        assert_eq!(sample.total(0, 0), 884.0);
+        assert_eq!(sample.spread(0, &[1.0]), 25.0);
+    }
+
+    #[test]
+    fn skewed_means_are_covered_from_the_first_round_to_the_last() {
+        let skewed = LogNormal::new(0.0, 1.0).unwrap();
+        for (keys, pairs_done) in [(1000, 1), (1000, 15), (100_000, 1), (100_000, 8), (100_000, 15)] {
+            let (stated, covered) = coverage(keys, pairs_done, |random| random.sample(skewed));
+            assert!(stated > 0.9 && covered >= 0.95, "{keys} keys, {pairs_done} pairs: {stated} {covered}");
+        }
+    }
+
+    #[test]
+    fn ample_evidence_is_not_widened_much() {
+        let (_, covered) = coverage(400_000, 4, |random| random.random());
+        assert!((0.95..0.985).contains(&covered), "{covered}");
+    }
+
+    #[test]
+    fn a_mean_with_few_exceptions_gets_no_interval() {
+        let (stated, _) = coverage(100_000, 1, |random| f64::from(random.random_bool(0.9995)));
+        assert_eq!(stated, 0.0);
+    }
+}

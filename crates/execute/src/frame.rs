@@ -1,0 +1,110 @@
+//! Some rows on their way through the steps of a recipe.
+
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_empty_array};
+use arrow::compute::{concat, take};
+use arrow::datatypes::{DataType, Field, Schema};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use arrow::{array::AsArray, buffer::BooleanBuffer};
+use ballpark_error::{Error, Result};
+use ballpark_plan::{Scalar, widen};
+use ballpark_storage::Position;
+use bytes::Bytes;
+
+/// Steps hand on about this many rows at a time, so that their columns stay in cache and a join that fans
+/// out needs bounded memory.
+pub const FRAME_ROWS: usize = 64 << 10;
+
+#[derive(Clone, Debug)]
+pub struct Frame {
+    /// Decimals and exact sums may be narrower than their declared type: see [`widen`].
+    pub columns: Vec<ArrayRef>,
+    /// For each row, the position of the driver's key that it came from. Rows of one key are one piece of
+    /// evidence, however many they are.
+    pub origins: Vec<Position>,
+}
+
+impl Frame {
+    /// No rows, which no step looks at. Handing it on gives a long step the chance to be stopped.
+    pub const EMPTY: Self = Self { columns: Vec::new(), origins: Vec::new() };
+
+    pub fn rows(&self) -> usize {
+        self.origins.len()
+    }
+
+    pub fn evaluate(&self, scalar: &Scalar) -> Result<ArrayRef> {
+        scalar.evaluate(scalar.columns().iter().map(|&at| self.columns[at].clone()).collect(), self.rows())
+    }
+
+    pub fn evaluate_all(&self, scalars: &[Scalar]) -> Result<Vec<ArrayRef>> {
+        scalars.iter().map(|scalar| self.evaluate(scalar)).collect()
+    }
+
+    /// Values to compare, which need their declared types.
+    pub fn keys(&self, scalars: &[Scalar]) -> Result<Vec<ArrayRef>> {
+        scalars.iter().map(|scalar| widen(&self.evaluate(scalar)?, scalar.data_type())).collect()
+    }
+
+    pub fn take(&self, rows: &UInt32Array) -> Result<Self> {
+        Ok(Self { columns: take_all(&self.columns, rows)?, origins: pick(&self.origins, rows.values()) })
+    }
+
+    pub fn filter(self, keep: &BooleanBuffer) -> Result<Self> {
+        if keep.count_set_bits() == self.rows() {
+            return Ok(self);
+        }
+        self.take(&keep.set_indices_u32().collect())
+    }
+}
+
+/// Where a predicate's result is true, and so not NULL.
+pub fn truths(result: &ArrayRef) -> Result<BooleanBuffer> {
+    let result: &BooleanArray = result.as_boolean_opt().ok_or_else(|| Error::bug("a filter is not boolean"))?;
+    Ok(result.nulls().map_or_else(|| result.values().clone(), |valid| result.values() & valid.inner()))
+}
+
+pub fn pick<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
+    rows.iter().map(|&row| values[row as usize]).collect()
+}
+
+pub fn take_all(columns: &[ArrayRef], rows: &UInt32Array) -> Result<Vec<ArrayRef>> {
+    columns.iter().map(|column| Ok(take(column, rows, None)?)).collect()
+}
+
+/// Puts runs of rows end to end. A column stays narrow if it is narrow in all of them.
+pub fn concatenate(runs: &[Vec<ArrayRef>], types: &[DataType]) -> Result<Vec<ArrayRef>> {
+    let column = |(at, declared): (usize, &DataType)| {
+        let mut pieces: Vec<ArrayRef> = runs.iter().map(|run| run[at].clone()).collect();
+        if pieces.iter().any(|piece| piece.data_type() != pieces[0].data_type()) {
+            pieces = pieces.iter().map(|piece| widen(piece, declared)).collect::<Result<_>>()?;
+        }
+        Ok(match pieces.len() {
+            0 => new_empty_array(declared),
+            1 => pieces.remove(0),
+            _ => concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?,
+        })
+    };
+    types.iter().enumerate().map(column).collect()
+}
+
+/// A view of a few strings would otherwise keep every buffer that it points into.
+pub fn compact(column: &ArrayRef) -> ArrayRef {
+    column.as_string_view_opt().map_or_else(|| column.clone(), |strings| std::sync::Arc::new(strings.gc()))
+}
+
+/// Columns as bytes for another node.
+pub fn pack(columns: &[ArrayRef], rows: usize) -> Result<Bytes> {
+    let fields: Vec<_> = columns.iter().map(|column| Field::new("", column.data_type().clone(), true)).collect();
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    let columns = columns.iter().map(compact).collect();
+    let batch = RecordBatch::try_new_with_options(Schema::new(fields).into(), columns, &options)?;
+    let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
+    writer.write(&batch)?;
+    Ok(writer.into_inner()?.into())
+}
+
+pub fn unpack(bytes: &Bytes) -> Result<(Vec<ArrayRef>, usize)> {
+    let batch = StreamReader::try_new(&bytes[..], None)?.next();
+    let (_, columns, rows) = batch.ok_or_else(|| Error::bug("packed columns are missing"))??.into_parts();
+    Ok((columns, rows))
+}

@@ -1,0 +1,148 @@
+//! Hash joins: an index of the right side, probed by one frame of the left after another.
+
+use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
+use arrow::compute::take;
+use ballpark_error::Result;
+use ballpark_plan::{Join, JoinKind, Scalar, widen};
+
+use crate::dictionary::{ABSENT, Dictionary};
+use crate::frame::{FRAME_ROWS, Frame, pick, truths};
+use crate::steps::Sink;
+
+/// The rows of a join's right side, by key.
+#[derive(Debug)]
+pub struct Index {
+    columns: Vec<ArrayRef>,
+    dictionary: Dictionary,
+    /// Absent where no key repeats, since a key's id is then its row.
+    repeats: Option<Repeats>,
+}
+
+/// The rows of key `k` are `rows[starts[k]..starts[k + 1]]`.
+#[derive(Debug)]
+struct Repeats {
+    starts: Vec<u32>,
+    rows: Vec<u32>,
+}
+
+impl Index {
+    pub(crate) fn new(columns: Vec<ArrayRef>, rows: usize, keys: &[Scalar]) -> Result<Self> {
+        let key = |scalar: &Scalar| {
+            let arguments = scalar.columns().iter().map(|&at| columns[at].clone()).collect();
+            widen(&scalar.evaluate(arguments, rows)?, scalar.data_type())
+        };
+        let mut dictionary = Dictionary::new(keys.len(), rows);
+        let ids = dictionary.intern(&keys.iter().map(key).collect::<Result<Vec<_>>>()?, rows)?;
+        let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
+        Ok(Self { columns, dictionary, repeats })
+    }
+
+    pub fn bytes(&self) -> usize {
+        let repeats = self.repeats.as_ref().map_or(0, |repeats| 4 * (repeats.starts.len() + repeats.rows.len()));
+        self.columns.iter().map(|column| column.get_array_memory_size()).sum::<usize>() + self.dictionary.bytes() + repeats
+    }
+
+    /// Joins one frame of the left side. However far it fans out, `sink` gets frames of bounded size.
+    pub(crate) fn probe(&self, join: &Join, left: &Frame, sink: Sink) -> Result<()> {
+        let ids = self.dictionary.find(&left.keys(&join.left_keys)?, left.rows())?;
+        let yields_pairs = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
+        let mut matched = BooleanBufferBuilder::new(left.rows());
+        if join.condition.is_none() && join.kind != JoinKind::Inner {
+            ids.iter().for_each(|&id| matched.append(id != ABSENT));
+        } else {
+            matched.append_n(left.rows(), false);
+        }
+        if yields_pairs || join.condition.is_some() {
+            self.pairs(ids, &mut |mut pairs| {
+                if let Some(condition) = &join.condition {
+                    pairs = self.satisfying(condition, left, pairs)?;
+                    pairs.left.values().iter().for_each(|&row| matched.set_bit(row as usize, true));
+                }
+                if yields_pairs { sink(self.joined(&join.columns, left, &pairs)?) } else { sink(Frame::EMPTY) }
+            })?;
+        }
+        let alone: UInt32Array = match join.kind {
+            JoinKind::Inner => return Ok(()),
+            JoinKind::Semi => matched.finish().set_indices_u32().collect(),
+            JoinKind::Left | JoinKind::Anti => (!&matched.finish()).set_indices_u32().collect(),
+        };
+        let column = |&at: &usize| match at.checked_sub(left.columns.len()) {
+            None => Ok(take(&left.columns[at], &alone, None)?),
+            Some(at) => Ok(new_null_array(self.columns[at].data_type(), alone.len())),
+        };
+        let columns = join.columns.iter().map(column).collect::<Result<_>>()?;
+        sink(Frame { columns, origins: pick(&left.origins, alone.values()) })
+    }
+
+    /// Lists every pair of rows with equal keys, a frame's worth at a time.
+    fn pairs(&self, ids: Vec<u32>, each: &mut dyn FnMut(Pairs) -> Result<()>) -> Result<()> {
+        // Written without a branch, since whether a row matches is hard to predict.
+        let (mut found, mut count) = (vec![0; ids.len()], 0);
+        for (row, &id) in ids.iter().enumerate() {
+            found[count] = row as u32;
+            count += usize::from(id != ABSENT);
+        }
+        found.truncate(count);
+        let Some(repeats) = &self.repeats else {
+            let whole = count == ids.len();
+            let right = if whole { ids } else { pick(&ids, &found) };
+            return each(Pairs { left: found.into(), right: right.into(), whole });
+        };
+        let (mut left, mut right) = (Vec::new(), Vec::new());
+        let mut flush = |left: &mut Vec<u32>, right: &mut Vec<u32>| {
+            each(Pairs { left: std::mem::take(left).into(), right: std::mem::take(right).into(), whole: false })
+        };
+        for row in found {
+            for partners in repeats.of(ids[row as usize]).chunks(FRAME_ROWS) {
+                right.extend_from_slice(partners);
+                left.resize(right.len(), row);
+                if left.len() >= FRAME_ROWS {
+                    flush(&mut left, &mut right)?;
+                }
+            }
+        }
+        flush(&mut left, &mut right)
+    }
+
+    fn satisfying(&self, condition: &Scalar, left: &Frame, pairs: Pairs) -> Result<Pairs> {
+        let arguments = self.joined(condition.columns(), left, &pairs)?.columns;
+        let kept: Vec<u32> = truths(&condition.evaluate(arguments, pairs.left.len())?)?.set_indices_u32().collect();
+        let keep = |rows: &UInt32Array| pick(rows.values(), &kept).into();
+        Ok(Pairs { left: keep(&pairs.left), right: keep(&pairs.right), whole: false })
+    }
+
+    fn joined(&self, columns: &[usize], left: &Frame, pairs: &Pairs) -> Result<Frame> {
+        let column = |&at: &usize| match at.checked_sub(left.columns.len()) {
+            None if pairs.whole => Ok(left.columns[at].clone()),
+            None => Ok(take(&left.columns[at], &pairs.left, None)?),
+            Some(at) => Ok(take(&self.columns[at], &pairs.right, None)?),
+        };
+        let columns = columns.iter().map(column).collect::<Result<_>>()?;
+        Ok(Frame { columns, origins: pick(&left.origins, pairs.left.values()) })
+    }
+}
+
+struct Pairs {
+    left: UInt32Array,
+    right: UInt32Array,
+    /// Every left row appears once, in order.
+    whole: bool,
+}
+
+impl Repeats {
+    fn new(ids: &[u32], keys: usize) -> Self {
+        let mut starts = vec![0; keys + 1];
+        ids.iter().for_each(|&id| starts[id as usize] += 1);
+        (1..=keys).for_each(|key| starts[key] += starts[key - 1]);
+        let mut rows = vec![0; ids.len()];
+        for (row, &id) in ids.iter().enumerate().rev() {
+            starts[id as usize] -= 1;
+            rows[starts[id as usize] as usize] = row as u32;
+        }
+        Self { starts, rows }
+    }
+
+    fn of(&self, id: u32) -> &[u32] {
+        &self.rows[self.starts[id as usize] as usize..self.starts[id as usize + 1] as usize]
+    }
+}

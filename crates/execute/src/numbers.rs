@@ -1,0 +1,294 @@
+//! Exact arithmetic at the speed of machine words.
+//!
+//! SQL's decimals need 128 bits and a check on every operation, but real prices almost never do. So each
+//! column's largest magnitude is measured first, and where that proves that nothing can overflow, the loop
+//! runs unchecked on 64 bits. Otherwise it runs checked on 128, and an overflow is an error.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array};
+use arrow::buffer::ScalarBuffer;
+use arrow::compute::cast;
+use arrow::datatypes::{
+    ArrowNativeType, ArrowPrimitiveType, DataType, Decimal64Type, Decimal128Type, Float64Type, Int64Type,
+};
+use ballpark_error::{Error, Result};
+use ballpark_plan::{Polynomial, Scalar};
+
+/// The declared type of an exact sum.
+pub const EXACT: DataType = DataType::Decimal128(38, 0);
+
+/// One number for each row. Decimals are unscaled, and NULL is zero.
+#[derive(Clone, Debug)]
+pub enum Numbers {
+    Narrow(ScalarBuffer<i64>),
+    Wide(ScalarBuffer<i128>),
+    Float(ScalarBuffer<f64>),
+}
+
+pub fn is_float(polynomial: &Polynomial) -> bool {
+    polynomial.terms.iter().flat_map(|term| &term.factors).any(|factor| factor.data_type().is_floating())
+}
+
+pub fn overflow() -> Error {
+    Error::overflow("a sum or a product needs more than 38 digits")
+}
+
+impl Numbers {
+    pub fn of(array: &ArrayRef) -> Result<Self> {
+        fn values<T: ArrowPrimitiveType>(array: &ArrayRef) -> ScalarBuffer<T::Native> {
+            let array = array.as_primitive::<T>();
+            match array.null_count() {
+                0 => array.values().clone(),
+                _ => array.iter().map(Option::unwrap_or_default).collect(),
+            }
+        }
+        Ok(match array.data_type() {
+            DataType::Int64 => Self::Narrow(values::<Int64Type>(array)),
+            DataType::Decimal64(..) => Self::Narrow(values::<Decimal64Type>(array)),
+            DataType::Decimal128(..) => Self::narrowest(values::<Decimal128Type>(array)),
+            DataType::Float64 => Self::Float(values::<Float64Type>(array)),
+            DataType::Float16 | DataType::Float32 => Self::of(&cast(array, &DataType::Float64)?)?,
+            DataType::UInt64 => Self::of(&cast(array, &EXACT)?)?,
+            of if of.is_integer() || matches!(of, DataType::Boolean | DataType::Null) => {
+                Self::of(&cast(array, &DataType::Int64)?)?
+            }
+            other => return Err(Error::user("unsupported", format!("cannot sum values of type {other}"))),
+        })
+    }
+
+    pub fn narrowest(values: ScalarBuffer<i128>) -> Self {
+        if values.iter().fold(true, |fits, &value| fits & (value == i128::from(value as i64))) {
+            Self::Narrow(values.iter().map(|&value| value as i64).collect())
+        } else {
+            Self::Wide(values)
+        }
+    }
+
+    /// Evaluates a polynomial on `rows` rows, given a way to evaluate its factors.
+    pub fn evaluate(
+        polynomial: &Polynomial,
+        rows: usize,
+        mut factor: impl FnMut(&Scalar) -> Result<ArrayRef>,
+    ) -> Result<Self> {
+        let mut terms = Vec::with_capacity(polynomial.terms.len());
+        for term in &polynomial.terms {
+            let arrays = term.factors.iter().map(&mut factor).collect::<Result<Vec<_>>>()?;
+            let factors = arrays.iter().map(Self::of).collect::<Result<Vec<_>>>()?;
+            terms.push(Product { coefficient: term.coefficient, arrays, factors });
+        }
+        if let [Product { coefficient: 1, factors, .. }] = &terms[..]
+            && let [only] = &factors[..]
+        {
+            return Ok(only.clone());
+        }
+        if is_float(polynomial) {
+            return Ok(Self::Float(add_floats(&terms, rows).into()));
+        }
+        if terms.iter().map(Product::largest).sum::<f64>() < NARROW_LIMIT {
+            return Ok(Self::Narrow(add_narrow(&terms, rows).into()));
+        }
+        Ok(Self::narrowest(add_wide(&terms, rows).ok_or_else(overflow)?.into()))
+    }
+
+    /// The sum of each run of rows. A run begins at each of `starts`, the first of which is 0.
+    pub fn sum_runs(&self, starts: &[u32]) -> Result<Self> {
+        let ends = |rows: usize| starts.iter().skip(1).map(|&start| start as usize).chain([rows]);
+        let runs = |rows: usize| starts.iter().map(|&start| start as usize).zip(ends(rows));
+        Ok(match self {
+            // Short runs of uneven length defeat the branch predictor. Differences of a running sum do not.
+            Self::Narrow(values) if self.largest() * (values.len() as f64) < NARROW_LIMIT => {
+                let (mut sum, mut before) = (0, 0);
+                let mut add = |value: &i64| {
+                    sum += value;
+                    sum
+                };
+                let running: Vec<i64> = values.iter().map(&mut add).collect();
+                let through = ends(values.len()).map(|end| running[end - 1]);
+                Self::Narrow(through.map(|sum| sum - std::mem::replace(&mut before, sum)).collect())
+            }
+            Self::Float(values) => Self::Float(runs(values.len()).map(|(a, b)| values[a..b].iter().sum()).collect()),
+            _ => {
+                let values = self.wide();
+                let sum = |(a, b): (usize, usize)| values[a..b].iter().try_fold(0_i128, |s, &v| s.checked_add(v));
+                Self::narrowest(runs(values.len()).map(sum).collect::<Option<Vec<_>>>().ok_or_else(overflow)?.into())
+            }
+        })
+    }
+
+    pub fn into_array(self) -> ArrayRef {
+        match self {
+            Self::Narrow(values) => Arc::new(Int64Array::new(values, None)),
+            Self::Wide(values) => Arc::new(Decimal128Array::new(values, None).with_data_type(EXACT)),
+            Self::Float(values) => Arc::new(Float64Array::new(values, None)),
+        }
+    }
+
+    /// No value is larger in magnitude. Infinite unless the numbers are narrow.
+    fn largest(&self) -> f64 {
+        match self {
+            Self::Narrow(values) => values.iter().fold(0, |bits, &v| bits | (v ^ (v >> 63))) as f64 + 1.0,
+            _ => f64::INFINITY,
+        }
+    }
+
+    fn wide(&self) -> Cow<'_, [i128]> {
+        match self {
+            Self::Narrow(values) => values.iter().map(|&value| i128::from(value)).collect(),
+            Self::Wide(values) => Cow::Borrowed(values),
+            Self::Float(_) => unreachable!("floats take no part in exact arithmetic"),
+        }
+    }
+
+    pub fn floats(&self) -> Cow<'_, [f64]> {
+        match self {
+            Self::Narrow(values) => values.iter().map(|&value| value as f64).collect(),
+            Self::Wide(values) => values.iter().map(|&value| value as f64).collect(),
+            Self::Float(values) => Cow::Borrowed(values),
+        }
+    }
+}
+
+/// Half of what 64 bits hold, which leaves room for rounding in the bound itself.
+const NARROW_LIMIT: f64 = (1_u64 << 62) as f64;
+
+struct Product {
+    coefficient: i128,
+    arrays: Vec<ArrayRef>,
+    factors: Vec<Numbers>,
+}
+
+impl Product {
+    fn largest(&self) -> f64 {
+        self.factors.iter().map(Numbers::largest).product::<f64>() * (self.coefficient as f64).abs().max(1.0)
+    }
+}
+
+fn add_narrow(terms: &[Product], rows: usize) -> Vec<i64> {
+    let mut sum = vec![0; rows];
+    for term in terms {
+        let mut product = vec![term.coefficient as i64; rows];
+        for factor in &term.factors {
+            let Numbers::Narrow(values) = factor else { unreachable!("only narrow numbers have a bound") };
+            product.iter_mut().zip(values).for_each(|(product, value)| *product *= value);
+        }
+        sum.iter_mut().zip(&product).for_each(|(sum, product)| *sum += product);
+    }
+    sum
+}
+
+fn add_wide(terms: &[Product], rows: usize) -> Option<Vec<i128>> {
+    let mut sum = vec![0_i128; rows];
+    for term in terms {
+        let factors: Vec<_> = term.factors.iter().map(Numbers::wide).collect();
+        for (row, sum) in sum.iter_mut().enumerate() {
+            let product = factors.iter().try_fold(term.coefficient, |p, values| p.checked_mul(values[row]));
+            *sum = sum.checked_add(product?)?;
+        }
+    }
+    Some(sum)
+}
+
+fn add_floats(terms: &[Product], rows: usize) -> Vec<f64> {
+    let mut sum = vec![0.0; rows];
+    for term in terms {
+        let mut product = vec![term.coefficient as f64; rows];
+        for factor in &term.factors {
+            product.iter_mut().zip(&*factor.floats()).for_each(|(product, value)| *product *= value);
+        }
+        // A NULL was read as zero, but zero times infinity is not nothing.
+        for nulls in term.arrays.iter().filter_map(|array| array.nulls()) {
+            (!nulls.inner()).set_indices().for_each(|row| product[row] = 0.0);
+        }
+        sum.iter_mut().zip(&product).for_each(|(sum, product)| *sum += product);
+    }
+    sum
+}
+
+/// A running sum for each group.
+#[derive(Clone, Debug)]
+pub enum Sums {
+    Exact(Vec<i128>),
+    Float(Vec<f64>),
+}
+
+impl Sums {
+    pub fn new(of: &Polynomial) -> Self {
+        if is_float(of) { Self::Float(Vec::new()) } else { Self::Exact(Vec::new()) }
+    }
+
+    pub fn grow(&mut self, groups: usize) {
+        match self {
+            Self::Exact(sums) => sums.resize(groups, 0),
+            Self::Float(sums) => sums.resize(groups, 0.0),
+        }
+    }
+
+    /// Adds row `i` to the group `groups[i]`.
+    pub fn add(&mut self, numbers: &Numbers, groups: &[u32]) -> Result<()> {
+        fn exact<T: ArrowNativeType + Into<i128>>(sums: &mut [i128], values: &[T], groups: &[u32]) -> Result<()> {
+            for (&value, &group) in values.iter().zip(groups) {
+                let sum = &mut sums[group as usize];
+                *sum = sum.checked_add(value.into()).ok_or_else(overflow)?;
+            }
+            Ok(())
+        }
+        match (self, numbers) {
+            (Self::Exact(sums), Numbers::Narrow(values)) => exact(sums, values, groups),
+            (Self::Exact(sums), Numbers::Wide(values)) => exact(sums, values, groups),
+            (Self::Exact(_), Numbers::Float(_)) => Err(Error::bug("a float was added to an exact sum")),
+            (Self::Float(sums), numbers) => {
+                numbers.floats().iter().zip(groups).for_each(|(value, &group)| sums[group as usize] += value);
+                Ok(())
+            }
+        }
+    }
+
+    /// The sums of some groups, which start again from zero.
+    pub fn drain(&mut self, groups: &[u32]) -> Numbers {
+        fn taken<T: ArrowNativeType>(sums: &mut [T], groups: &[u32]) -> ScalarBuffer<T> {
+            groups.iter().map(|&group| std::mem::take(&mut sums[group as usize])).collect()
+        }
+        match self {
+            Self::Exact(sums) => Numbers::narrowest(taken(sums, groups)),
+            Self::Float(sums) => Numbers::Float(taken(sums, groups)),
+        }
+    }
+
+    pub fn numbers(&self) -> Numbers {
+        match self {
+            Self::Exact(sums) => Numbers::narrowest(sums.clone().into()),
+            Self::Float(sums) => Numbers::Float(sums.clone().into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballpark_plan::Term;
+
+    use super::*;
+
+    fn product_of(columns: &[Vec<Option<i64>>]) -> Result<Vec<i128>> {
+        let factors = (0..columns.len()).map(|at| Scalar::column(at, DataType::Int64)).collect();
+        let polynomial = Polynomial { terms: vec![Term { coefficient: -3, factors }] };
+        let read = |factor: &Scalar| Ok(Arc::new(Int64Array::from(columns[factor.columns()[0]].clone())) as _);
+        Ok(Numbers::evaluate(&polynomial, columns[0].len(), read)?.wide().to_vec())
+    }
+
+    #[test]
+    fn products_widen_before_they_overflow_and_fail_when_they_cannot() {
+        assert_eq!(product_of(&[vec![Some(2), None], vec![Some(-5), Some(1)]]).unwrap(), [30, 0]);
+        let huge = vec![Some(1 << 60)];
+        assert_eq!(product_of(&[huge.clone(), huge.clone()]).unwrap(), [-3 << 120]);
+        assert_eq!(product_of(&[huge.clone(), huge.clone(), huge]).unwrap_err().code, "overflow");
+    }
+
+    #[test]
+    fn runs_sum_beyond_64_bits() {
+        let sums = |values: Vec<i64>| Numbers::Narrow(values.into()).sum_runs(&[0, 2]).unwrap().wide().to_vec();
+        assert_eq!(sums(vec![1, 2, -4]), [3, -4]);
+        assert_eq!(sums(vec![i64::MAX, i64::MAX, 1]), [2 * i128::from(i64::MAX), 1]);
+    }
+}
