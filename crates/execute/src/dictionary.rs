@@ -46,7 +46,8 @@ impl Dictionary {
     }
 
     pub fn bytes(&self) -> usize {
-        let spelled: usize = self.spellings.iter().map(|words| 32 * words.short.len() + words.long_bytes).sum();
+        let spelled: usize =
+            self.spellings.iter().map(|words| 32 * words.short.len() + words.long_bytes).sum();
         4 * self.direct.len() + 8 * self.table.slots.len() + 96 * self.with_nulls.len() + spelled
     }
 
@@ -61,14 +62,17 @@ impl Dictionary {
                 vec![0; rows]
             }
             ([words], None) => words.iter().map(|&word| self.intern_one(word)).collect(),
-            ([a, b], None) => a.iter().zip(b).map(|(&a, &b)| self.table.intern(&[a, b], &mut self.len)).collect(),
+            ([a, b], None) => {
+                a.iter().zip(b).map(|(&a, &b)| self.table.intern(&[a, b], &mut self.len)).collect()
+            }
             (_, nulls) => {
                 let mut key = Vec::new();
                 let mut intern = |row: usize| {
                     key.clear();
                     key.extend(words.iter().map(|words| words[row]));
                     if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
-                        let valid = keys.iter().map(|key| key.logical_nulls().is_none_or(|n| n.is_valid(row)));
+                        let valid =
+                            keys.iter().map(|key| key.logical_nulls().is_none_or(|n| n.is_valid(row)));
                         let key = valid.zip(&key).map(|(valid, &word)| valid.then_some(word)).collect();
                         *self.with_nulls.entry(key).or_insert_with(|| next(&mut self.len))
                     } else if let [word] = key[..] {
@@ -84,7 +88,8 @@ impl Dictionary {
 
     /// Each row's id, or [`ABSENT`]. As in a join, a key with a NULL in it equals nothing.
     pub fn find(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
-        let words = keys.iter().zip(&self.spellings).map(|(key, known)| words(key, |value| known.find(value)));
+        let words =
+            keys.iter().zip(&self.spellings).map(|(key, known)| words(key, |value| known.find(value)));
         let words = words.collect::<Result<Vec<_>>>()?;
         let mut ids: Vec<u32> = match &words[..] {
             [] => vec![if self.len > 0 { 0 } else { ABSENT }; rows],
@@ -132,7 +137,8 @@ fn next(len: &mut u32) -> u32 {
 }
 
 fn nulls_of(keys: &[ArrayRef]) -> Option<NullBuffer> {
-    let union = keys.iter().fold(None, |all, key| NullBuffer::union(all.as_ref(), key.logical_nulls().as_ref()));
+    let union =
+        keys.iter().fold(None, |all, key| NullBuffer::union(all.as_ref(), key.logical_nulls().as_ref()));
     union.filter(|nulls| nulls.null_count() > 0)
 }
 
@@ -346,7 +352,8 @@ mod tests {
     }
 
     fn keys() -> impl Strategy<Value = Vec<Key>> {
-        let number = || proptest::option::weighted(0.99, prop_oneof![-2..3_i64, any::<i64>(), 131_070..131_074_i64]);
+        let number =
+            || proptest::option::weighted(0.99, prop_oneof![-2..3_i64, any::<i64>(), 131_070..131_074_i64]);
         let text = proptest::option::weighted(0.99, "(a long common prefix)?[ab]{0,2}");
         proptest::collection::vec((number(), text, number()), 0..900)
     }

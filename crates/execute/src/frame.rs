@@ -1,15 +1,19 @@
 //! Some rows on their way through the steps of a recipe.
 
-use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_empty_array};
+use arrow::array::{
+    Array, ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_empty_array,
+};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::{array::AsArray, buffer::BooleanBuffer};
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Scalar, widen};
+use ballpark_plan::{Polynomial, Scalar, widen};
 use ballpark_storage::Position;
 use bytes::Bytes;
+
+use crate::numbers::Numbers;
 
 /// Steps hand on about this many rows at a time, so that their columns stay in cache and a join that fans
 /// out needs bounded memory.
@@ -45,6 +49,10 @@ impl Frame {
         scalars.iter().map(|scalar| widen(&self.evaluate(scalar)?, scalar.data_type())).collect()
     }
 
+    pub fn numbers(&self, polynomial: &Polynomial) -> Result<Numbers> {
+        Numbers::evaluate(polynomial, self.rows(), |factor| self.evaluate(factor))
+    }
+
     pub fn take(&self, rows: &UInt32Array) -> Result<Self> {
         Ok(Self { columns: take_all(&self.columns, rows)?, origins: pick(&self.origins, rows.values()) })
     }
@@ -59,7 +67,8 @@ impl Frame {
 
 /// Where a predicate's result is true, and so not NULL.
 pub fn truths(result: &ArrayRef) -> Result<BooleanBuffer> {
-    let result: &BooleanArray = result.as_boolean_opt().ok_or_else(|| Error::bug("a filter is not boolean"))?;
+    let result: &BooleanArray =
+        result.as_boolean_opt().ok_or_else(|| Error::bug("a filter is not boolean"))?;
     Ok(result.nulls().map_or_else(|| result.values().clone(), |valid| result.values() & valid.inner()))
 }
 
@@ -94,7 +103,8 @@ pub fn compact(column: &ArrayRef) -> ArrayRef {
 
 /// Columns as bytes for another node.
 pub fn pack(columns: &[ArrayRef], rows: usize) -> Result<Bytes> {
-    let fields: Vec<_> = columns.iter().map(|column| Field::new("", column.data_type().clone(), true)).collect();
+    let fields: Vec<_> =
+        columns.iter().map(|column| Field::new("", column.data_type().clone(), true)).collect();
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     let columns = columns.iter().map(compact).collect();
     let batch = RecordBatch::try_new_with_options(Schema::new(fields).into(), columns, &options)?;

@@ -12,6 +12,8 @@ use crate::steps::Sink;
 /// The rows of a join's right side, by key.
 #[derive(Debug)]
 pub struct Index {
+    /// Random, and so unlike that of any other index.
+    pub(crate) identity: u128,
     columns: Vec<ArrayRef>,
     dictionary: Dictionary,
     /// Absent where no key repeats, since a key's id is then its row.
@@ -34,12 +36,15 @@ impl Index {
         let mut dictionary = Dictionary::new(keys.len(), rows);
         let ids = dictionary.intern(&keys.iter().map(key).collect::<Result<Vec<_>>>()?, rows)?;
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
-        Ok(Self { columns, dictionary, repeats })
+        Ok(Self { identity: rand::random(), columns, dictionary, repeats })
     }
 
     pub fn bytes(&self) -> usize {
-        let repeats = self.repeats.as_ref().map_or(0, |repeats| 4 * (repeats.starts.len() + repeats.rows.len()));
-        self.columns.iter().map(|column| column.get_array_memory_size()).sum::<usize>() + self.dictionary.bytes() + repeats
+        let repeats =
+            self.repeats.as_ref().map_or(0, |repeats| 4 * (repeats.starts.len() + repeats.rows.len()));
+        self.columns.iter().map(|column| column.get_array_memory_size()).sum::<usize>()
+            + self.dictionary.bytes()
+            + repeats
     }
 
     /// Joins one frame of the left side. However far it fans out, `sink` gets frames of bounded size.
@@ -58,7 +63,11 @@ impl Index {
                     pairs = self.satisfying(condition, left, pairs)?;
                     pairs.left.values().iter().for_each(|&row| matched.set_bit(row as usize, true));
                 }
-                if yields_pairs { sink(self.joined(&join.columns, left, &pairs)?) } else { sink(Frame::EMPTY) }
+                if yields_pairs {
+                    sink(self.joined(&join.columns, left, &pairs)?)
+                } else {
+                    sink(Frame::EMPTY)
+                }
             })?;
         }
         let alone: UInt32Array = match join.kind {
@@ -90,7 +99,11 @@ impl Index {
         };
         let (mut left, mut right) = (Vec::new(), Vec::new());
         let mut flush = |left: &mut Vec<u32>, right: &mut Vec<u32>| {
-            each(Pairs { left: std::mem::take(left).into(), right: std::mem::take(right).into(), whole: false })
+            each(Pairs {
+                left: std::mem::take(left).into(),
+                right: std::mem::take(right).into(),
+                whole: false,
+            })
         };
         for row in found {
             for partners in repeats.of(ids[row as usize]).chunks(FRAME_ROWS) {
@@ -106,7 +119,8 @@ impl Index {
 
     fn satisfying(&self, condition: &Scalar, left: &Frame, pairs: Pairs) -> Result<Pairs> {
         let arguments = self.joined(condition.columns(), left, &pairs)?.columns;
-        let kept: Vec<u32> = truths(&condition.evaluate(arguments, pairs.left.len())?)?.set_indices_u32().collect();
+        let kept: Vec<u32> =
+            truths(&condition.evaluate(arguments, pairs.left.len())?)?.set_indices_u32().collect();
         let keep = |rows: &UInt32Array| pick(rows.values(), &kept).into();
         Ok(Pairs { left: keep(&pairs.left), right: keep(&pairs.right), whole: false })
     }

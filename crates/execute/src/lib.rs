@@ -1,1 +1,21 @@
-//! What a worker does with a task.
+//! What a worker does with a task: cut slices, scan, join, and add up. No network, no async, no clocks.
+//!
+//! A [`Program`] runs a recipe on some slices and gives a [`Partial`]. [`Totals`] merges partials, in any
+//! order, and turns them into an answer.
+
+mod dictionary;
+mod fold;
+mod frame;
+mod join;
+mod lineage;
+mod numbers;
+mod program;
+mod slices;
+mod steps;
+mod tally;
+mod totals;
+
+pub use ballpark_estimate::Sampling;
+pub use join::Index;
+pub use program::{Part, Program, Segments, Stop};
+pub use totals::{Counts, Partial, Totals};

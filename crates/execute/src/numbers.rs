@@ -14,10 +14,7 @@ use arrow::datatypes::{
     ArrowNativeType, ArrowPrimitiveType, DataType, Decimal64Type, Decimal128Type, Float64Type, Int64Type,
 };
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Polynomial, Scalar};
-
-/// The declared type of an exact sum.
-pub const EXACT: DataType = DataType::Decimal128(38, 0);
+use ballpark_plan::{EXACT_SUM, Polynomial, Scalar};
 
 /// One number for each row. Decimals are unscaled, and NULL is zero.
 #[derive(Clone, Debug)]
@@ -27,11 +24,7 @@ pub enum Numbers {
     Float(ScalarBuffer<f64>),
 }
 
-pub fn is_float(polynomial: &Polynomial) -> bool {
-    polynomial.terms.iter().flat_map(|term| &term.factors).any(|factor| factor.data_type().is_floating())
-}
-
-pub fn overflow() -> Error {
+fn overflow() -> Error {
     Error::overflow("a sum or a product needs more than 38 digits")
 }
 
@@ -50,7 +43,7 @@ impl Numbers {
             DataType::Decimal128(..) => Self::narrowest(values::<Decimal128Type>(array)),
             DataType::Float64 => Self::Float(values::<Float64Type>(array)),
             DataType::Float16 | DataType::Float32 => Self::of(&cast(array, &DataType::Float64)?)?,
-            DataType::UInt64 => Self::of(&cast(array, &EXACT)?)?,
+            DataType::UInt64 => Self::of(&cast(array, &EXACT_SUM)?)?,
             of if of.is_integer() || matches!(of, DataType::Boolean | DataType::Null) => {
                 Self::of(&cast(array, &DataType::Int64)?)?
             }
@@ -83,7 +76,7 @@ impl Numbers {
         {
             return Ok(only.clone());
         }
-        if is_float(polynomial) {
+        if !polynomial.is_exact() {
             return Ok(Self::Float(add_floats(&terms, rows).into()));
         }
         if terms.iter().map(Product::largest).sum::<f64>() < NARROW_LIMIT {
@@ -108,11 +101,16 @@ impl Numbers {
                 let through = ends(values.len()).map(|end| running[end - 1]);
                 Self::Narrow(through.map(|sum| sum - std::mem::replace(&mut before, sum)).collect())
             }
-            Self::Float(values) => Self::Float(runs(values.len()).map(|(a, b)| values[a..b].iter().sum()).collect()),
+            Self::Float(values) => {
+                Self::Float(runs(values.len()).map(|(a, b)| values[a..b].iter().sum()).collect())
+            }
             _ => {
                 let values = self.wide();
-                let sum = |(a, b): (usize, usize)| values[a..b].iter().try_fold(0_i128, |s, &v| s.checked_add(v));
-                Self::narrowest(runs(values.len()).map(sum).collect::<Option<Vec<_>>>().ok_or_else(overflow)?.into())
+                let sum =
+                    |(a, b): (usize, usize)| values[a..b].iter().try_fold(0_i128, |s, &v| s.checked_add(v));
+                Self::narrowest(
+                    runs(values.len()).map(sum).collect::<Option<Vec<_>>>().ok_or_else(overflow)?.into(),
+                )
             }
         })
     }
@@ -120,7 +118,7 @@ impl Numbers {
     pub fn into_array(self) -> ArrayRef {
         match self {
             Self::Narrow(values) => Arc::new(Int64Array::new(values, None)),
-            Self::Wide(values) => Arc::new(Decimal128Array::new(values, None).with_data_type(EXACT)),
+            Self::Wide(values) => Arc::new(Decimal128Array::new(values, None).with_data_type(EXACT_SUM)),
             Self::Float(values) => Arc::new(Float64Array::new(values, None)),
         }
     }
@@ -215,7 +213,7 @@ pub enum Sums {
 
 impl Sums {
     pub fn new(of: &Polynomial) -> Self {
-        if is_float(of) { Self::Float(Vec::new()) } else { Self::Exact(Vec::new()) }
+        if of.is_exact() { Self::Exact(Vec::new()) } else { Self::Float(Vec::new()) }
     }
 
     pub fn grow(&mut self, groups: usize) {
@@ -227,7 +225,11 @@ impl Sums {
 
     /// Adds row `i` to the group `groups[i]`.
     pub fn add(&mut self, numbers: &Numbers, groups: &[u32]) -> Result<()> {
-        fn exact<T: ArrowNativeType + Into<i128>>(sums: &mut [i128], values: &[T], groups: &[u32]) -> Result<()> {
+        fn exact<T: ArrowNativeType + Into<i128>>(
+            sums: &mut [i128],
+            values: &[T],
+            groups: &[u32],
+        ) -> Result<()> {
             for (&value, &group) in values.iter().zip(groups) {
                 let sum = &mut sums[group as usize];
                 *sum = sum.checked_add(value.into()).ok_or_else(overflow)?;
@@ -256,6 +258,14 @@ impl Sums {
         }
     }
 
+    /// The sums in their declared type.
+    pub fn declared(&self) -> ArrayRef {
+        match self {
+            Self::Exact(sums) => Numbers::Wide(sums.clone().into()).into_array(),
+            Self::Float(_) => self.numbers().into_array(),
+        }
+    }
+
     pub fn numbers(&self) -> Numbers {
         match self {
             Self::Exact(sums) => Numbers::narrowest(sums.clone().into()),
@@ -273,7 +283,8 @@ mod tests {
     fn product_of(columns: &[Vec<Option<i64>>]) -> Result<Vec<i128>> {
         let factors = (0..columns.len()).map(|at| Scalar::column(at, DataType::Int64)).collect();
         let polynomial = Polynomial { terms: vec![Term { coefficient: -3, factors }] };
-        let read = |factor: &Scalar| Ok(Arc::new(Int64Array::from(columns[factor.columns()[0]].clone())) as _);
+        let read =
+            |factor: &Scalar| Ok(Arc::new(Int64Array::from(columns[factor.columns()[0]].clone())) as _);
         Ok(Numbers::evaluate(&polynomial, columns[0].len(), read)?.wide().to_vec())
     }
 
@@ -287,7 +298,8 @@ mod tests {
 
     #[test]
     fn runs_sum_beyond_64_bits() {
-        let sums = |values: Vec<i64>| Numbers::Narrow(values.into()).sum_runs(&[0, 2]).unwrap().wide().to_vec();
+        let sums =
+            |values: Vec<i64>| Numbers::Narrow(values.into()).sum_runs(&[0, 2]).unwrap().wide().to_vec();
         assert_eq!(sums(vec![1, 2, -4]), [3, -4]);
         assert_eq!(sums(vec![i64::MAX, i64::MAX, 1]), [2 * i128::from(i64::MAX), 1]);
     }

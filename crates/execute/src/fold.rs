@@ -1,0 +1,73 @@
+//! Aggregation below a join: rows with equal keys become one, which carries their sums.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
+use ballpark_error::Result;
+use ballpark_plan::{Polynomial, Scalar};
+use ballpark_storage::Position;
+
+use crate::dictionary::Keys;
+use crate::frame::{Frame, pick};
+use crate::numbers::{Numbers, Sums};
+
+/// A fold that may repeat a key starts afresh at this many, which bounds its memory.
+const MOST_KEYS: usize = 1 << 20;
+
+pub struct HashFold<'a> {
+    scalars: &'a [Scalar],
+    polynomials: &'a [Polynomial],
+    keys: Keys,
+    sums: Vec<Sums>,
+    origins: Vec<Position>,
+}
+
+impl<'a> HashFold<'a> {
+    pub fn new(keys: &'a [Scalar], sums: &'a [Polynomial]) -> Self {
+        Self {
+            scalars: keys,
+            polynomials: sums,
+            keys: Keys::new(keys.iter().map(|key| key.data_type().clone()).collect()),
+            sums: sums.iter().map(Sums::new).collect(),
+            origins: Vec::new(),
+        }
+    }
+
+    pub fn add(&mut self, frame: &Frame) -> Result<()> {
+        let (ids, firsts) = self.keys.intern(&frame.keys(self.scalars)?, frame.rows())?;
+        self.origins.extend(pick(&frame.origins, firsts.values()));
+        for (sums, polynomial) in self.sums.iter_mut().zip(self.polynomials) {
+            sums.grow(self.keys.len());
+            sums.add(&frame.numbers(polynomial)?, &ids)?;
+        }
+        Ok(())
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.keys.len() >= MOST_KEYS
+    }
+
+    pub fn drain(&mut self) -> Result<Frame> {
+        let Self { keys, sums, origins, .. } =
+            std::mem::replace(self, Self::new(self.scalars, self.polynomials));
+        let mut columns = keys.columns()?;
+        columns.extend(sums.iter().map(|sums| sums.numbers().into_array()));
+        Ok(Frame { columns, origins })
+    }
+}
+
+/// The fold that merges nothing.
+pub fn each_row(frame: Frame, keys: &[Scalar], sums: &[Polynomial]) -> Result<Frame> {
+    let mut columns = frame.evaluate_all(keys)?;
+    for sum in sums {
+        columns.push(frame.numbers(sum).map(Numbers::into_array)?);
+    }
+    Ok(Frame { columns, origins: frame.origins })
+}
+
+/// The number of rows in each run.
+pub fn lengths(starts: &[u32], rows: usize) -> ArrayRef {
+    let mut lengths: Vec<i64> = starts.windows(2).map(|run| i64::from(run[1] - run[0])).collect();
+    lengths.extend(starts.last().map(|&last| rows as i64 - i64::from(last)));
+    Arc::new(Int64Array::from(lengths))
+}

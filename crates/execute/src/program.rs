@@ -1,0 +1,164 @@
+//! A worker's view of one query: its recipe, and the indexes of its lookups.
+
+use std::hash::Hash;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use ballpark_error::Result;
+use ballpark_estimate::Sampling;
+use ballpark_plan::Recipe;
+use ballpark_storage::{Position, Segment, positions_of_partition};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::frame::{concatenate, pack, unpack};
+use crate::lineage::{Sources, lookups_of, summed_columns};
+use crate::slices::{Cut, Slice};
+use crate::steps::Runner;
+use crate::tally::Tally;
+use crate::{Index, Partial};
+
+/// For each input, the segments that a call may read. Those of other partitions are passed over.
+pub type Segments = Vec<Vec<Arc<Segment>>>;
+
+/// Called between frames. It fails once the work is no longer wanted.
+pub type Stop<'a> = &'a dyn Fn() -> Result<()>;
+
+/// Some pairs of one partition's slices. Pair 0 brings with it the rows that are read in full.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub partition: u32,
+    pub pairs: Range<u32>,
+}
+
+/// A gathered partition is read in pieces of about this many rows, which bounds its aligned joins' memory.
+const GATHER_ROWS: u64 = 4 << 20;
+
+pub struct Program {
+    recipe: Arc<Recipe>,
+    summed: Sources,
+    lookups: Vec<OnceLock<Arc<Index>>>,
+}
+
+impl Program {
+    pub fn new(recipe: Arc<Recipe>) -> Self {
+        Self { summed: summed_columns(&recipe), lookups: vec![OnceLock::new(); recipe.lookups.len()], recipe }
+    }
+
+    pub fn recipe(&self) -> &Arc<Recipe> {
+        &self.recipe
+    }
+
+    /// Runs the recipe on some slices. The result depends on nothing but the arguments.
+    pub fn run(
+        &self,
+        sampling: Sampling,
+        parts: &[Part],
+        segments: &Segments,
+        stop: Stop,
+    ) -> Result<Partial> {
+        let step = &self.recipe.rows;
+        let runner = self.runner(Some(step.driver()), stop);
+        let mut tally = Tally::new(&self.recipe)?;
+        let mut read = |slice: Slice, in_pair: Option<usize>| {
+            runner.run(step, &slice, &mut |frame| tally.add(&frame))?;
+            tally.end_slice(in_pair)
+        };
+        for Part { partition, pairs } in parts {
+            let cut =
+                Cut::new(step, &self.summed, segments, (*partition, sampling.partitions), sampling.grain)?;
+            if pairs.contains(&0) {
+                read(cut.certain(), None)?;
+            }
+            let order = sampling.order(*partition);
+            for (drawn, &slice) in
+                order.iter().enumerate().take(2 * pairs.end as usize).skip(2 * pairs.start as usize)
+            {
+                read(cut.slice(slice)?, Some(drawn % 2))?;
+            }
+        }
+        let mut totals = tally.into_totals();
+        totals.count(&runner.into_counts());
+        totals.into_partial()
+    }
+
+    /// Equal for two lookups, of any queries, only if their indexes are the same.
+    pub fn lookup_key(&self, lookup: usize, segments: &Segments) -> u128 {
+        let of = &self.recipe.lookups[lookup];
+        let mut hash = Xxh3::new();
+        postcard::to_stdvec(&(&of.rows, &of.keys)).ok().hash(&mut hash);
+        for input in of.rows.aligned_inputs() {
+            segments[input].iter().map(|segment| segment.info().id).collect::<Vec<_>>().hash(&mut hash);
+        }
+        // An index that was itself built with another is as fresh as that one.
+        lookups_of(&of.rows)
+            .into_iter()
+            .for_each(|inner| self.lookups[inner].get().map(|index| index.identity).hash(&mut hash));
+        hash.digest128()
+    }
+
+    /// Reads a small side whole and indexes it. The lookups that it probes are already set.
+    pub fn index_cached(&self, lookup: usize, segments: &Segments, stop: Stop) -> Result<Arc<Index>> {
+        let of = &self.recipe.lookups[lookup];
+        let (runner, slice) =
+            (self.runner(None, stop), Slice::plain(&of.rows, segments, &(0..=Position::MAX))?);
+        let (columns, rows) = runner.collect(&of.rows, |sink| runner.run(&of.rows, &slice, sink))?;
+        Ok(Arc::new(Index::new(columns, rows, &of.keys)?))
+    }
+
+    /// What is left of some partitions of a large side, as a piece for [`Self::index_gathered`].
+    pub fn gather(
+        &self,
+        lookup: usize,
+        partitions: u32,
+        which: &[u32],
+        segments: &Segments,
+        stop: Stop,
+    ) -> Result<Bytes> {
+        let step = &self.recipe.lookups[lookup].rows;
+        let runner = self.runner(None, stop);
+        let (columns, rows) = runner.collect(step, |sink| {
+            for &partition in which {
+                let all = step.aligned_inputs().into_iter().flat_map(|input| &segments[input]);
+                let rows: u64 = all
+                    .map(|segment| segment.info())
+                    .filter(|info| info.partition == Some(partition))
+                    .map(|info| info.rows)
+                    .sum();
+                let pieces = (rows / GATHER_ROWS).next_power_of_two() as u32;
+                for piece in 0..pieces {
+                    let positions = positions_of_partition(partition * pieces + piece, partitions * pieces);
+                    runner.run(step, &Slice::plain(step, segments, &positions)?, sink)?;
+                }
+            }
+            Ok(())
+        })?;
+        pack(&columns, rows)
+    }
+
+    pub fn index_gathered(&self, lookup: usize, pieces: &[Bytes]) -> Result<Arc<Index>> {
+        let of = &self.recipe.lookups[lookup];
+        let (columns, rows): (Vec<_>, Vec<_>) = pieces.iter().map(unpack).collect::<Result<_>>()?;
+        let columns = concatenate(&columns, &of.rows.types(&self.recipe))?;
+        Ok(Arc::new(Index::new(columns, rows.iter().sum(), &of.keys)?))
+    }
+
+    /// The first index to be set stays. Any other holds the same rows.
+    pub fn set_lookup(&self, lookup: usize, index: Arc<Index>) {
+        self.lookups[lookup].get_or_init(|| index);
+    }
+
+    pub fn has_lookup(&self, lookup: usize) -> bool {
+        self.lookups[lookup].get().is_some()
+    }
+
+    fn runner<'a>(&'a self, driver: Option<usize>, stop: Stop<'a>) -> Runner<'a> {
+        Runner::new(
+            &self.recipe,
+            self.lookups.iter().map(|index| index.get().cloned()).collect(),
+            driver,
+            stop,
+        )
+    }
+}

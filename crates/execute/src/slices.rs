@@ -1,0 +1,287 @@
+//! Cuts one partition into slices that are safe to sample.
+//!
+//! A slice is a range of positions, so that a key's rows meet their partners in it. Two kinds of rows would
+//! make slices so unequal that a sample could miss most of a group and never know:
+//!
+//! - A **hot key** is *dealt*: its rows are spread evenly over all the partition's slices, and each slice
+//!   reads its few partners too.
+//! - **Extreme values**, and keys with so many partners that they weigh as much, are *certain*: they belong
+//!   to no slice, and are read in full before any.
+//!
+//! Nothing is moved on disk for this. Each segment's footer names its own hot keys and extreme rows, and the
+//! cut is a pure function of the partition's segments, so every copy makes the same one, and it is right
+//! from the moment a load is acknowledged. All that the joins need of it is that each of the driver's rows is
+//! read exactly once, together with at least its own partners.
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use ballpark_error::Result;
+use ballpark_plan::Step;
+use ballpark_storage::{Position, Segment, partition_of, positions_of_partition};
+
+use crate::Segments;
+use crate::lineage::{Sources, needs_whole_keys};
+
+/// A hot key is dealt in pieces of at least this many rows, since smaller ones cost more than they help.
+const PIECE_ROWS: u32 = 16;
+/// Keys that are long but not hot are dealt only while that leaves a slice no more pieces than this.
+const MOST_PIECES: usize = 16 << 10;
+/// A dealt key's partners are read with every slice, so they must be this few, or no more than a piece.
+const FEW_PARTNERS: u64 = 64;
+
+/// Some rows of each input.
+#[derive(Default)]
+pub struct Slice {
+    pub rows: Vec<(usize, Arc<Segment>, Range<u32>)>,
+    /// For each input, the rows that count as read by this slice and by no other.
+    pub covered: Vec<(usize, u64)>,
+}
+
+impl Slice {
+    /// Every row at these positions, with nothing set aside.
+    pub fn plain(step: &Step, segments: &Segments, positions: &RangeInclusive<Position>) -> Result<Self> {
+        let mut slice = Self::default();
+        for input in step.aligned_inputs() {
+            for segment in &segments[input] {
+                slice.cover(input, segment, segment.rows_at(positions.clone())?);
+            }
+        }
+        Ok(slice)
+    }
+
+    fn read(&mut self, input: usize, segment: &Arc<Segment>, rows: Range<u32>) {
+        if !rows.is_empty() {
+            self.rows.push((input, segment.clone(), rows));
+        }
+    }
+
+    fn cover(&mut self, input: usize, segment: &Arc<Segment>, rows: Range<u32>) {
+        match self.covered.last_mut() {
+            Some((last, covered)) if *last == input => *covered += rows.len() as u64,
+            _ => self.covered.push((input, rows.len() as u64)),
+        }
+        self.read(input, segment, rows);
+    }
+}
+
+/// One partition of the driver and its aligned partners.
+pub struct Cut {
+    positions: RangeInclusive<Position>,
+    grain: u32,
+    driver: Vec<Share>,
+    partners: Vec<Share>,
+}
+
+/// One segment's part in a cut. All lists of rows are sorted and do not overlap.
+struct Share {
+    input: usize,
+    segment: Arc<Segment>,
+    /// The rows of dealt keys.
+    dealt: Vec<Range<u32>>,
+    certain: Vec<Range<u32>>,
+    /// In the driver, the rows that are not at home in their position's slice. In a partner, the rows that
+    /// certain rows of the driver need, though they belong to a slice.
+    aside: Vec<Range<u32>>,
+}
+
+impl Cut {
+    pub fn new(
+        step: &Step,
+        summed: &Sources,
+        segments: &Segments,
+        (partition, partitions): (u32, u32),
+        grain: u32,
+    ) -> Result<Self> {
+        let shares = |&input: &usize| {
+            let here = segments[input]
+                .iter()
+                .filter(|segment| segment.info().partition.is_none_or(|p| p == partition));
+            here.map(move |segment| Share::new(input, segment.clone()))
+        };
+        let inputs = step.aligned_inputs();
+        let mut cut = Self {
+            positions: positions_of_partition(partition, partitions),
+            grain,
+            driver: shares(&inputs[0]).collect(),
+            partners: inputs[1..].iter().flat_map(shares).collect(),
+        };
+        let is_here = |key: &Position| partition_of(*key, partitions) == partition;
+        let listed = |shares: &[Share], list: fn(&Segment) -> &[Position]| -> BTreeSet<Position> {
+            shares.iter().flat_map(|share| list(&share.segment)).copied().filter(is_here).collect()
+        };
+
+        // Heavy keys are those on which one row of the driver can outweigh a great many others.
+        let (hot, long) = (listed(&cut.driver, Segment::hot_keys), listed(&cut.driver, Segment::long_keys));
+        let mut heavy = listed(&cut.partners, Segment::hot_keys);
+        for share in &cut.partners {
+            heavy.extend(share.extremes(summed, &cut.positions)?.into_iter().map(|(_, key)| key));
+        }
+        let mut extremes = Vec::new();
+        for share in &cut.driver {
+            extremes.push(share.extremes(summed, &cut.positions)?);
+        }
+        let extreme_keys: BTreeSet<Position> = extremes.iter().flatten().map(|&(_, key)| key).collect();
+        let whole_keys = needs_whole_keys(step);
+        if whole_keys {
+            heavy.extend(&extreme_keys);
+        }
+
+        let worth_dealing = if long.len() * cut.driver.len() <= MOST_PIECES { &long } else { &hot };
+        for &key in &(&(worth_dealing | &hot) | &heavy) {
+            cut.set_aside(key, hot.contains(&key), heavy.contains(&key), whole_keys)?;
+        }
+        for (share, extremes) in cut.driver.iter_mut().zip(extremes) {
+            share.certain =
+                merged(share.certain.iter().cloned().chain(extremes.iter().map(|&(row, _)| row..row + 1)));
+            share.aside = merged(share.certain.iter().chain(&share.dealt).cloned());
+        }
+        for share in &mut cut.partners {
+            let needed = extreme_keys.iter().map(|&key| share.segment.rows_at(key..=key));
+            share.aside = merged(needed.collect::<Result<Vec<_>>>()?);
+        }
+        Ok(cut)
+    }
+
+    /// Deals a key, or makes it certain, or leaves it where it is. Keys come in order.
+    fn set_aside(&mut self, key: Position, hot: bool, heavy: bool, whole_keys: bool) -> Result<()> {
+        let shares = self.driver.iter().chain(&self.partners);
+        let rows = shares.map(|share| share.segment.rows_at(key..=key)).collect::<Result<Vec<_>>>()?;
+        let count = |ranges: &[Range<u32>]| ranges.iter().map(|rows| rows.len() as u64).sum::<u64>();
+        let (own, partners) = rows.split_at(self.driver.len());
+        let per_slice = count(own) / u64::from(self.grain);
+        let reaches_every_slice = per_slice >= 4 * u64::from(PIECE_ROWS);
+        let deal =
+            !whole_keys && count(partners) <= per_slice.max(FEW_PARTNERS) && (!heavy || reaches_every_slice);
+        if deal || hot || heavy {
+            for (share, rows) in self.driver.iter_mut().chain(&mut self.partners).zip(rows) {
+                if !rows.is_empty() {
+                    if deal { share.dealt.push(rows) } else { share.certain.push(rows) }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The rows that are read in full.
+    pub fn certain(&self) -> Slice {
+        let mut slice = Slice::default();
+        for share in self.driver.iter().chain(&self.partners) {
+            share.certain.iter().for_each(|rows| slice.cover(share.input, &share.segment, rows.clone()));
+        }
+        for Share { input, segment, certain, aside, .. } in &self.partners {
+            aside
+                .iter()
+                .for_each(|rows| without(rows.clone(), certain, |rows| slice.read(*input, segment, rows)));
+        }
+        slice
+    }
+
+    pub fn slice(&self, index: u32) -> Result<Slice> {
+        let width = (u64::from(self.positions.end() - self.positions.start()) + 1) / u64::from(self.grain);
+        let first = u64::from(*self.positions.start()) + width * u64::from(index);
+        let positions = first as Position..=(first + width - 1) as Position;
+        let mut slice = Slice::default();
+        for Share { input, segment, dealt, certain, aside } in &self.driver {
+            let mut cover = |rows| slice.cover(*input, segment, rows);
+            without(segment.rows_at(positions.clone())?, aside, &mut cover);
+            for rows in dealt {
+                let salt = segment.info().id.as_u128() as u32;
+                without(piece(rows, salt, index, self.grain), certain, &mut cover);
+            }
+        }
+        for Share { input, segment, dealt, certain, .. } in &self.partners {
+            let home = segment.rows_at(positions.clone())?;
+            without(home.clone(), certain, |rows| slice.cover(*input, segment, rows));
+            for rows in dealt.iter().filter(|rows| !home.contains(&rows.start)) {
+                slice.read(*input, segment, rows.clone());
+            }
+        }
+        Ok(slice)
+    }
+}
+
+impl Share {
+    fn new(input: usize, segment: Arc<Segment>) -> Self {
+        Self { input, segment, dealt: Vec::new(), certain: Vec::new(), aside: Vec::new() }
+    }
+
+    /// The rows of this partition with an extreme value in a summed column, and their keys.
+    fn extremes(
+        &self,
+        summed: &Sources,
+        positions: &RangeInclusive<Position>,
+    ) -> Result<Vec<(u32, Position)>> {
+        let here = self.segment.rows_at(positions.clone())?;
+        let columns = summed.range((self.input, 0)..=(self.input, usize::MAX));
+        let rows = columns
+            .flat_map(|&(_, column)| self.segment.extreme_rows(column))
+            .filter(|row| here.contains(row));
+        rows.map(|&row| Ok((row, self.segment.position_of(row)?))).collect()
+    }
+}
+
+/// The part of a dealt key's rows that falls to one slice. Where there are fewer pieces than slices, they
+/// start at a slice of their own, so that the keys do not all crowd into the first.
+fn piece(rows: &Range<u32>, salt: u32, slice: u32, grain: u32) -> Range<u32> {
+    let len = rows.len() as u64;
+    let pieces = (len / u64::from(PIECE_ROWS)).clamp(1, grain.into());
+    let first_slice = (rows.start ^ salt).wrapping_mul(0x9e37_79b9) >> 16;
+    let index = u64::from(slice.wrapping_sub(first_slice) & (grain - 1));
+    let edge = |index: u64| rows.start + (len * index.min(pieces) / pieces) as u32;
+    edge(index)..edge(index + 1)
+}
+
+/// Gives `each` the parts of `rows` that lie outside the sorted `holes`.
+fn without(rows: Range<u32>, holes: &[Range<u32>], mut each: impl FnMut(Range<u32>)) {
+    let mut from = rows.start;
+    let first = holes.partition_point(|hole| hole.end <= rows.start);
+    for hole in holes[first..].iter().take_while(|hole| hole.start < rows.end) {
+        if from < hole.start {
+            each(from..hole.start);
+        }
+        from = hole.end;
+    }
+    if from < rows.end {
+        each(from..rows.end);
+    }
+}
+
+fn merged(ranges: impl IntoIterator<Item = Range<u32>>) -> Vec<Range<u32>> {
+    let mut ranges: Vec<_> = ranges.into_iter().filter(|rows| !rows.is_empty()).collect();
+    ranges.sort_unstable_by_key(|rows| rows.start);
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        if touches {
+            last.end = last.end.max(next.end);
+        }
+        touches
+    });
+    ranges
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn pieces_hold_every_row_once(start in 0..1000_u32, len in 0..5000_u32, salt: u32, bits in 1..9_u32) {
+            let rows = start..start + len;
+            let mut dealt: Vec<u32> = (0..1 << bits).flat_map(|slice| piece(&rows, salt, slice, 1 << bits)).collect();
+            dealt.sort_unstable();
+            prop_assert!(dealt.into_iter().eq(rows));
+        }
+
+        #[test]
+        fn holes_are_left_out(ends in proptest::collection::vec((0..60_u32, 0..8_u32), 0..9), from in 0..70_u32, to in 0..70_u32) {
+            let holes: Vec<_> = ends.iter().map(|&(start, len)| start..start + len).collect();
+            let mut left = Vec::new();
+            without(from..to, &merged(holes.clone()), |rows| left.extend(rows));
+            prop_assert!(left.into_iter().eq((from..to).filter(|row| !holes.iter().any(|hole| hole.contains(row)))));
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Each group's sums and moments over the slices read so far, and the answer that they give.
+
+use std::ops::AddAssign;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::{Field, Schema};
+use ballpark_error::{Error, Result};
+use ballpark_estimate::{Moments, PairedSample, Sampling, Unlisted};
+use ballpark_plan::{Answer, Groups, Measure, OnlinePlan, Recipe};
+use bytes::Bytes;
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
+use datafusion::logical_expr::{AggregateUDF, EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::GroupsAccumulatorAdapter;
+use datafusion::physical_expr::aggregate::AggregateExprBuilder;
+use datafusion::physical_expr::expressions::Column;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::dictionary::Keys;
+use crate::frame::{pack, unpack};
+use crate::lineage::summed_columns;
+use crate::numbers::{Numbers, Sums};
+
+/// Rows of one input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// In the slices that were named. Over a whole query, each row is covered once.
+    pub covered: u64,
+    /// Given to the filters. A hot key's partners are read with each of its pieces.
+    pub read: u64,
+    pub passed: u64,
+}
+
+impl AddAssign for Counts {
+    fn add_assign(&mut self, other: Self) {
+        self.covered += other.covered;
+        self.read += other.read;
+        self.passed += other.passed;
+    }
+}
+
+/// Totals on their way to another node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Partial {
+    /// For each input.
+    pub counts: Vec<Counts>,
+    /// The groups' keys, then their measures.
+    columns: Bytes,
+    moments: Moments,
+}
+
+pub struct Totals {
+    keys: Keys,
+    measures: Vec<Total>,
+    moments: Moments,
+    counts: Vec<Counts>,
+}
+
+enum Total {
+    Sum(Sums),
+    /// Behind a lock because DataFusion's accumulators can only be read by emptying them.
+    Extreme(Mutex<Box<dyn GroupsAccumulator>>),
+}
+
+impl Totals {
+    pub fn new(recipe: &Recipe) -> Result<Self> {
+        Ok(Self {
+            keys: Keys::new(recipe.groups.iter().map(|key| key.data_type().clone()).collect()),
+            measures: recipe.measures.iter().map(Total::new).collect::<Result<_>>()?,
+            moments: Moments::new(recipe.measures.len()),
+            counts: vec![Counts::default(); recipe.inputs.len()],
+        })
+    }
+
+    pub fn merge(&mut self, partial: Partial) -> Result<()> {
+        let (columns, groups) = unpack(&partial.columns)?;
+        let keys = columns.len().checked_sub(self.measures.len());
+        let keys = keys.filter(|_| partial.moments.has_shape(self.measures.len(), groups));
+        let (keys, measures) =
+            columns.split_at(keys.ok_or_else(|| Error::bug("a partial is of another query"))?);
+        let ids = self.intern(keys, groups)?;
+        for (at, values) in measures.iter().enumerate() {
+            self.add(at, values, &ids)?;
+        }
+        self.moments.merge(&partial.moments, &ids);
+        self.count(&partial.counts);
+        Ok(())
+    }
+
+    pub fn into_partial(self) -> Result<Partial> {
+        let mut columns = self.keys.columns()?;
+        for total in &self.measures {
+            columns.push(total.values(self.groups())?);
+        }
+        Ok(Partial { columns: pack(&columns, self.groups())?, counts: self.counts, moments: self.moments })
+    }
+
+    pub fn groups(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.keys.bytes() + self.moments.bytes() + 16 * self.measures.len() * self.groups()
+    }
+
+    /// For each input.
+    pub fn counts(&self) -> &[Counts] {
+        &self.counts
+    }
+
+    /// The answer once exactly the first `pairs_done` pairs of every partition are merged, and at least one.
+    pub fn answer(
+        &self,
+        plan: &OnlinePlan,
+        sampling: Sampling,
+        pairs_done: u32,
+        confidence: f64,
+        max_rows: usize,
+    ) -> Result<Answer> {
+        let groups = self.read(&plan.recipe)?;
+        if pairs_done == sampling.pairs() {
+            return plan.finish.exact(&groups);
+        }
+        let floats = |total: &Total| match total {
+            Total::Sum(sums) => sums.numbers().floats().into_owned(),
+            Total::Extreme(_) => vec![0.0; self.groups()],
+        };
+        let read = &self.measures.iter().map(floats).collect::<Vec<_>>();
+        let sample =
+            PairedSample { moments: &self.moments, read, sampling, pairs_done, unlisted: unlisted(plan) };
+        plan.finish.estimate(&groups, &sample, confidence, max_rows)
+    }
+
+    /// The groups so far, with their measures in their declared types.
+    pub(crate) fn read(&self, recipe: &Recipe) -> Result<Groups> {
+        let values = |(total, measure): (&Total, &Measure)| match total {
+            Total::Sum(sums) => Ok(sums.declared()),
+            Total::Extreme(_) => ballpark_plan::widen(&total.values(self.groups())?, &measure.data_type()),
+        };
+        let measures = self.measures.iter().zip(&recipe.measures).map(values).collect::<Result<_>>()?;
+        Ok(Groups { keys: self.keys.columns()?, measures })
+    }
+
+    /// Each row's group, which is made if it is new.
+    pub(crate) fn intern(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
+        let (ids, _) = self.keys.intern(keys, rows)?;
+        self.moments.grow(self.keys.len());
+        for total in &mut self.measures {
+            if let Total::Sum(sums) = total {
+                sums.grow(self.keys.len());
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Adds row `i` of `values` to one measure of the group `groups[i]`.
+    pub(crate) fn add(&mut self, measure: usize, values: &ArrayRef, groups: &[u32]) -> Result<()> {
+        match &mut self.measures[measure] {
+            Total::Sum(sums) => sums.add(&Numbers::of(values)?, groups),
+            Total::Extreme(extreme) => {
+                let groups: Vec<usize> = groups.iter().map(|&group| group as usize).collect();
+                Ok(extreme.get_mut().update_batch(
+                    std::slice::from_ref(values),
+                    &groups,
+                    None,
+                    self.keys.len(),
+                )?)
+            }
+        }
+    }
+
+    pub(crate) fn count(&mut self, counts: &[Counts]) {
+        self.counts.iter_mut().zip(counts).for_each(|(ours, &theirs)| *ours += theirs);
+    }
+
+    pub(crate) fn moments(&mut self) -> &mut Moments {
+        &mut self.moments
+    }
+}
+
+impl Total {
+    fn new(measure: &Measure) -> Result<Self> {
+        let extreme = |function: Arc<AggregateUDF>| {
+            let schema = Arc::new(Schema::new(vec![Field::new("value", measure.data_type(), true)]));
+            let argument = Arc::new(Column::new("value", 0));
+            let aggregate = AggregateExprBuilder::new(function, vec![argument])
+                .schema(schema)
+                .alias("extreme")
+                .build()?;
+            let accumulator: Box<dyn GroupsAccumulator> = match aggregate.groups_accumulator_supported() {
+                true => aggregate.create_groups_accumulator()?,
+                false => Box::new(GroupsAccumulatorAdapter::new(move || aggregate.create_accumulator())),
+            };
+            Ok(Self::Extreme(accumulator.into()))
+        };
+        match measure {
+            Measure::Sum(polynomial) => Ok(Self::Sum(Sums::new(polynomial))),
+            Measure::Min(_) => extreme(min_udaf()),
+            Measure::Max(_) => extreme(max_udaf()),
+        }
+    }
+
+    fn values(&self, groups: usize) -> Result<ArrayRef> {
+        match self {
+            Self::Sum(sums) => Ok(sums.numbers().into_array()),
+            Self::Extreme(extreme) => {
+                let mut extreme = extreme.lock();
+                let values = extreme.evaluate(EmitTo::All)?;
+                let all: Vec<usize> = (0..groups).collect();
+                extreme.update_batch(std::slice::from_ref(&values), &all, None, groups)?;
+                Ok(values)
+            }
+        }
+    }
+}
+
+/// The rarest kind of extreme value, among the summed columns, that the segments could not list in full.
+fn unlisted(plan: &OnlinePlan) -> Unlisted {
+    let mut rates = Unlisted::default();
+    for (input, column) in summed_columns(&plan.recipe) {
+        let infos = || plan.segments[input].iter().map(|stored| &stored.info);
+        let extremes: u64 = infos().map(|info| info.columns[column].unlisted_extremes).sum();
+        if extremes > 0 {
+            let rate = extremes as f64 / infos().map(|info| info.rows).sum::<u64>() as f64;
+            let least =
+                if input == plan.recipe.rows.driver() { &mut rates.per_row } else { &mut rates.per_key };
+            *least = Some(least.map_or(rate, |least| least.min(rate)));
+        }
+    }
+    rates
+}
