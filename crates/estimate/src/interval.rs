@@ -10,7 +10,7 @@
 use statrs::distribution::{ContinuousCDF, Normal};
 
 /// No interval rests on fewer independent contributions than this.
-pub const LEAST_EVIDENCE: f64 = 30.0;
+const LEAST_EVIDENCE: f64 = 30.0;
 /// Nor on fewer degrees of freedom.
 const LEAST_FREEDOM: f64 = 8.0;
 /// Analysts stop at the first update that looks good, which favours variances that came out low.
@@ -26,6 +26,25 @@ pub struct Evidence {
     pub seen: f64,
     /// The share of the data that they came from.
     pub fraction: f64,
+}
+
+/// How common the extreme values are that cannot be read in full, in the columns that are summed. A group
+/// that cannot yet expect to have met several of them knows nothing of its own variance.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Unlisted {
+    /// In the driver, for each of its rows.
+    pub per_row: Option<f64>,
+    /// In its partners, for each key.
+    pub per_key: Option<f64>,
+}
+
+impl Unlisted {
+    /// Lowers the evidence of a group with so many rows and keys to what its extreme values allow. They are
+    /// of about one size, so ten of them are enough for an interval.
+    pub(crate) fn limit(&self, seen: f64, rows: f64, keys: f64) -> f64 {
+        let expected = [self.per_row.map(|rate| rate * rows), self.per_key.map(|rate| rate * keys)];
+        expected.into_iter().flatten().fold(seen, |seen, extremes| seen.min(extremes * LEAST_EVIDENCE / 10.0))
+    }
 }
 
 pub fn half_width(variance: f64, evidence: Evidence, confidence: f64) -> Option<f64> {

@@ -1,13 +1,17 @@
 //! Moments, strata and intervals. Pure: no I/O, no async, no SQL.
 //!
-//! [`Sampling`] names what is read, [`Moments`] adds up what was found, and [`interval`] decides how much
-//! may be claimed from it.
+//! [`Sampling`] names what is read. [`Moments`] adds up what was found, or [`Margins`] does where both sides
+//! of a join are sampled. [`interval`] decides how much may be claimed from it.
 
 pub mod interval;
+mod margins;
 mod moments;
+mod raw;
 mod sampling;
 
-pub use moments::{Moments, PairedSample, Pairs, Unlisted};
+pub use interval::Unlisted;
+pub use margins::{Margins, Mark, Rectangle};
+pub use moments::{Moments, PairedSample, Pairs};
 pub use sampling::Sampling;
 
 /// What a sample says about each group's totals. A query has a few *measures*, each a plain sum over

@@ -13,8 +13,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::interval::{self, Evidence, LEAST_EVIDENCE, contributions};
-use crate::{Estimator, Sampling};
+use crate::interval::{self, Evidence, contributions};
+use crate::{Estimator, Sampling, Unlisted, raw};
 
 /// For each group, what the pairs read so far add up to. Measure 0 counts joined rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,13 +52,8 @@ impl Moments {
 
     /// Adds the other's group `i` to our group `into[i]`.
     pub fn merge(&mut self, other: &Self, into: &[u32]) {
-        fn add<T: Copy + std::ops::AddAssign>(ours: &mut [T], theirs: &[T], each: usize, into: &[u32]) {
-            for (theirs, &group) in theirs.chunks_exact(each).zip(into) {
-                ours[group as usize * each..][..each].iter_mut().zip(theirs).for_each(|(a, &b)| *a += b);
-            }
-        }
-        add(&mut self.sums, &other.sums, other.sums_each(), into);
-        add(&mut self.counts, &other.counts, other.counts_each(), into);
+        raw::merge(&mut self.sums, &other.sums, other.sums_each(), into, |a, b| a + b);
+        raw::merge(&mut self.counts, &other.counts, other.counts_each(), into, |a, b| a + b);
     }
 
     pub fn bytes(&self) -> usize {
@@ -136,16 +131,6 @@ impl Pairs {
     }
 }
 
-/// How common the extreme values are that were too many to read in full, in the columns that are summed.
-/// A group that cannot yet expect to have met several of them knows nothing of its own variance.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Unlisted {
-    /// In the driver, for each of its rows.
-    pub per_row: Option<f64>,
-    /// In its partners, for each key.
-    pub per_key: Option<f64>,
-}
-
 /// The estimator of a query with one sampled input.
 pub struct PairedSample<'a> {
     pub moments: &'a Moments,
@@ -194,11 +179,7 @@ impl PairedSample<'_> {
             let most = used().filter(|&m| m > 0).map(|m| f64::from(varied[m])).fold(0.0, f64::max);
             seen = seen.min(contributions(most, pairs));
         }
-        let rows = self.sums(group).0[0];
-        for (rate, among) in [(self.unlisted.per_row, rows), (self.unlisted.per_key, keys)] {
-            // Ten are enough for an interval, since they are of about one size.
-            seen = rate.map_or(seen, |rate| seen.min(rate * among * LEAST_EVIDENCE / 10.0));
-        }
+        let seen = self.unlisted.limit(seen, self.sums(group).0[0], keys);
         Evidence { freedom: pairs.min(slices / 2.0), seen, fraction: self.fraction() }
     }
 }
@@ -216,25 +197,6 @@ impl Estimator for PairedSample<'_> {
         let fraction = self.fraction();
         let variance = self.spread(group, gradient) * (1.0 - fraction) / (fraction * fraction);
         interval::half_width(variance, self.evidence(group, gradient), confidence)
-    }
-}
-
-/// Sends a vector of numbers as its bytes, since a task's result holds hundreds of thousands.
-mod raw {
-    use bytemuck::Pod;
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<T: Pod, S: Serializer>(numbers: &[T], to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(bytemuck::cast_slice(numbers))
-    }
-
-    pub fn deserialize<'a, T: Pod, D: Deserializer<'a>>(from: D) -> Result<Vec<T>, D::Error> {
-        let bytes = <&[u8]>::deserialize(from)?;
-        if bytes.len() % size_of::<T>() != 0 {
-            return Err(D::Error::custom("a number is cut short"));
-        }
-        Ok(bytemuck::pod_collect_to_vec(bytes))
     }
 }
 

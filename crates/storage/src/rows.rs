@@ -46,6 +46,9 @@ impl Rows {
     pub fn between(&self, column: usize, low: i64, high: i64) -> Result<Rows> {
         todo!()
     }
+    pub fn positions(&self) -> Result<Vec<u32>> {
+        todo!()
+    }
     pub fn key_starts(&self) -> Result<Vec<u32>> {
         todo!()
     }
