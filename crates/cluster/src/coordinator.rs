@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::{load, membership};
+use crate::{load, membership, query};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
 const FOLLOW_EVERY: Duration = Duration::from_millis(250);
@@ -42,6 +42,7 @@ pub struct Coordinator {
     history: Duration,
     pub(crate) arrivals: membership::Arrivals,
     pub(crate) loads: load::Loads,
+    pub(crate) queries: query::Queries,
 }
 
 impl Coordinator {
@@ -51,11 +52,13 @@ impl Coordinator {
         std::fs::create_dir_all(dir)?;
         let catalog = Catalog::open(backend, *settings).await?;
         catalog.commit(Change::Coordinator { name: name.clone(), address: address.clone() }).await?;
+        let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
             name: name.clone(),
             address: address.clone(),
             dir: dir.clone(),
-            peers: Peers::new(credentials),
+            queries: query::Queries::new(&peers),
+            peers,
             secret: catalog.secret(),
             history: *history,
             arrivals: membership::Arrivals::default(),
@@ -74,6 +77,7 @@ impl Coordinator {
         let mut router = Router::new();
         router = membership::routes(router, self);
         router = load::coordinator_routes(router, self);
+        router = query::routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             () = self.follow_catalog() => Ok(()),

@@ -1,12 +1,20 @@
 //! Rounds, hedging and the merge tree; loading and repair.
 
+mod caller;
 mod coordinator;
 mod copies;
+mod exact;
 mod load;
 mod membership;
+mod pool;
+mod query;
+mod scatter;
+mod task;
 mod worker;
 
+pub use caller::{Caller, Role};
 pub use coordinator::{Coordinator, CoordinatorOptions};
 pub use copies::Located;
 pub use load::{LoadRequest, Loaded};
+pub use query::{QueryRequest, RunningQuery, State, Update};
 pub use worker::{WorkerNode, WorkerOptions};

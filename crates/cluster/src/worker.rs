@@ -12,7 +12,7 @@ use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::{copies, load};
+use crate::{copies, load, task};
 
 pub struct WorkerOptions {
     pub name: String,
@@ -35,14 +35,17 @@ pub struct WorkerNode {
     pub peers: Peers,
     pub(crate) copies: copies::Copies,
     pub(crate) builds: load::Builds,
+    pub(crate) tasks: task::Tasks,
 }
 
 impl WorkerNode {
     pub fn open(options: WorkerOptions, credentials: &Credentials) -> Result<Arc<Self>> {
         let WorkerOptions { name, host, address, dir, threads } = options;
+        let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
             store: Store::open(&dir)?,
-            peers: Peers::new(credentials),
+            tasks: task::Tasks::new(&peers, threads),
+            peers,
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),
             name,
@@ -63,9 +66,11 @@ impl WorkerNode {
         let mut router = Router::new();
         router = copies::routes(router, self);
         router = load::worker_routes(router, self);
+        router = task::routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             () = self.scrub() => Ok(()),
+            () = self.tasks.tidy() => Ok(()),
         }
     }
 }

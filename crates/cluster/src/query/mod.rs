@@ -1,0 +1,97 @@
+//! A query's life on its coordinator, from SQL to its last update.
+//!
+//! [`Coordinator::query`] takes a snapshot and plans. Whatever can be refused is refused by then. The rest
+//! runs as one task, which the stream of updates owns: [`online`] for rounds, or the exact-only path.
+//! Dropping that task drops every request it has out, and so stops the work on every worker.
+
+mod analysis;
+mod metrics;
+mod online;
+mod pacing;
+mod publisher;
+mod registry;
+mod resume;
+mod run;
+mod statement;
+mod update;
+
+use std::sync::Arc;
+use std::time::{Instant, SystemTime};
+
+use ballpark_error::Result;
+use ballpark_transport::Peers;
+use futures::stream::BoxStream;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use self::metrics::Metrics;
+use self::publisher::Publisher;
+use self::registry::Registry;
+pub(crate) use self::registry::routes;
+use self::resume::Bookmark;
+use self::run::Run;
+pub use self::update::{QueryRequest, RunningQuery, State, Update};
+use crate::pool::Priority;
+use crate::task::Dispatcher;
+use crate::{Caller, Coordinator};
+
+/// What the queries of one coordinator share.
+pub(crate) struct Queries {
+    dispatcher: Dispatcher,
+    registry: Arc<Registry>,
+    metrics: Metrics,
+}
+
+impl Queries {
+    pub fn new(peers: &Peers) -> Self {
+        // Half the cores, so that merging can never starve the threads that answer clients.
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2).max(2);
+        Self {
+            dispatcher: Dispatcher::new(peers, threads),
+            registry: Arc::default(),
+            metrics: Metrics::default(),
+        }
+    }
+}
+
+impl Coordinator {
+    /// Runs one statement. The stream ends with an update in a final state; dropping it sooner cancels.
+    pub async fn query(
+        self: &Arc<Self>,
+        request: QueryRequest,
+        caller: &Caller,
+    ) -> Result<BoxStream<'static, Update>> {
+        let began = Instant::now();
+        let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        request.check()?;
+        let admitted = self.queries.registry.admit().inspect_err(|_| self.queries.metrics.refused())?;
+
+        let (snapshot, bookmark) = match &request.resume {
+            Some(token) => {
+                let bookmark = Bookmark::open(token, &self.secret, &request.sql, caller)?;
+                (self.catalog.at(bookmark.snapshot).await?, bookmark)
+            }
+            None => {
+                let snapshot = self.catalog.latest().await?;
+                (snapshot.clone(), Bookmark::new(&request, caller, snapshot.version))
+            }
+        };
+        let urgent = Priority::Urgent { since };
+        let (sql, planned_on) = (request.sql.clone(), snapshot.clone());
+        let statement =
+            self.queries.dispatcher.pool.run(urgent, move || ballpark_plan::plan(&sql, &planned_on));
+        let query = self.prepare(statement.await?, caller).await?;
+
+        let span = tracing::info_span!("query", query_id = bookmark.query_id);
+        span.in_scope(|| {
+            tracing::info!(owner = bookmark.owner, sql = request.sql, snapshot.version, "began")
+        });
+        let (publisher, feed) = Publisher::new(bookmark, self.secret, query.schema(), query.aliases(), began);
+        let mut run = Run { coordinator: self.clone(), request, snapshot, urgent, publisher };
+        run.announce(&query);
+
+        let listed = admitted.list(run.publisher.owner(), &run.request.sql, &feed);
+        let task = tokio::spawn(run.finish(query, feed.cancellation()).instrument(span));
+        Ok(feed.into_stream((listed, AbortOnDropHandle::new(task))))
+    }
+}

@@ -1,0 +1,301 @@
+//! An online query: its lookups, then rounds until the answer is exact or good enough.
+//!
+//! A round names the same pairs of slices in every partition, and is published only when every one of
+//! them is in. So a slow or lost worker makes an update late, and never makes it lean.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_error::Result;
+use ballpark_estimate::Sampling;
+use ballpark_execute::Totals;
+use ballpark_plan::{Answer, OnlinePlan, Source};
+use uuid::Uuid;
+
+use super::analysis::Analysis;
+use super::pacing::Pacing;
+use super::run::{Ending, Run};
+use crate::pool::Priority;
+use crate::task::{Effort, Fanout, Harvest, Job, Layout, Progress, Stage, Supplies};
+
+/// The relative half-width at which an answer is usable.
+const USABLE: f64 = 0.01;
+
+/// Most analysts cancel at the first usable update. Nothing more is read until they have had time to.
+const GRACE: Duration = Duration::from_millis(50);
+
+/// An analyst may judge by other groups than the estimated twenty largest, and so need a little more. The
+/// query stays urgent, and its rounds small, until it is this far inside the target.
+const BEYOND_DOUBT: f64 = 0.8;
+
+/// A query is urgent until it has had this much of every thread of the cluster.
+const URGENT_BUDGET: Duration = Duration::from_secs(2);
+
+/// The longest that a round should take on an idle cluster, and that one partition of it should.
+const LONGEST_ROUND: Duration = Duration::from_millis(500);
+const LONGEST_TASK: Duration = Duration::from_millis(150);
+
+/// Seconds for each row read, until a round has shown better.
+const GUESSED_COST: f64 = 10e-9;
+
+pub(super) struct Online<'a> {
+    run: &'a mut Run,
+    plan: &'a Arc<OnlinePlan>,
+    analysis: &'a mut Analysis,
+    id: Uuid,
+    sampling: Sampling,
+    harvest: Harvest,
+    supplies: Arc<Supplies>,
+    /// For each input, the rows of its segments, and how many of those have been read.
+    rows: Vec<u64>,
+    read: Vec<u64>,
+    pairs_done: u32,
+    /// Seconds for each row read, in the last round.
+    cost: f64,
+    priority: Priority,
+}
+
+impl<'a> Online<'a> {
+    pub fn new(run: &'a mut Run, plan: &'a Arc<OnlinePlan>, analysis: &'a mut Analysis) -> Result<Self> {
+        let rows: Vec<u64> = plan
+            .segments
+            .iter()
+            .map(|segments| segments.iter().map(|stored| stored.info.rows).sum())
+            .collect();
+        let bookmark = run.publisher.bookmark();
+        let driver_rows = rows[plan.recipe.rows.driver()];
+        let chosen =
+            Sampling::choose(bookmark.seed, run.snapshot.partitions, driver_rows, run.request.max_step);
+        Ok(Self {
+            id: Uuid::new_v4(),
+            sampling: Sampling { grain: bookmark.grain.unwrap_or(chosen.grain), ..chosen },
+            harvest: Harvest::new(&run.coordinator.queries.dispatcher, &plan.recipe)?,
+            supplies: Arc::default(),
+            read: vec![0; rows.len()],
+            pairs_done: 0,
+            cost: GUESSED_COST,
+            priority: run.urgent,
+            rows,
+            run,
+            plan,
+            analysis,
+        })
+    }
+
+    pub async fn converge(mut self) -> Result<Ending> {
+        let ending = self.rounds().await?;
+        let counts = self.harvest.read(self.priority, |totals| Ok(totals.counts().to_vec())).await?;
+        self.analysis.inputs(self.plan, &self.read, &counts);
+        if matches!(ending, Ending::Exact(_)) {
+            self.note_usable();
+        }
+        Ok(ending)
+    }
+
+    async fn rounds(&mut self) -> Result<Ending> {
+        let all = self.sampling.pairs();
+        if self.rows[self.plan.recipe.rows.driver()] == 0 {
+            return self.finish().await;
+        }
+        self.gather().await?;
+
+        let target = self.run.request.until.unwrap_or(USABLE);
+        let pacing = Pacing::new(self.sampling, self.sampled_rows(), self.run.request.max_step);
+        let replayed = self.run.publisher.bookmark().pairs;
+        let mut wanted = if replayed > 0 { replayed } else { pacing.toward(target, 0, None) };
+        let mut was_within = false;
+        loop {
+            let end = match self.pairs_done < replayed {
+                true => replayed.min(self.pairs_done.saturating_add(self.affordable())),
+                false => pacing.limit(self.pairs_done, wanted, self.affordable()),
+            };
+            if end == all {
+                if self.plan.second_pass.is_none() {
+                    self.round(self.pairs_done..all).await?;
+                }
+                return self.finish().await;
+            }
+            self.round(self.pairs_done..end).await?;
+            if end < replayed {
+                continue;
+            }
+
+            let answer = self.answer(end).await?;
+            let error = answer.error;
+            let within = |bound: f64| error.is_some_and(|error| error <= bound);
+            if self.run.publisher.round(self.sampling.grain, end, &self.fractions(), answer) {
+                if within(USABLE) {
+                    self.note_usable();
+                }
+                if self.run.request.until.is_some_and(within) {
+                    return Ok(Ending::Stopped);
+                }
+                self.run.publisher.publish();
+            }
+
+            let is_settled = within(BEYOND_DOUBT * target);
+            if is_settled || self.harvest.effort().cpu > URGENT_BUDGET * self.threads() as u32 {
+                self.priority = Priority::Background;
+            }
+            wanted = match (is_settled, within(target)) {
+                (true, _) => all,
+                (false, true) => pacing.toward(BEYOND_DOUBT * target, end, error),
+                (false, false) => pacing.toward(target, end, error),
+            };
+            if within(target)
+                && !std::mem::replace(&mut was_within, true)
+                && self.run.request.max_step.is_none()
+            {
+                tokio::time::sleep(GRACE).await;
+            }
+        }
+    }
+
+    /// Reads, where they lie, the lookups that are too large for workers to keep.
+    async fn gather(&mut self) -> Result<()> {
+        for (index, lookup) in self.plan.recipe.lookups.iter().enumerate() {
+            if lookup.source == Source::Gathered {
+                let job = Job::Gather { lookup: index, partitions: self.sampling.partitions };
+                let effort = self.stage(job, GUESSED_COST).await?;
+                self.supplies.add(index, Arc::new(self.harvest.take_pieces()));
+                self.read_whole(&lookup.rows.aligned_inputs());
+                self.analysis.gathered(self.plan, index, effort);
+            }
+        }
+        Ok(())
+    }
+
+    async fn round(&mut self, pairs: Range<u32>) -> Result<()> {
+        let share = pairs.len() as f64 / f64::from(self.sampling.pairs());
+        let job = Job::Round { sampling: self.sampling, pairs: pairs.clone() };
+        let effort = self.stage(job, self.cost * share).await?;
+        self.cost = effort.cpu.as_secs_f64() / (share * self.sampled_rows() as f64);
+        self.pairs_done = pairs.end;
+
+        let counts = self.harvest.read(self.priority, |totals| Ok(totals.counts().to_vec())).await?;
+        for input in self.plan.recipe.rows.aligned_inputs() {
+            self.set_read(input, counts[input].covered);
+        }
+        for lookup in &self.plan.recipe.lookups {
+            self.read_whole(&lookup.rows.aligned_inputs());
+        }
+        self.analysis.round(effort);
+        self.run.coordinator.queries.metrics.round();
+        tracing::debug!(?pairs, of = self.sampling.pairs(), ?effort, "a round is whole");
+        Ok(())
+    }
+
+    /// Has every partition do its part of `job`, waiting for as long as that takes.
+    async fn stage(&mut self, job: Job, cost_per_row: f64) -> Result<Effort> {
+        let coordinator = self.run.coordinator.clone();
+        let mut known = coordinator.catalog.known();
+        let layout = Layout::new(self.plan, &job, &known);
+        let stage = Arc::new(Stage {
+            query_id: self.run.publisher.bookmark().query_id.clone(),
+            run: self.id,
+            recipe: Arc::new(self.plan.recipe.clone()),
+            priority: self.priority,
+            job,
+            cost_per_row,
+        });
+        let before = self.harvest.effort();
+        let mut fanout = Fanout::new(&coordinator.queries.dispatcher, &self.supplies, stage.clone(), layout);
+        while let Some(progress) = fanout.next(&self.harvest).await? {
+            match progress {
+                Progress::Harvested(partitions) => self.note_gathered(&stage.job, &partitions),
+                Progress::Unreachable(partitions) => {
+                    self.run.publisher.unreachable(partitions);
+                    let newest = coordinator.catalog.known();
+                    if newest.version != known.version {
+                        known = newest;
+                        fanout.relocate(Layout::new(self.plan, &stage.job, &known));
+                    }
+                    self.require_snapshot().await?;
+                }
+            }
+        }
+        let effort = self.harvest.effort() - before;
+        self.run.publisher.count(0, effort.bytes_moved);
+        Ok(effort)
+    }
+
+    /// An outage is waited out, but files that have been removed will never come back.
+    async fn require_snapshot(&self) -> Result<()> {
+        let catalog = &self.run.coordinator.catalog;
+        if let Err(gone) = catalog.at(self.run.snapshot.version).await {
+            let kept = catalog.referenced();
+            if self.plan.segments.iter().flatten().any(|stored| !kept.contains(&stored.info.id)) {
+                return Err(gone);
+            }
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, pairs: u32) -> Result<Answer> {
+        let (plan, sampling) = (self.plan.clone(), self.sampling);
+        let (confidence, max_rows) = (self.run.request.confidence, self.run.request.max_rows);
+        let answer = move |totals: &Totals| totals.answer(&plan, sampling, pairs, confidence, max_rows);
+        self.harvest.read(self.priority, answer).await
+    }
+
+    async fn finish(&mut self) -> Result<Ending> {
+        let Some(second_pass) = &self.plan.second_pass else {
+            return Ok(Ending::Exact(self.answer(self.sampling.pairs()).await?.rows));
+        };
+        self.run
+            .publisher
+            .notice(format!("The exact answer takes a second pass, because {}.", second_pass.reason));
+        self.run.publisher.publish();
+        self.run.exactly(second_pass, false).await.map(Ending::Exact)
+    }
+
+    /// The most pairs that one round can read and still be short.
+    fn affordable(&self) -> u32 {
+        let pair = self.cost * self.sampled_rows() as f64 / f64::from(self.sampling.pairs());
+        let budget = (LONGEST_ROUND * self.threads() as u32).min(LONGEST_TASK * self.sampling.partitions);
+        (budget.as_secs_f64() / pair) as u32
+    }
+
+    /// Of the whole cluster. Under a merge tree, most workers are known only from the catalog.
+    fn threads(&self) -> usize {
+        self.run.coordinator.queries.dispatcher.crew.usual_threads() * self.run.snapshot.workers.len().max(1)
+    }
+
+    fn sampled_rows(&self) -> u64 {
+        self.plan.recipe.rows.aligned_inputs().into_iter().map(|input| self.rows[input]).sum()
+    }
+
+    fn fractions(&self) -> Vec<f64> {
+        let fraction = |(&read, &rows): (&u64, &u64)| if rows == 0 { 1.0 } else { read as f64 / rows as f64 };
+        self.read.iter().zip(&self.rows).map(fraction).collect()
+    }
+
+    fn set_read(&mut self, input: usize, rows: u64) {
+        self.run.publisher.count(rows - self.read[input], 0);
+        self.read[input] = rows;
+    }
+
+    fn read_whole(&mut self, inputs: &[usize]) {
+        inputs.iter().for_each(|&input| self.set_read(input, self.rows[input]));
+    }
+
+    /// A lookup shows progress as its partitions come in. A round does not: it counts only when whole.
+    fn note_gathered(&mut self, job: &Job, partitions: &[u32]) {
+        if matches!(job, Job::Gather { .. }) {
+            for input in job.inputs(&self.plan.recipe) {
+                let infos = self.plan.segments[input].iter().map(|stored| &stored.info);
+                let infos = infos.filter(|info| info.partition.is_some_and(|p| partitions.contains(&p)));
+                self.set_read(input, self.read[input] + infos.map(|info| info.rows).sum::<u64>());
+            }
+            self.run.publisher.progress(&self.fractions());
+        }
+    }
+
+    fn note_usable(&mut self) {
+        let elapsed = self.run.publisher.elapsed();
+        if self.analysis.usable(elapsed, self.read.iter().sum()) {
+            self.run.coordinator.queries.metrics.usable(elapsed);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! How far the next round goes. Pure.
+//!
+//! Each round costs a barrier, a merge of every group from every task, and a line to the client, so there
+//! should be few. But the analyst stops at the first usable update, so whatever is read beyond that point
+//! is wasted. With `n` of `N` pairs read, the squared error is proportional to `1/n − 1/N`, which tells
+//! where the target lies. Say 10 of 1,000 pairs give 2%. To reach 0.95%:
+//!
+//! ```text
+//! 1/n = 1/1000 + (1/10 − 1/1000) · (0.95/2)²      n = 43
+//! ```
+//!
+//! Sizes depend on what earlier rounds found, and never on which slices were quick to read.
+
+use ballpark_estimate::Sampling;
+
+/// Fewer pairs than this, over all partitions, give no interval.
+const LEAST_PAIRS: u32 = 32;
+
+/// Reading this many rows costs less than another round would.
+const TRIFLE: u64 = 1 << 20;
+
+/// Aim this far inside the target, since falling just short costs a whole round.
+const MARGIN: f64 = 0.95;
+
+/// A forecast that reaches further than this is not trusted: early errors are noisy, and widened for thin
+/// evidence. The round goes half way, and the next one aims again.
+const TRUSTED_GROWTH: f64 = 8.0;
+const MOST_GROWTH: f64 = 32.0;
+const LEAST_GROWTH: f64 = 1.1;
+/// While there is no interval to go by.
+const BLIND_GROWTH: f64 = 4.0;
+
+/// A round that would leave less than this share of the data takes that too.
+const REMNANT: f64 = 0.15;
+
+pub(super) struct Pacing {
+    sampling: Sampling,
+    rows: u64,
+    /// The most pairs that the client allows in one round.
+    step: u32,
+}
+
+impl Pacing {
+    /// `rows` is what all the rounds together will read.
+    pub fn new(sampling: Sampling, rows: u64, max_step: Option<f64>) -> Self {
+        let step = max_step.map_or(u32::MAX, |step| (step * f64::from(sampling.pairs())) as u32).max(1);
+        Self { sampling, rows, step }
+    }
+
+    /// The pairs to have read after the next round, to bring `error` down to `target`.
+    pub fn toward(&self, target: f64, done: u32, error: Option<f64>) -> u32 {
+        let (read, all) = (f64::from(done), f64::from(self.sampling.pairs()));
+        let wanted = match error {
+            _ if self.rows <= TRIFLE => all,
+            _ if done == 0 => f64::from(LEAST_PAIRS) / f64::from(self.sampling.partitions),
+            Some(error) if error.is_finite() => {
+                let needed = 1.0 / (1.0 / all + (1.0 / read - 1.0 / all) * (MARGIN * target / error).powi(2));
+                let is_trusted = needed <= TRUSTED_GROWTH * read || needed > (1.0 - REMNANT) * all;
+                let aim = if is_trusted { needed } else { needed / 2.0 };
+                aim.clamp(LEAST_GROWTH * read, MOST_GROWTH * read)
+            }
+            _ => BLIND_GROWTH * read,
+        };
+        if wanted > (1.0 - REMNANT) * all { self.sampling.pairs() } else { wanted.ceil() as u32 }
+    }
+
+    /// Goes toward `wanted` by at most `affordable` pairs, in even steps.
+    pub fn limit(&self, done: u32, wanted: u32, affordable: u32) -> u32 {
+        let ahead = wanted.saturating_sub(done).max(1);
+        done + ahead.div_ceil(ahead.div_ceil(affordable.max(1))).min(self.step)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ends of the rounds until 1%, for a query whose error would be `spread` after one pair of many.
+    fn rounds(grain: u32, rows: u64, spread: f64, max_step: Option<f64>) -> Vec<u32> {
+        let sampling = Sampling { seed: 0, partitions: 32, grain };
+        let pacing = Pacing::new(sampling, rows, max_step);
+        let (mut ends, mut done, mut error) = (Vec::new(), 0, None);
+        while done < sampling.pairs() && error.is_none_or(|error| error > 0.01) {
+            done = pacing.limit(done, pacing.toward(0.01, done, error), u32::MAX);
+            error = Some(spread * (1.0 / f64::from(done) - 1.0 / f64::from(sampling.pairs())).sqrt());
+            ends.push(done);
+        }
+        ends
+    }
+
+    #[test]
+    fn the_target_is_reached_in_few_rounds_and_barely_passed() {
+        for spread in [0.02, 0.05, 0.1, 0.3] {
+            let ends = rounds(1 << 14, 1 << 35, spread, None);
+            let least = 1.0 / (1.0 / 8192.0 + (0.01 / spread).powi(2));
+            assert!(ends.len() <= 4 && f64::from(ends[ends.len() - 1]) <= 1.15 * least + 1.0, "{ends:?}");
+        }
+    }
+
+    #[test]
+    fn small_or_hopeless_data_goes_straight_to_exact() {
+        assert_eq!(rounds(32, 100_000, 1.0, None), [16]);
+        assert_eq!(rounds(32, 20_000_000, 1.0, None), [1, 16]);
+    }
+
+    #[test]
+    fn no_round_exceeds_the_step_or_what_is_affordable() {
+        assert_eq!(rounds(32, 100_000, 1.0, Some(0.25)), [4, 8, 12, 16]);
+        let pacing = Pacing::new(Sampling { seed: 0, partitions: 32, grain: 256 }, 1 << 30, None);
+        assert_eq!(pacing.limit(10, 110, 90), 60);
+        assert_eq!(pacing.limit(10, 110, 0), 11);
+    }
+}

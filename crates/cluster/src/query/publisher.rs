@@ -1,0 +1,214 @@
+//! The way from a running query to its client.
+//!
+//! The query writes and never waits: if the client falls behind, older updates are dropped, which loses
+//! nothing because each stands alone. The client's end repeats the last update when there is no news, and
+//! reports a cancel itself, so neither depends on what the query is busy with.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use ballpark_error::Result;
+use ballpark_plan::Answer;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use tokio::sync::broadcast;
+use tokio::sync::broadcast::error::RecvError;
+use tokio_util::sync::CancellationToken;
+
+use super::resume::Bookmark;
+use super::run::Ending;
+use super::{State, Update};
+
+/// Enough that a client which keeps up sees every round, even when several end in the same instant.
+const BACKLOG: usize = 4;
+
+/// A client is promised a line every second, and gives up after one and a half.
+const HEARTBEAT: Duration = Duration::from_millis(700);
+
+/// Progress with no new answer is published no more often than this.
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
+
+pub(super) struct Publisher {
+    next: Update,
+    bookmark: Bookmark,
+    secret: [u8; 32],
+    began: Instant,
+    published: Instant,
+    shows_estimates: bool,
+    updates: broadcast::Sender<Update>,
+    latest: Arc<Mutex<Update>>,
+}
+
+/// The client's end.
+pub(super) struct Feed {
+    updates: broadcast::Receiver<Update>,
+    pub latest: Arc<Mutex<Update>>,
+    pub began: Instant,
+    cancellation: CancellationToken,
+}
+
+impl Publisher {
+    /// A resumed query starts from its bookmark's fractions, and shows no rows until it is back there.
+    pub fn new(
+        mut bookmark: Bookmark,
+        secret: [u8; 32],
+        schema: SchemaRef,
+        aliases: Vec<String>,
+        began: Instant,
+    ) -> (Self, Feed) {
+        bookmark.fractions.resize(aliases.len(), 0.0);
+        let next = Update {
+            query_id: bookmark.query_id.clone(),
+            seq: 0,
+            state: State::Running,
+            elapsed: Duration::ZERO,
+            snapshot: bookmark.snapshot,
+            resume: String::new(),
+            inputs: aliases.into_iter().zip(bookmark.fractions.iter().copied()).collect(),
+            unreachable: Vec::new(),
+            answer: plain(RecordBatch::new_empty(schema.clone()), None),
+            schema,
+            notice: None,
+            error: None,
+            rows_read: 0,
+            bytes_moved: 0,
+        };
+        let (updates, receiver) = broadcast::channel(BACKLOG);
+        let latest = Arc::new(Mutex::new(next.clone()));
+        let feed =
+            Feed { updates: receiver, latest: latest.clone(), began, cancellation: Default::default() };
+        (
+            Self { next, bookmark, secret, began, published: began, shows_estimates: true, updates, latest },
+            feed,
+        )
+    }
+
+    pub fn latest(&self) -> &Update {
+        &self.next
+    }
+
+    pub fn bookmark(&self) -> &Bookmark {
+        &self.bookmark
+    }
+
+    pub fn owner(&self) -> &str {
+        &self.bookmark.owner
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    pub fn withhold_estimates(&mut self) {
+        self.shows_estimates = false;
+    }
+
+    pub fn notice(&mut self, notice: String) {
+        self.next.notice = Some(notice);
+    }
+
+    /// Adds to the rows read and the bytes moved.
+    pub fn count(&mut self, rows: u64, bytes: u64) {
+        self.next.rows_read += rows;
+        self.next.bytes_moved += bytes;
+    }
+
+    /// More has been read, but there is no new answer.
+    pub fn progress(&mut self, fractions: &[f64]) {
+        if self.advance_to(fractions) && self.published.elapsed() >= PROGRESS_EVERY {
+            self.publish();
+        }
+    }
+
+    pub fn unreachable(&mut self, partitions: Vec<u32>) {
+        if partitions != self.next.unreachable {
+            self.next.state = if partitions.is_empty() { State::Running } else { State::Waiting };
+            self.next.unreachable = partitions;
+            self.publish();
+        }
+    }
+
+    /// Takes a whole round for the next update. Returns false for one that is behind what the client has seen.
+    pub fn round(&mut self, grain: u32, pairs: u32, fractions: &[f64], answer: Answer) -> bool {
+        if !self.advance_to(fractions) {
+            return false;
+        }
+        (self.bookmark.grain, self.bookmark.pairs) = (Some(grain), pairs);
+        (self.next.state, self.next.unreachable) = (State::Running, Vec::new());
+        if self.shows_estimates {
+            self.next.answer = Arc::new(answer);
+        }
+        true
+    }
+
+    pub fn end(&mut self, ending: Result<Ending>) {
+        self.next.unreachable.clear();
+        match ending {
+            Ok(Ending::Exact(rows)) => {
+                self.advance_to(&vec![1.0; self.next.inputs.len()]);
+                (self.next.state, self.next.answer) = (State::Exact, plain(rows, Some(0.0)));
+            }
+            Ok(Ending::Stopped) => self.next.state = State::Stopped,
+            Err(error) => (self.next.state, self.next.error) = (State::Failed, Some(error)),
+        }
+        self.publish();
+    }
+
+    pub fn publish(&mut self) {
+        self.next.resume = self.bookmark.seal(&self.secret);
+        self.published = Instant::now();
+        *self.latest.lock() = self.next.clone();
+        self.updates.send(self.next.clone()).ok();
+    }
+
+    /// All or nothing: fractions are never clamped, so a replay is silent until it has caught up.
+    fn advance_to(&mut self, fractions: &[f64]) -> bool {
+        let before = &mut self.bookmark.fractions;
+        if fractions.len() != before.len() || fractions.iter().zip(&*before).any(|(now, then)| now < then) {
+            return false;
+        }
+        before.copy_from_slice(fractions);
+        self.next.inputs.iter_mut().zip(fractions).for_each(|((_, shown), fraction)| *shown = *fraction);
+        true
+    }
+}
+
+fn plain(rows: RecordBatch, error: Option<f64>) -> Arc<Answer> {
+    Arc::new(Answer { bounds: vec![None; rows.num_columns()], error, groups: rows.num_rows(), rows })
+}
+
+impl Feed {
+    pub fn cancellation(&self) -> CancellationToken {
+        self.cancellation.clone()
+    }
+
+    /// `owned` lives until the last update has been taken, or the stream is dropped.
+    pub fn into_stream(mut self, owned: impl Send + 'static) -> BoxStream<'static, Update> {
+        let mut last = self.latest.lock().clone();
+        let stream = async_stream::stream! {
+            for seq in 0.. {
+                tokio::select! {
+                    biased;
+                    () = self.cancellation.cancelled() => last.state = State::Cancelled,
+                    news = self.updates.recv() => match news {
+                        Ok(update) => last = update,
+                        Err(RecvError::Lagged(_)) => continue,
+                        Err(RecvError::Closed) => last.state = State::Cancelled,
+                    },
+                    () = tokio::time::sleep(HEARTBEAT) => {}
+                }
+                (last.seq, last.elapsed) = (seq, self.began.elapsed());
+                if last.state.is_final() {
+                    break;
+                }
+                yield last.clone();
+            }
+            drop(owned);
+            yield last;
+        };
+        stream.boxed()
+    }
+}

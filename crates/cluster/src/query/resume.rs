@@ -1,0 +1,106 @@
+//! A query's whole state, small enough for its client to carry to another coordinator.
+//!
+//! Rounds are a pure function of the snapshot, the seed and the grain, so those and a count of pairs are
+//! enough to rebuild the totals. The token is signed with a secret that only coordinators have, and is
+//! good only for the same SQL and the same owner.
+
+use ballpark_error::{Error, Result};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use hmac::{Hmac, Mac};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::QueryRequest;
+use crate::Caller;
+
+const SIGNATURE_BYTES: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Bookmark {
+    pub query_id: String,
+    pub owner: String,
+    sql: [u8; 32],
+    pub snapshot: u64,
+    pub seed: u64,
+    /// Known from the first round on.
+    pub grain: Option<u32>,
+    pub pairs: u32,
+    pub fractions: Vec<f64>,
+}
+
+impl Bookmark {
+    pub fn new(request: &QueryRequest, caller: &Caller, snapshot: u64) -> Self {
+        Self {
+            query_id: format!("q-{:016x}", rand::random::<u64>()),
+            owner: caller.name.clone(),
+            sql: Sha256::digest(&request.sql).into(),
+            snapshot,
+            seed: request.seed.unwrap_or_else(rand::random),
+            grain: None,
+            pairs: 0,
+            fractions: Vec::new(),
+        }
+    }
+
+    pub fn seal(&self, secret: &[u8]) -> String {
+        let mut token = postcard::to_stdvec(self).expect("a bookmark is plain data");
+        token.extend(signer(secret, &token).finalize().into_bytes());
+        BASE64_URL_SAFE_NO_PAD.encode(token)
+    }
+
+    pub fn open(token: &str, secret: &[u8], sql: &str, caller: &Caller) -> Result<Self> {
+        let refusal =
+            |why: &str| Error::user("bad_resume", format!("{why}; send the query again without it"));
+        let bookmark = Self::verify(token, secret);
+        let bookmark = bookmark.ok_or_else(|| refusal("this cluster did not issue that resume token"))?;
+        if !caller.oversees(&bookmark.owner) {
+            return Err(Error::user("forbidden", "that resume token is for someone else's query"));
+        }
+        if bookmark.sql != <[u8; 32]>::from(Sha256::digest(sql)) {
+            return Err(refusal("that resume token is for other SQL"));
+        }
+        Ok(bookmark)
+    }
+
+    fn verify(token: &str, secret: &[u8]) -> Option<Self> {
+        let token = BASE64_URL_SAFE_NO_PAD.decode(token).ok()?;
+        let (body, signature) = token.split_at(token.len().checked_sub(SIGNATURE_BYTES)?);
+        signer(secret, body).verify_slice(signature).ok()?;
+        postcard::from_bytes(body).ok()
+    }
+}
+
+fn signer(secret: &[u8], body: &[u8]) -> Hmac<Sha256> {
+    let signer = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
+    signer.chain_update(b"resume 1").chain_update(body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Role;
+
+    #[test]
+    fn a_token_opens_only_unaltered_for_its_owner_and_its_sql() {
+        let caller = |name: &str, role| Caller { name: name.into(), role };
+        let ann = caller("ann", Role::Reader);
+        let bookmark = Bookmark::new(&QueryRequest::new("SELECT 1"), &ann, 17);
+        let token = bookmark.seal(b"secret");
+        let refusal =
+            |token: &str, secret, sql, caller| Bookmark::open(token, secret, sql, caller).unwrap_err().code;
+
+        assert_eq!(Bookmark::open(&token, b"secret", "SELECT 1", &ann).as_ref(), Ok(&bookmark));
+        assert_eq!(Bookmark::open(&token, b"secret", "SELECT 1", &caller("root", Role::Admin)), Ok(bookmark));
+        let bob = caller("bob", Role::Loader);
+        assert_eq!(refusal(&token, b"secret", "SELECT 1", &bob), "forbidden");
+        assert_eq!(refusal(&token, b"secret", "SELECT 2", &ann), "bad_resume");
+        assert_eq!(refusal(&token, b"others", "SELECT 1", &ann), "bad_resume");
+        for at in 0..token.len() {
+            let mut forged = token.clone();
+            forged.replace_range(at..=at, if &token[at..=at] == "A" { "B" } else { "A" });
+            assert_eq!(refusal(&forged, b"secret", "SELECT 1", &ann), "bad_resume");
+            assert_eq!(refusal(&token[..at], b"secret", "SELECT 1", &ann), "bad_resume");
+        }
+    }
+}

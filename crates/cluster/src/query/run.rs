@@ -1,0 +1,111 @@
+//! The task that carries a query to its end, whichever way it goes, and accounts for it.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use ballpark_catalog::Snapshot;
+use ballpark_error::{Error, Result};
+use ballpark_plan::ExactPlan;
+use futures::FutureExt;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::analysis::Analysis;
+use super::online::Online;
+use super::publisher::Publisher;
+use super::statement::{Query, Reading, lines};
+use super::{QueryRequest, State};
+use crate::pool::Priority;
+use crate::{Coordinator, exact};
+
+pub(super) struct Run {
+    pub coordinator: Arc<Coordinator>,
+    pub request: QueryRequest,
+    pub snapshot: Arc<Snapshot>,
+    /// The priority of this query until it is usable.
+    pub urgent: Priority,
+    pub publisher: Publisher,
+}
+
+pub(super) enum Ending {
+    Exact(RecordBatch),
+    /// The last answer is as good as was asked for.
+    Stopped,
+}
+
+impl Run {
+    /// Publishes the first update.
+    pub fn announce(&mut self, query: &Query) {
+        match query {
+            Query::Answered(rows) => return self.publisher.end(Ok(Ending::Exact(rows.clone()))),
+            Query::Reads { analyze: true, .. } => self.publisher.withhold_estimates(),
+            Query::Reads { reading: Reading::Exact(plan), .. } if !plan.inputs.is_empty() => {
+                self.publisher.notice(format!("This query has no estimates, because {}.", plan.reason));
+            }
+            Query::Reads { .. } => {}
+        }
+        self.publisher.publish();
+    }
+
+    pub async fn finish(mut self, query: Query, cancellation: CancellationToken) {
+        let Query::Reads { reading, analyze } = query else { return };
+        let reading = AssertUnwindSafe(self.read(&reading, analyze)).catch_unwind();
+        if let Some(ending) = cancellation.run_until_cancelled(reading).await {
+            self.publisher
+                .end(ending.unwrap_or_else(|_| Err(Error::bug("the query's coordinator panicked"))));
+        }
+    }
+
+    async fn read(&mut self, reading: &Reading, analyze: bool) -> Result<Ending> {
+        let mut analysis = Analysis::default();
+        let ending = match reading {
+            Reading::Online(plan) => Online::new(self, plan, &mut analysis)?.converge().await?,
+            Reading::Exact(plan) => {
+                analysis.exact_only(plan);
+                Ending::Exact(self.exactly(plan, true).await?)
+            }
+        };
+        if !analyze {
+            return Ok(ending);
+        }
+        Ok(Ending::Exact(lines("analysis", analysis.lines(&ending, self.publisher.elapsed()))))
+    }
+
+    /// Runs the exact-only path. A second pass reads the inputs again, and so leaves the fractions alone.
+    pub async fn exactly(&mut self, plan: &ExactPlan, is_first_pass: bool) -> Result<RecordBatch> {
+        let (progress, mut news) = watch::channel(exact::Progress::default());
+        let mut running = std::pin::pin!(exact::run(&self.coordinator, plan, &self.snapshot, &progress));
+        loop {
+            tokio::select! {
+                rows = &mut running => {
+                    let read = plan.segments.iter().flatten().map(|stored| stored.info.rows).sum::<u64>();
+                    self.publisher.count(read, 0);
+                    return rows;
+                }
+                Ok(()) = news.changed() => {
+                    let exact::Progress { fractions, unreachable } = news.borrow_and_update().clone();
+                    if is_first_pass {
+                        self.publisher.progress(&fractions);
+                    }
+                    self.publisher.unreachable(unreachable);
+                }
+            }
+        }
+    }
+}
+
+/// Here, and not at the end of `finish`, since most queries end by being dropped.
+impl Drop for Run {
+    fn drop(&mut self) {
+        let last = self.publisher.latest();
+        let state = if last.state.is_final() { last.state } else { State::Cancelled };
+        let elapsed = self.publisher.elapsed();
+        self.coordinator.queries.metrics.ended(state, elapsed, last);
+        let (query_id, state, elapsed_ms) = (&last.query_id, state.name(), elapsed.as_millis() as u64);
+        match &last.error {
+            Some(error) => tracing::warn!(query_id, state, elapsed_ms, %error, "ended"),
+            None => tracing::info!(query_id, state, elapsed_ms, last.rows_read, "ended"),
+        }
+    }
+}

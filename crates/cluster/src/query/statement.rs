@@ -1,0 +1,82 @@
+//! Sorts statements into those that read rows, and those that are over before their first update.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::SchemaRef;
+use ballpark_catalog::{Change, Definition};
+use ballpark_error::{Error, Result};
+use ballpark_plan::{ExactPlan, OnlinePlan, Statement};
+
+use crate::{Caller, Coordinator, Role};
+
+pub(super) enum Query {
+    Answered(RecordBatch),
+    Reads { reading: Reading, analyze: bool },
+}
+
+pub(super) enum Reading {
+    Online(Arc<OnlinePlan>),
+    Exact(Box<ExactPlan>),
+}
+
+impl Query {
+    pub fn schema(&self) -> SchemaRef {
+        match self {
+            Self::Answered(rows) => rows.schema(),
+            Self::Reads { analyze: true, .. } => lines("analysis", []).schema(),
+            Self::Reads { reading: Reading::Online(plan), .. } => plan.schema.clone(),
+            Self::Reads { reading: Reading::Exact(plan), .. } => plan.schema.clone(),
+        }
+    }
+
+    pub fn aliases(&self) -> Vec<String> {
+        let inputs = match self {
+            Self::Answered(_) => return Vec::new(),
+            Self::Reads { reading: Reading::Online(plan), .. } => &plan.recipe.inputs,
+            Self::Reads { reading: Reading::Exact(plan), .. } => &plan.inputs,
+        };
+        inputs.iter().map(|input| input.alias.clone()).collect()
+    }
+}
+
+impl Coordinator {
+    pub(super) async fn prepare(&self, statement: Statement, caller: &Caller) -> Result<Query> {
+        let (statement, analyze) = match statement {
+            Statement::ExplainAnalyze(inner) => (*inner, true),
+            other => (other, false),
+        };
+        let outcome = match statement {
+            Statement::Online(plan) => {
+                return Ok(Query::Reads { reading: Reading::Online(Arc::new(plan)), analyze });
+            }
+            Statement::Exact(plan) => {
+                return Ok(Query::Reads { reading: Reading::Exact(Box::new(plan)), analyze });
+            }
+            Statement::Listing(rows) if !analyze => return Ok(Query::Answered(rows)),
+            Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists } if !analyze => {
+                caller.require(Role::Loader, "create tables")?;
+                let table = Definition { name: name.clone(), schema, shard_key, time_column };
+                match self.catalog.commit(Change::CreateTable(table)).await {
+                    Err(error) if if_not_exists && error.code == "table_exists" => format!("{name} exists"),
+                    created => created.map(|_| format!("created {name}"))?,
+                }
+            }
+            Statement::DropTable { name, if_exists } if !analyze => {
+                caller.require(Role::Admin, "drop tables")?;
+                match self.catalog.commit(Change::DropTable { name: name.clone() }).await {
+                    Err(error) if if_exists && error.code == "unknown_table" => format!("there is no {name}"),
+                    dropped => dropped.map(|_| format!("dropped {name}"))?,
+                }
+            }
+            _ => return Err(Error::user("unsupported", "EXPLAIN ANALYZE takes a SELECT")),
+        };
+        Ok(Query::Answered(lines("result", [outcome])))
+    }
+}
+
+/// One column of text.
+pub(super) fn lines(name: &str, lines: impl IntoIterator<Item = String>) -> RecordBatch {
+    let column: ArrayRef = Arc::new(StringArray::from_iter_values(lines.into_iter().collect::<Vec<_>>()));
+    RecordBatch::try_from_iter([(name, column)]).expect("one column makes a batch")
+}

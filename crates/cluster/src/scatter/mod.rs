@@ -1,0 +1,193 @@
+//! Runs a set of items on workers, each exactly once, whatever fails meanwhile.
+//!
+//! [`schedule`] decides, and is pure. This file gives it a clock and a network. What a task does is the
+//! business of a [`Work`], which must be safe to run twice and to drop half way.
+
+mod roster;
+mod schedule;
+#[cfg(test)]
+mod simulation;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ballpark_error::{Error, Result};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tokio::task::{AbortHandle, JoinError, JoinSet};
+use tracing::Instrument;
+
+pub use self::roster::Address;
+use self::roster::{Roster, Time};
+pub use self::schedule::TASK_COST;
+use self::schedule::{AttemptId, Schedule};
+
+/// How often the owner hears of items that stay stranded, which is its chance to find them new holders.
+const REMINDER: Duration = Duration::from_millis(250);
+
+pub trait Work {
+    type Reply: Send + 'static;
+
+    /// How long each item should take on one thread. A rough guess will do.
+    fn costs(&self) -> Vec<Duration>;
+
+    /// How many times longer than the others a task may take before it is hedged.
+    fn patience(&self) -> f64;
+
+    /// The workers that can be asked for an item now, the preferred one first.
+    fn holders(&self, item: usize) -> Vec<Address>;
+
+    /// Has one worker do these items. A transient error is retried; any other ends the scatter.
+    fn attempt(&self, worker: &Address, items: &[usize]) -> BoxFuture<'static, Result<Self::Reply>>;
+}
+
+/// What all the scatters of one node share.
+pub struct Crew {
+    epoch: Instant,
+    roster: Mutex<Roster>,
+    pub tasks: Counter,
+    pub hedges: Counter,
+    pub failures: Counter,
+}
+
+impl Default for Crew {
+    fn default() -> Self {
+        let [tasks, hedges, failures] = Default::default();
+        Self { epoch: Instant::now(), roster: Mutex::default(), tasks, hedges, failures }
+    }
+}
+
+impl Crew {
+    /// Notes how many tasks a worker says it can run at once.
+    pub fn set_threads(&self, worker: &Address, threads: usize) {
+        self.roster.lock().set_threads(worker, threads);
+    }
+
+    /// How many tasks a typical worker can run at once.
+    pub fn usual_threads(&self) -> usize {
+        self.roster.lock().usual_threads()
+    }
+}
+
+pub enum Event<Reply> {
+    /// No other reply has covered, or will cover, any of these items.
+    Reply { items: Vec<usize>, reply: Reply },
+    /// The items that have no holder to turn to: when that changes, and now and then while there are any.
+    Stranded(Vec<usize>),
+}
+
+/// Dropping it cancels its tasks.
+pub struct Scatter<W: Work> {
+    pub work: W,
+    crew: Arc<Crew>,
+    schedule: Schedule,
+    running: JoinSet<Outcome<W::Reply>>,
+    attempts: HashMap<AttemptId, (AbortHandle, Vec<usize>)>,
+    reported: (Vec<usize>, Time),
+}
+
+struct Outcome<Reply> {
+    attempt: AttemptId,
+    result: Result<Reply>,
+    /// Taken on arrival: the owner may be busy merging, and that is not the worker's fault.
+    at: Time,
+}
+
+impl<W: Work> Scatter<W> {
+    pub fn new(crew: &Arc<Crew>, work: W) -> Self {
+        Self {
+            schedule: Schedule::new(work.costs(), work.patience()),
+            work,
+            crew: crew.clone(),
+            running: JoinSet::new(),
+            attempts: HashMap::new(),
+            reported: Default::default(),
+        }
+    }
+
+    /// `None` once every item has been in one [`Event::Reply`]. Waits for as long as that takes.
+    pub async fn next(&mut self) -> Result<Option<Event<W::Reply>>> {
+        while !self.schedule.is_whole() {
+            // Replies that are already here come first, or their attempts would be taken for late.
+            let ended = match self.running.try_join_next() {
+                Some(ended) => ended,
+                None => {
+                    let now = self.crew.epoch.elapsed();
+                    self.launch(now);
+                    if let Some(stranded) = self.news_of_stranded(now) {
+                        return Ok(Some(Event::Stranded(stranded)));
+                    }
+                    let deadline = self.crew.epoch + self.schedule.next_deadline(now);
+                    tokio::select! {
+                        Some(ended) = self.running.join_next() => ended,
+                        () = tokio::time::sleep_until(deadline.into()) => continue,
+                    }
+                }
+            };
+            if let Some(event) = self.settle(ended)? {
+                return Ok(Some(event));
+            }
+        }
+        Ok(None)
+    }
+
+    fn launch(&mut self, now: Time) {
+        let holders = |item| self.work.holders(item);
+        let launches = self.schedule.advance(now, &mut self.crew.roster.lock(), &holders);
+        for launch in launches {
+            self.crew.tasks.inc();
+            self.crew.hedges.inc_by(launch.is_hedge.into());
+            let reply = self.work.attempt(&launch.worker, &launch.items);
+            let (attempt, epoch) = (launch.attempt, self.crew.epoch);
+            let outcome = async move {
+                let result = reply.await;
+                if let Err(error) = &result {
+                    tracing::debug!(worker = %launch.worker, %error, "a task failed");
+                }
+                Outcome { attempt, result, at: epoch.elapsed() }
+            };
+            self.attempts.insert(attempt, (self.running.spawn(outcome.in_current_span()), launch.items));
+        }
+    }
+
+    fn news_of_stranded(&mut self, now: Time) -> Option<Vec<usize>> {
+        let stranded = self.schedule.stranded();
+        let (known, told) = &self.reported;
+        if stranded == *known && (stranded.is_empty() || now < *told + REMINDER) {
+            return None;
+        }
+        self.reported = (stranded.clone(), now);
+        Some(stranded)
+    }
+
+    fn settle(&mut self, ended: Result<Outcome<W::Reply>, JoinError>) -> Result<Option<Event<W::Reply>>> {
+        let Outcome { attempt, result, at } = match ended {
+            Ok(outcome) => outcome,
+            Err(error) if error.is_cancelled() => return Ok(None),
+            Err(error) => return Err(Error::bug(error)),
+        };
+        let Some((_, items)) = self.attempts.remove(&attempt) else { return Ok(None) };
+        let roster = &mut self.crew.roster.lock();
+        match result {
+            Ok(reply) => {
+                let Some(withdrawn) = self.schedule.replied(attempt, at, roster) else { return Ok(None) };
+                withdrawn.iter().filter_map(|id| self.attempts.remove(id)).for_each(|(task, _)| task.abort());
+                Ok(Some(Event::Reply { items, reply }))
+            }
+            Err(error) if error.is_transient() => {
+                self.crew.failures.inc();
+                self.schedule.failed(attempt, at, roster);
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+impl<W: Work> Drop for Scatter<W> {
+    fn drop(&mut self) {
+        self.schedule.abandon(&mut self.crew.roster.lock());
+    }
+}

@@ -1,0 +1,103 @@
+//! What one node remembers about the workers it sends tasks to, across queries: who is busy and who is slow.
+//!
+//! Nothing here affects an answer. A wrong belief costs one late task, which corrects it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A worker is known by the address that it serves on.
+pub type Address = Arc<str>;
+
+/// Time since any fixed moment. The schedule never reads a clock, so that it can be simulated.
+pub type Time = Duration;
+
+/// A slow worker is given no tasks and so cannot show that it has recovered. Its record fades instead:
+/// one that was 16 times slower is taken for 4 times slower after this long.
+const FADING: Duration = Duration::from_secs(8);
+
+/// One observation cannot make a worker look slower than this, or it would be shunned for too long.
+const SLOWEST: f64 = 50.0;
+
+#[derive(Default)]
+pub struct Roster {
+    workers: BTreeMap<Address, Record>,
+}
+
+#[derive(Clone, Copy)]
+struct Record {
+    /// Tasks sent to it that have not ended.
+    tasks: usize,
+    threads: usize,
+    /// The logarithm of how many times longer than its peers it takes, as of `observed`.
+    lag: f64,
+    observed: Time,
+}
+
+impl Default for Record {
+    fn default() -> Self {
+        Self { tasks: 0, threads: 2, lag: 0.0, observed: Time::ZERO }
+    }
+}
+
+impl Record {
+    fn lag(&self, now: Time) -> f64 {
+        self.lag * 0.5_f64.powf(now.saturating_sub(self.observed).div_duration_f64(FADING))
+    }
+}
+
+impl Roster {
+    fn get(&self, worker: &Address) -> Record {
+        self.workers.get(worker).copied().unwrap_or_default()
+    }
+
+    fn entry(&mut self, worker: &Address) -> &mut Record {
+        self.workers.entry(worker.clone()).or_default()
+    }
+
+    pub fn threads(&self, worker: &Address) -> usize {
+        self.get(worker).threads
+    }
+
+    pub fn usual_threads(&self) -> usize {
+        let threads: usize = self.workers.values().map(|record| record.threads).sum();
+        threads.checked_div(self.workers.len()).unwrap_or(Record::default().threads)
+    }
+
+    /// Tasks for each thread: from 1 on, another task has to wait.
+    pub fn load(&self, worker: &Address) -> f64 {
+        let record = self.get(worker);
+        record.tasks as f64 / record.threads as f64
+    }
+
+    /// How many times longer than its peers the worker is expected to take. At least 1.
+    pub fn slowness(&self, worker: &Address, now: Time) -> f64 {
+        self.get(worker).lag(now).exp()
+    }
+
+    pub fn set_threads(&mut self, worker: &Address, threads: usize) {
+        self.entry(worker).threads = threads.max(1);
+    }
+
+    pub fn task_began(&mut self, worker: &Address) {
+        self.entry(worker).tasks += 1;
+    }
+
+    pub fn task_ended(&mut self, worker: &Address) {
+        self.entry(worker).tasks -= 1;
+    }
+
+    /// A task took `slowness` times longer than the others of its round. The record moves half way there.
+    pub fn observe(&mut self, worker: &Address, slowness: f64, now: Time) {
+        let record = self.entry(worker);
+        record.lag = record.lag(now).midpoint(slowness.clamp(1.0, SLOWEST).ln());
+        record.observed = now;
+    }
+
+    /// A task was overtaken after `slowness` times the usual wait, and who knows how long it would have taken.
+    pub fn overtaken(&mut self, worker: &Address, slowness: f64, now: Time) {
+        let record = self.entry(worker);
+        record.lag = (record.lag(now) + slowness.max(1.0).ln()).min(SLOWEST.ln());
+        record.observed = now;
+    }
+}

@@ -1,0 +1,279 @@
+//! Getting each of some items done exactly once, by workers that may be slow, paused or dead.
+//!
+//! This is a state machine with no I/O and no clock. Its owner tells it of replies and failures, calls
+//! [`Schedule::advance`] after each and at [`Schedule::next_deadline`], and carries out what it returns.
+//!
+//! - An *item* is the unit of placement, in practice a partition. Any of its holders can do it.
+//! - An *attempt* is a task: several items sent to one worker, and answered with one reply for all of
+//!   them. Each reply costs a merge, so items are packed until a task is worth [`TASK_COST`].
+//! - A worker gets only as many attempts as it has threads, and one more. The other items stay here, and
+//!   go to whichever holder is free first.
+//! - An attempt that is late is *hedged*: its items are also sent to other holders.
+//! - A reply cannot be taken apart. So accepting one withdraws every attempt that shares an item with it,
+//!   and their other items are placed again. Only a live attempt's reply is accepted, and therefore no item
+//!   is ever counted twice, however late or often replies come.
+//! - An item that no holder can be asked for is *stranded*. It is tried for ever, and never skipped.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::roster::{Address, Roster, Time};
+
+/// The work of one thread that a task is packed up to.
+pub const TASK_COST: Duration = Duration::from_millis(60);
+
+/// What even an empty task takes.
+const ROUND_TRIP: Duration = Duration::from_millis(5);
+
+/// An attempt is late after the schedule's `patience` times what it should take, and this much more.
+const SLACK: Duration = Duration::from_millis(20);
+
+/// Until a first reply shows how long tasks really take, costs are guesses and the wait is longer.
+const BLIND_SLACK: Duration = Duration::from_millis(150);
+
+/// A holder this many times slower than another of the same item is used only to hedge.
+const SHUNNED: f64 = 2.5;
+
+/// After a failure, the same worker is not asked for the same item for this long, doubling each time.
+const FIRST_RETRY: Duration = Duration::from_millis(50);
+const LONGEST_RETRY: Duration = Duration::from_millis(800);
+
+/// How often to look again at items that could not be placed: holders recover and free up unannounced.
+const RECHECK: Duration = Duration::from_millis(50);
+
+pub type AttemptId = usize;
+
+/// The workers that can be asked for an item now, the preferred one first.
+pub type Holders<'a> = &'a dyn Fn(usize) -> Vec<Address>;
+
+#[derive(Debug)]
+pub struct Launch {
+    pub attempt: AttemptId,
+    pub worker: Address,
+    pub items: Vec<usize>,
+    pub is_hedge: bool,
+}
+
+pub struct Schedule {
+    items: Vec<Item>,
+    live: BTreeMap<AttemptId, Attempt>,
+    launched: usize,
+    patience: f64,
+    /// For each accepted reply, the time it took over the time it should have. Sorted.
+    stretches: Vec<f64>,
+    /// The workers of those replies, to be compared with their peers at the end.
+    finishers: Vec<(Address, f64)>,
+}
+
+#[derive(Default)]
+struct Item {
+    cost: Duration,
+    done: bool,
+    stranded: bool,
+    attempts: Vec<AttemptId>,
+    failures: BTreeMap<Address, Failure>,
+}
+
+struct Failure {
+    at: Time,
+    pause: Duration,
+}
+
+struct Attempt {
+    worker: Address,
+    items: Vec<usize>,
+    cost: Duration,
+    sent: Time,
+    /// 1, and 1 more for each of this schedule's attempts that its thread has to do first.
+    turn: u32,
+}
+
+impl Attempt {
+    fn expected(&self) -> Duration {
+        ROUND_TRIP + self.cost * self.turn
+    }
+
+    fn stretch(&self, now: Time) -> f64 {
+        now.saturating_sub(self.sent).div_duration_f64(self.expected())
+    }
+}
+
+impl Schedule {
+    /// `costs` guesses how long each item takes on one thread.
+    pub fn new(costs: impl IntoIterator<Item = Duration>, patience: f64) -> Self {
+        Self {
+            items: costs.into_iter().map(|cost| Item { cost, ..Item::default() }).collect(),
+            live: BTreeMap::new(),
+            launched: 0,
+            patience,
+            stretches: Vec::new(),
+            finishers: Vec::new(),
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.items.iter().all(|item| item.done)
+    }
+
+    /// Items that have had no holder to turn to, and are not in yet.
+    pub fn stranded(&self) -> Vec<usize> {
+        (0..self.items.len()).filter(|&item| self.items[item].stranded && !self.items[item].done).collect()
+    }
+
+    /// Places the items that nobody is working on, then those whose every attempt is late.
+    pub fn advance(&mut self, now: Time, roster: &mut Roster, holders: Holders) -> Vec<Launch> {
+        let first_new = self.launched;
+        let (mut idle, mut late) = (Vec::new(), Vec::new());
+        for (index, item) in self.items.iter().enumerate().filter(|(_, item)| !item.done) {
+            if item.attempts.is_empty() {
+                idle.push(index);
+            } else if item.attempts.iter().all(|attempt| self.due(&self.live[attempt]) <= now) {
+                late.push(index);
+            }
+        }
+        for item in idle.into_iter().chain(late) {
+            self.place(item, holders(item), first_new, now, roster);
+        }
+        let launch = |(&attempt, Attempt { worker, items, .. }): (&AttemptId, &Attempt)| Launch {
+            attempt,
+            worker: worker.clone(),
+            items: items.clone(),
+            is_hedge: items.iter().any(|&item| self.items[item].attempts.len() > 1),
+        };
+        self.live.range(first_new..).map(launch).collect()
+    }
+
+    /// When to advance again if nothing is heard.
+    pub fn next_deadline(&self, now: Time) -> Time {
+        let dues = self.live.values().map(|attempt| self.due(attempt));
+        dues.filter(|&due| due > now).fold(now + RECHECK, Time::min)
+    }
+
+    /// A reply came at `now`. If it counts, returns the attempts that it makes useless.
+    pub fn replied(&mut self, id: AttemptId, now: Time, roster: &mut Roster) -> Option<Vec<AttemptId>> {
+        let winner = self.end(id, roster)?;
+        let stretch = winner.stretch(now);
+        self.stretches.insert(self.stretches.partition_point(|&other| other < stretch), stretch);
+        self.finishers.push((winner.worker, stretch));
+
+        let mut withdrawn = Vec::new();
+        for item in winner.items {
+            self.items[item].done = true;
+            for rival in self.items[item].attempts.clone() {
+                let loser = self.end(rival, roster).expect("items name only live attempts");
+                if loser.sent < winner.sent {
+                    roster.overtaken(&loser.worker, loser.stretch(now) / self.usual_stretch(), now);
+                }
+                withdrawn.push(rival);
+            }
+        }
+        if self.is_whole() && self.finishers.len() > 1 {
+            for (worker, stretch) in &self.finishers {
+                roster.observe(worker, stretch / self.usual_stretch(), now);
+            }
+        }
+        Some(withdrawn)
+    }
+
+    /// An attempt failed in a way that another worker, or a later time, may not.
+    pub fn failed(&mut self, id: AttemptId, now: Time, roster: &mut Roster) {
+        let Some(attempt) = self.end(id, roster) else { return };
+        for item in attempt.items {
+            let failures = &mut self.items[item].failures;
+            let pause = failures.get(&attempt.worker).map_or(FIRST_RETRY, |last| last.pause * 2);
+            failures.insert(attempt.worker.clone(), Failure { at: now, pause: pause.min(LONGEST_RETRY) });
+        }
+    }
+
+    /// Gives up, so that the roster no longer counts these attempts against their workers.
+    pub fn abandon(&mut self, roster: &mut Roster) {
+        while let Some(&id) = self.live.keys().next() {
+            self.end(id, roster);
+        }
+    }
+
+    fn end(&mut self, id: AttemptId, roster: &mut Roster) -> Option<Attempt> {
+        let attempt = self.live.remove(&id)?;
+        roster.task_ended(&attempt.worker);
+        for &item in &attempt.items {
+            self.items[item].attempts.retain(|&other| other != id);
+        }
+        Some(attempt)
+    }
+
+    /// The median, so that a cluster that is slow all over, or a wrong guess of costs, makes nobody late.
+    fn usual_stretch(&self) -> f64 {
+        self.stretches.get(self.stretches.len() / 2).map_or(1.0, |median| median.max(0.01))
+    }
+
+    fn due(&self, attempt: &Attempt) -> Time {
+        let slack = if self.stretches.is_empty() { BLIND_SLACK } else { SLACK };
+        attempt.sent + attempt.expected().mul_f64(self.patience * self.usual_stretch()) + slack
+    }
+
+    /// Adds the item to an attempt from `first_new` on, which have not been sent yet, or begins one.
+    fn place(
+        &mut self,
+        item: usize,
+        holders: Vec<Address>,
+        first_new: usize,
+        now: Time,
+        roster: &mut Roster,
+    ) {
+        let Item { attempts, failures, stranded, .. } = &mut self.items[item];
+        *stranded |= attempts.is_empty() && holders.iter().all(|holder| failures.contains_key(holder));
+        let candidates = self.candidates(item, holders, now, roster);
+
+        let open = self
+            .live
+            .range(first_new..)
+            .find(|(_, attempt)| candidates.contains(&attempt.worker) && self.can_share(item, attempt));
+        let Some(id) = open.map(|(&id, _)| id).or_else(|| self.begin(&candidates, now, roster)) else {
+            return;
+        };
+        let attempt = self.live.get_mut(&id).expect("it was just found or begun");
+        attempt.items.push(item);
+        attempt.cost += self.items[item].cost;
+        self.items[item].attempts.push(id);
+    }
+
+    fn candidates(&self, item: usize, mut holders: Vec<Address>, now: Time, roster: &Roster) -> Vec<Address> {
+        let Item { attempts, failures, .. } = &self.items[item];
+        holders.retain(|holder| {
+            failures.get(holder).is_none_or(|failure| failure.at + failure.pause <= now)
+                && attempts.iter().all(|attempt| self.live[attempt].worker != *holder)
+        });
+        // With no reply yet, lateness may only mean that all are busy, and hedging would double the load.
+        if !attempts.is_empty() && self.stretches.is_empty() {
+            holders.retain(|holder| roster.load(holder) < 1.0);
+        }
+        if holders.iter().any(|holder| !failures.contains_key(holder)) {
+            holders.retain(|holder| !failures.contains_key(holder));
+        }
+        let best = holders.iter().map(|holder| roster.slowness(holder, now)).fold(f64::INFINITY, f64::min);
+        holders.retain(|holder| roster.slowness(holder, now) < SHUNNED * best);
+        holders
+    }
+
+    /// A stranded item travels alone, since it may be what makes its tasks fail.
+    fn can_share(&self, item: usize, attempt: &Attempt) -> bool {
+        attempt.cost + self.items[item].cost <= TASK_COST
+            && !self.items[item].stranded
+            && !self.items[attempt.items[0]].stranded
+    }
+
+    /// Begins an empty attempt on the candidate with room that should be done soonest.
+    fn begin(&mut self, candidates: &[Address], now: Time, roster: &mut Roster) -> Option<AttemptId> {
+        let held = |worker: &Address| self.live.values().filter(|attempt| attempt.worker == *worker).count();
+        let wait = |worker: &Address| roster.slowness(worker, now) * (1.0 + roster.load(worker));
+        let with_room = candidates.iter().filter(|worker| held(worker) <= roster.threads(worker));
+        let worker = with_room.min_by(|a, b| wait(a).total_cmp(&wait(b)))?.clone();
+
+        let turn = 1 + (held(&worker) / roster.threads(&worker)) as u32;
+        roster.task_began(&worker);
+        let id = self.launched;
+        self.launched += 1;
+        self.live.insert(id, Attempt { worker, items: Vec::new(), cost: Duration::ZERO, sent: now, turn });
+        Some(id)
+    }
+}

@@ -1,0 +1,238 @@
+//! The schedule against simulated workers that die, pause, crawl, and answer late or twice.
+//!
+//! A seed fixes everything, so a violation replays. `SCHEDULES=100000` runs more than the usual share.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::prelude::*;
+
+use super::roster::{Address, Roster, Time};
+use super::schedule::{AttemptId, Launch, Schedule};
+
+/// How long the transport takes to give up on a worker that has fallen silent.
+const DETECTION: Duration = Duration::from_millis(700);
+
+/// Every fault but [`Fault::Stuck`] is over by then.
+const CALM: Time = Duration::from_secs(8);
+
+fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Killed,
+    Paused,
+    /// Looks alive, and never answers. Only hedging gets past it.
+    Stuck,
+}
+
+struct Worker {
+    address: Address,
+    /// When each thread is next free.
+    threads: Vec<Time>,
+    slowness: u32,
+    faults: Vec<(Fault, Range<Time>)>,
+}
+
+impl Worker {
+    fn new(index: usize, threads: usize) -> Self {
+        let address = index.to_string().into();
+        Self { address, threads: vec![Time::ZERO; threads], slowness: 1, faults: Vec::new() }
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        let noticed = |during: &Range<Time>| (during.start + DETECTION..during.end).contains(&now);
+        self.faults.iter().any(|(fault, during)| *fault != Fault::Stuck && noticed(during))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Message {
+    Reply(AttemptId),
+    Failure(AttemptId),
+}
+
+struct World {
+    rng: StdRng,
+    now: Time,
+    workers: Vec<Worker>,
+    /// For each item, its workers.
+    holders: Vec<Vec<usize>>,
+    roster: Roster,
+    /// The chance that a task fails for no reason, and that a reply comes twice.
+    noise: f64,
+}
+
+#[derive(Default)]
+struct Round {
+    took: Duration,
+    launches: Vec<Launch>,
+    ever_stranded: BTreeSet<usize>,
+}
+
+impl World {
+    fn calm(workers: usize, threads: usize, items: usize, copies: usize) -> Self {
+        Self {
+            rng: StdRng::seed_from_u64(0),
+            now: Time::ZERO,
+            workers: (0..workers).map(|index| Worker::new(index, threads)).collect(),
+            holders: (0..items).map(|item| (0..copies).map(|n| (item + n) % workers).collect()).collect(),
+            roster: Roster::default(),
+            noise: 0.0,
+        }
+    }
+
+    fn hostile(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let workers = rng.random_range(1..=12);
+        let copies = rng.random_range(1..=3.min(workers));
+        let mut world = Self::calm(workers, rng.random_range(1..=4), rng.random_range(1..=48), copies);
+        for holders in &mut world.holders {
+            *holders = rand::seq::index::sample(&mut rng, workers, copies).into_vec();
+        }
+        for worker in &mut world.workers {
+            worker.slowness = *[1, 1, 1, 2, 10].choose(&mut rng).unwrap();
+            for _ in 0..rng.random_range(0..3) {
+                let start = ms(rng.random_range(0..2000));
+                let during = start..start + ms(rng.random_range(1..5000));
+                worker.faults.push((*[Fault::Killed, Fault::Paused].choose(&mut rng).unwrap(), during));
+            }
+        }
+        if copies > 1 && rng.random_bool(0.3) {
+            world.workers[0].faults = vec![(Fault::Stuck, Time::ZERO..Time::MAX)];
+        }
+        Self { noise: rng.random_range(0.0..0.3), rng, ..world }
+    }
+
+    /// What will come back for a task, and when. Withdrawing it does not recall any of that.
+    fn send(&mut self, launch: &Launch, cost: Duration) -> Vec<(Time, Message)> {
+        let (reply, failure) = (Message::Reply(launch.attempt), Message::Failure(launch.attempt));
+        let worker = &mut self.workers[launch.worker.parse::<usize>().unwrap()];
+        self.roster.set_threads(&worker.address, worker.threads.len());
+        let thread = worker.threads.iter_mut().min().unwrap();
+        *thread = self.now.max(*thread) + (cost * worker.slowness).mul_f64(self.rng.random_range(0.7..1.3));
+        let done = *thread + ms(self.rng.random_range(1..4));
+
+        let hit = worker.faults.iter().find(|(_, during)| during.start < done && self.now < during.end);
+        match hit {
+            Some((Fault::Stuck, _)) => vec![],
+            Some((Fault::Killed, during)) => vec![(self.now.max(during.start) + ms(1), failure)],
+            Some((Fault::Paused, during)) => {
+                vec![(self.now.max(during.start) + DETECTION, failure), (done.max(during.end), reply)]
+            }
+            None if self.now < CALM && self.rng.random_bool(self.noise) => vec![(done, failure)],
+            None if self.rng.random_bool(self.noise) => {
+                vec![(done, reply), (done + ms(self.rng.random_range(0..300)), reply)]
+            }
+            None => vec![(done, reply)],
+        }
+    }
+
+    /// Runs a round to its end, holding the schedule to its rules on the way.
+    fn round(&mut self, costs: &[Duration]) -> Round {
+        let began = self.now;
+        let mut schedule = Schedule::new(costs.iter().copied(), 2.0);
+        let mut round = Round::default();
+        let mut inbox = BTreeSet::new();
+        let mut counted = vec![0; costs.len()];
+        let mut live = BTreeMap::new();
+
+        while !schedule.is_whole() {
+            assert!(self.now < began.max(CALM) + Duration::from_secs(300), "the round never ends");
+            let (now, workers, holders) = (self.now, &self.workers, &self.holders);
+            let reachable = |item: usize| -> Vec<Address> {
+                let holders = holders[item].iter().map(|&worker| &workers[worker]);
+                holders.filter(|worker| !worker.is_silent(now)).map(|worker| worker.address.clone()).collect()
+            };
+            let launches = schedule.advance(now, &mut self.roster, &reachable);
+            for launch in &launches {
+                assert!(launch.items.iter().all(|&item| reachable(item).contains(&launch.worker)));
+                assert!(launch.items.iter().all(|&item| counted[item] == 0), "sent again after it was in");
+                live.insert(launch.attempt, launch.items.clone());
+            }
+            let stranded = schedule.stranded();
+            for item in (0..costs.len()).filter(|&item| counted[item] == 0 && reachable(item).is_empty()) {
+                let in_flight = live.values().any(|items| items.contains(&item));
+                assert!(in_flight || stranded.contains(&item), "an outage goes unreported");
+            }
+            round.ever_stranded.extend(stranded);
+            for launch in launches {
+                inbox.extend(self.send(&launch, launch.items.iter().map(|&item| costs[item]).sum()));
+                round.launches.push(launch);
+            }
+
+            self.now = schedule.next_deadline(now);
+            let Some(&(at, message)) = inbox.first().filter(|(at, _)| *at <= self.now) else { continue };
+            inbox.pop_first();
+            self.now = at;
+            match message {
+                Message::Failure(attempt) => {
+                    schedule.failed(attempt, at, &mut self.roster);
+                    live.remove(&attempt);
+                }
+                Message::Reply(attempt) => {
+                    let Some(withdrawn) = schedule.replied(attempt, at, &mut self.roster) else { continue };
+                    round.launches[attempt].items.iter().for_each(|&item| counted[item] += 1);
+                    live.retain(|id, _| *id != attempt && !withdrawn.contains(id));
+                }
+            }
+        }
+        assert!(counted.iter().all(|&times| times == 1), "counted {counted:?}");
+        assert!(live.is_empty(), "work outlives the round");
+        assert!(self.workers.iter().all(|worker| self.roster.load(&worker.address) == 0.0));
+        Round { took: self.now - began, ..round }
+    }
+}
+
+#[test]
+fn every_item_counts_once_under_any_schedule() {
+    let schedules = std::env::var("SCHEDULES").map_or(3000, |count| count.parse().unwrap());
+    let (mut hedged, mut stranded) = (0, 0);
+    for seed in 0..schedules {
+        let run = std::panic::catch_unwind(|| {
+            let mut world = World::hostile(seed);
+            [2, 20, 150].map(|largest| {
+                let cost = |_| ms(world.rng.random_range(0..=largest));
+                let costs: Vec<_> = (0..world.holders.len()).map(cost).collect();
+                world.round(&costs)
+            })
+        });
+        let rounds = run.unwrap_or_else(|_| panic!("seed {seed} breaks the schedule"));
+        hedged += u64::from(rounds.iter().flat_map(|round| &round.launches).any(|launch| launch.is_hedge));
+        stranded += u64::from(rounds.iter().any(|round| !round.ever_stranded.is_empty()));
+    }
+    println!("{schedules} schedules: {hedged} with a hedge, {stranded} with an outage");
+    assert!(hedged > schedules / 4 && stranded > schedules / 4, "the faults are too mild to test anything");
+}
+
+#[test]
+fn a_small_round_takes_few_tasks_and_no_hedges() {
+    let round = World::calm(6, 4, 32, 3).round(&[ms(1); 32]);
+    assert!(round.launches.len() <= 4, "{:?}", round.launches);
+    assert!(round.launches.iter().all(|launch| !launch.is_hedge));
+}
+
+#[test]
+fn a_paused_worker_is_overtaken_before_it_is_missed_and_then_avoided() {
+    let mut world = World::calm(6, 2, 32, 2);
+    world.workers[0].faults.push((Fault::Paused, Time::ZERO..CALM));
+    let first = world.round(&[ms(10); 32]);
+    assert!(first.took < DETECTION / 2 && first.ever_stranded.is_empty(), "{:?}", first.took);
+    let second = world.round(&[ms(10); 32]);
+    assert!(world.now < DETECTION && second.launches.iter().all(|launch| &*launch.worker != "0"));
+}
+
+#[test]
+fn a_worker_that_was_slow_is_used_again_in_time() {
+    let mut world = World::calm(4, 2, 32, 2);
+    let used = |round: Round| round.launches.iter().any(|launch| &*launch.worker == "0");
+    world.workers[0].slowness = 10;
+    world.round(&[ms(20); 32]);
+    assert!(!used(world.round(&[ms(20); 32])));
+    world.workers[0].slowness = 1;
+    world.now += Duration::from_secs(30);
+    assert!(used(world.round(&[ms(20); 32])));
+}

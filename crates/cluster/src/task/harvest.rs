@@ -1,0 +1,162 @@
+//! Where accepted replies are merged, within a memory budget, and off the threads that serve the network.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use ballpark_error::{Error, Result};
+use ballpark_execute::Totals;
+use ballpark_plan::Recipe;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::{Dispatcher, Done, Effort, Job, Output};
+use crate::pool::{Pool, Priority};
+
+/// Every worker gets a copy of a gathered lookup, and indexes it.
+const MAX_GATHERED_BYTES: usize = 512 << 20;
+
+/// The bytes that all the harvests of a node may hold.
+pub struct Memory {
+    limit: usize,
+    used: AtomicUsize,
+}
+
+impl Memory {
+    /// An eighth of it, since finishing and sending an answer take a few times what its totals do.
+    pub fn of_this_machine() -> Self {
+        let total = nix::sys::sysinfo::sysinfo().map_or(4 << 30, |machine| machine.ram_total());
+        Self { limit: total as usize / 8, used: AtomicUsize::new(0) }
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+}
+
+struct Reservation {
+    memory: Arc<Memory>,
+    bytes: usize,
+}
+
+impl Reservation {
+    /// No query may have more than half. When memory runs out, it is a large query that fails.
+    fn resize(&mut self, bytes: usize) -> Result<()> {
+        let Memory { limit, used } = &*self.memory;
+        let others = used.fetch_add(bytes, Relaxed) - self.bytes;
+        used.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
+        if bytes > limit / 2 {
+            let most = (limit / 2) >> 20;
+            let advice = "group by fewer or coarser columns, or filter more rows out";
+            Err(Error::user("too_large", format!("the query's groups need over {most} MiB; {advice}")))
+        } else if others + bytes > *limit && bytes > limit / 1024 {
+            Err(Error::user("overloaded", "other queries hold the memory that this one needs; try it later"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.memory.used.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// The sum of the replies accepted so far. It means something only when a stage is whole.
+pub struct Harvest {
+    pool: Arc<Pool>,
+    crop: Arc<Mutex<Crop>>,
+}
+
+struct Crop {
+    totals: Totals,
+    pieces: Vec<Bytes>,
+    gathered_bytes: usize,
+    effort: Effort,
+    reservation: Reservation,
+}
+
+impl Harvest {
+    pub fn new(dispatcher: &Dispatcher, recipe: &Recipe) -> Result<Self> {
+        let crop = Crop {
+            totals: Totals::new(recipe)?,
+            pieces: Vec::new(),
+            gathered_bytes: 0,
+            effort: Effort::default(),
+            reservation: Reservation { memory: dispatcher.memory.clone(), bytes: 0 },
+        };
+        Ok(Self { pool: dispatcher.pool.clone(), crop: Arc::new(Mutex::new(crop)) })
+    }
+
+    pub(super) async fn add(&self, done: Done, priority: Priority) -> Result<()> {
+        let crop = self.crop.clone();
+        self.pool.run(priority, move || crop.lock().add(done)).await
+    }
+
+    pub fn effort(&self) -> Effort {
+        self.crop.lock().effort
+    }
+
+    /// The pieces gathered since the last call. They stay on this harvest's account.
+    pub fn take_pieces(&self) -> Vec<Bytes> {
+        std::mem::take(&mut self.crop.lock().pieces)
+    }
+
+    /// Computes something from the totals, on the pool.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        read: impl FnOnce(&Totals) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let crop = self.crop.clone();
+        self.pool.run(priority, move || read(&crop.lock().totals)).await
+    }
+
+    /// What a merging node answers.
+    pub(super) async fn into_output(self, job: &Job, priority: Priority) -> Result<Output> {
+        let Self { pool, crop } = self;
+        let crop = Arc::into_inner(crop).ok_or_else(|| Error::bug("a merge is still running"))?.into_inner();
+        match job {
+            Job::Gather { .. } => Ok(Output::Pieces(crop.pieces)),
+            Job::Round { .. } => pool.run(priority, || crop.totals.into_partial().map(Output::Totals)).await,
+        }
+    }
+}
+
+impl Crop {
+    fn add(&mut self, done: Done) -> Result<()> {
+        self.effort += done.effort;
+        match done.output {
+            Output::Totals(partial) => self.totals.merge(partial)?,
+            Output::Pieces(pieces) => {
+                self.gathered_bytes += pieces.iter().map(Bytes::len).sum::<usize>();
+                self.pieces.extend(pieces);
+            }
+        }
+        if self.gathered_bytes > MAX_GATHERED_BYTES {
+            let advice = "filter it more, or shard both tables by the join key";
+            return Err(Error::user("too_large", format!("a side of a join is too large to copy; {advice}")));
+        }
+        self.reservation.resize(self.totals.bytes() + self.gathered_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_queries_fail_when_memory_runs_out_and_give_it_back() {
+        let memory = Arc::new(Memory { limit: 10_240, used: AtomicUsize::new(0) });
+        let [mut a, mut b, mut c, mut small] =
+            [(); 4].map(|()| Reservation { memory: memory.clone(), bytes: 0 });
+        assert_eq!(a.resize(6000).unwrap_err().code, "too_large");
+        assert_eq!((a.resize(5000), b.resize(5000)), (Ok(()), Ok(())));
+        assert_eq!(c.resize(1000).unwrap_err().code, "overloaded");
+        assert_eq!(small.resize(10), Ok(()));
+        drop(a);
+        assert_eq!(c.resize(1000), Ok(()));
+        drop((b, c, small));
+        assert_eq!(memory.used.load(Relaxed), 0);
+    }
+}

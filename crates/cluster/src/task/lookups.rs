@@ -1,0 +1,93 @@
+//! Building each lookup's index once on a worker, however many tasks and queries want it at the same time.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use ballpark_error::Result;
+use ballpark_execute::{Index, Program, Segments};
+use ballpark_transport::Lease;
+use bytes::Bytes;
+use moka::policy::EvictionPolicy;
+use moka::sync::Cache;
+use tokio::sync::Mutex;
+use uuid::Uuid;
+
+use super::Tasks;
+use crate::pool::Priority;
+
+/// A build outlives its task by this much. A cold worker loses every race against a warm one, and would
+/// stay cold for ever if losing threw its work away. With a lease's term, this is still under two seconds.
+const GRACE: Duration = Duration::from_millis(400);
+
+/// Builds with the same key take the same turnstile, and the second finds the first one's index.
+const TURNSTILES: usize = 64;
+
+pub struct Indexes {
+    /// Of cached lookups, by [`Program::lookup_key`]. Those of gathered ones end with their query.
+    kept: Cache<u128, Arc<Index>>,
+    turnstiles: [Arc<Mutex<()>>; TURNSTILES],
+}
+
+impl Indexes {
+    pub fn new(bytes: usize) -> Self {
+        let kept = Cache::builder()
+            .eviction_policy(EvictionPolicy::lru())
+            .max_capacity((bytes >> 10) as u64)
+            .weigher(|_, index: &Arc<Index>| 1 + (index.bytes() >> 10) as u32)
+            .time_to_idle(Duration::from_secs(3600));
+        Self { kept: kept.build(), turnstiles: std::array::from_fn(|_| Arc::default()) }
+    }
+}
+
+impl Tasks {
+    /// Gives `program` the index of a lookup: from `pieces` if it was gathered, or else from `segments`.
+    pub(super) async fn prepare(
+        &self,
+        run: Uuid,
+        program: &Arc<Program>,
+        lookup: usize,
+        segments: &Arc<Segments>,
+        pieces: Option<Arc<Vec<Bytes>>>,
+        lease: &Lease,
+    ) -> Result<()> {
+        let key = if pieces.is_some() { run.as_u128() } else { program.lookup_key(lookup, segments) };
+        let is_ready = || {
+            if let Some(index) = self.indexes.kept.get(&key) {
+                program.set_lookup(lookup, index);
+            }
+            program.has_lookup(lookup)
+        };
+        if is_ready() {
+            return Ok(());
+        }
+        let turn = self.indexes.turnstiles[key as usize % TURNSTILES].clone().lock_owned().await;
+        if is_ready() {
+            return Ok(());
+        }
+
+        let (program, segments, kept) = (program.clone(), segments.clone(), self.indexes.kept.clone());
+        let stop = with_grace(lease.clone());
+        let build = move || {
+            let _turn = turn;
+            let index = match pieces {
+                Some(pieces) => program.index_gathered(lookup, &pieces)?,
+                None => {
+                    let index = program.index_cached(lookup, &segments, &stop)?;
+                    kept.insert(key, index.clone());
+                    index
+                }
+            };
+            program.set_lookup(lookup, index);
+            Ok(())
+        };
+        self.dispatcher.pool.run(Priority::FIRST, build).await
+    }
+}
+
+fn with_grace(lease: Lease) -> impl Fn() -> Result<()> {
+    let lapsed = OnceLock::new();
+    move || match lease.check() {
+        Err(_) if lapsed.get_or_init(Instant::now).elapsed() < GRACE => Ok(()),
+        checked => checked,
+    }
+}

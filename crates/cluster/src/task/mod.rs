@@ -1,0 +1,142 @@
+//! What a coordinator asks of workers for a query, and what they answer.
+//!
+//! A *stage* is one pass over all partitions: a round, or the gathering of a lookup. A *task* is a stage
+//! narrowed to some partitions. It says everything that is needed to do it, so any worker can, and a worker
+//! that has forgotten the query loses only time. The one thing left out is the rows of gathered lookups,
+//! which may be large: a worker that lacks them says so, and is supplied once.
+
+mod fanout;
+mod harvest;
+mod layout;
+mod lookups;
+mod worker;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_estimate::Sampling;
+use ballpark_execute::Partial;
+use ballpark_plan::Recipe;
+use ballpark_transport::Request;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+pub use self::fanout::{Dispatcher, Fanout, Progress, Supplies};
+pub use self::harvest::{Harvest, Memory};
+pub use self::layout::Layout;
+pub use self::worker::{Tasks, routes};
+use crate::pool::Priority;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stage {
+    /// For logs. A resumed query keeps its id, so `run` is what names a worker's state.
+    pub query_id: String,
+    pub run: Uuid,
+    pub recipe: Arc<Recipe>,
+    pub job: Job,
+    pub priority: Priority,
+    /// The seconds that this stage should take for each row that a partition holds, read or not.
+    pub cost_per_row: f64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Job {
+    Gather { lookup: usize, partitions: u32 },
+    Round { sampling: Sampling, pairs: Range<u32> },
+}
+
+impl Job {
+    /// The lookups that must be at hand.
+    fn lookups(&self, recipe: &Recipe) -> Range<usize> {
+        match self {
+            Self::Gather { lookup, .. } => 0..*lookup,
+            Self::Round { .. } => 0..recipe.lookups.len(),
+        }
+    }
+
+    /// The inputs that are read partition by partition, the driver first.
+    pub fn inputs(&self, recipe: &Recipe) -> Vec<usize> {
+        match self {
+            Self::Gather { lookup, .. } => recipe.lookups[*lookup].rows.aligned_inputs(),
+            Self::Round { .. } => recipe.rows.aligned_inputs(),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Task {
+    stage: Arc<Stage>,
+    layout: Layout,
+    /// Pass the partitions on to their holders, and merge what they answer.
+    delegate: bool,
+}
+
+impl Request for Task {
+    const METHOD: &'static str = "task";
+    type Reply = Reply;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    Done(Done),
+    Lacks { lookup: usize },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Done {
+    output: Output,
+    /// Partitions that a merging node could not reach, and that `output` leaves out.
+    missing: Vec<u32>,
+    effort: Effort,
+    /// How many tasks the worker can run at once.
+    threads: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Output {
+    Totals(Partial),
+    Pieces(Vec<Bytes>),
+}
+
+/// What some accepted tasks cost.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Effort {
+    pub tasks: u64,
+    pub cpu: Duration,
+    pub bytes_moved: u64,
+}
+
+impl std::ops::AddAssign for Effort {
+    fn add_assign(&mut self, other: Self) {
+        self.tasks += other.tasks;
+        self.cpu += other.cpu;
+        self.bytes_moved += other.bytes_moved;
+    }
+}
+
+impl std::ops::Sub for Effort {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        Self {
+            tasks: self.tasks - earlier.tasks,
+            cpu: self.cpu - earlier.cpu,
+            bytes_moved: self.bytes_moved - earlier.bytes_moved,
+        }
+    }
+}
+
+/// The rows of a gathered lookup.
+#[derive(Serialize, Deserialize)]
+struct Supply {
+    run: Uuid,
+    lookup: usize,
+    pieces: Arc<Vec<Bytes>>,
+}
+
+impl Request for Supply {
+    const METHOD: &'static str = "supply";
+    type Reply = ();
+}

@@ -1,0 +1,171 @@
+//! A worker's side of a task: find the segments, have the lookups ready, and compute; or delegate and merge.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use ballpark_error::{Error, Result};
+use ballpark_execute::{Part, Program, Segments, Stop};
+use ballpark_plan::Source;
+use ballpark_transport::{Lease, Peers, Router};
+use futures::{StreamExt, TryStreamExt, stream};
+use moka::policy::EvictionPolicy;
+use moka::sync::Cache;
+use nix::time::ClockId;
+use tracing::Instrument;
+use uuid::Uuid;
+
+use super::lookups::Indexes;
+use super::{
+    Dispatcher, Done, Effort, Fanout, Harvest, Job, Output, Progress, Reply, Supplies, Supply, Task,
+};
+use crate::WorkerNode;
+
+/// Nobody tells a worker that a query has ended. It forgets one that has sent no task for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(15);
+const FETCHES_AT_ONCE: usize = 8;
+
+/// What a worker keeps between tasks. All of it can be made again.
+pub struct Tasks {
+    pub(super) dispatcher: Dispatcher,
+    pub(super) indexes: Indexes,
+    runs: Cache<Uuid, Arc<Run>>,
+}
+
+#[derive(Default)]
+struct Run {
+    program: OnceLock<Arc<Program>>,
+    supplies: Arc<Supplies>,
+}
+
+impl Tasks {
+    pub fn new(peers: &Peers, threads: usize) -> Self {
+        let dispatcher = Dispatcher::new(peers, threads);
+        let room = (dispatcher.memory.limit() >> 10) as u64;
+        // In KiB. An index takes about twice what its pieces do.
+        let weigh =
+            move |_: &Uuid, run: &Arc<Run>| (256 + 3 * (run.supplies.bytes() >> 10) as u64).min(room / 2);
+        let runs = Cache::builder()
+            .eviction_policy(EvictionPolicy::lru())
+            .max_capacity(room)
+            .weigher(move |id, run| weigh(id, run) as u32)
+            .time_to_idle(FORGET_AFTER);
+        Self { indexes: Indexes::new(dispatcher.memory.limit()), runs: runs.build(), dispatcher }
+    }
+
+    /// Frees what ended queries held, even if no other query comes. Runs for as long as the worker does.
+    pub async fn tidy(&self) {
+        loop {
+            tokio::time::sleep(FORGET_AFTER).await;
+            self.runs.run_pending_tasks();
+        }
+    }
+
+    fn run(&self, id: Uuid) -> Arc<Run> {
+        self.runs.get_with(id, Arc::default)
+    }
+}
+
+pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
+    let (for_tasks, for_supplies) = (node.clone(), node.clone());
+    router
+        .task(move |task: Task, lease| {
+            let span = tracing::info_span!("task", query_id = task.stage.query_id);
+            answer(for_tasks.clone(), task, lease).instrument(span)
+        })
+        .call(move |supply: Supply| {
+            let run = for_supplies.tasks.run(supply.run);
+            run.supplies.add(supply.lookup, supply.pieces);
+            for_supplies.tasks.runs.insert(supply.run, run); // to be weighed again
+            std::future::ready(Ok(()))
+        })
+}
+
+async fn answer(node: Arc<WorkerNode>, task: Task, lease: Lease) -> Result<Reply> {
+    let run = node.tasks.run(task.stage.run);
+    let recipe = &task.stage.recipe;
+    let lacks = |&lookup: &usize| {
+        recipe.lookups[lookup].source == Source::Gathered && run.supplies.get(lookup).is_none()
+    };
+    if let Some(lookup) = task.stage.job.lookups(recipe).find(lacks) {
+        return Ok(Reply::Lacks { lookup });
+    }
+    if task.delegate {
+        return delegate(&node.tasks.dispatcher, &run.supplies, task).await.map(Reply::Done);
+    }
+    let done = compute(&node, &run, &task, lease).await;
+    if let Err(error) = &done
+        && error.code == "corrupt"
+    {
+        tracing::warn!(%error, "a task met a bad copy");
+        let suspects: Vec<_> = task.layout.reads().map(|read| read.segment.id).collect();
+        node.distrust(&suspects).await;
+    }
+    done.map(Reply::Done)
+}
+
+async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -> Result<Done> {
+    let Task { stage, layout, .. } = task;
+    let program = run.program.get_or_init(|| Arc::new(Program::new(stage.recipe.clone()))).clone();
+    let segments = Arc::new(open(node, task).await?);
+    for lookup in stage.job.lookups(&stage.recipe).filter(|&lookup| !program.has_lookup(lookup)) {
+        node.tasks.prepare(stage.run, &program, lookup, &segments, run.supplies.get(lookup), &lease).await?;
+    }
+
+    let (job, partitions) = (stage.job.clone(), layout.partitions());
+    let pool = &node.tasks.dispatcher.pool;
+    let threads = pool.threads();
+    let work = move || {
+        let began = thread_time()?;
+        let output = perform(&program, job, &partitions, &segments, &|| lease.check())?;
+        let effort = Effort { tasks: 1, cpu: thread_time()? - began, bytes_moved: 0 };
+        Ok(Done { output, missing: Vec::new(), effort, threads })
+    };
+    pool.run(stage.priority, work).await
+}
+
+async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {
+    let opening: Vec<_> = task.layout.reads().map(|read| node.segment(&read.segment)).collect();
+    let opened: Vec<_> = stream::iter(opening).buffered(FETCHES_AT_ONCE).try_collect().await?;
+    let mut segments = vec![Vec::new(); task.stage.recipe.inputs.len()];
+    for (read, segment) in task.layout.reads().zip(opened) {
+        segments[read.input].push(segment);
+    }
+    Ok(segments)
+}
+
+fn perform(program: &Program, job: Job, which: &[u32], segments: &Segments, stop: Stop) -> Result<Output> {
+    match job {
+        Job::Gather { lookup, partitions } => {
+            Ok(Output::Pieces(vec![program.gather(lookup, partitions, which, segments, stop)?]))
+        }
+        Job::Round { sampling, pairs } => {
+            let parts: Vec<_> =
+                which.iter().map(|&partition| Part { partition, pairs: pairs.clone() }).collect();
+            program.run(sampling, &parts, segments, stop).map(Output::Totals)
+        }
+    }
+}
+
+/// Time on the processor. Wall time would make tasks shrink on a crowded host, and crowd it more.
+fn thread_time() -> Result<Duration> {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).map_err(Error::bug)
+}
+
+/// Acts as a merging node. It does not wait out an outage, since it cannot learn of new holders.
+async fn delegate(dispatcher: &Dispatcher, supplies: &Arc<Supplies>, task: Task) -> Result<Done> {
+    let Task { stage, layout, .. } = task;
+    let harvest = Harvest::new(dispatcher, &stage.recipe)?;
+    let (mut missing, mut unreachable) = (layout.partitions(), Vec::new());
+    let mut fanout = Fanout::new(dispatcher, supplies, stage.clone(), layout);
+    while !missing.iter().all(|partition| unreachable.contains(partition)) {
+        match fanout.next(&harvest).await? {
+            Some(Progress::Harvested(partitions)) => missing.retain(|other| !partitions.contains(other)),
+            Some(Progress::Unreachable(partitions)) => unreachable = partitions,
+            None => break,
+        }
+    }
+    drop(fanout);
+    let effort = harvest.effort();
+    let output = harvest.into_output(&stage.job, stage.priority).await?;
+    Ok(Done { output, missing, effort, threads: dispatcher.pool.threads() })
+}
