@@ -1,3 +1,67 @@
-//! Distributed online aggregation: estimates with honest bounds, until the exact answer lands.
+//! The command line.
 
-fn main() {}
+use std::process::ExitCode;
+
+use ballpark::local::ClusterCommand;
+use ballpark::node::{CoordinatorCommand, CredentialsCommand, MemberCommand, WorkerCommand};
+use ballpark_error::Result;
+use clap::Parser;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Join-and-aggregate SQL over a cluster: estimates with honest bounds, until the exact answer lands.
+#[derive(Parser)]
+#[command(name = "ballpark", version)]
+enum Command {
+    /// Run a whole cluster on this machine
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+    /// Make the keys and first tokens of a cluster on several machines
+    Credentials(CredentialsCommand),
+    /// Run a worker, which keeps segments and reads them
+    Worker(WorkerCommand),
+    /// Run a coordinator, which takes queries and loads
+    Coordinator(CoordinatorCommand),
+    /// Run one member of an etcd catalog
+    Catalog(MemberCommand),
+}
+
+fn main() -> ExitCode {
+    allow_many_files();
+    match run(Command::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Cluster(cluster) => on_threads(1, cluster.run())?,
+        Command::Credentials(credentials) => credentials.run()?,
+        Command::Worker(worker) => on_threads(worker.network_threads(), worker.run())?,
+        Command::Coordinator(coordinator) => on_threads(coordinator.network_threads(), coordinator.run())?,
+        Command::Catalog(member) => on_threads(1, member.run())?,
+    }
+    Ok(())
+}
+
+fn on_threads(threads: usize, command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let outcome = runtime.block_on(command);
+    // Whatever still blocks a thread has nobody left to report to.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// The usual soft limit, 1,024, is less than a large cluster's connections. Where it cannot be raised, it
+/// still serves a small one.
+fn allow_many_files() {
+    if let Ok((_, hard)) = getrlimit(Resource::RLIMIT_NOFILE) {
+        let _ = setrlimit(Resource::RLIMIT_NOFILE, hard, hard);
+    }
+}

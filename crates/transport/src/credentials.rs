@@ -36,9 +36,14 @@ impl Credentials {
 
     /// Makes a new cluster's credentials in `dir`, in place of any that are there.
     pub fn generate(dir: impl AsRef<Path>) -> Result<Self> {
+        Self::generate_for(dir, &[])
+    }
+
+    /// The same, with a certificate that also names `hosts`, for programs that check addresses.
+    pub fn generate_for(dir: impl AsRef<Path>, hosts: &[String]) -> Result<Self> {
         let dir = dir.as_ref();
         fs::create_dir_all(dir)?;
-        for (name, pem) in issue().map_err(Error::bug)? {
+        for (name, pem) in issue(hosts).map_err(Error::bug)? {
             let mut options = OpenOptions::new();
             let mut file =
                 options.write(true).create(true).truncate(true).mode(0o600).open(dir.join(name))?;
@@ -92,14 +97,15 @@ impl Credentials {
 }
 
 /// The name and text of each file. The loopback names are for a local catalog, which checks addresses.
-fn issue() -> Result<[(&'static str, String); 3], rcgen::Error> {
+fn issue(hosts: &[String]) -> Result<[(&'static str, String); 3], rcgen::Error> {
     let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, "Ballpark cluster authority");
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
 
-    let mut node = CertificateParams::new([Credentials::NAME, "localhost", "127.0.0.1"].map(String::from))?;
+    let names = [Credentials::NAME, "localhost", "127.0.0.1"].map(String::from);
+    let mut node = CertificateParams::new([&names, hosts].concat())?;
     node.distinguished_name.push(DnType::CommonName, Credentials::NAME);
     node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

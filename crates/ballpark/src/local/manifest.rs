@@ -1,0 +1,190 @@
+//! A local cluster's folder, and its description in `cluster.json`.
+//!
+//! ```text
+//! cluster.json       the nodes, their processes, and how to reach them
+//! credentials/       see `ballpark credentials`
+//! catalog/           the embedded catalog
+//! data/NAME/         a node's data_dir, which may be lost without losing anything else here
+//! logs/NAME.log      run/NAME.lock
+//! ```
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use ballpark_error::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::node::{FirstTokens, cores};
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub urls: Vec<String>,
+    /// The admin's.
+    pub token: String,
+    pub tokens: FirstTokens,
+    pub copies: u32,
+    pub partitions: u32,
+    pub nodes: Vec<Node>,
+    #[serde(skip)]
+    pub dir: PathBuf,
+}
+
+/// In the order in which they are needed.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Catalog,
+    Coordinator,
+    Worker,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub host: String,
+    /// Of its latest process.
+    pub pid: u32,
+    pub data_dir: PathBuf,
+    /// Where it listens for other nodes, or 0 before its first start. The next port is a coordinator's
+    /// for clients, and a catalog member's for the other members.
+    pub port: u16,
+    /// More flags for its command, such as `--advertise` with the address of a proxy. Edit freely.
+    pub flags: Vec<String>,
+}
+
+impl Role {
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Catalog => "catalog",
+            Self::Coordinator => "coordinator",
+            Self::Worker => "worker",
+        }
+    }
+
+    pub fn ports(self) -> u16 {
+        if self == Self::Worker { 1 } else { 2 }
+    }
+}
+
+impl Node {
+    pub fn address(&self) -> String {
+        format!("127.0.0.1:{}", self.port)
+    }
+
+    fn client_address(&self) -> String {
+        format!("127.0.0.1:{}", self.port + 1)
+    }
+}
+
+/// Keeps other commands from changing `cluster.json` for as long as the file is open.
+pub fn lock(dir: &Path) -> Result<File> {
+    let folder = File::open(dir).map_err(|_| no_cluster(dir))?;
+    folder.lock()?;
+    Ok(folder)
+}
+
+fn no_cluster(dir: &Path) -> Error {
+    Error::user(
+        "no_cluster",
+        format!("there is no cluster in {}; `ballpark cluster up` makes one", dir.display()),
+    )
+}
+
+impl Manifest {
+    pub fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join("cluster.json");
+        let text = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Err(no_cluster(dir)),
+            text => text?,
+        };
+        let malformed = |error| Error::user("bad_settings", format!("{}: {error}", path.display()));
+        Ok(Self { dir: std::path::absolute(dir)?, ..serde_json::from_slice(&text).map_err(malformed)? })
+    }
+
+    /// Readers see the old text or the new, never a part.
+    pub fn write(&mut self) -> Result<()> {
+        self.urls = self
+            .with_role(Role::Coordinator)
+            .map(|node| format!("http://{}", node.client_address()))
+            .collect();
+        let draft = self.dir.join("cluster.json.new");
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(&serde_json::to_vec_pretty(self).map_err(Error::bug)?)?;
+        file.sync_all()?;
+        fs::rename(draft, self.dir.join("cluster.json"))?;
+        Ok(File::open(&self.dir)?.sync_all()?)
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(move |node| node.role == role)
+    }
+
+    pub fn find(&self, name: &str) -> Result<usize> {
+        let unknown = || Error::user("unknown_node", format!("cluster.json lists no node {name}"));
+        self.nodes.iter().position(|node| node.name == name).ok_or_else(unknown)
+    }
+
+    /// Lists one more node, by default on a host of its own, and returns its index.
+    pub fn add(&mut self, role: Role, host: Option<String>) -> usize {
+        let number = self.with_role(role).count();
+        let name = format!("{}-{number}", role.word());
+        let own_host = if role == Role::Worker { format!("host-{number}") } else { format!("{name}-host") };
+        let data_dir = self.dir.join("data").join(&name);
+        self.nodes.push(Node {
+            name,
+            role,
+            host: host.unwrap_or(own_host),
+            pid: 0,
+            data_dir,
+            port: 0,
+            flags: vec![],
+        });
+        self.nodes.len() - 1
+    }
+
+    pub fn credentials(&self) -> PathBuf {
+        self.dir.join("credentials")
+    }
+
+    /// The arguments of the `ballpark` command that runs the node.
+    pub fn arguments(&self, node: &Node) -> Vec<String> {
+        let list =
+            |role, item: fn(&Node) -> String| self.with_role(role).map(item).collect::<Vec<_>>().join(",");
+        let mut flags = vec![
+            ("name", node.name.clone()),
+            ("data-dir", node.data_dir.display().to_string()),
+            ("credentials", self.credentials().display().to_string()),
+            ("listen", node.address()),
+        ];
+        match node.role {
+            Role::Catalog => {
+                flags.push((
+                    "members",
+                    list(Role::Catalog, |member| format!("{}={}", member.name, member.address())),
+                ));
+            }
+            Role::Coordinator => flags.extend([
+                ("clients", node.client_address()),
+                ("partitions", self.partitions.to_string()),
+                ("copies", self.copies.to_string()),
+                match list(Role::Catalog, Node::address) {
+                    members if members.is_empty() => {
+                        ("catalog-file", self.dir.join("catalog/catalog.sqlite").display().to_string())
+                    }
+                    members => ("etcd", members),
+                },
+            ]),
+            Role::Worker => {
+                // Half as much again as a fair share, so that no core idles while some workers have no task.
+                let threads = (3 * cores()).div_ceil(2 * self.with_role(Role::Worker).count()).min(cores());
+                let join = list(Role::Coordinator, Node::address);
+                flags.extend([("host", node.host.clone()), ("join", join), ("threads", threads.to_string())]);
+            }
+        }
+        let flags = flags.into_iter().map(|(flag, value)| format!("--{flag}={value}"));
+        [node.role.word().into()].into_iter().chain(flags).chain(node.flags.iter().cloned()).collect()
+    }
+}

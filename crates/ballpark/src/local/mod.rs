@@ -1,0 +1,263 @@
+//! `ballpark cluster`: a whole cluster on one machine, with a real process for each node.
+//!
+//! Nothing stays behind to supervise. Each command reads `cluster.json`, starts or stops some processes
+//! with the flags that an operator would give them, and writes down what it did.
+
+mod manifest;
+mod ports;
+mod process;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ballpark_error::{Error, Result};
+use futures::future::try_join_all;
+use tokio::time::timeout;
+
+use crate::node::CredentialsCommand;
+use manifest::{Manifest, Node, Role};
+use ports::Claims;
+
+/// For a whole cluster to serve, on a busy machine.
+const UP_WITHIN: Duration = Duration::from_secs(120);
+/// For one node to serve. It may be waiting for others, which whoever called us has yet to start.
+const START_WITHIN: Duration = Duration::from_secs(5);
+/// For a process that was just killed to let go of its files.
+const DEATH_TAKES: Duration = Duration::from_secs(5);
+
+#[derive(clap::Subcommand)]
+pub enum ClusterCommand {
+    /// Make a cluster and start it, or start again the one that is in the folder, with its data
+    Up(Up),
+    /// Start one stopped node again, on whatever its folder now holds
+    Start(OneNode),
+    /// Stop one node gracefully
+    Stop(OneNode),
+    /// Stop and start every node in turn, while the cluster serves
+    Restart(Folder),
+    /// Add a worker, and print its name
+    Add {
+        #[command(flatten)]
+        folder: Folder,
+        /// The simulated host to put it on [default: a new one]
+        #[arg(long)]
+        host: Option<String>,
+    },
+    /// Stop every node. The data stays
+    Down(Folder),
+}
+
+#[derive(clap::Args)]
+pub struct Folder {
+    /// The cluster's folder
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct OneNode {
+    #[command(flatten)]
+    folder: Folder,
+    /// As in cluster.json: worker-0, say
+    name: String,
+}
+
+#[derive(clap::Args)]
+pub struct Up {
+    #[command(flatten)]
+    folder: Folder,
+    /// How many workers [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    workers: Option<u32>,
+    /// How many simulated hosts to deal the workers over [default: one each]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    hosts: Option<u32>,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    coordinators: u32,
+    /// How many hosts keep each segment, as far as there are hosts
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    copies: u32,
+    #[arg(long, default_value = "embedded")]
+    catalog: CatalogKind,
+    /// A power of two [default: twice the workers, from 32 to 256]
+    #[arg(long)]
+    partitions: Option<u32>,
+    /// One more flag for every coordinator, such as --history-seconds=60. May be repeated
+    #[arg(long, allow_hyphen_values = true)]
+    coordinator_flag: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum CatalogKind {
+    /// One SQLite file
+    Embedded,
+    /// Three etcd members
+    Etcd,
+}
+
+impl ClusterCommand {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Up(up) => up.run().await,
+            Self::Start(OneNode { folder, name }) => match start(&folder.dir, &name, START_WITHIN).await {
+                Err(error) if error.code == "not_ready" => {
+                    eprintln!("{error}");
+                    Ok(())
+                }
+                started => started,
+            },
+            Self::Stop(OneNode { folder, name }) => {
+                let cluster = Manifest::read(&folder.dir)?;
+                process::stop(&cluster, &[&cluster.nodes[cluster.find(&name)?]]).await
+            }
+            Self::Restart(Folder { dir }) => restart(&dir).await,
+            Self::Add { folder, host } => {
+                let (lock, mut cluster) = (manifest::lock(&folder.dir)?, Manifest::read(&folder.dir)?);
+                let added = cluster.add(Role::Worker, host);
+                launch(lock, &mut cluster, &[added], UP_WITHIN).await?;
+                println!("{}", cluster.nodes[added].name);
+                Ok(())
+            }
+            Self::Down(Folder { dir }) => down(&dir).await,
+        }
+    }
+}
+
+impl Up {
+    async fn run(self) -> Result<()> {
+        let dir = &self.folder.dir;
+        fs::create_dir_all(dir)?;
+        let lock = manifest::lock(dir)?;
+        let mut cluster = match Manifest::read(dir) {
+            Err(error) if error.code == "no_cluster" => self.describe()?,
+            found => found.inspect(|_| {
+                eprintln!("Starting the cluster that is in {}, as it was made.", dir.display())
+            })?,
+        };
+        let is_stopped = |&node: &usize| !process::is_running(&cluster, &cluster.nodes[node]);
+        let stopped: Vec<_> = (0..cluster.nodes.len()).filter(is_stopped).collect();
+        if let Err(error) = launch(lock, &mut cluster, &stopped, UP_WITHIN).await {
+            process::stop(&cluster, &stopped.iter().map(|&node| &cluster.nodes[node]).collect::<Vec<_>>())
+                .await?;
+            return Err(error);
+        }
+        report(&cluster);
+        Ok(())
+    }
+
+    fn describe(&self) -> Result<Manifest> {
+        let workers = self.workers.unwrap_or(3);
+        let partitions = self.partitions.unwrap_or((2 * workers).next_power_of_two().clamp(32, 256));
+        if !partitions.is_power_of_two() {
+            return Err(Error::user("bad_settings", "--partitions must be a power of two"));
+        }
+        let dir = std::path::absolute(&self.folder.dir)?;
+        let tokens =
+            CredentialsCommand { dir: dir.join("credentials"), catalog_hosts: Vec::new() }.generate()?;
+        let token = tokens.admin.clone();
+        let mut cluster =
+            Manifest { urls: vec![], token, tokens, copies: self.copies, partitions, nodes: vec![], dir };
+        for _ in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
+            cluster.add(Role::Catalog, None);
+        }
+        for _ in 0..self.coordinators {
+            let added = cluster.add(Role::Coordinator, None);
+            cluster.nodes[added].flags.clone_from(&self.coordinator_flag);
+        }
+        for worker in 0..workers {
+            cluster.add(Role::Worker, self.hosts.map(|hosts| format!("host-{}", worker % hosts)));
+        }
+        Ok(cluster)
+    }
+}
+
+fn report(cluster: &Manifest) {
+    let workers: Vec<_> = cluster.with_role(Role::Worker).collect();
+    eprintln!("{} workers are up. To use them:", workers.len());
+    eprintln!("  export BALLPARK_URL={} BALLPARK_TOKEN={}", cluster.urls.join(","), cluster.token);
+    if cluster.copies == 1 || workers.iter().all(|worker| worker.host == workers[0].host) {
+        eprintln!("Each row is kept on one host only: a lost disk loses data.");
+    }
+    if cluster.with_role(Role::Catalog).count() == 0 {
+        eprintln!("The embedded catalog is a single copy, for one machine. `--catalog etcd` keeps three.");
+    }
+}
+
+async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {
+    let (lock, mut cluster) = (manifest::lock(dir)?, Manifest::read(dir)?);
+    let node = cluster.find(name)?;
+    if !process::ended(&cluster, &[&cluster.nodes[node]], DEATH_TAKES).await {
+        return Err(Error::user("node_running", format!("{name} is running already")));
+    }
+    launch(lock, &mut cluster, &[node], within).await
+}
+
+/// Starts the nodes, records their processes, and waits until they serve.
+async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Duration) -> Result<()> {
+    let mut claims = Claims::default();
+    claims.avoid = cluster.nodes.iter().flat_map(|node| node.port..node.port + node.role.ports()).collect();
+    for &node in nodes {
+        cluster.nodes[node].port = claim_port(&mut claims, &cluster.nodes[node]).await?;
+    }
+    let spawn = |&node: &usize| {
+        let child = process::spawn(cluster, &cluster.nodes[node])?;
+        cluster.nodes[node].pid = child.id().unwrap_or_default();
+        Ok((node, child))
+    };
+    let children: Result<Vec<_>> = nodes.iter().map(spawn).collect();
+    cluster.write()?;
+    drop(lock);
+
+    let cluster = &*cluster;
+    let ready = |(node, child): (usize, _)| async move {
+        let node = &cluster.nodes[node];
+        timeout(within, process::ready(cluster, node, child)).await.unwrap_or_else(|_| {
+            let message =
+                format!("{} runs but does not serve yet. {}", node.name, process::last_words(cluster, node));
+            Err(Error::transient("not_ready", message))
+        })
+    };
+    try_join_all(children?.into_iter().map(ready)).await.map(drop)
+}
+
+/// The port that the node had, so that clients find it again, or else a new one.
+async fn claim_port(claims: &mut Claims, node: &Node) -> Result<u16> {
+    if node.port != 0 {
+        // A dying process closes its files in no fixed order.
+        for _ in 0..50 {
+            if claims.claim(node.port, node.role.ports()) {
+                return Ok(node.port);
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        if node.role == Role::Catalog {
+            let message =
+                format!("{} needs ports {} and {}, and one is in use", node.name, node.port, node.port + 1);
+            return Err(Error::transient("no_ports", message));
+        }
+    }
+    claims.claim_any(node.role.ports())
+}
+
+async fn restart(dir: &Path) -> Result<()> {
+    let cluster = Manifest::read(dir)?;
+    for node in cluster.nodes.iter().filter(|node| process::is_running(&cluster, node)) {
+        process::stop(&cluster, &[node]).await?;
+        start(dir, &node.name, UP_WITHIN).await?;
+        eprintln!("{} is back.", node.name);
+    }
+    Ok(())
+}
+
+async fn down(dir: &Path) -> Result<()> {
+    let (_lock, cluster) = (manifest::lock(dir)?, Manifest::read(dir)?);
+    for role in [Role::Coordinator, Role::Worker] {
+        process::stop(&cluster, &cluster.with_role(role).collect::<Vec<_>>()).await?;
+    }
+    // One at a time: a leader that stops hands over first, and would wait for an heir that is gone.
+    for member in cluster.with_role(Role::Catalog) {
+        process::stop(&cluster, &[member]).await?;
+    }
+    Ok(())
+}

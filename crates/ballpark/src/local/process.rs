@@ -1,0 +1,102 @@
+//! The process of one node, which outlives the command that started it.
+//!
+//! A process id may be reused, or linger after death. So a node is given a locked file as its standard
+//! input, and it is running for exactly as long as that lock is held.
+
+use std::fs::{self, File, OpenOptions};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use ballpark_error::{Error, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::io::AsyncReadExt;
+use tokio::process::{Child, Command};
+use tokio::time::sleep;
+
+use super::manifest::{Manifest, Node, Role};
+use crate::node::{answers_with_quorum, catalog_access};
+
+const POLL_EVERY: Duration = Duration::from_millis(20);
+/// How long a node has to finish its requests before it is killed.
+const GRACE: Duration = Duration::from_secs(15);
+
+fn lock_file(cluster: &Manifest, node: &Node) -> Result<File> {
+    fs::create_dir_all(cluster.dir.join("run"))?;
+    let path = cluster.dir.join("run").join(format!("{}.lock", node.name));
+    Ok(OpenOptions::new().read(true).append(true).create(true).open(path)?)
+}
+
+fn log_path(cluster: &Manifest, node: &Node) -> PathBuf {
+    cluster.dir.join("logs").join(format!("{}.log", node.name))
+}
+
+pub fn is_running(cluster: &Manifest, node: &Node) -> bool {
+    lock_file(cluster, node).is_ok_and(|file| file.try_lock_shared().is_err())
+}
+
+pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
+    let lock = lock_file(cluster, node)?;
+    lock.lock()?;
+    fs::create_dir_all(cluster.dir.join("logs"))?;
+    let log = OpenOptions::new().append(true).create(true).open(log_path(cluster, node))?;
+    let mut command = Command::new(std::env::current_exe()?);
+    // In a group of its own, Ctrl-C in the terminal does not reach it.
+    command.args(cluster.arguments(node)).process_group(0);
+    Ok(command.stdin(lock).stdout(Stdio::piped()).stderr(log).spawn()?)
+}
+
+/// Waits until the node serves. If it ends instead, the error quotes its log.
+pub async fn ready(cluster: &Manifest, node: &Node, mut child: Child) -> Result<()> {
+    if node.role == Role::Catalog {
+        let access = catalog_access(&cluster.credentials(), Vec::new())?;
+        while child.try_wait()?.is_none() {
+            if answers_with_quorum(&access, &node.address()).await {
+                return Ok(());
+            }
+            sleep(POLL_EVERY).await;
+        }
+    } else if let Some(mut stdout) = child.stdout.take()
+        && stdout.read_u8().await.is_ok()
+    {
+        return Ok(());
+    }
+    Err(Error::user("node_failed", format!("{} did not start. {}", node.name, last_words(cluster, node))))
+}
+
+pub fn last_words(cluster: &Manifest, node: &Node) -> String {
+    let path = log_path(cluster, node);
+    let log = fs::read(&path).unwrap_or_default();
+    format!("{} ends: {}", path.display(), String::from_utf8_lossy(&log).lines().last().unwrap_or_default())
+}
+
+/// Whether all of the nodes have ended within that time.
+pub async fn ended(cluster: &Manifest, nodes: &[&Node], within: Duration) -> bool {
+    let began = Instant::now();
+    for node in nodes {
+        while is_running(cluster, node) {
+            if began.elapsed() > within {
+                return false;
+            }
+            sleep(POLL_EVERY).await;
+        }
+    }
+    true
+}
+
+/// Asks the nodes to stop, waking any that are paused, and kills those that do not.
+pub async fn stop(cluster: &Manifest, nodes: &[&Node]) -> Result<()> {
+    for signals in [&[Signal::SIGTERM, Signal::SIGCONT][..], &[Signal::SIGKILL]] {
+        for node in nodes.iter().filter(|node| node.pid > 0 && is_running(cluster, node)) {
+            for &signal in signals {
+                // It may have ended this instant.
+                let _ = kill(Pid::from_raw(node.pid as i32), signal);
+            }
+        }
+        if ended(cluster, nodes, GRACE).await {
+            return Ok(());
+        }
+    }
+    Err(Error::transient("node_stuck", "some nodes are still running, even after SIGKILL"))
+}

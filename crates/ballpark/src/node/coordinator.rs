@@ -1,0 +1,109 @@
+//! `ballpark coordinator`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_catalog::{Backend, Settings};
+use ballpark_cluster::{Coordinator, CoordinatorOptions};
+use ballpark_error::Result;
+use ballpark_transport::Credentials;
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    AddressFlags, NodeFlags, announce_ready, catalog_access, cores, listen, occupy, start_logging,
+    until_stopped,
+};
+
+#[derive(clap::Args)]
+pub struct CoordinatorCommand {
+    #[command(flatten)]
+    node: NodeFlags,
+    #[command(flatten)]
+    addresses: AddressFlags,
+    /// Where to listen for clients
+    #[arg(long, env = "BALLPARK_CLIENTS", default_value = "127.0.0.1:7700")]
+    clients: SocketAddr,
+    /// A PEM certificate chain. With it, clients must use TLS
+    #[arg(long, env = "BALLPARK_TLS_CERTIFICATE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The certificate's PEM key
+    #[arg(long, env = "BALLPARK_TLS_KEY", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// The file of clients' tokens [default: `tokens` among the credentials]
+    #[arg(long, env = "BALLPARK_TOKENS")]
+    tokens: Option<PathBuf>,
+    /// The HOST:PORT of every member of an etcd catalog, with commas
+    #[arg(long, env = "BALLPARK_ETCD", value_delimiter = ',', conflicts_with = "catalog_file")]
+    etcd: Vec<String>,
+    /// The embedded catalog: a single copy, for one machine [default without --etcd: in the data folder]
+    #[arg(long, env = "BALLPARK_CATALOG_FILE")]
+    catalog_file: Option<PathBuf>,
+    /// A power of two, at least twice the workers that you expect. Only a new cluster reads it
+    #[arg(long, env = "BALLPARK_PARTITIONS", default_value_t = 64)]
+    partitions: u32,
+    /// How many hosts keep each segment. Only a new cluster reads it
+    #[arg(long, env = "BALLPARK_COPIES", default_value_t = 3)]
+    copies: u32,
+    /// For how long a replaced snapshot can still be read and resumed, and so keeps its files
+    #[arg(long, env = "BALLPARK_HISTORY_SECONDS", default_value_t = 900, value_parser = 1..=30 * 86_400)]
+    history_seconds: i64,
+}
+
+impl CoordinatorCommand {
+    pub fn network_threads(&self) -> usize {
+        cores().clamp(2, 16)
+    }
+
+    pub async fn run(self) -> Result<()> {
+        start_logging(&self.node.name);
+        let _folder = occupy(&self.node.data_dir)?;
+        let credentials = Credentials::load(&self.node.credentials)?;
+        let (nodes, address) = self.addresses.bind(7701)?;
+        let coordinator = open_patiently(&self.options(address)?, &credentials).await?;
+        let _clients = listen(self.clients)?;
+        announce_ready();
+
+        // Clients are drained first: their queries need the rest of the node to the end.
+        let (shutdown, drained) = (CancellationToken::new(), CancellationToken::new());
+        let serving_clients = async {
+            let _then = drained.drop_guard_ref();
+            shutdown.cancelled().await;
+            Ok(())
+        };
+        let serving_nodes = coordinator.run(nodes, &credentials, drained.clone());
+        until_stopped(&shutdown, async { tokio::try_join!(serving_clients, serving_nodes).map(drop) }).await
+    }
+
+    fn options(&self, address: String) -> Result<CoordinatorOptions> {
+        let backend = if self.etcd.is_empty() {
+            let file = self.catalog_file.clone().unwrap_or(self.node.data_dir.join("catalog.sqlite"));
+            tracing::warn!(file = %file.display(), "the embedded catalog is a single copy, for one machine");
+            Backend::Embedded(file)
+        } else {
+            Backend::Etcd(catalog_access(&self.node.credentials, self.etcd.clone())?)
+        };
+        Ok(CoordinatorOptions {
+            name: self.node.name.clone(),
+            address,
+            dir: self.node.data_dir.clone(),
+            backend,
+            settings: Settings { partitions: self.partitions, copies: self.copies },
+            history: Duration::from_secs(self.history_seconds.unsigned_abs()),
+        })
+    }
+}
+
+/// Nodes may start in any order, so a catalog that is not there yet is no reason to give up.
+async fn open_patiently(options: &CoordinatorOptions, credentials: &Credentials) -> Result<Arc<Coordinator>> {
+    loop {
+        match Coordinator::open(options, credentials).await {
+            Err(error) if ["catalog_unavailable", "outcome_unknown"].contains(&error.code.as_str()) => {
+                tracing::warn!(%error, "waiting for the catalog");
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            opened => return opened,
+        }
+    }
+}

@@ -1,0 +1,337 @@
+//! `ballpark catalog`: decides how an etcd member may start, and then becomes that etcd.
+//!
+//! Raft trusts a member to remember its votes and its log. One whose disk was wiped or rolled back can
+//! help to elect a leader that lacks an acknowledged load, and from the inside a rolled-back disk looks
+//! just like a crash. So no disk is trusted on its own word:
+//!
+//! - **While the others have a quorum**, the member has them remove its old identity, deletes its data
+//!   and is added as a stranger. The catalog is small, so this takes about a second.
+//! - **Without a quorum**, it waits until it can see every member. Those waiting compare their logs and
+//!   start longest first, until a majority runs. That majority includes the longest log of all, which
+//!   has every committed entry even if one disk lied. The rest then find a quorum.
+//! - **If every member is waiting and none has a log**, they found a new catalog.
+//!
+//! The price: with one member gone for good and another restarted, nothing starts until an operator
+//! vouches for the disk with `--trust-disk`.
+
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_catalog::EtcdAccess;
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Credentials, Peers, Request, Router};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use super::credentials::CATALOG_FOLDER;
+use super::raft_log::{LogEnd, log_end};
+use super::{NodeFlags, catalog_access, listen, occupy, start_logging};
+
+const PATIENCE: Duration = Duration::from_millis(700);
+
+#[derive(clap::Args)]
+pub struct MemberCommand {
+    #[command(flatten)]
+    node: NodeFlags,
+    /// Every member as NAME=HOST:PORT, with commas. Coordinators use PORT, and members also PORT+1
+    #[arg(long, env = "BALLPARK_MEMBERS", value_delimiter = ',', required = true)]
+    members: Vec<Member>,
+    /// The address to listen on, or ADDRESS:PORT if the port differs from the one that others use
+    #[arg(long, env = "BALLPARK_LISTEN", default_value = "127.0.0.1")]
+    listen: String,
+    /// Start on this disk without asking the others. If it is older than it was, loads may be lost
+    #[arg(long)]
+    trust_disk: bool,
+    /// The etcd program, version 3.4 or later
+    #[arg(long, env = "BALLPARK_ETCD_PROGRAM", default_value = "etcd")]
+    etcd_program: PathBuf,
+}
+
+#[derive(Clone, PartialEq)]
+struct Member {
+    name: String,
+    host: String,
+    port: u16,
+}
+
+impl FromStr for Member {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (name, address) = text.split_once('=')?;
+            let (host, port) = address.rsplit_once(':')?;
+            Some(Self {
+                name: name.into(),
+                host: host.into(),
+                port: port.parse().ok().filter(|&port| port < u16::MAX)?,
+            })
+        };
+        parse().ok_or("expected NAME=HOST:PORT")
+    }
+}
+
+impl Member {
+    fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    fn peer_url(&self) -> String {
+        format!("https://{}:{}", self.host, self.port + 1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Standing {
+    Waiting(Option<LogEnd>),
+    /// Has seen every member without a log, and waits until the others have seen that too.
+    Founding,
+    Running,
+    Away,
+}
+
+/// A member answers this on etcd's own port until it becomes etcd.
+#[derive(Serialize, Deserialize)]
+struct AskStanding;
+
+impl Request for AskStanding {
+    const METHOD: &'static str = "catalog-standing";
+    type Reply = Standing;
+}
+
+/// What member `me` should be next, given how all stand while there is no quorum.
+fn next_standing(me: usize, all: &[Standing]) -> Standing {
+    use Standing::{Away, Founding, Running, Waiting};
+    let count = |wanted: &[Standing]| all.iter().filter(|standing| wanted.contains(standing)).count();
+    let log = |member: usize| if let Waiting(log) = all[member] { log } else { None };
+    let is_longest = (0..all.len()).max_by_key(|&member| log(member)) == Some(me);
+    match all[me] {
+        Waiting(None) if count(&[Waiting(None), Founding]) == all.len() => Founding,
+        Founding if count(&[Founding, Running]) == all.len() => Running,
+        Waiting(Some(_)) if is_longest && count(&[Away]) == 0 && count(&[Running]) <= all.len() / 2 => {
+            Running
+        }
+        unchanged => unchanged,
+    }
+}
+
+/// Whether this member serves a linearizable read, which takes a quorum.
+pub async fn answers_with_quorum(access: &EtcdAccess, member: &str) -> bool {
+    let read = async { access.client(member).await.ok()?.get("ballpark", None).await.ok() };
+    matches!(timeout(PATIENCE, read).await, Ok(Some(_)))
+}
+
+impl MemberCommand {
+    /// Returns only with an error.
+    pub async fn run(self) -> Result<()> {
+        start_logging(&self.node.name);
+        let _folder = occupy(&self.node.data_dir)?;
+        let me = self.members.iter().position(|member| member.name == self.node.name);
+        let me =
+            me.ok_or_else(|| Error::user("bad_settings", "--members must include this member's --name"))?;
+        let listening =
+            self.listen.parse().or(self.listen.parse().map(|ip: IpAddr| (ip, self.members[me].port).into()));
+        let listening =
+            listening.map_err(|error| Error::user("bad_settings", format!("--listen: {error}")))?;
+        let credentials = Credentials::load(self.node.credentials.join(CATALOG_FOLDER))?;
+        // Found out now, and not after this member's data has been deleted.
+        Command::new(&self.etcd_program).arg("--version").output().map_err(|error| self.cannot_run(error))?;
+
+        let log = log_end(&self.etcd_dir())?;
+        let standing = Arc::new(Mutex::new(Standing::Waiting(log)));
+        let told = standing.clone();
+        let router = Router::new().call(move |AskStanding| std::future::ready(Ok(*told.lock())));
+        let peers = Peers::new(&credentials);
+        let joining = if self.trust_disk && log.is_some() {
+            None
+        } else {
+            tokio::select! {
+                failed = router.serve(listen(listening)?, &credentials, std::future::pending()) => return failed,
+                joining = self.wait_for_turn(me, &standing, &peers) => joining?,
+            }
+        };
+        Err(self.cannot_run(self.etcd(me, listening, joining).exec()))
+    }
+
+    fn cannot_run(&self, error: std::io::Error) -> Error {
+        let program = self.etcd_program.display();
+        Error::user(
+            "no_etcd",
+            format!("cannot run {program}: {error}; install etcd (on Debian, etcd-server)"),
+        )
+    }
+
+    fn etcd_dir(&self) -> PathBuf {
+        self.node.data_dir.join("etcd")
+    }
+
+    /// Returns when etcd may start: with the members to join as a stranger, or else on what the disk holds.
+    async fn wait_for_turn(
+        &self,
+        me: usize,
+        standing: &Mutex<Standing>,
+        peers: &Peers,
+    ) -> Result<Option<Vec<Member>>> {
+        let access = catalog_access(&self.node.credentials, Vec::new())?;
+        let mut logged = Vec::new();
+        loop {
+            let mut all = join_all(self.members.iter().map(|member| standing_of(member, peers))).await;
+            all[me] = *standing.lock();
+            let next = next_standing(me, &all);
+            *standing.lock() = next;
+            if all != logged {
+                tracing::info!(members = ?all, "deciding how to start; without a quorum, every member must be in sight");
+                logged.clone_from(&all);
+            }
+            let running =
+                self.members.iter().zip(&all).filter(|(_, standing)| **standing == Standing::Running);
+            let running: Vec<_> = running.map(|(member, _)| member.address()).collect();
+            let answers = join_all(running.iter().map(|member| answers_with_quorum(&access, member))).await;
+            if let Some(guide) = answers.iter().position(|&answers| answers) {
+                let rejoining =
+                    timeout(PATIENCE * 8, self.rejoin(me, &access, &running[guide], standing)).await;
+                match rejoining
+                    .unwrap_or_else(|elapsed| Err(Error::transient("catalog_unavailable", elapsed)))
+                {
+                    Ok(members) => {
+                        // etcd asks any member who the others are, so all must have heard.
+                        join_all(running.iter().map(|member| answers_with_quorum(&access, member))).await;
+                        return Ok(Some(members));
+                    }
+                    Err(error) => tracing::warn!(%error, "could not rejoin yet"),
+                }
+            } else if next == Standing::Running {
+                tracing::info!("starting on this disk");
+                return Ok(None);
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// Safe to break off anywhere: the data goes only after a quorum has committed the removal.
+    async fn rejoin(
+        &self,
+        me: usize,
+        access: &EtcdAccess,
+        guide: &str,
+        standing: &Mutex<Standing>,
+    ) -> Result<Vec<Member>> {
+        let failure = |error| Error::transient("catalog_unavailable", error);
+        let mut guide = access.client(guide).await?;
+        let url = self.members[me].peer_url();
+        for old in guide.member_list().await.map_err(failure)?.members() {
+            if old.name() == self.node.name || old.peer_urls().contains(&url) {
+                guide.member_remove(old.id()).await.map_err(failure)?;
+            }
+        }
+        *standing.lock() = Standing::Waiting(None);
+        if self.etcd_dir().exists() {
+            fs::remove_dir_all(self.etcd_dir())?;
+        }
+        let added = guide.member_add([url], None).await.map_err(failure)?;
+        tracing::info!("joining the catalog under a new identity");
+        let is_in = |member: &&Member| {
+            added.member_list().iter().any(|known| known.peer_urls().contains(&member.peer_url()))
+        };
+        Ok(self.members.iter().filter(is_in).cloned().collect())
+    }
+
+    fn etcd(&self, me: usize, listening: SocketAddr, joining: Option<Vec<Member>>) -> Command {
+        let members = joining.as_ref().unwrap_or(&self.members);
+        let members: Vec<_> =
+            members.iter().map(|member| format!("{}={}", member.name, member.peer_url())).collect();
+        let mut etcd = Command::new(&self.etcd_program);
+        etcd.args(["--name", &self.node.name]).arg("--data-dir").arg(self.etcd_dir()).args([
+            format!("--listen-client-urls=https://{listening}"),
+            format!("--listen-peer-urls=https://{}", SocketAddr::new(listening.ip(), listening.port() + 1)),
+            format!("--advertise-client-urls=https://{}", self.members[me].address()),
+            format!("--initial-advertise-peer-urls={}", self.members[me].peer_url()),
+            format!("--initial-cluster={}", members.join(",")),
+            format!("--initial-cluster-state={}", if joining.is_some() { "existing" } else { "new" }),
+        ]);
+        etcd.args(ETCD_FLAGS);
+        let folder = self.node.credentials.join(CATALOG_FOLDER);
+        for link in ["", "peer-"] {
+            etcd.arg(format!("--{link}client-cert-auth"));
+            etcd.arg(format!("--{link}trusted-ca-file")).arg(folder.join(Credentials::AUTHORITY_FILE));
+            etcd.arg(format!("--{link}cert-file")).arg(folder.join(Credentials::CERTIFICATE_FILE));
+            etcd.arg(format!("--{link}key-file")).arg(folder.join(Credentials::KEY_FILE));
+        }
+        etcd
+    }
+}
+
+const ETCD_FLAGS: &[&str] = &[
+    // New queries wait while there is no leader.
+    "--heartbeat-interval=50",
+    "--election-timeout=500",
+    "--pre-vote",
+    // The check refuses a change of members for 5 s after any of them connects. `rejoin` has a quorum.
+    "--strict-reconfig-check=false",
+    // Ballpark keeps its own history, and never reads etcd's.
+    "--auto-compaction-mode=revision",
+    "--auto-compaction-retention=100",
+    "--snapshot-count=10000",
+    // The certificate proves membership. Behind a proxy or NAT, the sender's address would not match it.
+    "--experimental-peer-skip-client-san-verification",
+    "--enable-grpc-gateway=false",
+    "--logger=zap",
+    "--log-level=warn",
+];
+
+async fn standing_of(member: &Member, peers: &Peers) -> Standing {
+    // Only etcd itself opens the second port.
+    if let Ok(Ok(_)) = timeout(PATIENCE, TcpStream::connect((member.host.as_str(), member.port + 1))).await {
+        return Standing::Running;
+    }
+    match timeout(PATIENCE, peers.call(&member.address(), &AskStanding)).await {
+        Ok(Ok(standing)) => standing,
+        _ => Standing::Away,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Standing::{Away, Founding, Running, Waiting};
+    use super::*;
+
+    fn with_log(term: u64, index: u64) -> Standing {
+        Waiting(Some(LogEnd { term, index }))
+    }
+
+    fn step(all: [Standing; 3]) -> [Standing; 3] {
+        [0, 1, 2].map(|me| next_standing(me, &all))
+    }
+
+    #[test]
+    fn after_an_outage_the_longest_logs_start_and_the_shortest_never_does() {
+        let [long, short, middle] = [with_log(3, 20), with_log(2, 90), with_log(3, 10)];
+        assert_eq!(step([long, short, middle]), [Running, short, middle]);
+        assert_eq!(step([Running, short, middle]), [Running, short, Running]);
+        assert_eq!(step([Running, short, Running]), [Running, short, Running]);
+    }
+
+    #[test]
+    fn no_disk_is_trusted_while_a_member_is_out_of_sight() {
+        for all in [[Running, with_log(9, 9), Away], [Waiting(None), Waiting(None), Away]] {
+            assert_eq!(step(all), all);
+        }
+    }
+
+    #[test]
+    fn only_members_that_are_all_empty_found_a_catalog() {
+        assert_eq!(step([Waiting(None); 3]), [Founding; 3]);
+        assert_eq!(step([Founding, Waiting(None), Founding]), [Founding; 3]);
+        assert_eq!(step([Running, Founding, Founding]), [Running; 3]);
+        assert_eq!(step([Running, Waiting(None), Waiting(None)]), [Running, Waiting(None), Waiting(None)]);
+    }
+}

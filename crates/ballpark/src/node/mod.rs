@@ -1,0 +1,116 @@
+//! The three kinds of node as programs: their flags, their logs, and how they start and stop.
+//!
+//! A node logs JSON lines to stderr. A worker or a coordinator prints the one word `ready` to stdout once
+//! it serves, and on SIGTERM lets the requests under way finish.
+
+mod coordinator;
+mod credentials;
+mod member;
+mod raft_log;
+mod worker;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use ballpark_error::{Error, Result};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+pub use coordinator::CoordinatorCommand;
+pub use credentials::{CredentialsCommand, FirstTokens, catalog_access};
+pub use member::{MemberCommand, answers_with_quorum};
+pub use worker::WorkerCommand;
+
+/// A coordinator's queue of connections must hold a whole cluster's workers, starting at once.
+const BACKLOG: u32 = 4096;
+
+#[derive(clap::Args)]
+struct NodeFlags {
+    /// Unique in the cluster, and the same after a restart
+    #[arg(long, env = "BALLPARK_NAME")]
+    name: String,
+    /// This node's own folder
+    #[arg(long, env = "BALLPARK_DATA_DIR")]
+    data_dir: PathBuf,
+    /// The folder made by `ballpark credentials`
+    #[arg(long, env = "BALLPARK_CREDENTIALS")]
+    credentials: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct AddressFlags {
+    /// Where to listen for other nodes [default: loopback, port 7701 for a coordinator and 7702 for a worker]
+    #[arg(long, env = "BALLPARK_LISTEN")]
+    listen: Option<SocketAddr>,
+    /// The HOST:PORT at which other nodes reach this one [default: where it listens]
+    #[arg(long, env = "BALLPARK_ADVERTISE")]
+    advertise: Option<String>,
+}
+
+impl AddressFlags {
+    /// The listener, and the address to give to other nodes.
+    fn bind(&self, default_port: u16) -> Result<(TcpListener, String)> {
+        let listener = listen(self.listen.unwrap_or(([127, 0, 0, 1], default_port).into()))?;
+        let bound = listener.local_addr()?;
+        if bound.ip().is_unspecified() && self.advertise.is_none() {
+            return Err(Error::user(
+                "bad_settings",
+                format!("nobody can connect to {bound}; add --advertise"),
+            ));
+        }
+        Ok((listener, self.advertise.clone().unwrap_or(bound.to_string())))
+    }
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).map_err(|error| Error::from(error).during(format!("listening on {address}")))?;
+    Ok(socket.listen(BACKLOG)?)
+}
+
+/// Keeps other nodes out of the folder for as long as the file is open.
+fn occupy(dir: &Path) -> Result<File> {
+    let open = || fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let folder = open().map_err(|error| Error::from(error).during(format!("opening {}", dir.display())))?;
+    let taken = |_| Error::user("bad_settings", format!("another node is using {}", dir.display()));
+    folder.try_lock().map_err(taken)?;
+    Ok(folder)
+}
+
+/// `BALLPARK_LOG` chooses what is logged: `debug`, say, or `ballpark_cluster=debug,info`.
+fn start_logging(name: &str) {
+    let filter = EnvFilter::try_from_env("BALLPARK_LOG").unwrap_or_else(|_| "warn,ballpark=info".into());
+    let logs = tracing_subscriber::fmt().json().flatten_event(true).with_span_list(false);
+    // A full disk must not also cost a panic over the line that reports it.
+    logs.log_internal_errors(false).with_env_filter(filter).with_writer(std::io::stderr).init();
+    tracing::info!(node = name, version = env!("CARGO_PKG_VERSION"), pid = std::process::id(), "starting");
+}
+
+fn announce_ready() {
+    tracing::info!("ready");
+    // Whoever started this node may have stopped listening.
+    let _ = writeln!(std::io::stdout(), "ready");
+}
+
+/// Runs a node to its end. SIGTERM or Ctrl-C cancels `shutdown`, which the node must heed.
+async fn until_stopped(shutdown: &CancellationToken, node: impl Future<Output = Result<()>>) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut node = std::pin::pin!(node);
+    tokio::select! {
+        ended = &mut node => return ended,
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
+    tracing::info!("stopping");
+    shutdown.cancel();
+    node.await
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,0 +1,49 @@
+//! `ballpark worker`.
+
+use ballpark_cluster::{WorkerNode, WorkerOptions};
+use ballpark_error::Result;
+use ballpark_transport::Credentials;
+use tokio_util::sync::CancellationToken;
+
+use super::{AddressFlags, NodeFlags, announce_ready, cores, occupy, start_logging, until_stopped};
+
+#[derive(clap::Args)]
+pub struct WorkerCommand {
+    #[command(flatten)]
+    node: NodeFlags,
+    #[command(flatten)]
+    addresses: AddressFlags,
+    /// The machine that this runs on. Copies go to different hosts, so the workers of one machine must agree
+    #[arg(long, env = "BALLPARK_HOST")]
+    host: String,
+    /// The HOST:PORT at which some coordinators listen for nodes, with commas
+    #[arg(long, env = "BALLPARK_JOIN", value_delimiter = ',', default_value = "127.0.0.1:7701")]
+    join: Vec<String>,
+    /// How many threads may compute at once
+    #[arg(long, env = "BALLPARK_THREADS", default_value_t = cores())]
+    threads: usize,
+}
+
+impl WorkerCommand {
+    /// Few: computing is done elsewhere, and a thousand workers may share a host.
+    pub fn network_threads(&self) -> usize {
+        (self.threads / 4).clamp(2, 8)
+    }
+
+    pub async fn run(self) -> Result<()> {
+        let Self { node, addresses, host, join, threads } = self;
+        start_logging(&node.name);
+        let _folder = occupy(&node.data_dir)?;
+        let credentials = Credentials::load(&node.credentials)?;
+        let (listener, address) = addresses.bind(7702)?;
+        let options =
+            WorkerOptions { name: node.name, host, address, dir: node.data_dir, threads: threads.max(1) };
+        let worker = WorkerNode::open(options, &credentials)?;
+
+        let shutdown = CancellationToken::new();
+        let joining = async { worker.join(&join).await.map(|()| announce_ready()) };
+        let joining = async { shutdown.run_until_cancelled(joining).await.unwrap_or(Ok(())) };
+        let serving = worker.run(listener, &credentials, shutdown.clone());
+        until_stopped(&shutdown, async { tokio::try_join!(serving, joining).map(drop) }).await
+    }
+}
