@@ -71,7 +71,24 @@ impl Error {
         }
     }
 
+    /// Recovers one of our own errors by its label, after DataFusion carried its text to another node.
+    fn from_label(error: &DataFusionError) -> Option<Self> {
+        let (context, inner) = match error {
+            DataFusionError::Context(context, inner) => (context, inner.as_ref()),
+            DataFusionError::Shared(inner) => return Self::from_label(inner),
+            _ => return None,
+        };
+        let DataFusionError::External(text) = inner else { return Self::from_label(inner) };
+        [Kind::User, Kind::Transient, Kind::Bug].into_iter().find_map(|kind| {
+            let code = context.strip_prefix(&label(kind, ""))?;
+            Some(Self { kind, code: code.into(), message: text.to_string() })
+        })
+    }
+
     fn from_datafusion(error: &DataFusionError) -> Self {
+        if let Some(ours) = Self::from_label(error) {
+            return ours;
+        }
         match error.find_root() {
             DataFusionError::ArrowError(inner, _) => Self::from_arrow(inner),
             DataFusionError::External(inner) => Self::from_foreign(inner.as_ref()),
@@ -96,6 +113,10 @@ impl Error {
             Self::bug(error)
         }
     }
+}
+
+fn label(kind: Kind, code: &str) -> String {
+    format!("{kind:?} error: {code}")
 }
 
 impl fmt::Display for Error {
@@ -129,6 +150,7 @@ impl From<std::io::Error> for Error {
 
 impl From<Error> for DataFusionError {
     fn from(error: Error) -> Self {
-        Self::External(Box::new(error))
+        let label = label(error.kind, &error.code);
+        Self::External(Box::new(error)).context(label)
     }
 }

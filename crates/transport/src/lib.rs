@@ -18,6 +18,7 @@ mod link;
 mod peers;
 mod router;
 mod server;
+mod stages;
 mod task;
 mod wire;
 
@@ -26,4 +27,5 @@ pub use lease::Lease;
 pub use link::Traffic;
 pub use peers::Peers;
 pub use router::Router;
+pub use stages::StageHost;
 pub use wire::Request;

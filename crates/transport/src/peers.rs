@@ -4,12 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use ballpark_error::Result;
+use datafusion_distributed::ChannelResolver;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
+use crate::lease::Renew;
 use crate::link::{Link, Traffic, unary};
+use crate::stages::StageChannels;
 use crate::{Credentials, Request, task, wire};
 
 /// Connections open when they are first needed, and clones share them. Addresses are `HOST:PORT`.
@@ -50,6 +53,16 @@ impl Peers {
         wire::decode(&link.await_reply(Some(id), sent).await?)?
     }
 
+    /// How the stages of one attempt at a distributed plan reach each other.
+    pub fn stage_channels(&self, attempt: Uuid) -> impl ChannelResolver + Send + Sync + use<> {
+        StageChannels { peers: self.clone(), attempt }
+    }
+
+    /// Asks only whether the node is there.
+    pub async fn ping(&self, address: &str) -> Result<()> {
+        self.call(address, &Renew { tasks: Vec::new() }).await
+    }
+
     /// Whether the node has failed or left a request unanswered, and not been heard from since. It is
     /// probed until it answers. A node that was never asked anything is not silent.
     pub fn is_silent(&self, address: &str) -> bool {
@@ -64,7 +77,7 @@ impl Peers {
         })
     }
 
-    fn link(&self, address: &str) -> Result<Arc<Link>> {
+    pub(crate) fn link(&self, address: &str) -> Result<Arc<Link>> {
         let mut links = self.0.links.lock();
         if let Some(watched) = links.get(address) {
             return Ok(watched.link.clone());

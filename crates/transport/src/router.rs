@@ -15,7 +15,7 @@ use tokio::net::TcpListener;
 use uuid::Uuid;
 
 use crate::lease::{Leases, Renew};
-use crate::{Credentials, Lease, Request, server, wire};
+use crate::{Credentials, Lease, Request, StageHost, server, wire};
 
 type Reply = BoxFuture<'static, Result<Bytes>>;
 type CallHandler = Box<dyn Fn(Bytes) -> Result<Reply> + Send + Sync>;
@@ -25,6 +25,7 @@ pub struct Router {
     calls: HashMap<&'static str, CallHandler>,
     tasks: HashMap<&'static str, TaskHandler>,
     leases: Arc<Leases>,
+    pub(crate) stage_host: Box<dyn Fn(Uuid) -> Option<StageHost> + Send + Sync>,
 }
 
 impl Default for Router {
@@ -36,7 +37,7 @@ impl Default for Router {
 impl Router {
     pub fn new() -> Self {
         let leases = Arc::new(Leases::default());
-        let router = Self { calls: HashMap::new(), tasks: HashMap::new(), leases: leases.clone() };
+        let router = Self { calls: HashMap::new(), tasks: HashMap::new(), leases: leases.clone(), stage_host: Box::new(|_| None) };
         router.call(move |renew: Renew| {
             leases.renew(&renew.tasks);
             std::future::ready(Ok(()))
@@ -62,6 +63,12 @@ impl Router {
     {
         let erased = move |task: Bytes, lease| Ok(encoded::<R>(handler(wire::decode(&task)?, lease)));
         assert!(self.tasks.insert(R::METHOD, Box::new(erased)).is_none(), "two tasks named {}", R::METHOD);
+        self
+    }
+
+    /// Answers [`Peers::stage_channels`](crate::Peers::stage_channels), for the attempts that `host` knows.
+    pub fn stages(mut self, host: impl Fn(Uuid) -> Option<StageHost> + Send + Sync + 'static) -> Self {
+        self.stage_host = Box::new(host);
         self
     }
 

@@ -20,7 +20,7 @@ use tonic::body::Body;
 use tower::{BoxError, ServiceExt};
 
 use crate::wire::{self, Frames};
-use crate::{Router, task};
+use crate::{Router, stages, task};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the connections of nodes that vanished without closing them.
@@ -98,6 +98,9 @@ impl Server {
     ) -> Result<http::Response<Body>, Infallible> {
         if let Some(mismatch) = wire::protocol_mismatch(request.headers()) {
             return Ok(mismatch.into_http());
+        }
+        if let Some(attempt) = stages::attempt_of(request.headers()) {
+            return Ok(stages::answer((self.router.stage_host)(attempt), request).await);
         }
         let Some(method) = request.uri().path().strip_prefix(wire::CALL_PATH).map(String::from) else {
             return self.worker.clone().into_worker_server().oneshot(request).await;
