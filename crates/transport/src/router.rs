@@ -37,7 +37,12 @@ impl Default for Router {
 impl Router {
     pub fn new() -> Self {
         let leases = Arc::new(Leases::default());
-        let router = Self { calls: HashMap::new(), tasks: HashMap::new(), leases: leases.clone(), stage_host: Box::new(|_| None) };
+        let router = Self {
+            calls: HashMap::new(),
+            tasks: HashMap::new(),
+            leases: leases.clone(),
+            stage_host: Box::new(|_| None),
+        };
         router.call(move |renew: Renew| {
             leases.renew(&renew.tasks);
             std::future::ready(Ok(()))

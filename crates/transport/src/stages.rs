@@ -44,7 +44,10 @@ pub(crate) fn attempt_of(headers: &HeaderMap) -> Option<Uuid> {
     Uuid::try_parse_ascii(headers.get(ATTEMPT_HEADER)?.as_bytes()).ok()
 }
 
-pub(crate) async fn answer(host: Option<StageHost>, request: http::Request<Incoming>) -> http::Response<Body> {
+pub(crate) async fn answer(
+    host: Option<StageHost>,
+    request: http::Request<Incoming>,
+) -> http::Response<Body> {
     let over = || Status::aborted("the attempt is over").into_http();
     let Some(StageHost { worker, runtime }) = host else { return over() };
     match AbortOnDropHandle::new(runtime.spawn(worker.into_worker_server().oneshot(request))).await {
