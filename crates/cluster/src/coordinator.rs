@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::{load, membership, query};
+use crate::{exact, load, membership, query};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
 const FOLLOW_EVERY: Duration = Duration::from_millis(250);
@@ -43,6 +43,7 @@ pub struct Coordinator {
     pub(crate) arrivals: membership::Arrivals,
     pub(crate) loads: load::Loads,
     pub(crate) queries: query::Queries,
+    pub(crate) exact: exact::Lanes,
 }
 
 impl Coordinator {
@@ -63,6 +64,7 @@ impl Coordinator {
             history: *history,
             arrivals: membership::Arrivals::default(),
             loads: load::Loads::default(),
+            exact: exact::Lanes::new(dir),
             catalog,
         }))
     }

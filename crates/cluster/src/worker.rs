@@ -12,7 +12,7 @@ use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::{copies, load, task};
+use crate::{copies, exact, load, task};
 
 pub struct WorkerOptions {
     pub name: String,
@@ -36,6 +36,7 @@ pub struct WorkerNode {
     pub(crate) copies: copies::Copies,
     pub(crate) builds: load::Builds,
     pub(crate) tasks: task::Tasks,
+    pub(crate) exact: exact::Hosted,
 }
 
 impl WorkerNode {
@@ -48,6 +49,7 @@ impl WorkerNode {
             peers,
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),
+            exact: exact::Hosted::new(&dir),
             name,
             host,
             address,
@@ -67,6 +69,7 @@ impl WorkerNode {
         router = copies::routes(router, self);
         router = load::worker_routes(router, self);
         router = task::routes(router, self);
+        router = exact::routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             () = self.scrub() => Ok(()),

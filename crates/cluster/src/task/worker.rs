@@ -26,7 +26,7 @@ const FETCHES_AT_ONCE: usize = 8;
 
 /// What a worker keeps between tasks. All of it can be made again.
 pub struct Tasks {
-    pub(super) dispatcher: Dispatcher,
+    pub dispatcher: Dispatcher,
     pub(super) indexes: Indexes,
     runs: Cache<Uuid, Arc<Run>>,
 }

@@ -1,0 +1,139 @@
+//! The threads, memory and spill space of one attempt on one node.
+//!
+//! DataFusion spawns tasks freely, and datafusion-distributed keeps plans for minutes after their
+//! coordinator has gone. Rather than chase them, each attempt gets a runtime of its own, and ending the
+//! attempt ends everything in it. Its threads give way to those of online queries.
+//!
+//! To datafusion-distributed, a producer that panicked or was shut down looks like one that finished: the
+//! stream just ends. So a sandbox records any panic on its threads, *before* the stream can end, and no
+//! answer is believed until every sandbox has been found still open and free of panics.
+
+use std::cell::OnceCell;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Once, OnceLock};
+
+use ballpark_error::{Error, Result};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::memory_pool::FairSpillPool;
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+const MEMORY_PER_THREAD: usize = 512 << 20;
+/// Plans and expressions are walked recursively.
+const STACK_BYTES: usize = 16 << 20;
+
+/// The code of the error for a query that needs more memory than spilling can save it.
+pub const OUT_OF_MEMORY: &str = "out_of_memory";
+
+thread_local! {
+    static CONDITION: OnceCell<Arc<Condition>> = const { OnceCell::new() };
+}
+
+#[derive(Default)]
+struct Condition {
+    closed: AtomicBool,
+    panic: OnceLock<String>,
+}
+
+pub struct Sandbox {
+    runtime: Option<Runtime>,
+    pub handle: Handle,
+    pub environment: Arc<RuntimeEnv>,
+    condition: Arc<Condition>,
+}
+
+impl Sandbox {
+    pub fn open(threads: usize, spill: &Path) -> Result<Self> {
+        record_panics();
+        let environment = |disk| {
+            RuntimeEnvBuilder::new()
+                .with_memory_pool(Arc::new(FairSpillPool::new(threads * MEMORY_PER_THREAD)))
+                .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(disk))
+                .build_arc()
+        };
+        // A full disk should fail only the queries that need it.
+        let environment = environment(DiskManagerMode::Directories(vec![spill.into()]))
+            .or_else(|_| environment(DiskManagerMode::Disabled))?;
+
+        let condition = Arc::new(Condition::default());
+        let shared = condition.clone();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("exact")
+            .thread_stack_size(STACK_BYTES)
+            .enable_time()
+            .on_thread_start(move || {
+                CONDITION.with(|condition| condition.set(shared.clone()).ok());
+                give_way();
+            })
+            .build()?;
+        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime), environment, condition })
+    }
+
+    /// Whether the streams that have ended here can be believed to be whole.
+    pub fn check(&self) -> Result<()> {
+        self.condition.panic.get().map_or(Ok(()), |panic| Err(Error::bug(panic)))
+    }
+
+    /// Whether this thread belongs to a sandbox that has been closed.
+    pub fn is_closed_here() -> bool {
+        CONDITION.with(|condition| condition.get().is_some_and(|condition| condition.closed.load(Relaxed)))
+    }
+}
+
+impl Drop for Sandbox {
+    fn drop(&mut self) {
+        self.condition.closed.store(true, Relaxed);
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Where a node's sandboxes spill, cleared of whatever a crash left there.
+pub fn spill_folder(dir: &Path) -> PathBuf {
+    let folder = dir.join("spill");
+    std::fs::remove_dir_all(&folder).ok();
+    folder
+}
+
+fn record_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let previous = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            let record = |here: &OnceCell<Arc<Condition>>| here.get()?.panic.set(panic.to_string()).ok();
+            CONDITION.try_with(record).ok();
+            previous(panic);
+        }));
+    });
+}
+
+/// Leaves this thread about a tenth of a contended core. Only Linux gives each thread its own niceness.
+fn give_way() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: it takes and returns plain integers.
+    unsafe {
+        nix::libc::nice(10);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_that_nobody_awaits_spoils_its_own_sandbox_only() {
+        let open = || Sandbox::open(1, &std::env::temp_dir()).unwrap();
+        let (spoilt, sound) = (open(), open());
+        let (stream, ended) = tokio::sync::oneshot::channel::<()>();
+        spoilt.handle.spawn(async move {
+            let _stream = stream;
+            panic!("on purpose");
+        });
+        ended.await.unwrap_err();
+        assert!(spoilt.check().unwrap_err().message.contains("on purpose"));
+        assert_eq!(sound.check(), Ok(()));
+    }
+}

@@ -1,0 +1,163 @@
+//! How DataFusion is set up for an attempt, and how it comes to a plan whose tasks sit with their rows.
+//!
+//! Task `i` of every stage runs on member `i`. So the scans of one stage, and the router, agree on where
+//! each task is without telling each other.
+
+use std::sync::Arc;
+
+use ballpark_transport::Peers;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::prelude::SessionConfig;
+use datafusion_distributed::{
+    DesiredTaskCountEvent, DesiredTaskCountEventResponse, DistributedConfig, DistributedExt,
+    DistributedLeafExec, DistributedTaskContext, RouteTasksEvent, RouteTasksEventResponse,
+    ScaleUpLeafNodeEvent, ScaleUpLeafNodeEventResponse, SessionStateBuilderExt, Worker, WorkerQueryContext,
+};
+use datafusion_proto::bytes::physical_plan_to_bytes_with_extension_codec;
+use url::Url;
+use uuid::Uuid;
+
+use super::SMALL_ROWS;
+use super::interrupt::{YieldAfterJoins, while_open};
+use super::pieces::deal;
+use super::read::Reader;
+use super::sandbox::Sandbox;
+use super::scan::{ScanCodec, ScanExec};
+
+/// How many streams each task works on at once.
+const STREAMS: usize = 4;
+/// What a task may have received from one other task and not yet used.
+const BUFFER_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Joins {
+    Hash,
+    /// Slower, but able to spill.
+    SortMerge,
+}
+
+/// What all the sessions of one attempt on one node share.
+pub struct Setting {
+    config: SessionConfig,
+    environment: Arc<RuntimeEnv>,
+}
+
+impl Setting {
+    pub fn new(attempt: Uuid, peers: &Peers, reader: &Arc<Reader>, sandbox: &Sandbox) -> Self {
+        let mut distributed = DistributedConfig::default();
+        distributed.collect_metrics = false;
+        distributed.worker_connection_buffer_budget_bytes = BUFFER_BYTES;
+        // It would give a union's branches different tasks, away from their rows.
+        distributed.children_isolator_unions = false;
+        let mut config = SessionConfig::new()
+            .with_target_partitions(STREAMS)
+            .with_extension(reader.clone())
+            .with_distributed_option_extension(distributed)
+            .with_distributed_user_codec(ScanCodec)
+            .with_distributed_channel_resolver(peers.stage_channels(attempt));
+        // These filters are filled in through shared memory, from the rows that one task has seen.
+        let optimizer = &mut config.options_mut().optimizer;
+        optimizer.enable_dynamic_filter_pushdown = false;
+        optimizer.enable_join_dynamic_filter_pushdown = false;
+        optimizer.enable_topk_dynamic_filter_pushdown = false;
+        optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+        Self { config, environment: sandbox.environment.clone() }
+    }
+
+    fn builder(&self, config: SessionConfig) -> SessionStateBuilder {
+        let mut scalars = SessionStateDefaults::default_scalar_functions();
+        scalars.extend(ballpark_plan::scalar_functions().into_iter().chain([while_open()]).map(Arc::new));
+        let mut aggregates = SessionStateDefaults::default_aggregate_functions();
+        aggregates.extend(ballpark_plan::aggregate_functions().into_iter().map(Arc::new));
+        SessionStateBuilder::new()
+            .with_default_features()
+            .with_scalar_functions(scalars)
+            .with_aggregate_functions(aggregates)
+            .with_physical_optimizer_rule(Arc::new(YieldAfterJoins))
+            .with_runtime_env(self.environment.clone())
+            .with_config(config)
+    }
+
+    /// Of the configuration that the worker offers, only the task's place is kept. The rest points back at
+    /// the worker, and that cycle would keep the plans of a closed sandbox for ever.
+    pub fn into_worker(self) -> Worker {
+        let environment = self.environment.clone();
+        let session = move |mut offered: WorkerQueryContext| {
+            let place =
+                offered.builder.config().as_ref().and_then(|c| c.get_extension::<DistributedTaskContext>());
+            let place =
+                place.ok_or_else(|| DataFusionError::Internal("a task has no place in its stage".into()));
+            std::future::ready(
+                place.map(|place| self.builder(self.config.clone().with_extension(place)).build()),
+            )
+        };
+        Worker::from_session_builder(session).with_runtime_env(environment)
+    }
+
+    pub fn into_planner(mut self, members: &[String], joins: Joins) -> Result<Planner> {
+        self.config.options_mut().optimizer.prefer_hash_join = joins == Joins::Hash;
+        let distributed = (!members.is_empty()).then(|| pinned(self.builder(self.config.clone()), members));
+        Ok(Planner {
+            alone: self.builder(self.config.clone()).build(),
+            distributed: distributed.transpose()?,
+        })
+    }
+}
+
+fn pinned(builder: SessionStateBuilder, members: &[String]) -> Result<SessionState> {
+    let urls = members.iter().map(|member| Url::parse(&format!("https://{member}")));
+    let urls = urls.collect::<Result<Vec<_>, _>>().map_err(ballpark_error::Error::bug)?;
+    let (members, all) = (members.to_vec(), members.len());
+
+    let count = move |event: DesiredTaskCountEvent| {
+        let small = event.plan.downcast_ref::<ScanExec>()?.rows() < SMALL_ROWS as usize;
+        Some(Ok(DesiredTaskCountEventResponse::desired(if small { 1 } else { all })))
+    };
+    let spread = move |event: ScaleUpLeafNodeEvent| {
+        let scan = event.plan.downcast_ref::<ScanExec>()?;
+        let hands = deal(scan.pieces(), &members[..event.task_count]);
+        let variants = hands.into_iter().map(|hand| scan.over(hand)).collect::<Result<Vec<_>>>();
+        let leaf = variants.and_then(|variants| DistributedLeafExec::try_new(event.plan.clone(), variants));
+        Some(leaf.map(|leaf| ScaleUpLeafNodeEventResponse::new(Arc::new(leaf))))
+    };
+    let route = move |event: RouteTasksEvent| {
+        Some(Ok(RouteTasksEventResponse::new(urls[..event.task_count].to_vec())))
+    };
+
+    Ok(builder
+        .with_distributed_planner()
+        .with_distributed_max_tasks_per_stage(all)?
+        .with_distributed_desired_task_count_handler(count)
+        .with_distributed_scale_up_leaf_node_handler(spread)
+        .with_distributed_route_tasks_handler(route)
+        .build())
+}
+
+pub struct Planner {
+    alone: SessionState,
+    distributed: Option<SessionState>,
+}
+
+impl Planner {
+    /// A distributed plan if one is possible, and the session to run it in. `logical` is already optimised.
+    pub async fn plan(&self, logical: &LogicalPlan) -> Result<(Arc<dyn ExecutionPlan>, &SessionState)> {
+        let plan = self.alone.query_planner().create_physical_plan(logical, &self.alone).await?;
+        // A stage can be read only once, and a recursive query reads its inputs again and again.
+        let can_travel = || {
+            plan.exists(|node| Ok(node.is::<RecursiveQueryExec>())).is_ok_and(|recursive| !recursive)
+                && physical_plan_to_bytes_with_extension_codec(plan.clone(), &ScanCodec).is_ok()
+        };
+        match self.distributed.as_ref().filter(|_| can_travel()) {
+            Some(session) => {
+                Ok((session.query_planner().create_physical_plan(logical, session).await?, session))
+            }
+            None => Ok((plan, &self.alone)),
+        }
+    }
+}
