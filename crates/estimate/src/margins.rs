@@ -9,6 +9,8 @@
 //! A slice's margin keeps growing as the other side is read, so differences cannot be squared as they come.
 //! They are added, with their random signs, into 32 buckets, whose squares have the same expected sum.
 
+use std::cell::Cell;
+
 use serde::{Deserialize, Serialize};
 
 use crate::interval::{self, Evidence, contributions};
@@ -122,13 +124,25 @@ impl Margins {
 
 /// The estimator of a shuffled ripple join.
 pub struct Rectangle<'a> {
-    pub margins: &'a Margins,
+    margins: &'a Margins,
     /// The share of each side's slices that has been read.
-    pub fractions: [f64; 2],
-    pub unlisted: Unlisted,
+    fractions: [f64; 2],
+    unlisted: Unlisted,
+    /// Over the intervals asked for so far: each side's share of the variance, weighted by the group's rows.
+    blame: Cell<[f64; 2]>,
 }
 
-impl Rectangle<'_> {
+impl<'a> Rectangle<'a> {
+    pub fn new(margins: &'a Margins, fractions: [f64; 2], unlisted: Unlisted) -> Self {
+        Self { margins, fractions, unlisted, blame: Cell::default() }
+    }
+
+    /// How much of the variance behind the intervals asked for so far comes of sampling the left side.
+    pub fn left_share(&self) -> Option<f64> {
+        let [left, right] = self.blame.get();
+        Some(left / (left + right)).filter(|share| share.is_finite())
+    }
+
     /// One corner or bucket, as if all of the other side had been read.
     fn cell(&self, group: usize, measure: usize, at: usize, partner: usize) -> f64 {
         let cells = &self.margins.cells[(group * self.margins.measures + measure) * CELLS + 2 * at..];
@@ -136,7 +150,7 @@ impl Rectangle<'_> {
     }
 
     /// The variance that comes of sampling one side, and the evidence for it. `None` if that side is whole.
-    pub fn variance(&self, group: usize, gradient: &[f64], side: usize) -> Option<(f64, Evidence)> {
+    fn variance(&self, group: usize, gradient: &[f64], side: usize) -> Option<(f64, Evidence)> {
         let fraction = Some(self.fractions[side]).filter(|&fraction| fraction < 1.0)?;
         let (mut squares, mut fourths, mut buckets) = (0.0, 0.0, 0.0);
         for bucket in 0..BUCKETS {
@@ -167,8 +181,16 @@ impl Estimator for Rectangle<'_> {
     }
 
     fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<f64> {
-        let sides = (0..2).filter_map(|side| self.variance(group, gradient, side));
-        let widths = sides.map(|(variance, evidence)| interval::half_width(variance, evidence, confidence));
+        let sides = [0, 1].map(|side| self.variance(group, gradient, side));
+        let variances = sides.map(|side| side.map_or(0.0, |(variance, _)| variance));
+        let weight = self.total(group, 0) / (variances[0] + variances[1]);
+        if weight.is_finite() {
+            self.blame.update(|blame| [0, 1].map(|side| blame[side] + weight * variances[side]));
+        }
+        let widths = sides
+            .into_iter()
+            .flatten()
+            .map(|(variance, evidence)| interval::half_width(variance, evidence, confidence));
         widths.map(|width| Some(width?.powi(2))).sum::<Option<f64>>().map(f64::sqrt)
     }
 }
@@ -217,7 +239,7 @@ mod tests {
                 }
             }
             let fractions = pairs_done.map(|pairs| f64::from(pairs) / 16.0);
-            let rectangle = Rectangle { margins: &margins, fractions, unlisted: Unlisted::default() };
+            let rectangle = Rectangle::new(&margins, fractions, Unlisted::default());
             if let Some(width) = rectangle.half_width(0, &[1.0], 0.95) {
                 stated += 1.0;
                 covered += f64::from((rectangle.total(0, 0) - truth).abs() <= width);

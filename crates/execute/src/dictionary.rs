@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use arrow::row::{RowConverter, SortField};
 use ballpark_error::Result;
 use hashbrown::HashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::frame::{concatenate, take_all};
 
@@ -206,8 +207,26 @@ fn hash(key: &[u64]) -> u64 {
     })
 }
 
+/// For each row, a hash of its key that is the same on every node. A key with a NULL in it has none.
+pub fn key_hashes(keys: &[ArrayRef], rows: usize) -> Result<Vec<Option<u64>>> {
+    let spell = |value: Wide| match value {
+        Wide::Short(value) => xxh3_64(&value.to_le_bytes()),
+        Wide::Long(value) => xxh3_64(value),
+    };
+    let mut hashes = vec![0; rows];
+    for key in keys {
+        hashes
+            .iter_mut()
+            .zip(&words(key, spell)?)
+            .for_each(|(so_far, &word)| *so_far = hash(&[word, *so_far]));
+    }
+    let nulls = nulls_of(keys);
+    let valid = |row: usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
+    Ok(hashes.into_iter().enumerate().map(|(row, hash)| valid(row).then_some(hash)).collect())
+}
+
 /// A value too wide to be its own word.
-pub enum Wide<'a> {
+enum Wide<'a> {
     Short(u128),
     Long(&'a [u8]),
 }
@@ -245,7 +264,7 @@ impl Spellings {
 }
 
 /// One word for each row, equal where the values are equal. The words under NULLs mean nothing.
-pub fn words(key: &ArrayRef, mut spell: impl FnMut(Wide) -> u64) -> Result<ScalarBuffer<u64>> {
+fn words(key: &ArrayRef, mut spell: impl FnMut(Wide) -> u64) -> Result<ScalarBuffer<u64>> {
     let raw = || key.to_data();
     Ok(match key.data_type() {
         DataType::Utf8View => {

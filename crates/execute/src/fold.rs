@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array};
+use arrow::array::{ArrayRef, Int64Array, UInt8Array};
+use arrow::datatypes::DataType;
 use ballpark_error::Result;
+use ballpark_estimate::Mark;
 use ballpark_plan::{Polynomial, Scalar};
 use ballpark_storage::Position;
 
@@ -17,24 +19,34 @@ const MOST_KEYS: usize = 1 << 20;
 pub struct HashFold<'a> {
     scalars: &'a [Scalar],
     polynomials: &'a [Polynomial],
+    /// Whether origins are marks, and rows of different classes must stay apart.
+    marked: bool,
     keys: Keys,
     sums: Vec<Sums>,
     origins: Vec<Position>,
 }
 
 impl<'a> HashFold<'a> {
-    pub fn new(keys: &'a [Scalar], sums: &'a [Polynomial]) -> Self {
+    pub fn new(keys: &'a [Scalar], sums: &'a [Polynomial], marked: bool) -> Self {
+        let types = keys.iter().map(|key| key.data_type().clone());
         Self {
             scalars: keys,
             polynomials: sums,
-            keys: Keys::new(keys.iter().map(|key| key.data_type().clone()).collect()),
+            marked,
+            keys: Keys::new(types.chain(marked.then_some(DataType::UInt8)).collect()),
             sums: sums.iter().map(Sums::new).collect(),
             origins: Vec::new(),
         }
     }
 
     pub fn add(&mut self, frame: &Frame) -> Result<()> {
-        let (ids, firsts) = self.keys.intern(&frame.keys(self.scalars)?, frame.rows())?;
+        let mut keys = frame.keys(self.scalars)?;
+        if self.marked {
+            keys.push(Arc::new(UInt8Array::from_iter_values(
+                frame.origins.iter().map(|&mark| Mark(mark).class()),
+            )));
+        }
+        let (ids, firsts) = self.keys.intern(&keys, frame.rows())?;
         self.origins.extend(pick(&frame.origins, firsts.values()));
         for (sums, polynomial) in self.sums.iter_mut().zip(self.polynomials) {
             sums.grow(self.keys.len());
@@ -49,8 +61,9 @@ impl<'a> HashFold<'a> {
 
     pub fn drain(&mut self) -> Result<Frame> {
         let Self { keys, sums, origins, .. } =
-            std::mem::replace(self, Self::new(self.scalars, self.polynomials));
+            std::mem::replace(self, Self::new(self.scalars, self.polynomials, self.marked));
         let mut columns = keys.columns()?;
+        columns.truncate(self.scalars.len());
         columns.extend(sums.iter().map(|sums| sums.numbers().into_array()));
         Ok(Frame { columns, origins })
     }

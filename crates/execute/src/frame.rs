@@ -44,9 +44,13 @@ impl Frame {
         scalars.iter().map(|scalar| self.evaluate(scalar)).collect()
     }
 
-    /// Values to compare, which need their declared types.
+    /// Values to compare, which need their declared type.
+    pub fn key(&self, scalar: &Scalar) -> Result<ArrayRef> {
+        widen(&self.evaluate(scalar)?, scalar.data_type())
+    }
+
     pub fn keys(&self, scalars: &[Scalar]) -> Result<Vec<ArrayRef>> {
-        scalars.iter().map(|scalar| widen(&self.evaluate(scalar)?, scalar.data_type())).collect()
+        scalars.iter().map(|scalar| self.key(scalar)).collect()
     }
 
     pub fn numbers(&self, polynomial: &Polynomial) -> Result<Numbers> {

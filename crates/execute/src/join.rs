@@ -15,6 +15,8 @@ pub struct Index {
     /// Random, and so unlike that of any other index.
     pub(crate) identity: u128,
     columns: Vec<ArrayRef>,
+    /// In a shuffled join, each row's mark, which its matches inherit.
+    marks: Option<Vec<u32>>,
     dictionary: Dictionary,
     /// Absent where no key repeats, since a key's id is then its row.
     repeats: Option<Repeats>,
@@ -36,7 +38,12 @@ impl Index {
         let mut dictionary = Dictionary::new(keys.len(), rows);
         let ids = dictionary.intern(&keys.iter().map(key).collect::<Result<Vec<_>>>()?, rows)?;
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
-        Ok(Self { identity: rand::random(), columns, dictionary, repeats })
+        Ok(Self { identity: rand::random(), columns, marks: None, dictionary, repeats })
+    }
+
+    pub(crate) fn marked(Frame { columns, origins }: Frame, keys: &[Scalar]) -> Result<Self> {
+        let index = Self::new(columns, origins.len(), keys)?;
+        Ok(Self { marks: Some(origins), ..index })
     }
 
     pub fn bytes(&self) -> usize {
@@ -132,7 +139,14 @@ impl Index {
             Some(at) => Ok(take(&self.columns[at], &pairs.right, None)?),
         };
         let columns = columns.iter().map(column).collect::<Result<_>>()?;
-        Ok(Frame { columns, origins: pick(&left.origins, pairs.left.values()) })
+        let mut origins = pick(&left.origins, pairs.left.values());
+        if let Some(marks) = &self.marks {
+            origins
+                .iter_mut()
+                .zip(pairs.right.values())
+                .for_each(|(origin, &row)| *origin |= marks[row as usize]);
+        }
+        Ok(Frame { columns, origins })
     }
 }
 

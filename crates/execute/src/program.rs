@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
-use ballpark_plan::Recipe;
+use ballpark_plan::{Recipe, Step};
 use ballpark_storage::{Position, Segment, positions_of_partition};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -61,22 +61,11 @@ impl Program {
         let step = &self.recipe.rows;
         let runner = self.runner(Some(step.driver()), stop);
         let mut tally = Tally::new(&self.recipe)?;
-        let mut read = |slice: Slice, in_pair: Option<usize>| {
-            runner.run(step, &slice, &mut |frame| tally.add(&frame))?;
-            tally.end_slice(in_pair)
-        };
-        for Part { partition, pairs } in parts {
-            let cut =
-                Cut::new(step, &self.summed, segments, (*partition, sampling.partitions), sampling.grain)?;
-            if pairs.contains(&0) {
-                read(cut.certain(), None)?;
-            }
-            let order = sampling.order(*partition);
-            for (drawn, &slice) in
-                order.iter().enumerate().take(2 * pairs.end as usize).skip(2 * pairs.start as usize)
-            {
-                read(cut.slice(slice)?, Some(drawn % 2))?;
-            }
+        for part in parts {
+            self.each_slice(step, sampling, part, segments, |slice, drawn| {
+                runner.run(step, slice, &mut |frame| tally.add(&frame))?;
+                tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
+            })?;
         }
         let mut totals = tally.into_totals();
         totals.count(&runner.into_counts());
@@ -153,7 +142,25 @@ impl Program {
         self.lookups[lookup].get().is_some()
     }
 
-    fn runner<'a>(&'a self, driver: Option<usize>, stop: Stop<'a>) -> Runner<'a> {
+    /// Gives `read` each slice of a part with its place in the order, which certain rows do not have.
+    pub(crate) fn each_slice(
+        &self,
+        step: &Step,
+        sampling: Sampling,
+        Part { partition, pairs }: &Part,
+        segments: &Segments,
+        mut read: impl FnMut(&Slice, Option<u32>) -> Result<()>,
+    ) -> Result<()> {
+        let cut = Cut::new(step, &self.summed, segments, (*partition, sampling.partitions), sampling.grain)?;
+        if pairs.contains(&0) {
+            read(&cut.certain(), None)?;
+        }
+        let order = sampling.order(*partition);
+        (2 * pairs.start..2 * pairs.end)
+            .try_for_each(|drawn| read(&cut.slice(order[drawn as usize])?, Some(drawn)))
+    }
+
+    pub(crate) fn runner<'a>(&'a self, driver: Option<usize>, stop: Stop<'a>) -> Runner<'a> {
         Runner::new(
             &self.recipe,
             self.lookups.iter().map(|index| index.get().cloned()).collect(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Filter, Polynomial, Reach, Recipe, Right, Scalar, Step};
+use ballpark_plan::{Filter, Polynomial, Reach, Recipe, Right, Scalar, Source, Step};
 use ballpark_storage::Rows;
 
 use crate::fold::{self, HashFold};
@@ -17,6 +17,8 @@ use crate::{Counts, Index, Stop};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
 
+pub type Feed<'a> = &'a dyn Fn(Sink) -> Result<()>;
+
 /// What the steps of one task share.
 pub struct Runner<'a> {
     recipe: &'a Recipe,
@@ -24,6 +26,8 @@ pub struct Runner<'a> {
     stop: Stop<'a>,
     /// The input whose keys are the evidence.
     driver: Option<usize>,
+    /// At the owner of a key range, the two sides of the shuffled join.
+    meeting: Option<(Feed<'a>, &'a Index)>,
     counts: RefCell<Vec<Counts>>,
 }
 
@@ -34,7 +38,14 @@ impl<'a> Runner<'a> {
         driver: Option<usize>,
         stop: Stop<'a>,
     ) -> Self {
-        Self { recipe, lookups, stop, driver, counts: vec![Counts::default(); recipe.inputs.len()].into() }
+        Self {
+            recipe,
+            lookups,
+            stop,
+            driver,
+            meeting: None,
+            counts: vec![Counts::default(); recipe.inputs.len()].into(),
+        }
     }
 
     pub fn into_counts(self) -> Vec<Counts> {
@@ -46,6 +57,11 @@ impl<'a> Runner<'a> {
             self.counts.borrow_mut()[input].covered += rows;
         }
         self.push(step, slice, sink)
+    }
+
+    /// Runs the recipe from its shuffled join upward.
+    pub fn meet(self, left: Feed<'a>, right: &'a Index, sink: Sink) -> Result<()> {
+        Self { meeting: Some((left, right)), ..self }.push(&self.recipe.rows, &Slice::default(), sink)
     }
 
     /// All that a step yields for some slices, and how many rows that is.
@@ -90,7 +106,7 @@ impl<'a> Runner<'a> {
                 _ => self.push(input, slice, &mut |frame| sink(fold::each_row(frame, keys, sums)?)),
             },
             Step::Fold { input, keys, sums, reach } => {
-                let mut fold = HashFold::new(keys, sums);
+                let mut fold = HashFold::new(keys, sums, self.meeting.is_some());
                 self.push(input, slice, &mut |frame| {
                     fold.add(&frame)?;
                     if *reach == Reach::Hashed && fold.is_full() { sink(fold.drain()?) } else { Ok(()) }
@@ -102,6 +118,13 @@ impl<'a> Runner<'a> {
                     Right::Aligned { rows, keys } => {
                         let (columns, len) = self.collect(rows, |sink| self.push(rows, slice, sink))?;
                         &Index::new(columns, len, keys)?
+                    }
+                    Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Shuffled => {
+                        let (left, index) =
+                            self.meeting.ok_or_else(|| Error::bug("a shuffled join has no sides"))?;
+                        return left(&mut |frame| {
+                            if frame.rows() > 0 { index.probe(join, &frame, sink) } else { sink(frame) }
+                        });
                     }
                     Right::Lookup(lookup) => self.lookups[*lookup]
                         .as_deref()

@@ -59,7 +59,7 @@ impl<'a> Tally<'a> {
                     sums.add(&frame.numbers(polynomial)?, &ids)?;
                 }
                 (Measure::Min(of) | Measure::Max(of), _) => {
-                    self.totals.add(at, &frame.keys(std::slice::from_ref(of))?[0], &ids)?;
+                    self.totals.add(at, &frame.key(of)?, &ids)?;
                 }
                 (Measure::Sum(_), None) => unreachable!("every sum has a place"),
             }
@@ -85,7 +85,7 @@ impl<'a> Tally<'a> {
             }
         }
         if in_pair == Some(1) {
-            self.pairs.close(self.totals.moments());
+            self.totals.close(&mut self.pairs);
         }
         Ok(())
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Moments, PairedSample, Sampling, Unlisted};
-use ballpark_plan::{Answer, Groups, Measure, OnlinePlan, Recipe};
+use ballpark_estimate::{Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Unlisted};
+use ballpark_plan::{Answer, Groups, Measure, OnlinePlan, Recipe, Side};
 use bytes::Bytes;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::{AggregateUDF, EmitTo, GroupsAccumulator};
@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::dictionary::Keys;
-use crate::frame::{pack, unpack};
+use crate::frame::{Frame, pack, unpack};
 use crate::lineage::summed_columns;
 use crate::numbers::{Numbers, Sums};
 
@@ -47,14 +47,21 @@ pub struct Partial {
     pub counts: Vec<Counts>,
     /// The groups' keys, then their measures.
     columns: Bytes,
-    moments: Moments,
+    spread: Spread,
 }
 
 pub struct Totals {
     keys: Keys,
     measures: Vec<Total>,
-    moments: Moments,
+    spread: Spread,
     counts: Vec<Counts>,
+}
+
+/// What is known of how slices differ.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Spread {
+    OneSide(Moments),
+    TwoSides(Margins),
 }
 
 enum Total {
@@ -68,22 +75,32 @@ impl Totals {
         Ok(Self {
             keys: Keys::new(recipe.groups.iter().map(|key| key.data_type().clone()).collect()),
             measures: recipe.measures.iter().map(Total::new).collect::<Result<_>>()?,
-            moments: Moments::new(recipe.measures.len()),
+            spread: match recipe.shuffled() {
+                None => Spread::OneSide(Moments::new(recipe.measures.len())),
+                Some(_) => Spread::TwoSides(Margins::new(recipe.measures.len())),
+            },
             counts: vec![Counts::default(); recipe.inputs.len()],
         })
     }
 
     pub fn merge(&mut self, partial: Partial) -> Result<()> {
         let (columns, groups) = unpack(&partial.columns)?;
-        let keys = columns.len().checked_sub(self.measures.len());
-        let keys = keys.filter(|_| partial.moments.has_shape(self.measures.len(), groups));
-        let (keys, measures) =
-            columns.split_at(keys.ok_or_else(|| Error::bug("a partial is of another query"))?);
+        let foreign = || Error::bug("a partial is of another query");
+        let count = self.measures.len();
+        let (keys, measures) = columns.split_at(columns.len().checked_sub(count).ok_or_else(foreign)?);
         let ids = self.intern(keys, groups)?;
         for (at, values) in measures.iter().enumerate() {
             self.add(at, values, &ids)?;
         }
-        self.moments.merge(&partial.moments, &ids);
+        match (&mut self.spread, &partial.spread) {
+            (Spread::OneSide(ours), Spread::OneSide(theirs)) if theirs.has_shape(count, groups) => {
+                ours.merge(theirs, &ids)
+            }
+            (Spread::TwoSides(ours), Spread::TwoSides(theirs)) if theirs.has_shape(count, groups) => {
+                ours.merge(theirs, &ids)
+            }
+            _ => return Err(foreign()),
+        }
         self.count(&partial.counts);
         Ok(())
     }
@@ -93,7 +110,7 @@ impl Totals {
         for total in &self.measures {
             columns.push(total.values(self.groups())?);
         }
-        Ok(Partial { columns: pack(&columns, self.groups())?, counts: self.counts, moments: self.moments })
+        Ok(Partial { columns: pack(&columns, self.groups())?, counts: self.counts, spread: self.spread })
     }
 
     pub fn groups(&self) -> usize {
@@ -101,7 +118,11 @@ impl Totals {
     }
 
     pub fn bytes(&self) -> usize {
-        self.keys.bytes() + self.moments.bytes() + 16 * self.measures.len() * self.groups()
+        let spread = match &self.spread {
+            Spread::OneSide(moments) => moments.bytes(),
+            Spread::TwoSides(margins) => margins.bytes(),
+        };
+        self.keys.bytes() + spread + 16 * self.measures.len() * self.groups()
     }
 
     /// For each input.
@@ -127,9 +148,45 @@ impl Totals {
             Total::Extreme(_) => vec![0.0; self.groups()],
         };
         let read = &self.measures.iter().map(floats).collect::<Vec<_>>();
-        let sample =
-            PairedSample { moments: &self.moments, read, sampling, pairs_done, unlisted: unlisted(plan) };
+        let Spread::OneSide(moments) = &self.spread else { return Err(Error::bug("two sides were sampled")) };
+        let sample = PairedSample { moments, read, sampling, pairs_done, unlisted: unlisted(plan) };
         plan.finish.estimate(&groups, &sample, confidence, max_rows)
+    }
+
+    /// The answer of a shuffled join once these shares of its two sides have met. With it comes, for the
+    /// largest groups, the part of the variance that is due to sampling the left side.
+    pub fn answer_rectangle(
+        &self,
+        plan: &OnlinePlan,
+        fractions: [f64; 2],
+        confidence: f64,
+        max_rows: usize,
+    ) -> Result<(Answer, Option<f64>)> {
+        let groups = self.read(&plan.recipe)?;
+        if fractions == [1.0; 2] {
+            return Ok((plan.finish.exact(&groups)?, None));
+        }
+        let Spread::TwoSides(margins) = &self.spread else { return Err(Error::bug("one side was sampled")) };
+        let rectangle = Rectangle::new(margins, fractions, unlisted(plan));
+        Ok((plan.finish.estimate(&groups, &rectangle, confidence, max_rows)?, rectangle.left_share()))
+    }
+
+    /// Adds matches of a shuffled join that carry one side's marks. Each comes once with the left's.
+    pub(crate) fn add_marked(&mut self, recipe: &Recipe, side: Side, frame: &Frame) -> Result<()> {
+        let ids = self.intern(&frame.keys(&recipe.groups)?, frame.rows())?;
+        for (at, measure) in recipe.measures.iter().enumerate() {
+            let values = match measure {
+                Measure::Sum(polynomial) => frame.numbers(polynomial)?.into_array(),
+                Measure::Min(of) | Measure::Max(of) => frame.key(of)?,
+            };
+            if let (Measure::Sum(_), Spread::TwoSides(margins)) = (measure, &mut self.spread) {
+                margins.add(side as usize, at, &ids, &frame.origins, &Numbers::of(&values)?.floats());
+            }
+            if side == Side::Left {
+                self.add(at, &values, &ids)?;
+            }
+        }
+        Ok(())
     }
 
     /// The groups so far, with their measures in their declared types.
@@ -145,7 +202,10 @@ impl Totals {
     /// Each row's group, which is made if it is new.
     pub(crate) fn intern(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let (ids, _) = self.keys.intern(keys, rows)?;
-        self.moments.grow(self.keys.len());
+        match &mut self.spread {
+            Spread::OneSide(moments) => moments.grow(self.keys.len()),
+            Spread::TwoSides(margins) => margins.grow(self.keys.len()),
+        }
         for total in &mut self.measures {
             if let Total::Sum(sums) = total {
                 sums.grow(self.keys.len());
@@ -170,12 +230,14 @@ impl Totals {
         }
     }
 
-    pub(crate) fn count(&mut self, counts: &[Counts]) {
+    pub fn count(&mut self, counts: &[Counts]) {
         self.counts.iter_mut().zip(counts).for_each(|(ours, &theirs)| *ours += theirs);
     }
 
-    pub(crate) fn moments(&mut self) -> &mut Moments {
-        &mut self.moments
+    pub(crate) fn close(&mut self, pairs: &mut Pairs) {
+        if let Spread::OneSide(moments) = &mut self.spread {
+            pairs.close(moments);
+        }
     }
 }
 

@@ -131,6 +131,8 @@ pub enum Source {
     Cached,
     /// Its tables are large, but few rows are left. They are read where they lie and sent to all.
     Gathered,
+    /// It stays large. It is sampled like the driver, and both meet at the owners of their keys.
+    Shuffled,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -155,6 +157,32 @@ pub struct Polynomial {
 pub struct Term {
     pub coefficient: i128,
     pub factors: Vec<Scalar>,
+}
+
+/// A side of the shuffled join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Side {
+    Left,
+    Right,
+}
+
+impl Recipe {
+    /// The shuffled join and its right side, if there is one.
+    pub fn shuffled(&self) -> Option<(&Join, &Lookup)> {
+        let mut step = &self.rows;
+        loop {
+            step = match step {
+                Step::Scan { .. } => return None,
+                Step::Filter { input, .. } | Step::Project { input, .. } | Step::Fold { input, .. } => input,
+                Step::Join(join) => match join.right {
+                    Right::Lookup(at) if self.lookups[at].source == Source::Shuffled => {
+                        return Some((join, &self.lookups[at]));
+                    }
+                    _ => &join.left,
+                },
+            };
+        }
+    }
 }
 
 impl Step {
