@@ -5,5 +5,6 @@ mod coverage;
 mod exact;
 mod harness;
 mod random;
+mod rounds;
 mod stopping;
 mod tables;

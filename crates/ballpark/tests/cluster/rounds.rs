@@ -1,0 +1,158 @@
+//! What rounds promise: updates depend on the seed and never on who did the work, an outage holds them
+//! still, and a query can move to another coordinator.
+
+use anyhow::{Context, Result};
+use ballpark_referee::{Client, Interval, Oracle, Refusal, State, Update, Updates};
+use serde_json::{Value, json};
+
+use crate::harness::Harness;
+
+const SQL: &str = "SELECT d.colour, SUM(f.v * d.weight) AS total FROM facts f JOIN dims d ON d.id = f.dim \
+                   GROUP BY d.colour ORDER BY d.colour";
+
+fn start(flags: &str) -> Result<Harness> {
+    let harness = Harness::start(flags)?;
+    let facts = "SELECT i AS k, i % 97 AS dim, (hash(i) % 1000)::INTEGER AS v FROM range(3000000) r(i)";
+    harness.load("facts", facts, "--shard-key k")?;
+    harness.load("dims", "SELECT i AS id, i % 3 AS colour, 1 + i % 5 AS weight FROM range(97) r(i)", "")?;
+    Ok(harness)
+}
+
+fn read_until(updates: &mut Updates, wanted: impl Fn(&Update) -> bool) -> Result<Update> {
+    updates.find(|update| update.as_ref().map_or(true, &wanted)).context("the stream ended too soon")?
+}
+
+/// Sums of floats depend on the order in which replies came, in their last digits.
+fn assert_same_estimates(a: &Update, b: &Update) {
+    let bounds = |update: &Update| -> Vec<f64> {
+        let intervals = update.table.rows.iter().flatten().filter_map(Interval::of);
+        intervals.flat_map(|interval| [interval.low, interval.high]).collect()
+    };
+    let (ours, theirs) = (bounds(a), bounds(b));
+    assert_eq!((&a.inputs, ours.len()), (&b.inputs, theirs.len()));
+    assert!(!ours.is_empty());
+    assert!(ours.iter().zip(&theirs).all(|(a, b)| (a - b).abs() <= 1e-9 * b.abs()), "{ours:?} {theirs:?}");
+}
+
+#[test]
+fn faults_do_not_change_an_estimate() -> Result<()> {
+    let harness = start("--workers 4 --copies 3")?;
+    let request = json!({"sql": SQL, "seed": 5, "max_step": 0.1, "until": 0.005});
+    let calm = harness.client().query(request.clone())?.finish()?;
+    assert_eq!(calm.state, State::Stopped);
+
+    harness.cluster.pause("worker-0")?;
+    harness.cluster.kill("worker-1")?;
+    assert_same_estimates(&harness.client().query(request)?.finish()?, &calm);
+    harness.check(SQL)
+}
+
+/// Stops a query in its middle by pausing all workers but one, and then lets it finish.
+fn sit_out_an_outage(harness: &Harness, workers: usize) -> Result<()> {
+    let away: Vec<String> = (1..workers).map(|n| format!("worker-{n}")).collect();
+    let mut updates = harness.client().query(json!({"sql": SQL, "max_step": 0.002}))?;
+    read_until(&mut updates, Update::states_an_interval)?;
+    away.iter().try_for_each(|worker| harness.cluster.pause(worker))?;
+
+    let held = read_until(&mut updates, |update| update.state == State::Waiting)?;
+    for update in updates.by_ref().take(4) {
+        let update = update?;
+        assert!(update.state == State::Waiting && !update.unreachable.is_empty());
+        assert_eq!((&update.inputs, &update.table.rows), (&held.inputs, &held.table.rows));
+    }
+    away.iter().try_for_each(|worker| harness.cluster.resume(worker))?;
+    harness.question("totals", SQL)?.must_be_exact(&updates.finish()?)
+}
+
+#[test]
+fn an_outage_holds_the_last_answer_until_it_ends() -> Result<()> {
+    sit_out_an_outage(&start("--workers 4 --copies 2")?, 4)
+}
+
+#[test]
+fn a_waiting_query_finds_workers_that_come_back() -> Result<()> {
+    let harness = start("--workers 2")?;
+    ["worker-0", "worker-1"].iter().try_for_each(|worker| harness.cluster.kill(worker))?;
+    let mut updates = harness.client().query(json!({"sql": SQL}))?;
+    let waiting = read_until(&mut updates, |update| update.state == State::Waiting)?;
+    assert!(waiting.table.rows.is_empty() && waiting.inputs["f"] == 0.0);
+    harness.cluster.start("worker-1")?;
+    harness.question("totals", SQL)?.must_be_exact(&updates.finish()?)
+}
+
+#[test]
+fn another_coordinator_carries_on_from_a_token_on_the_same_snapshot() -> Result<()> {
+    let harness = start("--workers 2 --coordinators 2")?;
+    let (urls, token) = (harness.cluster.urls()?, harness.cluster.token()?);
+    let through = |n: usize| Client::new(vec![urls[n].clone()], &token);
+    let question = harness.question("totals", SQL)?;
+    let mut updates = through(0)?.query(json!({"sql": SQL, "max_step": 0.1}))?;
+    let left = read_until(&mut updates, |update| update.inputs["f"] > 0.2)?;
+    harness.cluster.kill("coordinator-0")?;
+    harness.load("facts", "SELECT i AS k, 1::BIGINT AS dim, 7 AS v FROM range(1000) r(i)", "")?;
+
+    let mut updates = through(1)?.query(json!({"sql": SQL, "resume": left.resume}))?;
+    let first = updates.next().context("no first line")??;
+    assert_eq!((&first.query_id, &first.inputs), (&left.query_id, &left.inputs));
+    assert_same_estimates(&read_until(&mut updates, Update::states_an_interval)?, &left);
+    question.must_be_exact(&updates.finish()?)?;
+
+    let other_sql = through(1)?.query(json!({"sql": "SELECT COUNT(*) FROM facts", "resume": left.resume}));
+    assert_eq!(other_sql.err().context("it was accepted")?.downcast::<Refusal>()?.code, "bad_resume");
+    Ok(())
+}
+
+#[test]
+fn only_its_owner_or_an_admin_cancels_a_query() -> Result<()> {
+    let harness = start("--workers 2 --coordinators 2")?;
+    let manifest: Value =
+        serde_json::from_slice(&std::fs::read(harness.cluster.dir().join("cluster.json"))?)?;
+    let client = |role: &str| {
+        Client::new(harness.cluster.urls()?, manifest["tokens"][role].as_str().context("no such token")?)
+    };
+    ["worker-0", "worker-1"].iter().try_for_each(|worker| harness.cluster.pause(worker))?;
+    for canceller in ["reader", "admin"] {
+        let mut updates = client("reader")?.query(json!({"sql": SQL}))?;
+        let id = updates.next().context("no first line")??.query_id;
+        assert_eq!(client("loader")?.cancel(&id).unwrap_err().downcast::<Refusal>()?.code, "unknown_query");
+        assert!(!updates.next().context("no second line")??.state.is_last());
+        client(canceller)?.cancel(&id)?;
+        assert_eq!(updates.finish()?.state, State::Cancelled);
+    }
+    assert_eq!(client("reader")?.refusal("DROP TABLE facts")?.code, "forbidden");
+    Ok(())
+}
+
+#[test]
+fn explain_analyze_counts_what_was_read() -> Result<()> {
+    let harness = start("--workers 2")?;
+    let report = harness.client().answer("EXPLAIN ANALYZE SELECT SUM(v) FROM facts f WHERE k % 4 = 0")?;
+    let report = Value::from(report.rows.concat()).to_string();
+    assert!(report.contains("f: 3000000 rows read") && report.contains("750000 passed"), "{report}");
+    Ok(())
+}
+
+#[test]
+fn a_merge_tree_survives_the_loss_of_any_node() -> Result<()> {
+    let harness = start("--workers 40")?;
+    let request = json!({"sql": SQL, "seed": 5, "max_step": 0.1, "until": 0.005});
+    let calm = harness.client().query(request.clone())?.finish()?;
+    let metrics = harness.client().get("/metrics")?;
+    let count = |name: &str| -> Option<f64> {
+        metrics.lines().find_map(|line| line.split_once(&format!("_{name}_total "))?.1.parse().ok())
+    };
+    assert!(count("tasks").context("no tasks")? <= 32.0 * count("rounds").context("no rounds")?);
+
+    // In turn, so that the merging nodes are among them.
+    for n in 0..40 {
+        let worker = format!("worker-{n}");
+        if n % 4 == 0 {
+            harness.cluster.kill(&worker)?
+        } else {
+            harness.cluster.pause(&worker)?
+        }
+        assert_same_estimates(&harness.client().query(request.clone())?.finish()?, &calm);
+        if n % 4 == 0 { harness.cluster.start(&worker)? } else { harness.cluster.resume(&worker)? }
+    }
+    sit_out_an_outage(&harness, 40)
+}
