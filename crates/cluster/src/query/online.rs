@@ -53,6 +53,8 @@ pub(super) struct Online<'a> {
     pairs_done: u32,
     /// Seconds for each row read, in the last round.
     cost: f64,
+    /// Bytes of replies for each pair, in the last round.
+    bulk: u64,
     priority: Priority,
 }
 
@@ -75,6 +77,7 @@ impl<'a> Online<'a> {
             read: vec![0; rows.len()],
             pairs_done: 0,
             cost: GUESSED_COST,
+            bulk: 0,
             priority: run.urgent,
             rows,
             run,
@@ -87,9 +90,6 @@ impl<'a> Online<'a> {
         let ending = self.rounds().await?;
         let counts = self.harvest.read(self.priority, |totals| Ok(totals.counts().to_vec())).await?;
         self.analysis.inputs(self.plan, &self.read, &counts);
-        if matches!(ending, Ending::Exact(_)) {
-            self.note_usable();
-        }
         Ok(ending)
     }
 
@@ -126,7 +126,7 @@ impl<'a> Online<'a> {
             let within = |bound: f64| error.is_some_and(|error| error <= bound);
             if self.run.publisher.round(self.sampling.grain, end, &self.fractions(), answer) {
                 if within(USABLE) {
-                    self.note_usable();
+                    self.run.note_usable(self.analysis);
                 }
                 if self.run.request.until.is_some_and(within) {
                     return Ok(Ending::Stopped);
@@ -171,6 +171,7 @@ impl<'a> Online<'a> {
         let job = Job::Round { sampling: self.sampling, pairs: pairs.clone() };
         let effort = self.stage(job, self.cost * share).await?;
         self.cost = effort.cpu.as_secs_f64() / (share * self.sampled_rows() as f64);
+        self.bulk = effort.bytes_moved / pairs.len() as u64;
         self.pairs_done = pairs.end;
 
         let counts = self.harvest.read(self.priority, |totals| Ok(totals.counts().to_vec())).await?;
@@ -250,11 +251,13 @@ impl<'a> Online<'a> {
         self.run.exactly(second_pass, false).await.map(Ending::Exact)
     }
 
-    /// The most pairs that one round can read and still be short.
+    /// The most pairs that one round can read and still be short, with replies that fit in memory even if
+    /// they all come at once.
     fn affordable(&self) -> u32 {
         let pair = self.cost * self.sampled_rows() as f64 / f64::from(self.sampling.pairs());
         let budget = (LONGEST_ROUND * self.threads() as u32).min(LONGEST_TASK * self.sampling.partitions);
-        (budget.as_secs_f64() / pair) as u32
+        let room = self.run.coordinator.queries.dispatcher.memory.limit() / 4;
+        (budget.as_secs_f64() / pair).min(room as f64 / self.bulk as f64) as u32
     }
 
     /// Of the whole cluster. Under a merge tree, most workers are known only from the catalog.
@@ -289,13 +292,6 @@ impl<'a> Online<'a> {
                 self.set_read(input, self.read[input] + infos.map(|info| info.rows).sum::<u64>());
             }
             self.run.publisher.progress(&self.fractions());
-        }
-    }
-
-    fn note_usable(&mut self) {
-        let elapsed = self.run.publisher.elapsed();
-        if self.analysis.usable(elapsed, self.read.iter().sum()) {
-            self.run.coordinator.queries.metrics.usable(elapsed);
         }
     }
 }

@@ -66,10 +66,21 @@ impl Run {
                 Ending::Exact(self.exactly(plan, true).await?)
             }
         };
+        if matches!(ending, Ending::Exact(_)) {
+            self.note_usable(&mut analysis);
+        }
         if !analyze {
             return Ok(ending);
         }
         Ok(Ending::Exact(lines("analysis", analysis.lines(&ending, self.publisher.elapsed()))))
+    }
+
+    /// Only the first time counts.
+    pub fn note_usable(&self, analysis: &mut Analysis) {
+        let elapsed = self.publisher.elapsed();
+        if analysis.usable(elapsed, self.publisher.latest().rows_read) {
+            self.coordinator.queries.metrics.usable(elapsed);
+        }
     }
 
     /// Runs the exact-only path. A second pass reads the inputs again, and so leaves the fractions alone.
