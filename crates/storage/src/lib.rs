@@ -10,6 +10,7 @@
 
 mod build;
 mod file;
+mod format;
 mod info;
 mod position;
 mod rows;

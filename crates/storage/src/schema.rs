@@ -12,7 +12,6 @@ use arrow::datatypes::{DataType, Decimal128Type, Field, Schema, SchemaRef, TimeU
 use ballpark_error::{Error, Result};
 
 /// Decimals of up to this many digits are stored, and computed on, as 64-bit integers.
-#[allow(dead_code)]
 pub(crate) const SHORT_DECIMAL_DIGITS: u8 = 18;
 
 /// The schema of the table that would hold rows of `schema`.

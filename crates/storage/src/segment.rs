@@ -1,58 +1,105 @@
-//! An immutable file of rows sorted by position.
-#![allow(unused_variables)]
+//! An immutable file of rows sorted by position, mapped so that the nodes of one host share its pages.
+//!
+//! Opening one reads only its footer. Every page is checked when it is read, however often that is, because
+//! the kernel may have dropped it and fetched it again from a disk that has since gone bad.
+
 use std::fs::File;
 use std::ops::{Range, RangeInclusive};
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 use bytes::Bytes;
 
-use crate::{Position, SegmentInfo};
+use crate::format::{self, Column, Footer, Runs};
+use crate::{Position, Rows, SegmentInfo};
 
-pub struct Segment;
+const BATCH_ROWS: u32 = 1 << 16;
+
+pub struct Segment {
+    file: Bytes,
+    footer: Footer,
+}
 
 impl Segment {
-    pub fn open(path: impl AsRef<std::path::Path>) -> Result<Self> {
-        todo!()
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        Self::map(&File::open(path)?)
     }
-    pub fn from_bytes(bytes: Bytes) -> Result<Self> {
-        todo!()
+
+    pub fn from_bytes(file: Bytes) -> Result<Self> {
+        Ok(Self { footer: Footer::read(&file)?, file })
     }
+
     pub(crate) fn map(file: &File) -> Result<Self> {
-        todo!()
+        // SAFETY: Ballpark never changes a segment's file once it is written. If something else does, the
+        // checksums refuse the bytes; if it shortens the file, the process ends, like any other crash.
+        let mapped = unsafe { memmap2::Mmap::map(file)? };
+        Self::from_bytes(Bytes::from_owner(mapped))
     }
+
     pub fn info(&self) -> &SegmentInfo {
-        todo!()
+        &self.footer.info
     }
+
+    /// The whole file, unchecked.
     pub fn bytes(&self) -> &Bytes {
-        todo!()
+        &self.file
     }
+
     /// Checks every byte of the file.
     pub fn verify(&self) -> Result<()> {
-        todo!()
+        let checked = Footer::read(&self.file).and_then(|_| format::verify(&self.file));
+        checked.map_err(|error| self.blame(error))
     }
+
     pub fn rows_at(&self, positions: RangeInclusive<Position>) -> Result<Range<u32>> {
-        todo!()
+        self.runs().rows_at(&self.file, positions).map_err(|error| self.blame(error))
     }
+
     pub fn position_of(&self, row: u32) -> Result<Position> {
-        todo!()
+        self.runs().position_of(&self.file, row).map_err(|error| self.blame(error))
     }
+
+    /// The keys of this segment that have far more rows than is typical, counting the rest of its load and
+    /// the loads before it. Sorted.
     pub fn hot_keys(&self) -> &[Position] {
-        todo!()
+        &self.footer.hot_keys
     }
+
+    /// The hot keys, and those with hundreds of rows, however typical that is. Sorted.
     pub fn long_keys(&self) -> &[Position] {
-        todo!()
+        &self.footer.long_keys
     }
+
+    /// The rows whose value lies far from the column's others. Sorted.
     pub fn extreme_rows(&self, column: usize) -> &[u32] {
-        todo!()
+        self.footer.columns.get(column).map_or(&[], |column| &column.extreme_rows)
     }
+
     /// Every row, in the table's own types.
-    pub fn batches(
-        self: &Arc<Self>,
-        schema: &SchemaRef,
-    ) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
-        std::iter::from_fn(|| todo!())
+    pub fn batches(self: &Arc<Self>, table: &SchemaRef) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
+        let (segment, table, end) = (self.clone(), table.clone(), self.runs().rows());
+        let columns: Vec<usize> = (0..table.fields().len()).collect();
+        (0..end).step_by(BATCH_ROWS as usize).map(move |start| {
+            let mut rows = Rows::new();
+            rows.push(&segment, start..end.min(start + BATCH_ROWS));
+            rows.batch(&table, &columns)
+        })
+    }
+
+    pub(crate) fn runs(&self) -> &Runs {
+        &self.footer.runs
+    }
+
+    pub(crate) fn column(&self, column: usize) -> Result<&Column> {
+        let missing = || self.blame(Error::bug(format!("there is no column {column}")));
+        self.footer.columns.get(column).ok_or_else(missing)
+    }
+
+    #[cold]
+    pub(crate) fn blame(&self, error: Error) -> Error {
+        error.during(format_args!("segment {}", self.info().id))
     }
 }

@@ -1,0 +1,135 @@
+//! Finding the values that a sample would most likely miss, and could not afford to.
+//!
+//! The plain standard deviation is no yardstick, because the extremes themselves inflate it. The median
+//! deviation is none either: it is so small for skewed prices that their ordinary tail looks extreme. So the
+//! scale is *winsorised*: the deviation after the farthest 1% on each side are pulled in to the rest.
+//!
+//! For prices around 1,950 with a deviation of 1,500, anything over 16,950 is listed, and a charter at 200
+//! times the cheapest price is far beyond that. For a column that is 0 in more than 99% of rows the
+//! deviation is 0, and every other value is extreme.
+//!
+//! A hot key can be most of a segment, so its rows have no say in the scale. They are dealt evenly over the
+//! slices, so if a great many of them are far out, only those that are unusual for that key are a risk.
+
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use ballpark_error::Result;
+
+use crate::Segment;
+use crate::format::Scale;
+
+const DEVIATIONS: f64 = 10.0;
+const SAMPLED_VALUES: usize = 4096;
+/// Every query that sums the column reads the whole list first, so it must stay short.
+const ROWS_PER_LISTED: usize = 1000;
+const LEAST_CAP: usize = 8;
+const GREATEST_CAP: usize = 512;
+/// A segment this many times smaller than an earlier one might be nothing but extremes.
+const DWARFED: u64 = 16;
+/// So many far rows of one hot key are in every sample.
+const EVENLY_DEALT: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Extremes {
+    pub rows: Vec<u32>,
+    pub unlisted: u64,
+    pub scale: Option<Scale>,
+}
+
+impl Extremes {
+    /// `hot` are the rows of each hot key, in order.
+    pub fn find(
+        values: &ArrayRef,
+        hot: &[Range<usize>],
+        column: usize,
+        largest_earlier: Option<&Segment>,
+    ) -> Result<Self> {
+        if !values.data_type().is_numeric() {
+            return Ok(Self::default());
+        }
+        let values = in_stored_units(values)?;
+        let cap = (values.len() / ROWS_PER_LISTED).clamp(LEAST_CAP, GREATEST_CAP);
+        let ordinary = between(hot, values.len());
+        let whole = 0..values.len();
+        let scale = winsorised_scale(&values, &ordinary)
+            .or_else(|| winsorised_scale(&values, std::slice::from_ref(&whole)));
+        let larger = largest_earlier.filter(|earlier| earlier.info().rows > DWARFED * values.len() as u64);
+        let borrowed =
+            larger.map(|earlier| earlier.column(column)).transpose()?.and_then(|found| found.scale);
+        // A column with no finite value has nothing but extremes, by any scale.
+        let judge = borrowed.or(scale).unwrap_or(Scale { centre: 0.0, deviation: 0.0 });
+
+        let is_far = |row: usize, scale: Scale| {
+            let value = values.value(row);
+            let far = (value - scale.centre).abs() > DEVIATIONS * scale.deviation || !value.is_finite();
+            far && values.is_valid(row)
+        };
+        let mut far: Vec<usize> = Vec::new();
+        for rows in ordinary {
+            far.extend(rows.filter(|&row| is_far(row, judge)));
+        }
+        for rows in hot {
+            let mut of_key: Vec<usize> = rows.clone().filter(|&row| is_far(row, judge)).collect();
+            if of_key.len() > EVENLY_DEALT
+                && let Some(own) = winsorised_scale(&values, std::slice::from_ref(rows))
+            {
+                of_key.retain(|&row| is_far(row, own));
+            }
+            far.extend(of_key);
+        }
+
+        // A tail too long to list is common enough for samples to meet it. Only its far end is worth listing.
+        let found = far.len();
+        if found > cap {
+            let distance = |row: &usize| (values.value(*row) - judge.centre).abs();
+            far.select_nth_unstable_by(cap / 2, |a, b| distance(b).total_cmp(&distance(a)));
+            far.truncate(cap / 2);
+        }
+        far.sort_unstable();
+        let rows = far.iter().map(|&row| row as u32).collect();
+        Ok(Self { rows, unlisted: (found - far.len()) as u64, scale })
+    }
+}
+
+/// The rows that lie in none of these ranges.
+fn between(ranges: &[Range<usize>], len: usize) -> Vec<Range<usize>> {
+    let starts = [0].into_iter().chain(ranges.iter().map(|range| range.end));
+    let ends = ranges.iter().map(|range| range.start).chain([len]);
+    starts.zip(ends).map(|(start, end)| start..end).collect()
+}
+
+fn in_stored_units(values: &ArrayRef) -> Result<Float64Array> {
+    Ok(match values.data_type() {
+        DataType::Decimal128(..) => values.as_primitive::<Decimal128Type>().unary(|value| {
+            // Converting 64 bits takes one instruction, and 128 a library call.
+            i64::try_from(value).map_or_else(|_| value as f64, |short| short as f64)
+        }),
+        _ => cast(values, &DataType::Float64)?.as_primitive::<Float64Type>().clone(),
+    })
+}
+
+/// `None` if a sample of these rows holds no finite value.
+fn winsorised_scale(values: &Float64Array, rows: &[Range<usize>]) -> Option<Scale> {
+    let present = |rows: &Range<usize>| rows.len() - values.slice(rows.start, rows.len()).null_count();
+    let stride = rows.iter().map(present).sum::<usize>().div_ceil(SAMPLED_VALUES).max(1);
+    let rows = rows.iter().cloned().flatten();
+    let mut sample: Vec<f64> = match values.nulls() {
+        Some(nulls) => {
+            rows.filter(|&row| nulls.is_valid(row)).step_by(stride).map(|row| values.value(row)).collect()
+        }
+        None => rows.step_by(stride).map(|row| values.value(row)).collect(),
+    };
+    sample.retain(|value| value.is_finite());
+    sample.sort_unstable_by(f64::total_cmp);
+    let last = sample.len().checked_sub(1)?;
+    let pulled_in = sample.len().div_ceil(100).min(last.saturating_sub(1) / 2);
+    // Measured from the median, so that a constant has a deviation of exactly zero.
+    let (least, median, greatest) = (sample[pulled_in], sample[last / 2], sample[last - pulled_in]);
+    let distances = sample.iter().map(|value| value.clamp(least, greatest) - median);
+    let mean = distances.clone().sum::<f64>() / sample.len() as f64;
+    let variance = distances.map(|distance| (distance - mean).powi(2)).sum::<f64>() / sample.len() as f64;
+    Some(Scale { centre: median + mean, deviation: variance.sqrt() })
+}

@@ -1,0 +1,92 @@
+//! Finding the keys with so many rows that a sample of whole keys would be at their mercy.
+//!
+//! A key is measured against the typical key, not against the table: one that is nothing to the table can
+//! be most of a small group. Its rows are counted over every band of the load and every earlier segment, so
+//! the load that tips it over is the one that names it.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::{Array, RecordBatch};
+use arrow::datatypes::DataType;
+use ballpark_error::Result;
+
+use super::Layout;
+use super::order::Band;
+use crate::{KeyRuns, Position, Rows, Segment};
+
+const HOT_TIMES_MEDIAN: u64 = 20;
+const LEAST_HOT_ROWS: u64 = 32;
+const LEAST_LONG_ROWS: u64 = 256;
+/// The median is taken over about this many keys from each segment.
+const SAMPLED_KEYS: u64 = 1024;
+
+#[derive(Default)]
+pub(super) struct FanOut {
+    pub hot: Vec<Position>,
+    pub long: Vec<Position>,
+}
+
+impl FanOut {
+    pub fn count(
+        rows: &RecordBatch,
+        bands: &[Band],
+        layout: Layout,
+        earlier: &[Arc<Segment>],
+    ) -> Result<Self> {
+        let Some(key) = layout.shard_key else { return Ok(Self::default()) };
+        let keys = bands.iter().flat_map(|band| &band.keys).filter(|key| !key.is_null);
+        let mut counts = add_up(keys.map(|key| (key.position, key.rows.into())).collect());
+
+        let window = sample_window(layout, counts.len(), earlier);
+        let mut sample: Vec<_> = counts.iter().copied().take_while(|(at, _)| window.contains(at)).collect();
+        for segment in earlier {
+            sample.extend(keys_at(segment, window.clone(), key, rows.column(key).data_type())?);
+            segment.runs().add_rows(segment.bytes(), &mut counts).map_err(|error| segment.blame(error))?;
+        }
+        let mut sample: Vec<u64> = add_up(sample).into_iter().map(|(_, rows)| rows).collect();
+        sample.sort_unstable();
+        let median = sample.get(sample.len().saturating_sub(1) / 2).copied().unwrap_or(1);
+
+        let hot = LEAST_HOT_ROWS.max(HOT_TIMES_MEDIAN * median);
+        let over = |limit| counts.iter().filter(|(_, rows)| *rows > limit).map(|(at, _)| *at).collect();
+        Ok(Self { hot: over(hot), long: over(hot.min(LEAST_LONG_ROWS)) })
+    }
+}
+
+/// Positions are hashes, so any range of them is a fair sample of keys. This one holds enough of them.
+fn sample_window(layout: Layout, new_keys: usize, earlier: &[Arc<Segment>]) -> RangeInclusive<Position> {
+    let (first, last) = layout.positions().into_inner();
+    let width = u64::from(last - first);
+    let partitions_in = |partition: Option<u32>| partition.map_or(u64::from(layout.partitions), |_| 1);
+    let runs = earlier.iter().map(|segment| {
+        u64::from(segment.runs().len()) * partitions_in(layout.partition)
+            / partitions_in(segment.info().partition)
+    });
+    let most = runs.fold(new_keys as u64, u64::max).max(SAMPLED_KEYS);
+    first..=first + (width * SAMPLED_KEYS / most) as Position
+}
+
+/// The rows of each key at these positions, NULL aside.
+fn keys_at(
+    segment: &Arc<Segment>,
+    window: RangeInclusive<Position>,
+    key: usize,
+    data_type: &DataType,
+) -> Result<Vec<(Position, u64)>> {
+    let mut rows = Rows::new();
+    rows.push(segment, segment.rows_at(window)?);
+    let KeyRuns { mut starts, firsts } = rows.key_runs(&[])?;
+    starts.push(rows.len() as u32);
+    let keys = firsts.read(key, data_type)?;
+    let counted = firsts.positions()?.into_iter().zip(starts.windows(2)).enumerate();
+    let counted = counted.filter(|(run, _)| keys.is_valid(*run));
+    Ok(counted.map(|(_, (position, rows))| (position, u64::from(rows[1] - rows[0]))).collect())
+}
+
+/// One total for each position, in order.
+fn add_up(mut counts: Vec<(Position, u64)>) -> Vec<(Position, u64)> {
+    counts.sort_by_key(|&(position, _)| position);
+    let same_position = counts.chunk_by(|a, b| a.0 == b.0);
+    same_position.map(|counts| (counts[0].0, counts.iter().map(|(_, rows)| rows).sum())).collect()
+}

@@ -1,0 +1,138 @@
+//! Rows to segments.
+//!
+//! A load's rows of one partition are cut into bands of time, so that a date predicate prunes whole
+//! files. Each band is sorted by position and becomes a segment. The number of bands follows the number of
+//! rows: a slice reads from every segment in its window, so many small ones would make it all seeks.
+
+mod extremes;
+mod fan_out;
+mod order;
+mod stats;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, RecordBatch, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{concat_batches, take};
+use ballpark_error::{Error, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::format::{Column, Encoding, Footer, Runs, Writer};
+use crate::{Position, Segment, SegmentId, SegmentInfo, normalize, positions_of_partition};
+use extremes::Extremes;
+use fan_out::FanOut;
+use order::Band;
+
+/// To be stored once for each run, the columns together may split off one more run for this many keys.
+const KEYS_PER_SPLIT: usize = 64;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Layout {
+    pub shard_key: Option<usize>,
+    pub time_column: Option<usize>,
+    /// The partition that all the rows belong to, or `None` for a small load of any positions.
+    pub partition: Option<u32>,
+    pub partitions: u32,
+}
+
+impl Layout {
+    fn positions(&self) -> RangeInclusive<Position> {
+        self.partition
+            .map_or(0..=Position::MAX, |partition| positions_of_partition(partition, self.partitions))
+    }
+}
+
+/// Builds the segments of these rows, in order of time. Rows with no key are dealt afresh within the
+/// partition. `earlier` are segments that the table has already: they show which keys have grown hot over
+/// many loads, and what an ordinary value is.
+pub fn build_segments(
+    batches: &[RecordBatch],
+    layout: Layout,
+    earlier: &[Arc<Segment>],
+) -> Result<Vec<(SegmentInfo, Bytes)>> {
+    let Some(first) = batches.iter().find(|batch| batch.num_rows() > 0) else { return Ok(Vec::new()) };
+    let rows = normalize(&concat_batches(first.schema_ref(), batches)?)?;
+    let known = |column: Option<usize>| column.is_none_or(|column| column < rows.num_columns());
+    let placed = layout.partitions.is_power_of_two() && layout.partition.unwrap_or(0) < layout.partitions;
+    if !(known(layout.shard_key)
+        && known(layout.time_column)
+        && placed
+        && rows.num_rows() <= u32::MAX as usize)
+    {
+        return Err(Error::bug(format!("{layout:?} does not fit the rows")));
+    }
+    let bands = order::cut(&rows, layout)?;
+    let fan_out = FanOut::count(&rows, &bands, layout, earlier)?;
+    let largest = earlier.iter().map(Arc::as_ref).max_by_key(|segment| segment.info().rows);
+    bands.into_iter().map(|band| build_segment(&rows, band, layout, &fan_out, largest)).collect()
+}
+
+fn build_segment(
+    rows: &RecordBatch,
+    band: Band,
+    layout: Layout,
+    fan_out: &FanOut,
+    largest_earlier: Option<&Segment>,
+) -> Result<(SegmentInfo, Bytes)> {
+    let hot_rows = band.rows_at(&fan_out.hot);
+    let (len, order) = (band.rows.len(), UInt32Array::from(band.rows));
+    let sorted =
+        rows.columns().iter().map(|values| take(values, &order, None)).collect::<Result<Vec<_>, _>>()?;
+    let (run_starts, per_run) = choose_runs(&sorted, &band.key_starts)?;
+
+    let mut writer = Writer::default();
+    let starts = UInt32Array::from_iter_values(run_starts.set_indices_u32());
+    let (mut positions, mut continued) = (Vec::with_capacity(starts.len()), Vec::new());
+    for (run, &start) in starts.values().iter().enumerate() {
+        if !band.key_starts.value(start as usize) {
+            continued.push(run as u32);
+        }
+        positions.push(band.keys[run - continued.len()].position);
+    }
+    let runs = Runs::write(&mut writer, len as u32, starts.values(), &positions, continued);
+
+    let (mut columns, mut all_stats) = (Vec::new(), Vec::new());
+    for (index, (values, per_run)) in sorted.iter().zip(per_run).enumerate() {
+        let stored = if per_run { take(values, &starts, None)? } else { values.clone() };
+        let extremes = match layout.shard_key {
+            Some(key) if key == index => Extremes::default(),
+            _ => Extremes::find(values, &hot_rows, index, largest_earlier)?,
+        };
+        all_stats.push(stats::describe(&stored, values.null_count() as u64, extremes.unlisted));
+        let encoding = Encoding::write(&mut writer, &stored);
+        columns.push(Column { encoding, per_run, extreme_rows: extremes.rows, scale: extremes.scale });
+    }
+
+    let id = SegmentId::random();
+    let info =
+        SegmentInfo { id, partition: layout.partition, rows: len as u64, bytes: 0, columns: all_stats };
+    let here =
+        |keys: &[Position]| keys.iter().copied().filter(|key| positions.binary_search(key).is_ok()).collect();
+    let footer = Footer { info, runs, columns, hot_keys: here(&fan_out.hot), long_keys: here(&fan_out.long) };
+    let file = footer.write(writer)?;
+    Ok((SegmentInfo { bytes: file.len() as u64, ..footer.info }, file))
+}
+
+/// The rows that start a run, and for each column whether it is constant within every run.
+fn choose_runs(sorted: &[ArrayRef], key_starts: &BooleanBuffer) -> Result<(BooleanBuffer, Vec<bool>)> {
+    let (rows, keys) = (key_starts.len(), key_starts.count_set_bits());
+    let mut starts = key_starts.clone();
+    let mut per_run = vec![false; sorted.len()];
+    // With shorter runs than this, finding a row's run costs more than it saves.
+    if rows >= 2 * keys {
+        for (values, per_run) in sorted.iter().zip(&mut per_run) {
+            let changes = distinct(&values.slice(1, rows - 1), &values.slice(0, rows - 1))?;
+            let mut split = BooleanBufferBuilder::new(rows);
+            split.append(true);
+            split.append_buffer(changes.values());
+            let split = &split.finish() | &starts;
+            if split.count_set_bits() <= keys + keys / KEYS_PER_SPLIT {
+                (starts, *per_run) = (split, true);
+            }
+        }
+    }
+    Ok((starts, per_run))
+}

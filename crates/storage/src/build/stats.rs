@@ -1,0 +1,47 @@
+//! What the planner is told about a column.
+
+use arrow::array::{Array, AsArray, Int64Array};
+use arrow::compute::{max, min};
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
+
+use crate::ColumnStats;
+use crate::format::stored_integers;
+use crate::position::hash_values;
+
+/// `values` holds every value of the column, but perhaps not as often as the column does.
+pub(super) fn describe(values: &dyn Array, nulls: u64, unlisted_extremes: u64) -> ColumnStats {
+    let integers = stored_integers(values).map(|all| Int64Array::new(all.into(), values.nulls().cloned()));
+    let float_range = match values.data_type() {
+        DataType::Float32 => {
+            let floats = values.as_primitive::<Float32Type>();
+            min(floats).map(f64::from).zip(max(floats).map(f64::from))
+        }
+        DataType::Float64 => {
+            let floats = values.as_primitive::<Float64Type>();
+            min(floats).zip(max(floats))
+        }
+        _ => None,
+    };
+    ColumnStats {
+        nulls,
+        range: integers.and_then(|integers| min(&integers).zip(max(&integers))),
+        float_range: float_range.filter(|(least, greatest)| !least.is_nan() && !greatest.is_nan()),
+        distinct: count_distinct(values),
+        unlisted_extremes,
+    }
+}
+
+/// Linear counting: `d` distinct values leave a share `exp(-d / bits)` of a bitmap unset.
+fn count_distinct(values: &dyn Array) -> u64 {
+    let bits = (2 * values.len()).next_power_of_two().max(4096);
+    let mut bitmap = vec![0u64; bits / 64];
+    let mut set = |hash: u64| bitmap[(hash as usize & (bits - 1)) / 64] |= 1 << (hash % 64);
+    let hashes = hash_values(values);
+    match values.nulls() {
+        Some(nulls) => nulls.valid_indices().for_each(|row| set(hashes[row])),
+        None => hashes.into_iter().for_each(set),
+    }
+    let unset: u32 = bitmap.iter().map(|word| word.count_zeros()).sum();
+    let estimate = bits as f64 * (bits as f64 / f64::from(unset)).ln();
+    (estimate.round() as u64).min((values.len() - values.null_count()) as u64)
+}

@@ -1,0 +1,161 @@
+//! How each stored type becomes streams.
+
+use std::sync::OnceLock;
+
+use arrow::array::{Array, AsArray, StringViewArray};
+use arrow::datatypes::*;
+use ballpark_error::{Error, Result};
+use hashbrown::HashMap;
+use serde::{Deserialize, Serialize};
+
+use super::numbers::Numbers;
+use super::text::{Dictionary, Text};
+use super::{Decoded, Selection, Strings, Writer};
+use crate::schema::SHORT_DECIMAL_DIGITS;
+
+/// A dictionary stays in memory while its segment is open.
+const MAX_DICTIONARY_BYTES: usize = 512 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Column {
+    pub encoding: Encoding,
+    /// Whether there is a value for each run, or one for each row.
+    pub per_run: bool,
+    pub extreme_rows: Vec<u32>,
+    /// Kept so that a later load, too small to have a scale of its own, can be judged by this one.
+    pub scale: Option<Scale>,
+}
+
+/// Where a column's ordinary values lie, in stored units.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Scale {
+    pub centre: f64,
+    pub deviation: f64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Encoding {
+    /// Any type of at most 64 bits. A float is stored as its bits.
+    Narrow(Numbers),
+    /// A long decimal is `high · 2^64 + low`. Both are signed, so small values of either sign have no `high`.
+    Wide {
+        low: Numbers,
+        high: Numbers,
+    },
+    Coded {
+        codes: Numbers,
+        entries: Text,
+        #[serde(skip)]
+        dictionary: OnceLock<Dictionary>,
+    },
+    Text(Text),
+}
+
+impl Encoding {
+    pub fn write(writer: &mut Writer, values: &dyn Array) -> Self {
+        let mut stream = |numbers: Vec<i64>| Numbers::write(writer, &numbers, values.nulls());
+        if let Some(integers) = stored_integers(values) {
+            return Self::Narrow(stream(integers));
+        }
+        match values.data_type() {
+            DataType::Boolean => {
+                Self::Narrow(stream(values.as_boolean().values().iter().map(i64::from).collect()))
+            }
+            DataType::Float32 => Self::Narrow(stream(each::<Float32Type>(values, |v| v.to_bits().into()))),
+            DataType::Float64 => Self::Narrow(stream(each::<Float64Type>(values, |v| v.to_bits() as i64))),
+            DataType::Decimal128(..) => Self::Wide {
+                low: stream(each::<Decimal128Type>(values, |v| v as i64)),
+                high: stream(each::<Decimal128Type>(values, |v| {
+                    (v.wrapping_sub((v as i64).into()) >> 64) as i64
+                })),
+            },
+            _ => match code(values.as_string_view()) {
+                Some((codes, entries)) => Self::Coded {
+                    codes: stream(codes),
+                    entries: Text::write(writer, &entries),
+                    dictionary: OnceLock::new(),
+                },
+                None => Self::Text(Text::write(writer, values.as_string_view())),
+            },
+        }
+    }
+
+    pub fn read_narrow<T>(
+        &self,
+        file: &[u8],
+        at: &Selection,
+        out: &mut Decoded<T>,
+        convert: impl Fn(i64) -> T,
+    ) -> Result<()> {
+        let Self::Narrow(numbers) = self else { return Err(wrong_type()) };
+        numbers.read(file, at, out, convert)
+    }
+
+    pub fn read_wide(&self, file: &[u8], at: &Selection, out: &mut Decoded<i128>) -> Result<()> {
+        let Self::Wide { low, high } = self else { return Err(wrong_type()) };
+        let (start, mut highs) = (out.values.len(), Decoded::with_capacity(at.len()));
+        low.read(file, at, out, i128::from)?;
+        high.read(file, at, &mut highs, |high| high)?;
+        for (value, high) in out.values[start..].iter_mut().zip(highs.values) {
+            *value = value.wrapping_add(i128::from(high) << 64);
+        }
+        Ok(())
+    }
+
+    pub fn read_strings(&self, file: &[u8], at: &Selection, out: &mut Strings) -> Result<()> {
+        match self {
+            Self::Text(text) => text.read(file, at, out),
+            Self::Coded { codes, entries, dictionary } => {
+                let dictionary = match dictionary.get() {
+                    Some(decoded) => decoded,
+                    None => entries.read_dictionary(file).map(|read| dictionary.get_or_init(|| read))?,
+                };
+                dictionary.read(file, codes, at, out)
+            }
+            _ => Err(wrong_type()),
+        }
+    }
+}
+
+/// The integer in each slot of an integer, date, timestamp or short decimal column.
+pub(crate) fn stored_integers(values: &dyn Array) -> Option<Vec<i64>> {
+    Some(match values.data_type() {
+        DataType::Int8 => each::<Int8Type>(values, i64::from),
+        DataType::Int16 => each::<Int16Type>(values, i64::from),
+        DataType::Int32 => each::<Int32Type>(values, i64::from),
+        DataType::Int64 => each::<Int64Type>(values, i64::from),
+        DataType::Date32 => each::<Date32Type>(values, i64::from),
+        DataType::Timestamp(..) => each::<TimestampMicrosecondType>(values, i64::from),
+        DataType::Decimal128(..=SHORT_DECIMAL_DIGITS, _) => {
+            each::<Decimal128Type>(values, |value| value as i64)
+        }
+        _ => return None,
+    })
+}
+
+fn each<T: ArrowPrimitiveType>(values: &dyn Array, convert: impl Fn(T::Native) -> i64) -> Vec<i64> {
+    values.as_primitive::<T>().values().iter().map(|&value| convert(value)).collect()
+}
+
+/// A code for each value and the string of each code, unless the strings are too many to be worth it.
+fn code(values: &StringViewArray) -> Option<(Vec<i64>, StringViewArray)> {
+    let mut known: HashMap<&str, i64, foldhash::fast::RandomState> = HashMap::default();
+    let (mut codes, mut entries, mut bytes) = (Vec::with_capacity(values.len()), Vec::new(), 0);
+    for value in values {
+        codes.push(value.map_or(0, |value| {
+            *known.entry(value).or_insert_with(|| {
+                entries.push(value);
+                bytes += size_of::<u128>() + value.len();
+                entries.len() as i64 - 1
+            })
+        }));
+        if bytes > MAX_DICTIONARY_BYTES || entries.len() > values.len() / 2 {
+            return None;
+        }
+    }
+    Some((codes, StringViewArray::from_iter_values(entries)))
+}
+
+fn wrong_type() -> Error {
+    Error::bug("a column was read as a type that it does not have")
+}

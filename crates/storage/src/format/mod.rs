@@ -1,0 +1,113 @@
+//! The bytes of a segment.
+//!
+//! A sample reads a few thousand rows from the middle of a file, and sometimes only a dozen. So values lie
+//! in small pages that are found by arithmetic, checked one by one, and unpacked straight from the mapped
+//! file. There is no general-purpose compression and nothing to parse on the way.
+//!
+//! ```text
+//! the pages of each stream | footer | footer length | footer CRC | file CRC | version | "BALLPARK"
+//! ```
+//!
+//! The footer is postcard; the four numbers after it are little-endian u32. No byte is trusted: whatever a
+//! file holds, reading it gives values or the transient error `corrupt`.
+
+mod column;
+mod numbers;
+mod pages;
+mod runs;
+mod selection;
+mod text;
+
+use ballpark_error::{Error, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use column::{Column, Encoding, Scale, stored_integers};
+pub(crate) use numbers::Decoded;
+pub(crate) use pages::Writer;
+pub(crate) use runs::Runs;
+pub(crate) use selection::Selection;
+pub(crate) use text::Strings;
+
+use crate::{Position, SegmentInfo};
+
+const MAGIC: [u8; 8] = *b"BALLPARK";
+const VERSION: u32 = 1;
+const TRAILER_BYTES: usize = 24;
+
+/// Bounds the memory that building or compacting one segment takes, and the cost of copying it.
+pub(crate) const MAX_ROWS: usize = 2 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Footer {
+    /// Its `bytes` is filled in on reading.
+    pub info: SegmentInfo,
+    pub runs: Runs,
+    pub columns: Vec<Column>,
+    pub hot_keys: Vec<Position>,
+    pub long_keys: Vec<Position>,
+}
+
+impl Footer {
+    /// Completes the file.
+    pub fn write(&self, writer: Writer) -> Result<Bytes> {
+        let footer = postcard::to_stdvec(self).map_err(Error::bug)?;
+        let mut file = writer.into_bytes()?;
+        file.extend(&footer);
+        file.extend((footer.len() as u32).to_le_bytes());
+        file.extend(crc32fast::hash(&footer).to_le_bytes());
+        file.extend(crc32fast::hash(&file).to_le_bytes());
+        file.extend(VERSION.to_le_bytes());
+        file.extend(MAGIC);
+        Ok(file.into())
+    }
+
+    pub fn read(file: &[u8]) -> Result<Self> {
+        let (body, [length, checksum, _, version]) = split_trailer(file)?;
+        // Transient, because a damaged version looks the same, and another copy may be sound.
+        if version != VERSION {
+            return Err(corrupt(&format!(
+                "it claims format version {version}, and this Ballpark reads only version {VERSION}"
+            )));
+        }
+        let footer = body.len().checked_sub(length as usize).map(|start| &body[start..]);
+        let footer = footer.filter(|footer| crc32fast::hash(footer) == checksum);
+        let footer = footer.ok_or_else(|| corrupt("its footer fails its checksum"))?;
+        let footer = postcard::from_bytes::<Self>(footer).ok().filter(Self::is_consistent);
+        let mut footer = footer.ok_or_else(|| corrupt("its footer is malformed"))?;
+        footer.info.bytes = file.len() as u64;
+        Ok(footer)
+    }
+
+    fn is_consistent(&self) -> bool {
+        let rows = self.info.rows;
+        let in_order = |listed: &[u32]| {
+            listed.is_sorted_by(|a, b| a < b) && listed.last().is_none_or(|&row| u64::from(row) < rows)
+        };
+        rows <= MAX_ROWS as u64
+            && rows == u64::from(self.runs.rows())
+            && self.columns.len() == self.info.columns.len()
+            && self.columns.iter().all(|column| in_order(&column.extreme_rows))
+    }
+}
+
+/// Checks the bytes that [`Footer::read`] does not.
+pub(crate) fn verify(file: &[u8]) -> Result<()> {
+    let (body, [_, _, checksum, _]) = split_trailer(file)?;
+    if crc32fast::hash(&file[..body.len() + 8]) != checksum {
+        return Err(corrupt("the file fails its checksum"));
+    }
+    Ok(())
+}
+
+fn split_trailer(file: &[u8]) -> Result<(&[u8], [u32; 4])> {
+    let split = file.split_last_chunk::<TRAILER_BYTES>().filter(|(_, trailer)| trailer.ends_with(&MAGIC));
+    let (body, trailer) = split.ok_or_else(|| corrupt("the file is cut short, or is no segment"))?;
+    let (numbers, _) = trailer.as_chunks();
+    Ok((body, std::array::from_fn(|index| u32::from_le_bytes(numbers[index]))))
+}
+
+#[cold]
+fn corrupt(what: &str) -> Error {
+    Error::transient("corrupt", format!("this copy cannot be read: {what}"))
+}

@@ -1,0 +1,294 @@
+//! A stream of nullable 64-bit integers. Every column is made of these.
+//!
+//! A page stores each value as its distance from the page's least, in as few bits as the farthest needs.
+//! Distances are first divided by the stream's *step*, their greatest common divisor, which is what makes
+//! timestamps in whole seconds or prices in whole dollars small.
+//!
+//! ```text
+//! least: i64 | bits: u8 | has NULLs: u8 | validity, if so | low 32 bits, packed | high bits, packed
+//! ```
+
+use std::ops::Range;
+
+use arrow::array::BooleanBufferBuilder;
+use arrow::buffer::NullBuffer;
+use arrow::util::bit_util::get_bit;
+use ballpark_error::Result;
+use bitpacking::{BitPacker, BitPacker8x};
+use serde::{Deserialize, Serialize};
+
+use super::pages::{Pages, Writer};
+use super::{Selection, corrupt};
+
+pub(super) const PAGE_VALUES: usize = 256;
+const BLOCK_VALUES: usize = BitPacker8x::BLOCK_LEN;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Numbers {
+    pages: Pages,
+    len: u32,
+    step: u64,
+}
+
+impl Numbers {
+    pub fn write(writer: &mut Writer, values: &[i64], nulls: Option<&NullBuffer>) -> Self {
+        let step = match nulls {
+            Some(nulls) => common_step(nulls.valid_indices().map(|index| values[index])),
+            None => common_step(values.iter().copied()),
+        };
+        let pages = writer.pages(values.len().div_ceil(PAGE_VALUES), |page, file| {
+            let (start, len) = (page * PAGE_VALUES, PAGE_VALUES.min(values.len() - page * PAGE_VALUES));
+            let nulls = nulls.map(|nulls| nulls.slice(start, len)).filter(|nulls| nulls.null_count() > 0);
+            write_page(file, &values[start..start + len], nulls, step);
+        });
+        Self { pages, len: values.len() as u32, step }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    pub(super) fn cursor<'a>(&'a self, file: &'a [u8]) -> Cursor<'a> {
+        let (low, high) = ([0; PAGE_VALUES], None);
+        Cursor { numbers: self, file, page: usize::MAX, least: 0, validity: None, low, high }
+    }
+
+    pub fn read<T>(
+        &self,
+        file: &[u8],
+        at: &Selection,
+        out: &mut Decoded<T>,
+        convert: impl Fn(i64) -> T,
+    ) -> Result<()> {
+        match at {
+            Selection::Range(range) => self.cursor(file).read_range(range.clone(), out, convert),
+            Selection::List(list) => self.cursor(file).read_list(list, out, convert),
+        }
+    }
+}
+
+/// Values read so far. A NULL holds an arbitrary value.
+pub(crate) struct Decoded<T> {
+    pub values: Vec<T>,
+    /// Covers the values up to the last page that had a NULL. The rest are valid.
+    validity: BooleanBufferBuilder,
+}
+
+impl<T> Decoded<T> {
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self { values: Vec::with_capacity(capacity), validity: BooleanBufferBuilder::new(0) }
+    }
+
+    pub fn finish(mut self) -> (Vec<T>, Option<NullBuffer>) {
+        let nulls = (!self.validity.is_empty()).then(|| NullBuffer::new(self.validity().finish()));
+        (self.values, nulls.filter(|nulls| nulls.null_count() > 0))
+    }
+
+    pub(super) fn push(&mut self, value: T, valid: bool) {
+        if !valid {
+            self.validity().append(false);
+        }
+        self.values.push(value);
+    }
+
+    fn validity(&mut self) -> &mut BooleanBufferBuilder {
+        self.validity.append_n(self.values.len() - self.validity.len(), true);
+        &mut self.validity
+    }
+}
+
+/// Reads a stream, and keeps the last page unpacked.
+pub(super) struct Cursor<'a> {
+    numbers: &'a Numbers,
+    file: &'a [u8],
+    page: usize,
+    least: i64,
+    validity: Option<&'a [u8]>,
+    low: [u32; PAGE_VALUES],
+    high: Option<Box<[u32; PAGE_VALUES]>>,
+}
+
+impl Cursor<'_> {
+    #[inline]
+    pub fn get(&mut self, index: u32) -> Result<i64> {
+        self.turn_to(index)?;
+        Ok(self.value(index as usize % PAGE_VALUES))
+    }
+
+    /// Of an index on the page that was read last.
+    pub fn is_valid(&self, index: u32) -> bool {
+        self.validity.is_none_or(|validity| get_bit(validity, index as usize % PAGE_VALUES))
+    }
+
+    /// In a sorted stream of 32-bit numbers, how many of this page's values are less than `value`.
+    pub fn count_below(&mut self, page: usize, value: i64) -> Result<u32> {
+        let start = page * PAGE_VALUES;
+        self.turn_to(start as u32)?;
+        let low = &self.low[..PAGE_VALUES.min(self.numbers.len as usize - start)];
+        Ok(low.partition_point(|&distance| self.at_distance(distance.into()) < value) as u32)
+    }
+
+    pub fn read_range<T>(
+        &mut self,
+        Range { mut start, end }: Range<u32>,
+        out: &mut Decoded<T>,
+        convert: impl Fn(i64) -> T,
+    ) -> Result<()> {
+        while start < end {
+            self.turn_to(start)?;
+            let first = start as usize % PAGE_VALUES;
+            let slots = first..PAGE_VALUES.min(first + (end - start) as usize);
+            start += slots.len() as u32;
+            if let Some(validity) = self.validity {
+                out.validity().append_packed_range(slots.clone(), validity);
+            }
+            if let Some(least) = self.plain_least() {
+                out.values.extend(self.low[slots].iter().map(|&low| convert(least.wrapping_add(low.into()))));
+            } else {
+                out.values.extend(slots.map(|slot| convert(self.value(slot))));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_list<T>(
+        &mut self,
+        mut list: &[u32],
+        out: &mut Decoded<T>,
+        convert: impl Fn(i64) -> T,
+    ) -> Result<()> {
+        while let Some(&first) = list.first() {
+            self.turn_to(first)?;
+            let here = count_on_page(list, self.page);
+            let slots = list[..here].iter().map(|&index| index as usize % PAGE_VALUES);
+            list = &list[here..];
+            if let Some(validity) = self.validity {
+                let builder = out.validity();
+                slots.clone().for_each(|slot| builder.append(get_bit(validity, slot)));
+            }
+            if let Some(least) = self.plain_least() {
+                out.values.extend(slots.map(|slot| convert(least.wrapping_add(self.low[slot].into()))));
+            } else {
+                out.values.extend(slots.map(|slot| convert(self.value(slot))));
+            }
+        }
+        Ok(())
+    }
+
+    /// Most pages need only an addition, which vectorises.
+    fn plain_least(&self) -> Option<i64> {
+        (self.numbers.step == 1 && self.high.is_none()).then_some(self.least)
+    }
+
+    #[inline]
+    fn value(&self, slot: usize) -> i64 {
+        let high = self.high.as_ref().map_or(0, |high| high[slot]);
+        self.at_distance(u64::from(high) << 32 | u64::from(self.low[slot]))
+    }
+
+    #[inline]
+    fn at_distance(&self, steps: u64) -> i64 {
+        self.least.wrapping_add_unsigned(steps.wrapping_mul(self.numbers.step))
+    }
+
+    #[inline]
+    fn turn_to(&mut self, index: u32) -> Result<()> {
+        if index >= self.numbers.len {
+            return Err(corrupt("a stream ends too soon"));
+        }
+        let page = index as usize / PAGE_VALUES;
+        if page == self.page { Ok(()) } else { self.unpack(page) }
+    }
+
+    fn unpack(&mut self, page: usize) -> Result<()> {
+        let malformed = || corrupt("a page is malformed");
+        let content = self.numbers.pages.read(self.file, page)?;
+        let (&[least @ .., bits, has_nulls], rest) =
+            content.split_first_chunk::<10>().ok_or_else(malformed)?;
+        let validity_bytes = usize::from(has_nulls != 0) * PAGE_VALUES / 8;
+        if bits > 64 || rest.len() != validity_bytes + usize::from(bits) * PAGE_VALUES / 8 {
+            return Err(malformed());
+        }
+        let (validity, packed) = rest.split_at(validity_bytes);
+        let packed = unpack_plane(packed, bits.min(32), &mut self.low);
+        if bits > 32 {
+            unpack_plane(packed, bits - 32, self.high.get_or_insert_with(|| Box::new([0; PAGE_VALUES])));
+        } else {
+            self.high = None;
+        }
+        self.validity = (has_nulls != 0).then_some(validity);
+        self.least = i64::from_le_bytes(least);
+        self.page = page;
+        Ok(())
+    }
+}
+
+/// How many of the first indexes of `list` lie on `page`. Looking ahead by eights keeps it cheap whether
+/// they are two or two thousand.
+fn count_on_page(list: &[u32], page: usize) -> usize {
+    let on_page = |index: &&u32| **index as usize / PAGE_VALUES == page;
+    let whole = 8 * list.as_chunks::<8>().0.iter().map(|eight| &eight[7]).take_while(on_page).count();
+    whole + list[whole..].iter().take(8).filter(on_page).count()
+}
+
+fn common_step(mut values: impl Iterator<Item = i64>) -> u64 {
+    let first = values.next().unwrap_or(0);
+    let mut step = 0;
+    for value in values {
+        let mut rest = value.abs_diff(first);
+        while step != 0 {
+            (rest, step) = (step, rest % step);
+        }
+        step = rest;
+        if step == 1 {
+            break;
+        }
+    }
+    step.max(1)
+}
+
+fn write_page(file: &mut Vec<u8>, values: &[i64], nulls: Option<NullBuffer>, step: u64) {
+    // NULLs and the padding of the last page repeat a real value, so that they cost no bits.
+    let filler = nulls.as_ref().map_or(Some(0), |nulls| nulls.valid_indices().next());
+    let mut page = [filler.map_or(0, |index| values[index]); PAGE_VALUES];
+    let mut validity = [0; PAGE_VALUES / 8];
+    match &nulls {
+        None => page[..values.len()].copy_from_slice(values),
+        Some(nulls) => nulls.valid_indices().for_each(|index| {
+            page[index] = values[index];
+            validity[index / 8] |= 1 << (index % 8);
+        }),
+    }
+    let least = page.iter().copied().fold(i64::MAX, i64::min);
+    let mut distances = page.map(|value| value.wrapping_sub(least) as u64);
+    if step > 1 {
+        distances.iter_mut().for_each(|distance| *distance /= step);
+    }
+    let bits = 64 - distances.iter().fold(0, |all, distance| all | distance).leading_zeros() as u8;
+
+    file.extend(least.to_le_bytes());
+    file.extend([bits, nulls.is_some().into()]);
+    if nulls.is_some() {
+        file.extend(validity);
+    }
+    pack_plane(file, bits.min(32), &distances.map(|distance| distance as u32));
+    if bits > 32 {
+        pack_plane(file, bits - 32, &distances.map(|distance| (distance >> 32) as u32));
+    }
+}
+
+fn pack_plane(file: &mut Vec<u8>, bits: u8, plane: &[u32; PAGE_VALUES]) {
+    for block in plane.chunks(BLOCK_VALUES) {
+        let start = file.len();
+        file.resize(start + BitPacker8x::compressed_block_size(bits), 0);
+        BitPacker8x::new().compress(block, &mut file[start..], bits);
+    }
+}
+
+/// Returns what follows the plane.
+fn unpack_plane<'a>(mut packed: &'a [u8], bits: u8, plane: &mut [u32; PAGE_VALUES]) -> &'a [u8] {
+    for block in plane.chunks_mut(BLOCK_VALUES) {
+        packed = &packed[BitPacker8x::new().decompress(packed, block, bits)..];
+    }
+    packed
+}

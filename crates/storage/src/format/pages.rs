@@ -1,0 +1,70 @@
+//! Numbered pages of bytes, each checked whenever it is read.
+//!
+//! ```text
+//! page 0, CRC | page 1, CRC | .. | directory: where each page starts, and where the last one ends
+//! ```
+//!
+//! The directory stays in the file, so an open segment costs next to no memory. It needs no checksum of
+//! its own: each CRC starts from the page's number and a random seed, so a damaged directory that points
+//! at some other sound page is caught as well.
+
+use ballpark_error::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use super::corrupt;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pages {
+    directory: u32,
+    seed: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Writer {
+    file: Vec<u8>,
+}
+
+impl Writer {
+    /// Appends `count` pages. `fill` appends the content of each.
+    pub(super) fn pages(&mut self, count: usize, mut fill: impl FnMut(usize, &mut Vec<u8>)) -> Pages {
+        let seed = rand::random();
+        let mut offsets = vec![self.file.len() as u32];
+        for page in 0..count {
+            let start = self.file.len();
+            fill(page, &mut self.file);
+            self.file.extend(checksum(seed, page, &self.file[start..]));
+            offsets.push(self.file.len() as u32);
+        }
+        let directory = self.file.len() as u32;
+        self.file.extend(offsets.into_iter().flat_map(u32::to_le_bytes));
+        Pages { directory, seed }
+    }
+
+    pub(super) fn into_bytes(self) -> Result<Vec<u8>> {
+        // Arrow's string views address at most 2 GiB.
+        if self.file.len() > i32::MAX as usize {
+            return Err(Error::user("too_large", "these rows are too wide to store; shorten their text"));
+        }
+        Ok(self.file)
+    }
+}
+
+impl Pages {
+    pub fn read<'a>(&self, file: &'a [u8], page: usize) -> Result<&'a [u8]> {
+        let offset = |entry: usize| {
+            let bytes = file.get(self.directory as usize + 4 * entry..)?.first_chunk()?;
+            Some(u32::from_le_bytes(*bytes) as usize)
+        };
+        let checked = || {
+            let (content, stated) = file.get(offset(page)?..offset(page + 1)?)?.split_last_chunk()?;
+            (checksum(self.seed, page, content) == *stated).then_some(content)
+        };
+        checked().ok_or_else(|| corrupt("a page fails its checksum"))
+    }
+}
+
+fn checksum(seed: u32, page: usize, content: &[u8]) -> [u8; 4] {
+    let mut crc = crc32fast::Hasher::new_with_initial(seed.wrapping_add(page as u32));
+    crc.update(content);
+    crc.finalize().to_le_bytes()
+}

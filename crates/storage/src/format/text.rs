@@ -1,0 +1,119 @@
+//! Strings: a stream of lengths, and beside each of its pages, a page of those strings' bytes.
+
+use std::ops::Range;
+
+use arrow::array::{Array, StringViewArray, make_view};
+use arrow::buffer::Buffer;
+use ballpark_error::Result;
+use serde::{Deserialize, Serialize};
+
+use super::numbers::{Numbers, PAGE_VALUES};
+use super::pages::{Pages, Writer};
+use super::{Decoded, MAX_ROWS, Selection, corrupt};
+
+/// A view holds a string this long within itself. Longer ones lie in a numbered buffer.
+const INLINE_BYTES: u32 = 12;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Text {
+    lengths: Numbers,
+    bytes: Pages,
+}
+
+impl Text {
+    pub fn write(writer: &mut Writer, values: &StringViewArray) -> Self {
+        let lengths: Vec<i64> = values.lengths().map(i64::from).collect();
+        let lengths = Numbers::write(writer, &lengths, values.nulls());
+        let mut strings = values.iter();
+        let bytes = writer.pages(values.len().div_ceil(PAGE_VALUES), |_, file| {
+            strings.by_ref().take(PAGE_VALUES).flatten().for_each(|string| file.extend(string.as_bytes()));
+        });
+        Self { lengths, bytes }
+    }
+
+    pub fn read(&self, file: &[u8], at: &Selection, out: &mut Strings) -> Result<()> {
+        let mut lengths = self.lengths.cursor(file);
+        let mut long_strings: Vec<u8> = Vec::new();
+        let (mut page, mut bytes) = (usize::MAX, &[][..]);
+        // The string that the cursor has reached, where it lies in its page, and its view.
+        let (mut next, mut place, mut view): (u32, Range<usize>, u128) = (0, 0..0, 0);
+        for index in (0..at.len()).map(|offset| at.get(offset)) {
+            if index as usize / PAGE_VALUES != page {
+                page = index as usize / PAGE_VALUES;
+                (bytes, next, place) = (self.bytes.read(file, page)?, (page * PAGE_VALUES) as u32, 0..0);
+            }
+            if next <= index {
+                for passed in next..=index {
+                    let length = lengths.get(passed)? as u32 * u32::from(lengths.is_valid(passed));
+                    place = place.end..place.end + length as usize;
+                }
+                let string = bytes.get(place.clone()).filter(|string| str::from_utf8(string).is_ok());
+                let string = string.ok_or_else(|| corrupt("a string is malformed"))?;
+                view = make_view(string, out.buffers.len() as u32, long_strings.len() as u32);
+                if string.len() > INLINE_BYTES as usize {
+                    long_strings.extend(string);
+                }
+                next = index + 1;
+            }
+            out.views.push(view, lengths.is_valid(index));
+        }
+        if long_strings.len() > i32::MAX as usize {
+            return Err(corrupt("its strings are too long"));
+        }
+        if !long_strings.is_empty() {
+            out.buffers.push(Buffer::from_vec(long_strings));
+        }
+        Ok(())
+    }
+
+    pub fn read_dictionary(&self, file: &[u8]) -> Result<Dictionary> {
+        let mut entries = Strings::with_capacity(0);
+        self.read(file, &Selection::Range(0..self.lengths.len().min(MAX_ROWS as u32)), &mut entries)?;
+        Ok(Dictionary { views: entries.views.values, long_strings: entries.buffers.pop() })
+    }
+}
+
+/// The distinct strings of a column, decoded once and then shared by every array that is read from it.
+pub(crate) struct Dictionary {
+    views: Vec<u128>,
+    long_strings: Option<Buffer>,
+}
+
+impl Dictionary {
+    pub fn read(&self, file: &[u8], codes: &Numbers, at: &Selection, out: &mut Strings) -> Result<()> {
+        // Only a NULL has a code with no entry.
+        let view_of = |code: i64| self.views.get(code as usize).copied().unwrap_or(0);
+        let Some(long_strings) = &self.long_strings else {
+            return codes.read(file, at, &mut out.views, view_of);
+        };
+        let known = out.buffers.iter().rposition(|buffer| buffer.ptr_eq(long_strings));
+        let buffer = known.unwrap_or_else(|| {
+            out.buffers.push(long_strings.clone());
+            out.buffers.len() - 1
+        });
+        codes.read(file, at, &mut out.views, |code| match view_of(code) {
+            view if view as u32 > INLINE_BYTES => view | (buffer as u128) << 64,
+            view => view,
+        })
+    }
+}
+
+/// Strings read so far, as Arrow's views.
+pub(crate) struct Strings {
+    views: Decoded<u128>,
+    buffers: Vec<Buffer>,
+}
+
+impl Strings {
+    pub fn with_capacity(capacity: usize) -> Self {
+        Self { views: Decoded::with_capacity(capacity), buffers: Vec::new() }
+    }
+
+    /// Must not follow a failed read.
+    pub fn finish(self) -> StringViewArray {
+        let (views, nulls) = self.views.finish();
+        // SAFETY: every view is empty, or was made by `Text::read` from checked UTF-8, and names the buffer
+        // that holds it. Checking each row again would cost several times as much as decoding it.
+        unsafe { StringViewArray::new_unchecked(views.into(), self.buffers, nulls) }
+    }
+}

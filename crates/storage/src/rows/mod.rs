@@ -1,0 +1,209 @@
+//! Some rows of some segments of one table: what a query narrows down before it decodes anything else.
+//!
+//! A slice is a long range in each of a partition's segments, and some hundreds of short ones, its share
+//! of the hot keys. Filters turn ranges into lists of rows. Only [`Rows::read`] makes Arrow arrays, one
+//! column at a time and only of the rows that are left.
+
+mod piece;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch, RecordBatchOptions};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::*;
+use ballpark_error::{Error, Result};
+
+use crate::format::{Decoded, Encoding, Selection, Strings};
+use crate::schema::SHORT_DECIMAL_DIGITS;
+use crate::{Position, Segment};
+use piece::Piece;
+
+#[derive(Clone, Default)]
+pub struct Rows {
+    pieces: Vec<Piece>,
+    len: usize,
+}
+
+/// Rows cut into runs, so that what is the same throughout a run is read and joined once.
+pub struct KeyRuns {
+    /// The index of each run's first row.
+    pub starts: Vec<u32>,
+    /// Those first rows. Reading from them gives one value for each run.
+    pub firsts: Rows,
+}
+
+impl Rows {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    pub fn push(&mut self, segment: &Arc<Segment>, rows: Range<u32>) {
+        assert!(u64::from(rows.end) <= segment.info().rows, "rows {rows:?} are not in the segment");
+        self.push_piece(Piece { segment: segment.clone(), rows: Selection::Range(rows), runs: None });
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// One column, which the table has as `data_type`. Decimals of up to 18 digits come back as Decimal64.
+    pub fn read(&self, column: usize, data_type: &DataType) -> Result<ArrayRef> {
+        use DataType::*;
+        match *data_type {
+            Int8 => self.read_narrow::<Int8Type>(column, Int8, |value| value as i8),
+            Int16 => self.read_narrow::<Int16Type>(column, Int16, |value| value as i16),
+            Int32 => self.read_narrow::<Int32Type>(column, Int32, |value| value as i32),
+            Int64 => self.read_narrow::<Int64Type>(column, Int64, |value| value),
+            Date32 => self.read_narrow::<Date32Type>(column, Date32, |value| value as i32),
+            Timestamp(TimeUnit::Microsecond, _) => {
+                self.read_narrow::<TimestampMicrosecondType>(column, data_type.clone(), |value| value)
+            }
+            Float32 => self.read_narrow::<Float32Type>(column, Float32, |bits| f32::from_bits(bits as u32)),
+            Float64 => self.read_narrow::<Float64Type>(column, Float64, |bits| f64::from_bits(bits as u64)),
+            Decimal64(digits, scale) | Decimal128(digits @ ..=SHORT_DECIMAL_DIGITS, scale) => {
+                self.read_narrow::<Decimal64Type>(column, Decimal64(digits, scale), |value| value)
+            }
+            Decimal128(..) => {
+                let mut out = Decoded::with_capacity(self.len);
+                self.decode(column, |encoding, file, at| encoding.read_wide(file, at, &mut out))?;
+                Ok(primitive::<Decimal128Type>(out, data_type.clone()))
+            }
+            Boolean => {
+                let mut out = Decoded::with_capacity(self.len);
+                self.decode(column, |encoding, file, at| {
+                    encoding.read_narrow(file, at, &mut out, |v| v != 0)
+                })?;
+                let (values, nulls) = out.finish();
+                Ok(Arc::new(BooleanArray::new(
+                    BooleanBuffer::collect_bool(self.len, |row| values[row]),
+                    nulls,
+                )))
+            }
+            Utf8View => {
+                let mut out = Strings::with_capacity(self.len);
+                self.decode(column, |encoding, file, at| encoding.read_strings(file, at, &mut out))?;
+                Ok(Arc::new(out.finish()))
+            }
+            _ => Err(Error::bug(format!("{data_type} is not a stored type"))),
+        }
+    }
+
+    /// These columns of `table`, in the table's own types.
+    pub fn batch(&self, table: &SchemaRef, columns: &[usize]) -> Result<RecordBatch> {
+        let read = |&column: &usize| -> Result<ArrayRef> {
+            let data_type = table.field(column).data_type();
+            let values = self.read(column, data_type)?;
+            let Some(short) = values.as_primitive_opt::<Decimal64Type>() else { return Ok(values) };
+            Ok(Arc::new(short.unary::<_, Decimal128Type>(i128::from).with_data_type(data_type.clone())))
+        };
+        let schema = Arc::new(table.project(columns)?);
+        let arrays = columns.iter().map(read).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(self.len));
+        Ok(RecordBatch::try_new_with_options(schema, arrays, &options)?)
+    }
+
+    pub fn filter(&self, keep: &BooleanBuffer) -> Rows {
+        assert_eq!(keep.len(), self.len, "a filter needs one bit for each row");
+        let (mut kept, mut start) = (Rows::new(), 0);
+        let mut offsets = Vec::new();
+        for piece in &self.pieces {
+            offsets.clear();
+            offsets.extend(keep.slice(start, piece.rows.len()).set_indices_u32());
+            kept.push_piece(piece.pick(&offsets));
+            start += piece.rows.len();
+        }
+        kept
+    }
+
+    /// The rows whose stored integer is from `low` to `high`. NULL fails. Nothing is read from a segment
+    /// whose range decides the matter.
+    pub fn between(&self, column: usize, low: i64, high: i64) -> Result<Rows> {
+        let mut kept = Rows::new();
+        for piece in &self.pieces {
+            let segment = &piece.segment;
+            segment.column(column)?;
+            let stats = &segment.info().columns[column];
+            match stats.range {
+                None if stats.nulls == segment.info().rows => {}
+                None => return Err(Error::bug(format!("column {column} holds no stored integers"))),
+                Some((least, greatest)) if low.max(least) > high.min(greatest) => {}
+                Some((least, greatest)) if low <= least && greatest <= high && stats.nulls == 0 => {
+                    kept.push_piece(piece.clone());
+                }
+                Some(_) => kept.push_piece(piece.between(column, low, high).map_err(|e| segment.blame(e))?),
+            }
+        }
+        Ok(kept)
+    }
+
+    /// Cuts the rows into runs within which the shard key and `columns` do not change. A pushed range
+    /// always begins a run, and so does each NULL key.
+    ///
+    /// With no `columns`, nothing else does. Otherwise runs may be shorter than they could be: no values
+    /// are compared, so where a segment does not store a column once for each run, every row is a run.
+    pub fn key_runs(&self, columns: &[usize]) -> Result<KeyRuns> {
+        let (mut starts, mut firsts, mut start) = (Vec::new(), Rows::new(), 0);
+        for piece in &self.pieces {
+            let (offsets, first_rows) =
+                piece.key_runs(columns).map_err(|error| piece.segment.blame(error))?;
+            starts.extend(offsets.iter().map(|offset| start + offset));
+            firsts.push_piece(first_rows);
+            start += piece.rows.len() as u32;
+        }
+        Ok(KeyRuns { starts, firsts })
+    }
+
+    /// The position of each row.
+    pub fn positions(&self) -> Result<Vec<Position>> {
+        let mut positions = Decoded::with_capacity(self.len);
+        for piece in &self.pieces {
+            let (segment, runs) = (&piece.segment, piece.run_of_each());
+            let outcome =
+                runs.and_then(|runs| segment.runs().positions(segment.bytes(), &runs, &mut positions));
+            outcome.map_err(|error| segment.blame(error))?;
+        }
+        Ok(positions.values)
+    }
+
+    fn push_piece(&mut self, piece: Piece) {
+        if piece.rows.len() > 0 {
+            self.len += piece.rows.len();
+            self.pieces.push(piece);
+        }
+    }
+
+    fn read_narrow<T: ArrowPrimitiveType>(
+        &self,
+        column: usize,
+        data_type: DataType,
+        convert: impl Fn(i64) -> T::Native + Copy,
+    ) -> Result<ArrayRef> {
+        let mut out = Decoded::with_capacity(self.len);
+        self.decode(column, |encoding, file, at| encoding.read_narrow(file, at, &mut out, convert))?;
+        Ok(primitive::<T>(out, data_type))
+    }
+
+    /// Calls `read` with each piece's column, its file, and the place of the piece's values.
+    fn decode(
+        &self,
+        column: usize,
+        mut read: impl FnMut(&Encoding, &[u8], &Selection) -> Result<()>,
+    ) -> Result<()> {
+        for piece in &self.pieces {
+            let (segment, column) = (&piece.segment, piece.segment.column(column)?);
+            let outcome = piece.values_of(column).and_then(|at| read(&column.encoding, segment.bytes(), &at));
+            outcome.map_err(|error| segment.blame(error))?;
+        }
+        Ok(())
+    }
+}
+
+fn primitive<T: ArrowPrimitiveType>(decoded: Decoded<T::Native>, data_type: DataType) -> ArrayRef {
+    let (values, nulls) = decoded.finish();
+    Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(data_type))
+}

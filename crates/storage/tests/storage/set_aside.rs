@@ -1,0 +1,132 @@
+//! Hot keys and extreme rows.
+
+use std::iter::repeat_n;
+use std::sync::Arc;
+
+use arrow::array::*;
+use ballpark_storage::*;
+use rand::prelude::*;
+
+use crate::tables::*;
+
+const VALUE: usize = 2;
+
+fn position(key: i64) -> Position {
+    positions(Some(&integers([key])), 1, 0)[0]
+}
+
+/// A thousand keys from `first` on, each with `rows` rows.
+fn ordinary(first: i64, rows: usize) -> impl Iterator<Item = i64> {
+    (first..first + 1000).flat_map(move |key| repeat_n(key, rows))
+}
+
+#[test]
+fn hot_is_measured_against_the_median_key() {
+    let keys = |typical| ordinary(0, typical).chain(repeat_n(-1, 201)).chain(repeat_n(-2, 200));
+    let segment = &build(&table(vec![integers(keys(10))]), KEYED, &[])[0];
+    assert_eq!((segment.hot_keys(), segment.long_keys()), (&[position(-1)][..], &[position(-1)][..]));
+    let segment = &build(&table(vec![integers(keys(300))]), KEYED, &[])[0];
+    assert_eq!((segment.hot_keys().len(), segment.long_keys().len()), (0, 1000));
+}
+
+#[test]
+fn null_keys_do_not_lower_the_median() {
+    let keys = |first| ordinary(first, 100).map(Some).chain(repeat_n(None, 5000));
+    let load = |first| table(vec![Arc::new(keys(first).collect::<Int64Array>())]);
+    let earlier = build(&load(0), KEYED, &[]);
+    assert!(earlier[0].hot_keys().is_empty() && build(&load(1000), KEYED, &earlier)[0].hot_keys().is_empty());
+}
+
+#[test]
+fn a_key_is_counted_over_all_bands() {
+    let keys = (0..600_000).map(|row| if row % 10_000 == 0 { -1 } else { row });
+    let segments = build(&table(vec![integers(keys)]), Layout { time_column: Some(ID), ..KEYED }, &[]);
+    assert_eq!(segments.len(), 3);
+    assert!(segments.iter().all(|segment| segment.hot_keys() == [position(-1)]));
+}
+
+#[test]
+fn a_key_that_grows_over_many_loads_becomes_hot() {
+    let mut segments = Vec::new();
+    for load in 1..=12 {
+        let keys = ordinary(load * 1000, 5).chain(repeat_n(-1, 10));
+        let built = build(&table(vec![integers(keys)]), KEYED, &segments);
+        assert_eq!(built[0].hot_keys(), &[position(-1)][..usize::from(load > 10)], "load {load}");
+        segments.extend(built);
+    }
+    let alone = build(&table(vec![integers([-1])]), KEYED, &segments);
+    assert_eq!(alone[0].hot_keys(), [position(-1)]);
+}
+
+#[test]
+fn keys_that_all_grow_together_are_not_hot() {
+    let mut segments = Vec::new();
+    for _ in 0..40 {
+        segments.extend(build(&table(vec![integers(ordinary(0, 1))]), KEYED, &segments));
+    }
+    assert!(segments.iter().all(|segment| segment.hot_keys().is_empty()));
+}
+
+/// The ids of the listed rows, in order, and how many more there were.
+fn extremes(keys: ArrayRef, values: ArrayRef, earlier: &[Arc<Segment>]) -> (Vec<i64>, u64) {
+    let segments = build(&table(vec![keys, values]), KEYED, earlier);
+    let ids = ids(&all_rows(&segments));
+    assert!(segments[0].extreme_rows(KEY).is_empty());
+    let mut listed: Vec<i64> =
+        segments[0].extreme_rows(VALUE).iter().map(|&row| ids.value(row as usize)).collect();
+    listed.sort_unstable();
+    (listed, segments[0].info().columns[VALUE].unlisted_extremes)
+}
+
+fn extremes_of(values: impl IntoIterator<Item = i64>) -> (Vec<i64>, u64) {
+    let values = integers(values);
+    extremes(integers(0..values.len() as i64), values, &[])
+}
+
+#[test]
+fn rare_multiples_of_a_skewed_price_are_found_among_few_others() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let price = |row: i64| {
+        let noise: f64 = (0..12).map(|_| random.random::<f64>() - 0.5).sum();
+        let price = (150.0 + 1800.0 * random.random::<f64>().powi(2)) * (0.3 * noise).exp();
+        (if row % 100_000 == 0 { price * 200.0 } else { price }) as i64
+    };
+    let (listed, unlisted) = extremes_of((0..2_000_000).map(price));
+    assert!((0..20).all(|charter| listed.contains(&(charter * 100_000))));
+    assert!(listed.len() < 40 && unlisted == 0, "{} listed", listed.len());
+}
+
+#[test]
+fn any_exception_to_a_constant_is_extreme() {
+    let value = |row| [(5, 8), (70_000, 6)].iter().find(|(at, _)| *at == row).map_or(7, |(_, value)| *value);
+    assert_eq!(extremes_of((0..100_000).map(value)), (vec![5, 70_000], 0));
+    assert_eq!(extremes_of([10, 12, 9, -5000, 11, 10]), (vec![3], 0));
+    let floats =
+        Float64Array::from_iter((0..1000).map(|row| (row != 9).then_some(0.1 / f64::from(row != 4))));
+    assert_eq!(extremes(integers(0..1000), Arc::new(floats), &[]), (vec![4], 0));
+}
+
+#[test]
+fn a_tail_too_long_to_list_gives_its_far_end() {
+    let (listed, unlisted) = extremes_of((0..100_000).map(|row| if row < 300 { row + 1 } else { 0 }));
+    assert_eq!((listed, unlisted), ((250..300).collect(), 250));
+}
+
+#[test]
+fn a_small_load_is_judged_by_the_table() {
+    let earlier =
+        build(&table(vec![integers(0..1000), integers((0..1000).map(|row| row % 100))]), KEYED, &[]);
+    assert_eq!(extremes(integers(0..3), integers([90_000, 90_001, 50]), &earlier), (vec![0, 1], 0));
+}
+
+#[test]
+fn an_expensive_hot_key_neither_hides_nor_crowds_out_other_extremes() {
+    let keys = (0..100_000).map(|row| if row < 50_000 { -1 } else { row });
+    let values = (0..100_000).map(|row| match row {
+        7 => 900_000_000,
+        ..50_000 => 100_000 + row % 1000,
+        60_000 => 20_000,
+        _ => row % 100,
+    });
+    assert_eq!(extremes(integers(keys), integers(values), &[]), (vec![7, 60_000], 0));
+}

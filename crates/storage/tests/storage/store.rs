@@ -1,0 +1,69 @@
+//! A worker's folder.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use ballpark_storage::*;
+use bytes::Bytes;
+
+use crate::tables::*;
+
+fn segment() -> (SegmentId, Bytes) {
+    let segment = &build(&table(vec![integers(0..1000)]), KEYED, &[])[0];
+    (segment.info().id, segment.bytes().clone())
+}
+
+#[test]
+fn kept_segments_outlive_the_process_and_cached_ones_do_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let ((kept, kept_bytes), (cached, cached_bytes)) = (segment(), segment());
+    let store = Store::open(dir.path().join("new/folder")).unwrap();
+    store.put(kept, &kept_bytes).unwrap();
+    store.cache(cached, &cached_bytes).unwrap();
+    assert_eq!(store.bytes(cached).unwrap(), Some(cached_bytes));
+    assert!(store.keeps(kept) && !store.keeps(cached));
+
+    let again = Store::open(dir.path().join("new/folder")).unwrap();
+    assert_eq!(again.disk(), store.disk());
+    assert_ne!(Store::open(dir.path().join("other")).unwrap().disk(), store.disk());
+    assert_eq!(again.list().unwrap().iter().map(|entry| entry.id).collect::<Vec<_>>(), [kept]);
+    assert_eq!((again.bytes(kept).unwrap(), again.bytes(cached).unwrap()), (Some(kept_bytes), None));
+}
+
+#[test]
+fn a_reader_can_finish_a_removed_segment() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, (id, bytes)) = (Store::open(dir.path()).unwrap(), segment());
+    store.put(id, &bytes).unwrap();
+    let reading = store.get(id).unwrap().unwrap();
+    store.remove(id).unwrap();
+    assert!(store.get(id).unwrap().is_none() && store.list().unwrap().is_empty());
+    assert_eq!(ids(&all_rows(&[reading])).len(), 1000);
+}
+
+#[test]
+fn damaged_and_misnamed_segments_are_not_taken_in() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, (id, bytes)) = (Store::open(dir.path()).unwrap(), segment());
+    let mut damaged = bytes.to_vec();
+    damaged[100] ^= 1;
+    for bad in [damaged.into(), segment().1] {
+        assert_eq!(store.put(id, &bad).unwrap_err().code, "corrupt");
+        assert_eq!(store.cache(id, &bad).err().unwrap().code, "corrupt");
+    }
+    assert!(store.get(id).unwrap().is_none());
+}
+
+#[test]
+fn a_file_that_rots_while_open_is_noticed_and_can_be_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let (store, (id, bytes)) = (Store::open(dir.path()).unwrap(), segment());
+    store.put(id, &bytes).unwrap();
+    let read = || all_rows(&[store.get(id).unwrap().unwrap()]).positions();
+    read().unwrap();
+    let file = fs::File::options().write(true).open(dir.path().join(format!("segments/{id}.segment")));
+    file.unwrap().write_all_at(&[!bytes[100]], 100).unwrap();
+    assert!(read().unwrap_err().message.contains(&id.to_string()));
+    store.put(id, &bytes).unwrap();
+    read().unwrap();
+}
