@@ -3,5 +3,6 @@
 //! This crate is the one binary's commands: `node` runs a node, `local` a whole cluster on one machine,
 //! and `client` talks to a cluster.
 
+pub mod client;
 pub mod local;
 pub mod node;

@@ -1,1 +1,23 @@
-//! HTTP, the PostgreSQL wire, Flight SQL and authentication.
+//! The ways into a coordinator: HTTP with the web console, the PostgreSQL wire and Flight SQL.
+//!
+//! They share one port, which `listen` sorts by the first byte of each connection, and one `Gateway`, which
+//! holds everything that must not differ between them: who may do what, the limits, and what is counted.
+//! Each of them only translates. None plans a query or talks to a worker, and none outlives its client:
+//! a closed connection drops the query's stream, which is what cancels it.
+
+mod flight;
+mod gateway;
+mod http;
+mod listen;
+mod metrics;
+mod postgres;
+mod status;
+mod text;
+mod tokens;
+mod whole;
+
+pub use ballpark_cluster::Role;
+pub use listen::{Tls, serve};
+pub use status::{ColumnStatus, NodeStatus, Status, TableStatus};
+pub use text::{parse_share, statements, verb};
+pub use tokens::{Tokens, parse_role};

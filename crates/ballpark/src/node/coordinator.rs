@@ -8,6 +8,7 @@ use std::time::Duration;
 use ballpark_catalog::{Backend, Settings};
 use ballpark_cluster::{Coordinator, CoordinatorOptions};
 use ballpark_error::Result;
+use ballpark_server::{Tls, Tokens};
 use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
@@ -60,17 +61,22 @@ impl CoordinatorCommand {
         start_logging(&self.node.name);
         let _folder = occupy(&self.node.data_dir)?;
         let credentials = Credentials::load(&self.node.credentials)?;
+        let tokens = Tokens::open(&self.tokens.clone().unwrap_or(self.node.credentials.join("tokens")))?;
+        let tls = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());
+        let tls = tls.map(|(certificate, key)| Tls::load(certificate, key)).transpose()?;
+        if tls.is_none() && !self.clients.ip().is_loopback() {
+            tracing::warn!("tokens and rows will cross the network in the clear; add --tls-certificate");
+        }
         let (nodes, address) = self.addresses.bind(7701)?;
         let coordinator = open_patiently(&self.options(address)?, &credentials).await?;
-        let _clients = listen(self.clients)?;
+        let clients = listen(self.clients)?;
         announce_ready();
 
         // Clients are drained first: their queries need the rest of the node to the end.
         let (shutdown, drained) = (CancellationToken::new(), CancellationToken::new());
         let serving_clients = async {
             let _then = drained.drop_guard_ref();
-            shutdown.cancelled().await;
-            Ok(())
+            ballpark_server::serve(clients, coordinator.clone(), tokens, tls, shutdown.clone()).await
         };
         let serving_nodes = coordinator.run(nodes, &credentials, drained.clone());
         until_stopped(&shutdown, async { tokio::try_join!(serving_clients, serving_nodes).map(drop) }).await

@@ -12,7 +12,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use ballpark_catalog::EtcdAccess;
+use ballpark_cluster::Role;
 use ballpark_error::{Error, Result};
+use ballpark_server::Tokens;
 use ballpark_transport::Credentials;
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +53,12 @@ impl CredentialsCommand {
     pub fn generate(&self) -> Result<FirstTokens> {
         Credentials::generate(&self.dir)?;
         Credentials::generate_for(self.dir.join(CATALOG_FOLDER), &self.catalog_hosts)?;
-        Ok(FirstTokens { admin: String::new(), loader: String::new(), reader: String::new() })
+        let issue = |name, role| Tokens::issue(&self.dir.join("tokens"), name, role);
+        Ok(FirstTokens {
+            admin: issue("admin", Role::Admin)?,
+            loader: issue("loader", Role::Loader)?,
+            reader: issue("reader", Role::Reader)?,
+        })
     }
 }
 

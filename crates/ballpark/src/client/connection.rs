@@ -1,0 +1,263 @@
+//! Talking to a cluster through whichever of its coordinators answers.
+//!
+//! Any coordinator can take any request, so the client deals its requests over them, and passes over one
+//! that has just failed it. A paused or cut-off machine closes no connection, so silence counts as failure.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use arrow_schema::SchemaRef;
+use async_stream::try_stream;
+use ballpark_error::{Error, Result};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use reqwest::{Method, RequestBuilder, Response, Url};
+use serde::Deserialize;
+use tokio::time::{sleep, timeout};
+
+use super::update::{Failure, Query, State, Update};
+
+/// A live coordinator writes at least once a second.
+const SILENCE: Duration = Duration::from_millis(1500);
+/// How long work that has begun waits for some coordinator to carry it on.
+pub(super) const OUTAGE: Duration = Duration::from_secs(60);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const PASS_OVER: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    token: Arc<str>,
+    coordinators: Arc<[Coordinator]>,
+}
+
+pub(super) struct Coordinator {
+    url: Url,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+impl Coordinator {
+    pub(super) fn note_failure(&self) {
+        *self.failed_at.lock().unwrap() = Some(Instant::now());
+    }
+
+    fn recent_failure(&self) -> Option<Instant> {
+        self.failed_at.lock().unwrap().filter(|at| at.elapsed() < PASS_OVER)
+    }
+
+    pub(super) fn silent(&self) -> Error {
+        Error::transient("unreachable", format!("{} does not answer", self.url))
+    }
+
+    pub(super) fn broken(&self, error: reqwest::Error) -> Error {
+        let cause = anyhow::Error::new(error);
+        Error::transient("unreachable", format!("cannot reach {}: {}", self.url, cause.root_cause()))
+    }
+}
+
+impl Client {
+    /// Reads `BALLPARK_URL` (one URL, or several with commas) and `BALLPARK_TOKEN`.
+    pub fn from_env() -> Result<Self> {
+        let variable = |name| {
+            let advice = "`ballpark cluster up` prints it, and keeps it in cluster.json";
+            std::env::var(name).map_err(|_| Error::user("bad_request", format!("set {name}: {advice}")))
+        };
+        let urls: Vec<_> = variable("BALLPARK_URL")?.split(',').map(String::from).collect();
+        Self::new(&urls, &variable("BALLPARK_TOKEN")?)
+    }
+
+    /// `https` URLs are checked against the public authorities, and the one in the file `BALLPARK_CA`.
+    pub fn new(urls: &[String], token: &str) -> Result<Self> {
+        let coordinator = |text: &String| match Url::parse(text.trim()) {
+            Ok(url) if matches!(url.scheme(), "http" | "https") => {
+                Ok(Coordinator { url, failed_at: Mutex::default() })
+            }
+            _ => Err(Error::user("bad_request", format!("'{text}' is not a URL like http://127.0.0.1:7700"))),
+        };
+        let coordinators: Arc<[_]> = urls.iter().map(coordinator).collect::<Result<_>>()?;
+        if coordinators.is_empty() {
+            return Err(Error::user("bad_request", "no coordinator's URL was given"));
+        }
+        let mut http = reqwest::Client::builder().no_proxy().pool_idle_timeout(Duration::from_secs(10));
+        if let Ok(path) = std::env::var("BALLPARK_CA") {
+            let pem = std::fs::read(&path).map_err(|error| Error::from(error).during(&path))?;
+            http = http.add_root_certificate(reqwest::Certificate::from_pem(&pem).map_err(Error::bug)?);
+        }
+        Ok(Self { http: http.build().map_err(Error::bug)?, token: token.into(), coordinators })
+    }
+
+    /// A query's updates, carried on through other coordinators if need be. Dropping the stream cancels the
+    /// query. A `failed` update arrives as its error.
+    pub fn query(&self, mut query: Query) -> BoxStream<'static, Result<Update>> {
+        let client = self.clone();
+        let repeatable = !changes_tables(&query.sql);
+        Box::pin(try_stream! {
+            let (mut heard_at, mut failures) = (None, 0);
+            loop {
+                let coordinator = client.choose();
+                // Patience grows while nobody answers, so that a busy cluster is not asked over and over.
+                let laps = failures / client.coordinators.len();
+                let patience = if repeatable { SILENCE * (1 << laps.min(4)) } else { OUTAGE };
+                let mut updates = client.attempt(coordinator, query.clone(), patience);
+                let error = loop {
+                    match updates.next().await {
+                        Some(Ok(update)) => {
+                            (heard_at, failures) = (Some(Instant::now()), 0);
+                            query.resume.clone_from(&update.resume);
+                            yield update;
+                        }
+                        Some(Err(error)) => break error,
+                        None => return,
+                    }
+                };
+                failures += 1;
+                let hopeless = match heard_at {
+                    Some(at) => at.elapsed() > OUTAGE,
+                    None => failures >= client.first_attempts(),
+                };
+                if error.is_transient() {
+                    coordinator.note_failure();
+                }
+                if !error.is_transient() || !repeatable || hopeless {
+                    Err(error)?;
+                }
+                if failures % client.coordinators.len() == 0 {
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        })
+    }
+
+    /// Runs a query to its end, and returns its last update: exact, or stopped by `until`.
+    pub async fn finish(&self, query: Query) -> Result<Update> {
+        match self.query(query).try_fold(None, async |_, update| Ok(Some(update))).await? {
+            Some(last) if last.state != State::Cancelled => Ok(last),
+            _ => Err(Error::user("cancelled", "the query was cancelled")),
+        }
+    }
+
+    pub async fn cancel(&self, query_id: &str) -> Result<()> {
+        self.ask_any(Method::DELETE, &["query", query_id]).await.map(drop)
+    }
+
+    /// Has a worker's copies made elsewhere, after which it leaves the cluster.
+    pub async fn retire(&self, worker: &str) -> Result<()> {
+        self.ask_any(Method::DELETE, &["workers", worker]).await.map(drop)
+    }
+
+    /// The nodes, the tables and their copies, and the running queries that this token may see.
+    pub async fn status(&self) -> Result<ballpark_server::Status> {
+        self.ask_any(Method::GET, &["status"]).await?.json().await.map_err(Error::bug)
+    }
+
+    /// `None` if there is no such table.
+    pub async fn schema(&self, table: &str) -> Result<Option<SchemaRef>> {
+        match self.ask_any(Method::GET, &["tables", table, "schema"]).await {
+            Ok(reply) => reply.json().await.map_err(Error::bug),
+            Err(error) if error.code == "unknown_table" => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The updates that one coordinator gives. The stream ends without an error only after the last one.
+    fn attempt<'a>(
+        &'a self,
+        coordinator: &'a Coordinator,
+        query: Query,
+        patience: Duration,
+    ) -> BoxStream<'a, Result<Update>> {
+        Box::pin(try_stream! {
+            let request = self.request(coordinator, Method::POST, &["query"]).json(&query);
+            let reply = timeout(patience, send(coordinator, request)).await;
+            let mut reply = reply.map_err(|_| coordinator.silent())??;
+            let mut line = Vec::new();
+            loop {
+                let chunk = timeout(patience, reply.chunk()).await.map_err(|_| coordinator.silent())?;
+                let chunk = chunk.map_err(|error| coordinator.broken(error))?;
+                let chunk = chunk.ok_or_else(|| coordinator.silent())?;
+                for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
+                    line.extend_from_slice(piece);
+                    if line.ends_with(b"\n") {
+                        let update = parse(std::mem::take(&mut line))?;
+                        let last = update.state.is_final();
+                        yield update;
+                        if last {
+                            return;
+                        }
+                    }
+                }
+            }
+        })
+    }
+
+    /// Sends a request that is safe to repeat to one coordinator after another, until one answers.
+    async fn ask_any(&self, method: Method, path: &[&str]) -> Result<Response> {
+        let mut failures = 0;
+        loop {
+            let coordinator = self.choose();
+            let patience = SILENCE * (1 << (failures / self.coordinators.len()));
+            let request = self.request(coordinator, method.clone(), path);
+            let reply = timeout(patience, send(coordinator, request)).await;
+            failures += 1;
+            match reply.unwrap_or_else(|_| Err(coordinator.silent())) {
+                Err(error) if error.is_transient() && failures < self.first_attempts() => {
+                    coordinator.note_failure();
+                }
+                reply => return reply,
+            }
+        }
+    }
+
+    /// Any coordinator that has not failed lately, or else the one that failed longest ago.
+    pub(super) fn choose(&self) -> &Coordinator {
+        let ranked = self.coordinators.iter().min_by_key(|one| (one.recent_failure(), rand::random::<u32>()));
+        ranked.expect("a client has a coordinator")
+    }
+
+    /// How many attempts are made before concluding that the cluster is not there at all.
+    pub(super) fn first_attempts(&self) -> usize {
+        3 * self.coordinators.len()
+    }
+
+    pub(super) fn request(&self, coordinator: &Coordinator, method: Method, path: &[&str]) -> RequestBuilder {
+        let mut url = coordinator.url.clone();
+        url.path_segments_mut().expect("HTTP URLs have paths").pop_if_empty().push("v1").extend(path);
+        self.http.request(method, url).bearer_auth(&self.token)
+    }
+
+    pub(super) async fn is_alive(&self, coordinator: &Coordinator, patience: Duration) -> bool {
+        let url = coordinator.url.join("healthz").expect("a plain path");
+        self.http.get(url).timeout(patience).send().await.is_ok()
+    }
+}
+
+/// Sends a request, and turns a refusal into the error that it carries.
+pub(super) async fn send(coordinator: &Coordinator, request: RequestBuilder) -> Result<Response> {
+    #[derive(Deserialize)]
+    struct Refusal {
+        error: Failure,
+    }
+
+    let reply = request.send().await.map_err(|error| coordinator.broken(error))?;
+    let status = reply.status();
+    if status.is_success() {
+        return Ok(reply);
+    }
+    match reply.json::<Refusal>().await {
+        Ok(refusal) => Err(refusal.error.into()),
+        Err(_) => Err(Error::transient("unreachable", format!("{} answered {status}", coordinator.url))),
+    }
+}
+
+fn parse(line: Vec<u8>) -> Result<Update> {
+    let update: Update = serde_json::from_slice(&line).map_err(Error::bug)?;
+    match update.error {
+        Some(failure) => Err(failure.into()),
+        None => Ok(Update { line, ..update }),
+    }
+}
+
+/// Such a statement may have taken effect though its reply was lost, so it is never sent twice.
+fn changes_tables(sql: &str) -> bool {
+    matches!(ballpark_server::verb(sql).as_str(), "CREATE" | "DROP")
+}

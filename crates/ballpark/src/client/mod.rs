@@ -1,0 +1,78 @@
+//! The client of the HTTP interface, and the commands that people run through it.
+
+mod connection;
+mod digits;
+mod load;
+mod query;
+mod shell;
+mod status;
+mod table;
+mod update;
+mod upload;
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+
+use ballpark_error::{Error, Result};
+use ballpark_server::{Role, Tokens, parse_role};
+
+pub use connection::Client;
+pub use update::{Cell, Column, Query, State, Update};
+pub use upload::{Load, Loaded, Source};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run SQL and watch it converge; with no SQL, open a shell
+    Query {
+        sql: Option<String>,
+        #[command(flatten)]
+        options: query::Options,
+    },
+    /// Append Parquet or CSV files to a table, as one atomic load
+    Load(load::Options),
+    /// Show the nodes, the tables and their copies, and the running queries
+    Status {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Cancel a running query
+    Cancel { query_id: String },
+    /// Move a worker's copies elsewhere. It can be stopped once `status` no longer lists it
+    Retire { worker: String },
+    /// Issue a token and print it. To revoke one, delete its line from the file
+    Token {
+        /// Whose it is. Queries belong to this name
+        name: String,
+        /// reader, loader or admin
+        #[arg(long, value_parser = parse_role, default_value = "reader")]
+        role: Role,
+        /// The coordinators' tokens file
+        #[arg(long)]
+        file: PathBuf,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Query { sql: Some(sql), options } => {
+                query::show(&Client::from_env()?, &sql, &options).await
+            }
+            Self::Query { sql: None, options } => shell::run(&Client::from_env()?, options).await,
+            Self::Load(options) => load::run(&Client::from_env()?, options).await,
+            Self::Status { json } => {
+                let status = Client::from_env()?.status().await?;
+                let text = match json {
+                    true => serde_json::to_string_pretty(&status).map_err(Error::bug)? + "\n",
+                    false => status::describe(&status),
+                };
+                Ok(stdout().write_all(text.as_bytes())?)
+            }
+            Self::Cancel { query_id } => Client::from_env()?.cancel(&query_id).await,
+            Self::Retire { worker } => Client::from_env()?.retire(&worker).await,
+            Self::Token { name, role, file } => {
+                Ok(writeln!(stdout(), "{}", Tokens::issue(&file, &name, role)?)?)
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! `ballpark query`: a live table for a person, and plain text for a pipe.
+
+use std::io::{IsTerminal, Write, stdout};
+use std::time::{Duration, Instant};
+
+use ballpark_error::{Error, Result};
+use futures::TryStreamExt;
+use serde_json::Value;
+
+use super::connection::Client;
+use super::table::{Screen, frame};
+use super::update::{Cell, Query, State, Update};
+
+const FRAME: Duration = Duration::from_millis(50);
+
+#[derive(Clone, clap::Args)]
+pub struct Options {
+    /// Stop once the largest groups are within this relative error, such as 1% [default: run to exact]
+    #[arg(long, value_parser = ballpark_server::parse_share)]
+    pub until: Option<f64>,
+    /// ndjson prints every update, csv the last [default: table on a terminal, otherwise ndjson]
+    #[arg(long)]
+    pub format: Option<Format>,
+    /// How often each interval should hold the exact answer
+    #[arg(long, value_parser = ballpark_server::parse_share, default_value = "95%")]
+    pub confidence: f64,
+    /// Fix the random order
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// How many groups an estimate carries, and how many rows the last table shows
+    #[arg(long)]
+    pub max_rows: Option<usize>,
+    /// Read at most this share of an input between updates, for demonstrations
+    #[arg(long, value_parser = ballpark_server::parse_share)]
+    pub max_step: Option<f64>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Format {
+    Table,
+    Ndjson,
+    Csv,
+}
+
+/// Shows a query until it ends, or until Ctrl-C cancels it.
+pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
+    let on_terminal = stdout().is_terminal();
+    let format = options.format.unwrap_or(if on_terminal { Format::Table } else { Format::Ndjson });
+    let mut screen = (on_terminal && format == Format::Table).then(Screen::new);
+    let Options { until, confidence, seed, max_rows, max_step, .. } = *options;
+    let query = Query { until, confidence, seed, max_step, ..Query::new(sql) };
+    let query = Query { max_rows: max_rows.unwrap_or(query.max_rows), ..query };
+
+    let mut last = None;
+    let following = async {
+        let mut updates = client.query(query);
+        let mut drawn_at: Option<Instant> = None;
+        while let Some(update) = updates.try_next().await? {
+            if format == Format::Ndjson {
+                stdout().write_all(&update.line)?;
+            }
+            if let Some(screen) = &mut screen
+                && (update.state == State::Waiting || drawn_at.is_none_or(|at| at.elapsed() >= FRAME))
+            {
+                screen.draw(&frame(&update, screen.room(&update), confidence), false)?;
+                drawn_at = Some(Instant::now());
+            }
+            last = Some(update);
+        }
+        Ok::<_, Error>(())
+    };
+    tokio::select! {
+        ended = following => ended?,
+        _ = tokio::signal::ctrl_c() => last.iter_mut().for_each(|update| update.state = State::Cancelled),
+    }
+
+    let cancelled = || Error::user("cancelled", "the query was cancelled");
+    let last = last.ok_or_else(cancelled)?;
+    match (format, &mut screen) {
+        (_, Some(screen)) => {
+            screen.draw(&frame(&last, max_rows.unwrap_or(screen.room(&last)), confidence), true)?
+        }
+        (Format::Table, None) => {
+            writeln!(stdout(), "{}", frame(&last, max_rows.unwrap_or(usize::MAX), confidence).join("\n"))?;
+        }
+        (Format::Csv, None) if last.state != State::Cancelled => {
+            write_csv(&last).map_err(std::io::Error::from)?
+        }
+        _ => {}
+    }
+    if last.state == State::Cancelled { Err(cancelled()) } else { Ok(()) }
+}
+
+/// An estimated column is followed by its bounds. What a file cannot say goes to the standard error.
+fn write_csv(update: &Update) -> csv::Result<()> {
+    let mut out = csv::Writer::from_writer(stdout().lock());
+    let mut names = Vec::new();
+    for (at, column) in update.columns.iter().enumerate() {
+        names.push(column.name.clone());
+        if update.rows.first().is_some_and(|row| matches!(row[at], Cell::Estimate { .. })) {
+            names.extend(["low", "high"].map(|side| format!("{}_{side}", column.name)));
+        }
+    }
+    if !names.is_empty() {
+        out.write_record(names)?;
+    }
+    for row in &update.rows {
+        out.write_record(row.iter().flat_map(|cell| match cell {
+            Cell::Plain(Value::Null) => vec![String::new()],
+            Cell::Plain(Value::String(text)) => vec![text.clone()],
+            Cell::Plain(value) => vec![value.to_string()],
+            Cell::Estimate { value, low, high } => {
+                [value, low, high].map(|part| part.map(|part| part.to_string()).unwrap_or_default()).into()
+            }
+        }))?;
+    }
+    if update.state == State::Stopped {
+        eprintln!("This is an estimate, of {} of the {} groups seen.", update.rows.len(), update.groups);
+    }
+    Ok(out.flush()?)
+}

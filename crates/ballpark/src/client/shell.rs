@@ -1,0 +1,86 @@
+//! `ballpark query` with no SQL: statements end in a semicolon, and history outlives the shell.
+
+use std::io::IsTerminal;
+
+use ballpark_error::{Error, Result};
+use clap::ValueEnum;
+use console::style;
+use rustyline::DefaultEditor;
+use rustyline::error::ReadlineError;
+
+use super::connection::Client;
+use super::query::{Format, Options, show};
+
+const HELP: &str = r"End a statement with a semicolon. Ctrl-C cancels it.
+  \d [TABLE]      list the tables, or one table's columns
+  \until 1%|off   stop each query once it is this close
+  \format NAME    table, ndjson or csv
+  \q              leave";
+
+pub async fn run(client: &Client, mut options: Options) -> Result<()> {
+    let interactive = std::io::stdin().is_terminal();
+    let mut editor = DefaultEditor::new().map_err(Error::bug)?;
+    let history = std::env::home_dir().filter(|_| interactive).map(|home| home.join(".ballpark_history"));
+    if let Some(history) = &history {
+        // A missing or read-only history is no reason to refuse a shell.
+        let _ = editor.load_history(history);
+        println!(r"Ballpark {}. \? for help.", env!("CARGO_PKG_VERSION"));
+    }
+    let mut pending = String::new();
+    loop {
+        let prompt = if pending.is_empty() { "ballpark> " } else { "       -> " };
+        let (line, ended) = match editor.readline(if interactive { prompt } else { "" }) {
+            Ok(line) => (line, false),
+            Err(ReadlineError::Interrupted) => {
+                pending.clear();
+                continue;
+            }
+            Err(ReadlineError::Eof) if interactive || pending.is_empty() => return Ok(()),
+            Err(ReadlineError::Eof) => (String::new(), true),
+            Err(error) => return Err(Error::bug(error)),
+        };
+        pending = format!("{pending}{line}\n").trim_start().into();
+        if !(ended || pending.starts_with('\\') || is_complete(&pending)) {
+            continue;
+        }
+        let entry = std::mem::take(&mut pending);
+        if let Some(history) = &history {
+            let _ = editor.add_history_entry(entry.trim_end()).and_then(|_| editor.append_history(history));
+        }
+        if entry.trim_end() == r"\q" {
+            return Ok(());
+        }
+        match obey(client, &entry, &mut options).await {
+            Err(error) if !interactive => return Err(error),
+            Err(error) if error.code != "cancelled" => eprintln!("{} {error}", style("error:").red().bold()),
+            _ => {}
+        }
+    }
+}
+
+async fn obey(client: &Client, entry: &str, options: &mut Options) -> Result<()> {
+    if !entry.starts_with('\\') {
+        for statement in ballpark_server::statements(entry) {
+            show(client, statement, options).await?;
+        }
+        return Ok(());
+    }
+    match entry.trim_end().trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
+        [r"\d" | r"\dt"] => show(client, "SHOW TABLES", options).await?,
+        [r"\d", table] => show(client, &format!("DESCRIBE {table}"), options).await?,
+        [r"\until", "off"] => options.until = None,
+        [r"\until", share] => options.until = Some(ballpark_server::parse_share(share)?),
+        [r"\format", name] => {
+            options.format =
+                Some(Format::from_str(name, true).map_err(|why| Error::user("bad_request", why))?);
+        }
+        _ => println!("{HELP}"),
+    }
+    Ok(())
+}
+
+/// Whether the text ends in a semicolon that is outside any string or comment.
+fn is_complete(text: &str) -> bool {
+    let count = |text: &str| ballpark_server::statements(text).len();
+    text.contains(';') && count(&format!("{text} more")) > count(text)
+}

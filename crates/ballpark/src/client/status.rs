@@ -1,0 +1,95 @@
+//! `ballpark status`: what is wrong first, then the nodes, the tables and the running queries.
+
+use ballpark_server::{NodeStatus, Status};
+use console::{Alignment, style, truncate_str};
+use indicatif::HumanBytes;
+
+use super::digits::thousands;
+use super::table::{Cells, grid, printable};
+
+/// With more workers than this, only those that need attention are listed.
+const WORKERS_LISTED: usize = 32;
+
+pub fn describe(status: &Status) -> String {
+    let needs_attention = |worker: &&NodeStatus| !worker.up || worker.retiring;
+    let workers =
+        status.workers.iter().filter(|w| status.workers.len() <= WORKERS_LISTED || needs_attention(w));
+    let nodes = status.coordinators.iter().chain(workers).map(|node| {
+        let state = match node {
+            NodeStatus { up: false, .. } => style("down").red(),
+            NodeStatus { retiring: true, .. } => style("retiring").yellow(),
+            _ => style("up").green(),
+        };
+        let (name, host, address) = (printable(&node.name), printable(&node.host), printable(&node.address));
+        [name, host, address, state.to_string(), thousands(node.segments), HumanBytes(node.bytes).to_string()]
+    });
+    let tables = status.tables.iter().map(|table| {
+        let key = printable(table.shard_key.as_deref().unwrap_or("none"));
+        let (rows, bytes) = (thousands(table.rows), HumanBytes(table.bytes).to_string());
+        [
+            printable(&table.name),
+            key,
+            rows,
+            bytes,
+            thousands(table.segments),
+            thousands(table.short_of_copies),
+        ]
+    });
+    let queries = status.queries.iter().map(|query| {
+        let sql = printable(&query.sql.split_whitespace().collect::<Vec<_>>().join(" "));
+        let read = query.inputs.iter().map(|(_, fraction)| *fraction).fold(1.0, f64::min);
+        [
+            query.query_id.clone(),
+            printable(&query.owner),
+            query.state.name().into(),
+            truncate_str(&sql, 50, "…").into(),
+            format!("{:.1} s", query.elapsed.as_secs_f64()),
+            format!("{:.1}%", read * 100.0),
+        ]
+    });
+    let sections = [
+        summary(status),
+        section(["node", "host", "address", "state", "segments", "size"], 4, nodes.collect()),
+        section(["table", "shard key", "rows", "size", "segments", "short of copies"], 2, tables.collect()),
+        section(["query", "owner", "state", "sql", "elapsed", "read"], 4, queries.collect()),
+    ];
+    sections
+        .iter()
+        .filter(|lines| !lines.is_empty())
+        .map(|lines| lines.join("\n") + "\n")
+        .collect::<Vec<_>>()
+        .join("\n")
+}
+
+fn summary(status: &Status) -> Vec<String> {
+    let Status { snapshot, partitions, copies, workers, tables, .. } = status;
+    let up = workers.iter().filter(|worker| worker.up).count();
+    let mut lines = vec![format!(
+        "{up} of {} workers up · {partitions} partitions · {copies} copies wanted · snapshot {snapshot}",
+        workers.len()
+    )];
+    if !status.catalog_answers {
+        lines.push(style("The catalog does not answer: no load or new query can start.").red().to_string());
+    }
+    let unreachable: usize = tables.iter().map(|table| table.unreachable).sum();
+    if unreachable > 0 {
+        lines.push(style(format!("{unreachable} segments have no copy that answers.")).red().to_string());
+    }
+    lines.push(match tables.iter().map(|table| table.bytes_to_repair).sum() {
+        0 => style("Every segment has all its copies.").green().to_string(),
+        bytes => style(format!("Repair has {} left to copy.", HumanBytes(bytes))).yellow().to_string(),
+    });
+    lines
+}
+
+/// The first `words` columns hold words, and the rest numbers.
+fn section(headings: [&str; 6], words: usize, rows: Vec<[String; 6]>) -> Vec<String> {
+    if rows.is_empty() {
+        return Vec::new();
+    }
+    let column = |(at, heading): (usize, &str)| Cells {
+        texts: [heading.to_owned()].into_iter().chain(rows.iter().map(|row| row[at].clone())).collect(),
+        alignment: if at < words { Alignment::Left } else { Alignment::Right },
+    };
+    grid(headings.into_iter().enumerate().map(column).collect())
+}

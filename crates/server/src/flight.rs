@@ -1,0 +1,280 @@
+//! Arrow Flight SQL, for ADBC and other clients that want their rows as Arrow.
+//!
+//! Nothing is kept between calls: a ticket, and a prepared statement's handle, is the SQL itself. So any
+//! coordinator can serve it, and it is worth nothing without a token. A query runs within `DoGet`, and ending
+//! that call cancels it. The headers `ballpark-until` and `ballpark-confidence` ask for an estimate.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, RecordBatch};
+use arrow::datatypes::Schema;
+use arrow::ipc::writer::IpcWriteOptions;
+use arrow::util::display::array_value_to_string;
+use arrow_flight::decode::FlightRecordBatchStream;
+use arrow_flight::encode::FlightDataEncoderBuilder;
+use arrow_flight::flight_service_server::FlightServiceServer;
+use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
+use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
+use arrow_flight::sql::{self, ProstMessageExt, SqlInfo};
+use arrow_flight::{
+    Action, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, IpcMessage, SchemaAsIpc, Ticket,
+};
+use ballpark_cluster::Caller;
+use ballpark_error::{Error, Kind};
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use tonic::metadata::MetadataMap;
+use tonic::{Code, Request, Response, Status};
+
+use crate::gateway::Gateway;
+use crate::text::{self, parse_share};
+use crate::whole::{Precision, Whole, widely_known};
+
+const CATALOG: &str = "ballpark";
+const SCHEMA: &str = "public";
+
+type Info = Result<Response<FlightInfo>, Status>;
+type Rows = Result<Response<BoxStream<'static, Result<FlightData, Status>>>, Status>;
+type Asked = Request<FlightDescriptor>;
+type Upload = Request<PeekableFlightDataStream>;
+
+pub struct Flight(Arc<Gateway>);
+
+/// A prepared statement's handle.
+#[derive(Serialize, Deserialize)]
+struct Prepared {
+    sql: String,
+    literals: Vec<String>,
+}
+
+impl Prepared {
+    fn read(handle: &[u8]) -> Result<Self, Status> {
+        serde_json::from_slice(handle).map_err(|_| Status::invalid_argument("this is no prepared statement"))
+    }
+
+    fn handle(&self) -> Bytes {
+        serde_json::to_vec(self).expect("strings can be written to memory").into()
+    }
+
+    fn bound(&self) -> Result<String, Status> {
+        text::bind(&self.sql, &self.literals).map_err(status)
+    }
+}
+
+impl Flight {
+    pub fn service(gateway: Arc<Gateway>) -> FlightServiceServer<Self> {
+        FlightServiceServer::new(Self(gateway))
+    }
+
+    fn caller(&self, headers: &MetadataMap) -> Result<Caller, Status> {
+        self.0.authenticate(crate::http::bearer(headers.as_ref())).map_err(status)
+    }
+
+    async fn plan(&self, sql: String, request: Asked) -> Info {
+        self.caller(request.metadata())?;
+        let schema = self.0.describe(&sql, precision(request.metadata())?).await.map_err(status)?;
+        self.info(&schema, sql::TicketStatementQuery { statement_handle: sql.into() }, request)
+    }
+
+    async fn run(&self, sql: &str, headers: &MetadataMap) -> Result<Whole, Status> {
+        self.0.whole(sql, precision(headers)?, &self.caller(headers)?).await.map_err(status)
+    }
+
+    fn info(&self, schema: &Schema, ticket: impl ProstMessageExt, request: Asked) -> Info {
+        self.caller(request.metadata())?;
+        let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.as_any().encode_to_vec()));
+        let info = FlightInfo::new().try_with_schema(schema).map_err(status)?;
+        Ok(Response::new(info.with_endpoint(endpoint).with_descriptor(request.into_inner())))
+    }
+}
+
+#[tonic::async_trait]
+impl FlightSqlService for Flight {
+    type FlightService = Self;
+
+    async fn get_flight_info_statement(&self, command: sql::CommandStatementQuery, request: Asked) -> Info {
+        self.plan(command.query, request).await
+    }
+
+    async fn do_get_statement(&self, ticket: sql::TicketStatementQuery, request: Request<Ticket>) -> Rows {
+        let whole = self.run(&String::from_utf8_lossy(&ticket.statement_handle), request.metadata()).await?;
+        Ok(send(whole.rows, whole.notice.unwrap_or_default()))
+    }
+
+    async fn do_put_statement_update(
+        &self,
+        command: sql::CommandStatementUpdate,
+        request: Upload,
+    ) -> Result<i64, Status> {
+        self.run(&command.query, &request.into_parts().0).await.map(|_| 0)
+    }
+
+    async fn do_action_create_prepared_statement(
+        &self,
+        action: sql::ActionCreatePreparedStatementRequest,
+        request: Request<Action>,
+    ) -> Result<sql::ActionCreatePreparedStatementResult, Status> {
+        self.caller(request.metadata())?;
+        // With parameters, the columns are known only once their values are.
+        let mut dataset_schema = Bytes::new();
+        if text::parameter_count(&action.query) == 0 {
+            let schema =
+                self.0.describe(&action.query, precision(request.metadata())?).await.map_err(status)?;
+            IpcMessage(dataset_schema) = SchemaAsIpc::new(&schema, &IpcWriteOptions::default())
+                .try_into()
+                .map_err(status::<arrow::error::ArrowError>)?;
+        }
+        Ok(sql::ActionCreatePreparedStatementResult {
+            prepared_statement_handle: Prepared { sql: action.query, literals: Vec::new() }.handle(),
+            dataset_schema,
+            ..Default::default()
+        })
+    }
+
+    async fn do_put_prepared_statement_query(
+        &self,
+        command: sql::CommandPreparedStatementQuery,
+        request: Upload,
+    ) -> Result<sql::DoPutPreparedStatementResult, Status> {
+        self.caller(request.metadata())?;
+        let mut batches =
+            FlightRecordBatchStream::new_from_flight_data(request.into_inner().map_err(Into::into));
+        let row = match (batches.try_next().await?, batches.try_next().await?) {
+            (Some(row), None) if row.num_rows() == 1 => row,
+            _ => return Err(Status::invalid_argument("parameters are bound one row at a time")),
+        };
+        let literals = row.columns().iter().map(|value| literal(value)).collect::<Result<_, _>>()?;
+        let prepared = Prepared { literals, ..Prepared::read(&command.prepared_statement_handle)? };
+        Ok(sql::DoPutPreparedStatementResult { prepared_statement_handle: Some(prepared.handle()) })
+    }
+
+    async fn get_flight_info_prepared_statement(
+        &self,
+        command: sql::CommandPreparedStatementQuery,
+        request: Asked,
+    ) -> Info {
+        self.caller(request.metadata())?;
+        self.plan(Prepared::read(&command.prepared_statement_handle)?.bound()?, request).await
+    }
+
+    async fn do_put_prepared_statement_update(
+        &self,
+        command: sql::CommandPreparedStatementUpdate,
+        request: Upload,
+    ) -> Result<i64, Status> {
+        self.run(&Prepared::read(&command.prepared_statement_handle)?.sql, &request.into_parts().0)
+            .await
+            .map(|_| 0)
+    }
+
+    async fn do_action_close_prepared_statement(
+        &self,
+        _: sql::ActionClosePreparedStatementRequest,
+        _: Request<Action>,
+    ) -> Result<(), Status> {
+        Ok(())
+    }
+
+    async fn get_flight_info_catalogs(&self, command: sql::CommandGetCatalogs, request: Asked) -> Info {
+        self.info(&command.into_builder().schema(), command, request)
+    }
+
+    async fn do_get_catalogs(&self, command: sql::CommandGetCatalogs, request: Request<Ticket>) -> Rows {
+        self.caller(request.metadata())?;
+        let mut listing = command.into_builder();
+        listing.append(CATALOG);
+        Ok(send(listing.build()?, String::new()))
+    }
+
+    async fn get_flight_info_schemas(&self, command: sql::CommandGetDbSchemas, request: Asked) -> Info {
+        self.info(&command.clone().into_builder().schema(), command, request)
+    }
+
+    async fn do_get_schemas(&self, command: sql::CommandGetDbSchemas, request: Request<Ticket>) -> Rows {
+        self.caller(request.metadata())?;
+        let mut listing = command.into_builder();
+        listing.append(CATALOG, SCHEMA);
+        Ok(send(listing.build()?, String::new()))
+    }
+
+    async fn get_flight_info_tables(&self, command: sql::CommandGetTables, request: Asked) -> Info {
+        self.info(&command.clone().into_builder().schema(), command, request)
+    }
+
+    async fn do_get_tables(&self, command: sql::CommandGetTables, request: Request<Ticket>) -> Rows {
+        self.caller(request.metadata())?;
+        let mut listing = command.into_builder();
+        for table in self.0.coordinator.catalog.latest().await.map_err(status)?.tables.values() {
+            let fields = table.schema.fields().iter();
+            let fields =
+                fields.map(|field| (**field).clone().with_data_type(widely_known(field.data_type())));
+            listing.append(
+                CATALOG,
+                SCHEMA,
+                &table.name,
+                "TABLE",
+                &Schema::new(fields.collect::<Vec<_>>()),
+            )?;
+        }
+        Ok(send(listing.build()?, String::new()))
+    }
+
+    async fn get_flight_info_sql_info(&self, command: sql::CommandGetSqlInfo, request: Asked) -> Info {
+        self.info(&server_facts().schema(), command, request)
+    }
+
+    async fn do_get_sql_info(&self, command: sql::CommandGetSqlInfo, request: Request<Ticket>) -> Rows {
+        self.caller(request.metadata())?;
+        Ok(send(command.into_builder(&server_facts()).build()?, String::new()))
+    }
+
+    async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
+}
+
+fn precision(headers: &MetadataMap) -> Result<Precision, Status> {
+    let share =
+        |name| headers.get(name).map(|value| parse_share(value.to_str().unwrap_or_default())).transpose();
+    let confidence = share("ballpark-confidence").map_err(status)?.unwrap_or(Precision::default().confidence);
+    Ok(Precision { until: share("ballpark-until").map_err(status)?, confidence })
+}
+
+fn literal(value: &dyn Array) -> Result<String, Status> {
+    let kind = value.data_type();
+    let text = (value.logical_null_count() == 0).then(|| array_value_to_string(value, 0)).transpose();
+    let sql_type = (kind.is_primitive() || *kind == arrow::datatypes::DataType::Boolean)
+        .then(|| crate::text::type_name(kind));
+    Ok(text::literal(text.map_err(status)?.as_deref(), sql_type.as_deref()))
+}
+
+/// The notice travels as the application metadata of the first message.
+fn send(rows: RecordBatch, notice: String) -> Response<BoxStream<'static, Result<FlightData, Status>>> {
+    let encoder = FlightDataEncoderBuilder::new().with_metadata(notice.into()).with_schema(rows.schema());
+    Response::new(encoder.build(futures::stream::iter([Ok(rows)])).map_err(Status::from).boxed())
+}
+
+fn server_facts() -> SqlInfoData {
+    let mut facts = SqlInfoDataBuilder::new();
+    facts.append(SqlInfo::FlightSqlServerName, "Ballpark");
+    facts.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+    facts.append(SqlInfo::FlightSqlServerSql, true);
+    facts.append(SqlInfo::FlightSqlServerTransaction, sql::SqlSupportedTransaction::None as i32);
+    facts.build().expect("these are plain values")
+}
+
+fn status<E: Into<Error>>(error: E) -> Status {
+    let Error { kind, code, message } = error.into();
+    let code = match (kind, code.as_str()) {
+        (_, "unauthenticated") => Code::Unauthenticated,
+        (_, "forbidden") => Code::PermissionDenied,
+        (_, "cancelled") => Code::Cancelled,
+        (_, "unknown_table") => Code::NotFound,
+        (_, "overloaded" | "too_large") => Code::ResourceExhausted,
+        (Kind::User, _) => Code::InvalidArgument,
+        (Kind::Transient, _) => Code::Unavailable,
+        (Kind::Bug, _) => Code::Internal,
+    };
+    Status::new(code, message)
+}

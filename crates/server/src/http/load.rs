@@ -1,0 +1,237 @@
+//! `POST /v1/tables/NAME/load`: the body is an Arrow IPC stream.
+//!
+//! Arrow's readers take a stream that simply stops between two batches for a whole one, and believe whatever
+//! lengths it claims. Either would do harm here: a client that died would have half its load committed, and
+//! one message could take all the memory. So the framing is read here, and only the decoding is Arrow's.
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::buffer::{Buffer, MutableBuffer};
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use arrow::ipc::convert::fb_to_schema;
+use arrow::ipc::reader::{read_dictionary, read_record_batch};
+use arrow::ipc::root_as_message;
+use axum::Json;
+use axum::body::{Body, BodyDataStream};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
+use ballpark_cluster::{LoadRequest, Loaded};
+use ballpark_error::{Error, Result};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::Fuse;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use super::{Authenticated, Refusal, STALL};
+use crate::gateway::Gateway;
+
+const MAX_MESSAGE_BYTES: usize = 256 << 20;
+const CONTINUATION: [u8; 4] = [0xff; 4];
+/// Closing a socket on unread data resets it, which can destroy a reply on its way. So a load that ends early
+/// first reads on for a moment, which is enough for most bodies; a longer one's client is told on its retry.
+const LINGER: Duration = Duration::from_secs(2);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Options {
+    shard_key: Option<String>,
+    time_column: Option<String>,
+    load_id: Option<String>,
+}
+
+pub async fn load(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Result<Authenticated, Refusal>,
+    Path(table): Path<String>,
+    options: Result<Query<Options>, QueryRejection>,
+    body: Body,
+) -> Result<Json<Value>, Refusal> {
+    let reader = Arc::new(Mutex::new(Reader::new(body)));
+    let loading = async {
+        let Authenticated(caller) = caller?;
+        let Query(Options { shard_key, time_column, load_id }) =
+            options.map_err(|error| Error::user("bad_request", error.body_text()))?;
+        caller.require(ballpark_cluster::Role::Loader, "load")?;
+        let schema = reader.lock().await.schema().await?;
+        let batches =
+            futures::stream::try_unfold((reader.clone(), schema.clone()), async |(reader, schema)| {
+                let batch = reader.lock().await.batch(&schema).await?;
+                Ok(batch.map(|batch| (batch, (reader, schema))))
+            });
+        let request = LoadRequest { table, shard_key, time_column, load_id, schema };
+        Ok::<_, Refusal>(gateway.load(request, batches.boxed(), &caller).await?)
+    };
+    let outcome = loading.await;
+    let _ = timeout(LINGER, async { reader.lock().await.discard().await }).await;
+    let Loaded { rows, snapshot, repeated } = outcome?;
+    Ok(Json(json!({ "rows": rows, "snapshot": snapshot, "repeated": repeated })))
+}
+
+struct Reader {
+    body: Fuse<BodyDataStream>,
+    unread: Bytes,
+    dictionaries: HashMap<i64, ArrayRef>,
+}
+
+impl Reader {
+    fn new(body: Body) -> Self {
+        Self { body: body.into_data_stream().fuse(), unread: Bytes::new(), dictionaries: HashMap::new() }
+    }
+
+    async fn schema(&mut self) -> Result<SchemaRef> {
+        let (metadata, _) = self.message().await?.ok_or_else(|| malformed("it has no schema"))?;
+        let schema = root_as_message(&metadata).map_err(malformed)?.header_as_schema();
+        let schema = schema.ok_or_else(|| malformed("it does not begin with a schema"))?;
+        decode(|| Ok(fb_to_schema(schema).into()))
+    }
+
+    /// `None` only at the end-of-stream marker, with nothing after it.
+    async fn batch(&mut self, schema: &SchemaRef) -> Result<Option<RecordBatch>> {
+        while let Some((metadata, body)) = self.message().await? {
+            let message = root_as_message(&metadata).map_err(malformed)?;
+            let (version, dictionaries) = (message.version(), &mut self.dictionaries);
+            if let Some(batch) = message.header_as_record_batch() {
+                refuse_compression(Some(batch))?;
+                return decode(|| {
+                    read_record_batch(&body, batch, schema.clone(), dictionaries, None, &version)
+                })
+                .map(Some);
+            }
+            let dictionary = message.header_as_dictionary_batch();
+            let dictionary = dictionary.ok_or_else(|| malformed("a message is of an unexpected kind"))?;
+            refuse_compression(dictionary.data())?;
+            decode(|| read_dictionary(&body, dictionary, schema, dictionaries, &version))?;
+        }
+        if self.refill().await? {
+            Err(malformed("it goes on after its end-of-stream marker"))
+        } else {
+            Ok(None)
+        }
+    }
+
+    /// The next message's metadata and body.
+    async fn message(&mut self) -> Result<Option<(Buffer, Buffer)>> {
+        let prefix = self.take(8).await?;
+        let (marker, length) = prefix.split_at(4);
+        if marker != CONTINUATION {
+            return Err(malformed("a message does not begin with the continuation marker"));
+        }
+        let length = u32::from_le_bytes(length.try_into().expect("four bytes"));
+        if length == 0 {
+            return Ok(None);
+        }
+        let metadata = self.take(length as usize).await?;
+        let length = root_as_message(&metadata).map_err(malformed)?.bodyLength();
+        let body = self.take(usize::try_from(length).map_err(malformed)?).await?;
+        Ok(Some((metadata, body)))
+    }
+
+    async fn take(&mut self, length: usize) -> Result<Buffer> {
+        if length > MAX_MESSAGE_BYTES {
+            let limit = MAX_MESSAGE_BYTES >> 20;
+            return Err(Error::user(
+                "too_large",
+                format!("a batch is over {limit} MiB; send smaller batches"),
+            ));
+        }
+        let mut taken = MutableBuffer::with_capacity(length);
+        while taken.len() < length {
+            if !self.refill().await? {
+                return Err(Error::user("truncated", "the load ended before its end-of-stream marker"));
+            }
+            taken.extend_from_slice(&self.unread.split_to(self.unread.len().min(length - taken.len())));
+        }
+        Ok(taken.into())
+    }
+
+    /// Whether there is more to read.
+    async fn refill(&mut self) -> Result<bool> {
+        let broken =
+            |why: &dyn std::fmt::Display| Error::transient("truncated", format!("the load broke off: {why}"));
+        while self.unread.is_empty() {
+            match timeout(STALL, self.body.next()).await.map_err(|error| broken(&error))? {
+                Some(chunk) => self.unread = chunk.map_err(|error| broken(&error))?,
+                None => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    async fn discard(&mut self) {
+        while let Some(Ok(_)) = self.body.next().await {}
+    }
+}
+
+/// Arrow panics on some damaged messages, such as offsets that point outside the body.
+fn decode<T>(work: impl FnOnce() -> Result<T, ArrowError>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(|_| malformed("a message is damaged"))?.map_err(malformed)
+}
+
+/// A compressed buffer could claim any size.
+fn refuse_compression(batch: Option<arrow::ipc::RecordBatch>) -> Result<()> {
+    match batch.and_then(|batch| batch.compression()) {
+        Some(_) => Err(Error::user("unsupported", "send the Arrow stream without compression")),
+        None => Ok(()),
+    }
+}
+
+fn malformed(why: impl std::fmt::Display) -> Error {
+    Error::user("malformed", format!("the body is not an Arrow IPC stream: {why}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::record_batch;
+    use arrow::ipc::writer::StreamWriter;
+
+    use super::*;
+
+    fn stream() -> Vec<u8> {
+        let batch = record_batch!(("n", Int64, [1, 2, 3]), ("word", Utf8, ["a", "bc", "def"])).unwrap();
+        let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+        for part in [batch.clone(), batch.slice(0, 0), batch] {
+            writer.write(&part).unwrap();
+        }
+        writer.into_inner().unwrap()
+    }
+
+    async fn rows(bytes: &[u8]) -> Result<usize> {
+        let chunks: Vec<Result<_>> = bytes.chunks(7).map(|chunk| Ok(chunk.to_vec())).collect();
+        let mut reader = Reader::new(Body::from_stream(futures::stream::iter(chunks)));
+        let schema = reader.schema().await?;
+        let mut rows = 0;
+        while let Some(batch) = reader.batch(&schema).await? {
+            rows += batch.num_rows();
+        }
+        Ok(rows)
+    }
+
+    #[tokio::test]
+    async fn only_a_whole_stream_ends_without_error() {
+        let whole = stream();
+        assert_eq!(rows(&whole).await, Ok(6));
+        for length in 0..whole.len() {
+            assert_eq!(rows(&whole[..length]).await.unwrap_err().code, "truncated", "cut at {length}");
+        }
+        assert_eq!(rows(&whole.repeat(2)).await.unwrap_err().code, "malformed");
+    }
+
+    #[tokio::test]
+    async fn damage_is_never_a_crash() {
+        for at in 0..stream().len() {
+            let mut damaged = stream();
+            damaged[at] ^= 0xff;
+            if let Err(error) = rows(&damaged).await {
+                assert_eq!(error.kind, ballpark_error::Kind::User, "byte {at}: {error}");
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! The HTTP routes, which docs/http.md describes. Whatever refuses a request, the reply is the same JSON.
+
+mod load;
+mod render;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::SchemaRef;
+use axum::body::{Body, Bytes};
+use axum::extract::{FromRequestParts, Path, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get, post};
+use axum::{Json, Router};
+use ballpark_cluster::{Caller, QueryRequest, Role};
+use ballpark_error::{Error, Kind};
+use futures::StreamExt;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::flight::Flight;
+use crate::gateway::{Gateway, MAX_SQL_BYTES};
+use crate::status::Status;
+
+/// How long a client may pause in the middle of a request's body.
+const STALL: Duration = Duration::from_secs(120);
+
+pub fn routes(gateway: &Arc<Gateway>) -> Router {
+    Router::new()
+        .route("/v1/query", post(query))
+        .route("/v1/query/{id}", delete(cancel))
+        .route("/v1/tables/{name}/load", post(load::load))
+        .route("/v1/tables/{name}/schema", get(table))
+        .route("/v1/workers/{name}", delete(retire))
+        .route("/v1/status", get(status))
+        .route("/metrics", get(metrics))
+        .route_service("/arrow.flight.protocol.FlightService/{method}", Flight::service(gateway.clone()))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(ready))
+        .fallback(async || Refusal(Error::user("not_found", "there is nothing at this path")))
+        .method_not_allowed_fallback(async || {
+            Refusal(Error::user("bad_method", "this path takes another method"))
+        })
+        .with_state(gateway.clone())
+}
+
+async fn query(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let body = timeout(STALL, axum::body::to_bytes(body, 2 * MAX_SQL_BYTES)).await;
+    let Ok(Ok(body)) = body else {
+        return Err(Error::user("too_large", "the request's body is too long, or did not arrive").into());
+    };
+    let request: QueryRequest = serde_json::from_slice(&body)
+        .map_err(|error| Error::user("bad_request", format!("the body is not a query in JSON: {error}")))?;
+    let lines = render::lines(gateway.query(request, &caller).await?);
+    let headers = [
+        (header::CONTENT_TYPE, "application/x-ndjson"),
+        (header::CACHE_CONTROL, "no-store"),
+        (header::HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
+    Ok((headers, Body::from_stream(lines.map(Ok::<Bytes, Infallible>))).into_response())
+}
+
+async fn cancel(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(id): Path<String>,
+) -> Result<Json<Value>, Refusal> {
+    gateway.coordinator.cancel(&id, &caller).await?;
+    Ok(Json(json!({ "query_id": id })))
+}
+
+async fn retire(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(name): Path<String>,
+) -> Result<Json<Value>, Refusal> {
+    caller.require(Role::Admin, "retire a worker")?;
+    gateway.coordinator.retire(&name).await?;
+    Ok(Json(json!({ "retiring": name })))
+}
+
+/// A table's Arrow schema, which a loader needs in order to read text as the right types.
+async fn table(
+    State(gateway): State<Arc<Gateway>>,
+    _: Authenticated,
+    Path(name): Path<String>,
+) -> Result<Json<SchemaRef>, Refusal> {
+    Ok(Json(gateway.coordinator.catalog.latest().await?.table(&name)?.schema.clone()))
+}
+
+async fn status(State(gateway): State<Arc<Gateway>>, Authenticated(caller): Authenticated) -> Json<Status> {
+    Json(Status::gather(&gateway.coordinator, &caller).await)
+}
+
+async fn metrics(State(gateway): State<Arc<Gateway>>, Authenticated(caller): Authenticated) -> Response {
+    let text = gateway.metrics.encode(&Status::gather(&gateway.coordinator, &caller).await);
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+        .into_response()
+}
+
+/// Ready means that a query could start: the catalog answers, with a quorum behind it.
+async fn ready(State(gateway): State<Arc<Gateway>>) -> (StatusCode, &'static str) {
+    match timeout(Duration::from_secs(2), gateway.coordinator.catalog.latest()).await {
+        Ok(Ok(_)) => (StatusCode::OK, "ok\n"),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "the catalog does not answer\n"),
+    }
+}
+
+struct Authenticated(Caller);
+
+impl FromRequestParts<Arc<Gateway>> for Authenticated {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Refusal> {
+        Ok(Self(gateway.authenticate(bearer(&parts.headers))?))
+    }
+}
+
+/// The token of an `Authorization: Bearer` header, or an empty one.
+pub fn bearer(headers: &HeaderMap) -> &str {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.split_once(' ')) {
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => token.trim(),
+        _ => "",
+    }
+}
+
+struct Refusal(Error);
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = match (self.0.kind, self.0.code.as_str()) {
+            (_, "unauthenticated") => StatusCode::UNAUTHORIZED,
+            (_, "forbidden") => StatusCode::FORBIDDEN,
+            (_, "not_found" | "unknown_query") => StatusCode::NOT_FOUND,
+            (_, "bad_method") => StatusCode::METHOD_NOT_ALLOWED,
+            (_, "too_large") => StatusCode::PAYLOAD_TOO_LARGE,
+            (_, "overloaded") => StatusCode::TOO_MANY_REQUESTS,
+            (Kind::User, _) => StatusCode::BAD_REQUEST,
+            (Kind::Transient, _) => StatusCode::SERVICE_UNAVAILABLE,
+            (Kind::Bug, _) => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        let challenge =
+            (status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (status, challenge, Json(json!({ "error": render::error(&self.0) }))).into_response()
+    }
+}

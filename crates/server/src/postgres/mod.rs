@@ -1,0 +1,278 @@
+//! The PostgreSQL wire protocol, so that psql and BI tools connect. The password is a token.
+//!
+//! pgwire frames the messages, but the conversation is held here. Its own loop stops watching the socket once
+//! a client has pipelined a message, which every driver does, so a disconnect would not cancel; and it keeps
+//! messages and prepared statements of any size and number.
+
+mod pg_catalog;
+mod session;
+mod values;
+mod wire;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use ballpark_error::{Error, Result};
+use pgwire::api::{ConnectionHandle, ConnectionManager};
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT,
+};
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+use crate::gateway::Gateway;
+use crate::text;
+use session::{Reply, Session};
+use wire::Wire;
+
+/// How many prepared statements, and how many portals, a connection may keep.
+const MAX_STATEMENTS: usize = 1024;
+const MAX_PORTALS: usize = 16;
+
+pub struct Postgres {
+    gateway: Arc<Gateway>,
+    /// A cancel arrives on a connection of its own, and finds its target here.
+    connections: Arc<ConnectionManager>,
+}
+
+impl Postgres {
+    pub fn new(gateway: Arc<Gateway>) -> Self {
+        Self { gateway, connections: Arc::default() }
+    }
+
+    pub async fn serve(
+        &self,
+        socket: TcpStream,
+        tls: Option<TlsAcceptor>,
+        shutdown: &CancellationToken,
+    ) -> io::Result<()> {
+        let greeting = tokio::time::timeout(crate::listen::GREETING, wire::greet(socket, tls, self));
+        let Some((wire, token, key)) = greeting.await?? else { return Ok(()) };
+        let (cancels, _registered) = self.connections.register(key.pid, key.secret_key);
+        let mut conversation = Conversation {
+            wire,
+            session: Session::new(self.gateway.clone(), token),
+            cancels,
+            statements: HashMap::new(),
+            portals: HashMap::new(),
+        };
+        // After an error in the extended protocol, everything up to the next Sync is skipped.
+        let mut skipping = false;
+        while let Some(Some(message)) = shutdown.run_until_cancelled(conversation.wire.receive()).await {
+            let ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
+            if !skipping && let Err(error) = conversation.answer(message).await {
+                conversation.wire.send(wire::error("ERROR", &error)).await?;
+                conversation.wire.flush().await?;
+                skipping = true;
+            }
+            if ends_exchange {
+                skipping = false;
+                conversation.ready().await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Conversation {
+    wire: Wire,
+    session: Session,
+    cancels: Arc<ConnectionHandle>,
+    statements: HashMap<String, Prepared>,
+    portals: HashMap<String, Portal>,
+}
+
+struct Prepared {
+    sql: String,
+    parameter_types: Vec<u32>,
+    /// The columns that the client was told of, and will read rows by.
+    described: Option<SchemaRef>,
+}
+
+struct Portal {
+    sql: String,
+    formats: Vec<i16>,
+    described: Option<SchemaRef>,
+    /// Once it has run: the reply, less the rows that have been sent.
+    reply: Option<Reply>,
+}
+
+impl Conversation {
+    async fn answer(&mut self, message: In) -> Result<()> {
+        let reply = match message {
+            In::Query(query) => return self.script(&query.query).await,
+            In::Parse(parse) => self.parse(parse)?,
+            In::Bind(bind) => self.bind(bind)?,
+            In::Describe(it) if it.target_type == TARGET_TYPE_BYTE_STATEMENT => {
+                self.describe_statement(&it.name.unwrap_or_default()).await?
+            }
+            In::Describe(it) => self.describe_portal(&it.name.unwrap_or_default()).await?,
+            In::Execute(it) => self.execute(&it.name.unwrap_or_default(), it.max_rows).await?,
+            In::Close(it) => {
+                match it.target_type {
+                    TARGET_TYPE_BYTE_STATEMENT => drop(self.statements.remove(&it.name.unwrap_or_default())),
+                    _ => drop(self.portals.remove(&it.name.unwrap_or_default())),
+                }
+                Out::CloseComplete(CloseComplete::new())
+            }
+            In::Flush(_) | In::Sync(_) => return Ok(self.wire.flush().await?),
+            _ => return Err(Error::user("unsupported", "this message has no use here")),
+        };
+        Ok(self.wire.send(reply).await?)
+    }
+
+    async fn ready(&mut self) -> io::Result<()> {
+        let status = if self.session.in_transaction {
+            TransactionStatus::Transaction
+        } else {
+            self.portals.clear();
+            TransactionStatus::Idle
+        };
+        self.wire.send(Out::ReadyForQuery(ReadyForQuery::new(status))).await?;
+        self.wire.flush().await
+    }
+
+    async fn script(&mut self, script: &str) -> Result<()> {
+        let statements = text::statements(script);
+        if statements.is_empty() {
+            self.wire.send(Out::EmptyQueryResponse(EmptyQueryResponse::new())).await?;
+        }
+        for sql in statements {
+            let reply = self.run(sql).await?;
+            if let Some(rows) = &reply.rows {
+                self.wire.send(Out::RowDescription(values::describe(&rows.schema(), &[]))).await?;
+                self.send_rows(rows, &[]).await?;
+            }
+            self.wire.send(Out::CommandComplete(CommandComplete::new(reply.tag))).await?;
+        }
+        Ok(())
+    }
+
+    fn parse(&mut self, Parse { name, query, mut type_oids, .. }: Parse) -> Result<Out> {
+        let sql = match text::statements(&query)[..] {
+            [] => String::new(),
+            [sql] => sql.to_owned(),
+            _ => return Err(Error::user("bad_sql", "only one statement can be prepared at a time")),
+        };
+        type_oids.resize(type_oids.len().max(text::parameter_count(&sql)), 0);
+        let prepared = Prepared { sql, parameter_types: type_oids, described: None };
+        keep(&mut self.statements, name.unwrap_or_default(), prepared, MAX_STATEMENTS)?;
+        Ok(Out::ParseComplete(ParseComplete::new()))
+    }
+
+    fn bind(&mut self, bind: Bind) -> Result<Out> {
+        let prepared = find(&mut self.statements, &bind.statement_name.unwrap_or_default())?;
+        let values = bind.parameters.iter().zip(&prepared.parameter_types).enumerate();
+        let literals = values.map(|(at, (value, &oid))| {
+            values::literal(value.as_deref(), oid, values::is_binary(&bind.parameter_format_codes, at))
+        });
+        let portal = Portal {
+            sql: text::bind(&prepared.sql, &literals.collect::<Result<Vec<_>>>()?)?,
+            formats: bind.result_column_format_codes,
+            described: prepared.described.clone(),
+            reply: None,
+        };
+        keep(&mut self.portals, bind.portal_name.unwrap_or_default(), portal, MAX_PORTALS)?;
+        Ok(Out::BindComplete(BindComplete::new()))
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<Out> {
+        let prepared = find(&mut self.statements, name)?;
+        let nulls = prepared.parameter_types.iter().map(|&oid| values::literal(None, oid, false));
+        let sql = text::bind(&prepared.sql, &nulls.collect::<Result<Vec<_>>>()?)?;
+        prepared.described = self.session.describe(&sql).await?;
+        let types = prepared.parameter_types.iter().map(|&oid| values::or_text(oid)).collect();
+        self.wire.send(Out::ParameterDescription(ParameterDescription::new(types))).await?;
+        Ok(description(prepared.described.as_ref(), &[]))
+    }
+
+    async fn describe_portal(&mut self, name: &str) -> Result<Out> {
+        let portal = find(&mut self.portals, name)?;
+        portal.described = self.session.describe(&portal.sql).await?;
+        Ok(description(portal.described.as_ref(), &portal.formats))
+    }
+
+    async fn execute(&mut self, name: &str, max_rows: i32) -> Result<Out> {
+        let portal = find(&mut self.portals, name)?;
+        let (sql, formats, described) =
+            (portal.sql.clone(), portal.formats.clone(), portal.described.clone());
+        if sql.is_empty() {
+            return Ok(Out::EmptyQueryResponse(EmptyQueryResponse::new()));
+        }
+        let mut reply = match portal.reply.take() {
+            Some(reply) => reply,
+            None => self.run(&sql).await?,
+        };
+        let mut outcome = Out::CommandComplete(CommandComplete::new(reply.tag.clone()));
+        if let Some(rows) = &mut reply.rows {
+            let describe = |schema: &SchemaRef| values::describe(schema, &formats);
+            if described.is_some_and(|described| describe(&described) != describe(&rows.schema())) {
+                return Err(Error::user("unsupported", "cached plan must not change result type"));
+            }
+            let wanted = usize::try_from(max_rows).ok().filter(|&rows| rows > 0).unwrap_or(usize::MAX);
+            let count = rows.num_rows().min(wanted);
+            self.send_rows(&rows.slice(0, count), &formats).await?;
+            *rows = rows.slice(count, rows.num_rows() - count);
+            if rows.num_rows() > 0 {
+                outcome = Out::PortalSuspended(PortalSuspended::new());
+            }
+        }
+        find(&mut self.portals, name)?.reply = Some(reply);
+        Ok(outcome)
+    }
+
+    /// Runs a statement until it ends, or is cancelled, or the client goes away.
+    async fn run(&mut self, sql: &str) -> Result<Reply> {
+        let cancelled = self.cancels.start_query().await;
+        let mut reply = tokio::select! {
+            reply = self.session.run(sql) => reply?,
+            _ = cancelled => return Err(Error::user("cancelled", "the query was cancelled")),
+            () = self.wire.closed() => return Err(Error::user("cancelled", "the client disconnected")),
+        };
+        match reply.forgets.take() {
+            Some(name) if name == "all" => self.statements.clear(),
+            Some(name) => drop(self.statements.remove(&name)),
+            None => {}
+        }
+        if let Some(notice) = reply.notice.take() {
+            self.wire.send(wire::notice(notice)).await?;
+        }
+        Ok(reply)
+    }
+
+    async fn send_rows(&mut self, rows: &RecordBatch, formats: &[i16]) -> Result<()> {
+        const ROWS_AT_A_TIME: usize = 1024;
+        for start in (0..rows.num_rows()).step_by(ROWS_AT_A_TIME) {
+            for row in values::rows(&rows.slice(start, ROWS_AT_A_TIME.min(rows.num_rows() - start)), formats)?
+            {
+                self.wire.send(Out::DataRow(row)).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn description(schema: Option<&SchemaRef>, formats: &[i16]) -> Out {
+    schema.map_or(Out::NoData(NoData::new()), |schema| Out::RowDescription(values::describe(schema, formats)))
+}
+
+fn find<'a, T>(kept: &'a mut HashMap<String, T>, name: &str) -> Result<&'a mut T> {
+    let missing =
+        || Error::user("unknown_statement", format!("there is no prepared statement or portal \"{name}\""));
+    kept.get_mut(name).ok_or_else(missing)
+}
+
+fn keep<T>(kept: &mut HashMap<String, T>, name: String, value: T, limit: usize) -> Result<()> {
+    if kept.len() >= limit && !kept.contains_key(&name) {
+        return Err(Error::user("too_large", format!("this connection keeps {limit} of these; close some")));
+    }
+    kept.insert(name, value);
+    Ok(())
+}

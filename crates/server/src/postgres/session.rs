@@ -1,0 +1,189 @@
+//! What a PostgreSQL client's statements mean. Besides queries, drivers send settings, transactions and
+//! questions about `pg_catalog`, none of which the planner knows.
+//!
+//! Transactions are accepted because drivers open them unasked, but they hold nothing: each query reads the
+//! latest snapshot, and CREATE and DROP take effect at once.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::datatypes::SchemaRef;
+use ballpark_error::{Error, Result};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::pg_catalog;
+use super::wire::SERVER_VERSION;
+use crate::gateway::Gateway;
+use crate::text::{self, parse_share};
+use crate::whole::{Precision, Whole};
+
+/// Settings that cannot be changed, and the values that describe Ballpark.
+const FIXED: [(&str, &str); 9] = [
+    ("client_encoding", "UTF8"),
+    ("datestyle", "ISO, YMD"),
+    ("extra_float_digits", "3"),
+    ("max_identifier_length", "63"),
+    ("search_path", "public"),
+    ("server_version", SERVER_VERSION),
+    ("standard_conforming_strings", "on"),
+    ("timezone", "UTC"),
+    ("transaction_isolation", "read committed"),
+];
+
+pub struct Session {
+    gateway: Arc<Gateway>,
+    /// Checked for each statement, so that revoking it reaches open connections.
+    token: String,
+    precision: Precision,
+    pub in_transaction: bool,
+}
+
+#[derive(Default)]
+pub struct Reply {
+    pub tag: String,
+    pub rows: Option<RecordBatch>,
+    pub notice: Option<String>,
+    /// A prepared statement to forget, or `all`.
+    pub forgets: Option<String>,
+}
+
+impl Reply {
+    fn tag(tag: &str) -> Self {
+        Self { tag: tag.into(), ..Self::default() }
+    }
+
+    fn rows(rows: RecordBatch) -> Self {
+        Self { tag: format!("SELECT {}", rows.num_rows()), rows: Some(rows), ..Self::default() }
+    }
+}
+
+enum Command {
+    Begin,
+    End(&'static str),
+    /// With no value, back to the default.
+    Set(String, Option<String>),
+    Show(String),
+    Deallocate(String),
+    Discard,
+    Catalog,
+    Planned,
+}
+
+impl Command {
+    fn of(sql: &str) -> Self {
+        let tokens = text::tokens(sql).unwrap_or_default().into_iter().map(|(token, _)| match token {
+            Token::Word(word) => word.value.to_lowercase(),
+            Token::SingleQuotedString(text) => text,
+            other => other.to_string(),
+        });
+        let tokens: Vec<_> = tokens.collect();
+        match &tokens.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+            ["begin", ..] | ["start", "transaction", ..] => Self::Begin,
+            ["commit" | "end", ..] => Self::End("COMMIT"),
+            ["rollback" | "abort", ..] => Self::End("ROLLBACK"),
+            ["set", "session", rest @ ..] | ["set", rest @ ..] => {
+                match rest.iter().position(|word| matches!(*word, "=" | "to")) {
+                    Some(at) => Self::Set(rest[..at].concat(), Some(rest[at + 1..].concat())),
+                    None => Self::Set(rest.join(" "), None),
+                }
+            }
+            ["reset", name @ ..] => Self::Set(name.concat(), None),
+            ["show", "transaction", "isolation", "level"] => Self::Show("transaction_isolation".into()),
+            ["show", "ballpark", ".", name] => Self::Show(format!("ballpark.{name}")),
+            ["show", name] if *name != "tables" => Self::Show(name.to_string()),
+            ["deallocate", .., name] => Self::Deallocate(name.to_string()),
+            ["discard", "all"] => Self::Discard,
+            _ if pg_catalog::is_asked_by(sql) => Self::Catalog,
+            _ => Self::Planned,
+        }
+    }
+}
+
+impl Session {
+    pub fn new(gateway: Arc<Gateway>, token: String) -> Self {
+        Self { gateway, token, precision: Precision::default(), in_transaction: false }
+    }
+
+    /// The columns that running the statement would give, if it gives rows.
+    pub async fn describe(&self, sql: &str) -> Result<Option<SchemaRef>> {
+        self.gateway.authenticate(&self.token)?;
+        let schema = match Command::of(sql) {
+            Command::Show(name) => self.show(&name)?.schema(),
+            Command::Catalog => self.ask_catalog(sql).await?.schema(),
+            Command::Planned if !sql.is_empty() => self.gateway.describe(sql, self.precision).await?,
+            _ => return Ok(None),
+        };
+        Ok(Some(schema).filter(|schema| !schema.fields().is_empty()))
+    }
+
+    pub async fn run(&mut self, sql: &str) -> Result<Reply> {
+        let caller = self.gateway.authenticate(&self.token)?;
+        Ok(match Command::of(sql) {
+            Command::Begin => {
+                self.in_transaction = true;
+                Reply::tag("BEGIN")
+            }
+            Command::End(tag) => {
+                self.in_transaction = false;
+                Reply::tag(tag)
+            }
+            Command::Set(name, value) => {
+                Reply { notice: self.set(&name, value.as_deref())?, ..Reply::tag("SET") }
+            }
+            Command::Show(name) => Reply::rows(self.show(&name)?),
+            Command::Deallocate(name) => Reply { forgets: Some(name), ..Reply::tag("DEALLOCATE") },
+            Command::Discard => {
+                self.precision = Precision::default();
+                Reply { forgets: Some("all".into()), ..Reply::tag("DISCARD ALL") }
+            }
+            Command::Catalog => Reply::rows(self.ask_catalog(sql).await?),
+            Command::Planned => match self.gateway.whole(sql, self.precision, &caller).await? {
+                Whole { rows, notice } if rows.num_columns() > 0 => Reply { notice, ..Reply::rows(rows) },
+                Whole { .. } => Reply {
+                    notice: self
+                        .in_transaction
+                        .then(|| "this took effect at once: ROLLBACK cannot undo it".into()),
+                    ..Reply::tag(&format!("{} TABLE", text::verb(sql)))
+                },
+            },
+        })
+    }
+
+    async fn ask_catalog(&self, sql: &str) -> Result<RecordBatch> {
+        pg_catalog::answer(sql, &*self.gateway.coordinator.catalog.latest().await?).await
+    }
+
+    /// Returns a notice if the setting is one that Ballpark ignores.
+    fn set(&mut self, name: &str, value: Option<&str>) -> Result<Option<String>> {
+        let share = || {
+            value.filter(|value| !matches!(*value, "default" | "off" | "exact")).map(parse_share).transpose()
+        };
+        match name {
+            "all" => self.precision = Precision::default(),
+            "ballpark.until" => self.precision.until = share()?,
+            "ballpark.confidence" => {
+                self.precision.confidence = share()?.unwrap_or(Precision::default().confidence)
+            }
+            _ if name.contains("ballpark") => return Err(unknown(name)),
+            "application_name" | "extra_float_digits" => {}
+            _ => return Ok(Some(format!("{name} has no effect in Ballpark"))),
+        }
+        Ok(None)
+    }
+
+    fn show(&self, name: &str) -> Result<RecordBatch> {
+        let value = match name {
+            "ballpark.until" => self.precision.until.map_or("exact".into(), |until| until.to_string()),
+            "ballpark.confidence" => self.precision.confidence.to_string(),
+            _ => FIXED.iter().find(|(fixed, _)| *fixed == name).ok_or_else(|| unknown(name))?.1.into(),
+        };
+        Ok(RecordBatch::try_from_iter([(name, Arc::new(StringArray::from(vec![value])) as ArrayRef)])?)
+    }
+}
+
+fn unknown(name: &str) -> Error {
+    Error::user(
+        "bad_request",
+        format!("there is no setting {name}; try ballpark.until or ballpark.confidence"),
+    )
+}

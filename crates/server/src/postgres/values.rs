@@ -1,0 +1,226 @@
+//! Values between Arrow and PostgreSQL, in its text format and in its binary one.
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{
+    DataType, Date32Type, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
+};
+use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use ballpark_error::{Error, Result};
+use bytes::{Buf, BufMut, BytesMut};
+use pgwire::api::Type;
+use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
+
+use crate::text;
+
+/// PostgreSQL counts time from the year 2000.
+const EPOCH_DAYS: i32 = 10_957;
+const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
+const NEGATIVE: u16 = 0x4000;
+
+/// The type that a client is told of, and its modifier.
+pub fn pg_type(kind: &DataType) -> (Type, i32) {
+    let plain = match kind {
+        DataType::Boolean => Type::BOOL,
+        DataType::Int8 | DataType::Int16 | DataType::UInt8 => Type::INT2,
+        DataType::Int32 | DataType::UInt16 => Type::INT4,
+        DataType::Int64 | DataType::UInt32 => Type::INT8,
+        DataType::UInt64 => Type::NUMERIC,
+        DataType::Float32 => Type::FLOAT4,
+        DataType::Float64 => Type::FLOAT8,
+        DataType::Date32 => Type::DATE,
+        DataType::Timestamp(_, None) => Type::TIMESTAMP,
+        DataType::Decimal128(digits, scale @ 0..) => {
+            return (Type::NUMERIC, (i32::from(*digits) << 16 | i32::from(*scale)) + 4);
+        }
+        _ => Type::TEXT,
+    };
+    (plain, -1)
+}
+
+/// A message gives no format, or one for all values, or one for each.
+pub fn is_binary(formats: &[i16], at: usize) -> bool {
+    formats.get(at).or(formats.first()) == Some(&1)
+}
+
+/// A parameter of unstated type is asked for as text.
+pub fn or_text(oid: u32) -> u32 {
+    if oid == 0 { Type::TEXT.oid() } else { oid }
+}
+
+pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
+    let fields = schema.fields().iter().enumerate().map(|(at, field)| {
+        let (kind, modifier) = pg_type(field.data_type());
+        FieldDescription::new(
+            field.name().clone(),
+            0,
+            0,
+            kind.oid(),
+            -1,
+            modifier,
+            is_binary(formats, at).into(),
+        )
+    });
+    RowDescription::new(fields.collect())
+}
+
+pub fn rows(batch: &RecordBatch, formats: &[i16]) -> Result<Vec<DataRow>> {
+    let mut rows = vec![BytesMut::new(); batch.num_rows()];
+    for (at, array) in batch.columns().iter().enumerate() {
+        let encode = if is_binary(formats, at) { binary(array)? } else { textual(array)? };
+        let nulls = array.logical_nulls();
+        for (row, out) in rows.iter_mut().enumerate() {
+            if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+                out.put_i32(-1);
+            } else {
+                let value = encode(row);
+                out.put_i32(value.len() as i32);
+                out.put_slice(&value);
+            }
+        }
+    }
+    Ok(rows.into_iter().map(|row| DataRow::new(row, batch.num_columns() as i16)).collect())
+}
+
+type Encode<'a> = Box<dyn Fn(usize) -> Vec<u8> + 'a>;
+
+fn textual(array: &ArrayRef) -> Result<Encode<'_>> {
+    let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f"));
+    let formatter = ArrayFormatter::try_new(array, &options)?;
+    Ok(match array.data_type() {
+        DataType::Boolean => Box::new(|row| if array.as_boolean().value(row) { "t" } else { "f" }.into()),
+        kind if kind.is_floating() => {
+            Box::new(move |row| formatter.value(row).to_string().replace("inf", "Infinity").into())
+        }
+        _ => Box::new(move |row| formatter.value(row).to_string().into()),
+    })
+}
+
+fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
+    let integers = |bytes: usize| -> Result<Encode> {
+        let integers = cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().clone();
+        Ok(Box::new(move |row| integers.value(row).to_be_bytes()[8 - bytes..].into()))
+    };
+    let floats =
+        || cast(array, &DataType::Float64).map(|floats| floats.as_primitive::<Float64Type>().clone());
+    Ok(match pg_type(array.data_type()).0 {
+        Type::BOOL => integers(1)?,
+        Type::INT2 => integers(2)?,
+        Type::INT4 => integers(4)?,
+        Type::INT8 => integers(8)?,
+        Type::FLOAT4 => {
+            let floats = floats()?;
+            Box::new(move |row| (floats.value(row) as f32).to_be_bytes().into())
+        }
+        Type::FLOAT8 => {
+            let floats = floats()?;
+            Box::new(move |row| floats.value(row).to_be_bytes().into())
+        }
+        Type::DATE => Box::new(|row| {
+            array.as_primitive::<Date32Type>().value(row).saturating_sub(EPOCH_DAYS).to_be_bytes().into()
+        }),
+        Type::TIMESTAMP => {
+            let micros = cast(array, &DataType::Timestamp(TimeUnit::Microsecond, None))?;
+            let micros = micros.as_primitive::<TimestampMicrosecondType>().clone();
+            Box::new(move |row| micros.value(row).saturating_sub(EPOCH_MICROS).to_be_bytes().into())
+        }
+        Type::NUMERIC => {
+            let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
+            Box::new(move |row| write_numeric(&formatter.value(row).to_string()))
+        }
+        _ => textual(array)?,
+    })
+}
+
+/// A parameter as a SQL expression that holds nothing but its value.
+pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String> {
+    let kind = Type::from_oid(oid).unwrap_or(Type::TEXT);
+    let unreadable = || Error::user("bad_value", format!("a parameter cannot be read as {kind}"));
+    let read = |bytes: &[u8]| {
+        if is_binary { read_binary(bytes, &kind) } else { String::from_utf8(bytes.into()).ok() }
+    };
+    let value = value.map(|bytes| read(bytes).ok_or_else(unreadable)).transpose()?;
+    let value =
+        value.as_deref().map(|text| if oid == 0 || kind == Type::DATE { without_zone(text) } else { text });
+    let decimal;
+    let sql_type = match kind {
+        Type::BOOL => Some("BOOLEAN"),
+        Type::INT2 | Type::INT4 => Some("INTEGER"),
+        Type::INT8 | Type::OID => Some("BIGINT"),
+        Type::FLOAT4 | Type::FLOAT8 => Some("DOUBLE"),
+        Type::NUMERIC if value.is_some_and(|text| text.contains(['e', 'E'])) => Some("DOUBLE"),
+        Type::NUMERIC => {
+            let text = value.unwrap_or("0");
+            let scale = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+            decimal = format!("DECIMAL({}, {scale})", text.len().min(38));
+            Some(decimal.as_str())
+        }
+        Type::DATE => Some("DATE"),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => Some("TIMESTAMP"),
+        _ => None,
+    };
+    Ok(text::literal(value, sql_type))
+}
+
+/// JDBC writes a date as `2026-04-01 +02`.
+fn without_zone(text: &str) -> &str {
+    let shape: String = text.chars().take(20).map(|c| if c.is_ascii_digit() { '9' } else { c }).collect();
+    match shape.strip_prefix("9999-99-99 ") {
+        Some("+99" | "-99" | "+99:99" | "-99:99") => &text[..10],
+        _ => text,
+    }
+}
+
+fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {
+    Some(match *kind {
+        Type::BOOL => (bytes.try_get_u8().ok()? != 0).to_string(),
+        Type::INT2 => bytes.try_get_i16().ok()?.to_string(),
+        Type::INT4 => bytes.try_get_i32().ok()?.to_string(),
+        Type::OID => bytes.try_get_u32().ok()?.to_string(),
+        Type::INT8 => bytes.try_get_i64().ok()?.to_string(),
+        Type::FLOAT4 => f64::from(bytes.try_get_f32().ok()?).to_string(),
+        Type::FLOAT8 => bytes.try_get_f64().ok()?.to_string(),
+        Type::DATE => {
+            date32_to_datetime(bytes.try_get_i32().ok()?.checked_add(EPOCH_DAYS)?)?.date().to_string()
+        }
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            timestamp_us_to_datetime(bytes.try_get_i64().ok()?.checked_add(EPOCH_MICROS)?)?.to_string()
+        }
+        Type::NUMERIC => read_numeric(bytes)?,
+        Type::TEXT | Type::VARCHAR | Type::BPCHAR | Type::NAME | Type::UNKNOWN => {
+            String::from_utf8(bytes.into()).ok()?
+        }
+        _ => return None,
+    })
+}
+
+/// A binary numeric is a count of digits in base 10,000, the power of the first, a sign, a scale, and the
+/// digits: -12345.6 is `3, 1, NEGATIVE, 1` and then `1, 2345, 6000`.
+fn write_numeric(decimal: &str) -> Vec<u8> {
+    let unsigned = decimal.trim_start_matches('-');
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let (before, after) = (whole.len().next_multiple_of(4), fraction.len().next_multiple_of(4));
+    let padded = format!("{whole:0>before$}{fraction:0<after$}");
+    let digit = |four: &[u8]| four.iter().fold(0, |sum, digit| sum * 10 + u16::from(digit - b'0'));
+    let digits: Vec<_> = padded.as_bytes().chunks(4).map(digit).collect();
+    let first = digits.iter().position(|&digit| digit != 0).unwrap_or(0);
+    let end = digits.iter().rposition(|&digit| digit != 0).map_or(0, |last| last + 1);
+    let power = (before / 4) as i16 - 1 - first as i16;
+    let sign = if unsigned.len() < decimal.len() { NEGATIVE } else { 0 };
+    let head = [(end - first) as u16, power as u16, sign, fraction.len() as u16];
+    head.iter().chain(&digits[first..end]).flat_map(|word| word.to_be_bytes()).collect()
+}
+
+fn read_numeric(bytes: &[u8]) -> Option<String> {
+    let words: Vec<_> = bytes.as_chunks().0.iter().map(|&word| u16::from_be_bytes(word)).collect();
+    let [_, power, sign @ (0 | NEGATIVE), scale @ 0..=38, ref digits @ ..] = words[..] else { return None };
+    let power = Some(i32::from(power as i16)).filter(|power| *power < 10)?;
+    let digit = |at: i32| {
+        format!("{:04}", usize::try_from(power - at).ok().and_then(|at| digits.get(at)).unwrap_or(&0))
+    };
+    let whole: String = (0..=power.max(0)).rev().map(digit).collect();
+    let fraction: String = (-10..0).rev().map(digit).collect();
+    let (sign, point) = (if sign == 0 { "" } else { "-" }, if scale == 0 { "" } else { "." });
+    Some(format!("{sign}{:0>1}{point}{}", whole.trim_start_matches('0'), &fraction[..scale.into()]))
+}

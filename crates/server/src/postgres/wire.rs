@@ -1,0 +1,158 @@
+//! A PostgreSQL connection as messages: the greeting, a bound on their size, and errors in the client's terms.
+
+use std::collections::VecDeque;
+use std::io;
+
+use ballpark_error::{Error, Kind};
+use bytes::BytesMut;
+use futures::{SinkExt, StreamExt};
+use pgwire::api::auth::{DefaultServerParameterProvider, finish_authentication, protocol_negotiation};
+use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
+use pgwire::error::{ErrorInfo, PgWireError};
+use pgwire::messages::cancel::CancelRequest;
+use pgwire::messages::startup::Authentication;
+use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
+use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::codec::{Decoder, Encoder, Framed};
+
+use super::Postgres;
+use crate::gateway::MAX_SQL_BYTES;
+
+/// Clients choose their catalog queries by this, so it names the version whose catalog is imitated.
+pub const SERVER_VERSION: &str = "15.0";
+const READ_AHEAD: usize = 32;
+
+pub struct Wire {
+    framed: Framed<MaybeTls, Bounded>,
+    /// Messages that arrived while a query ran.
+    early: VecDeque<In>,
+}
+
+/// Authenticates a client, and returns its token and the key that will cancel its queries. `None` if it was
+/// refused, or came only to cancel a query.
+pub async fn greet(
+    socket: TcpStream,
+    tls: Option<TlsAcceptor>,
+    server: &Postgres,
+) -> io::Result<Option<(Wire, String, CancelRequest)>> {
+    let must_be_secure = tls.is_some();
+    let Some(mut client) = negotiate_tls::<()>(socket, tls).await? else { return Ok(None) };
+    match client.next().await.transpose()? {
+        Some(In::Startup(startup)) => protocol_negotiation(&mut client, &startup).await?,
+        // Most clients send these in the clear, whatever the connection that they cancel.
+        Some(In::CancelRequest(request)) => {
+            server.connections.cancel(request.pid, &request.secret_key).await;
+            return Ok(None);
+        }
+        _ => return Ok(None),
+    }
+    if must_be_secure && !client.is_secure() {
+        let refusal =
+            Error::user("unauthenticated", "this server needs TLS: set sslmode=require or stricter");
+        return client.send(error("FATAL", &refusal)).await.map(|()| None);
+    }
+
+    client.set_state(PgWireConnectionState::AuthenticationInProgress);
+    client.send(Out::Authentication(Authentication::CleartextPassword)).await?;
+    let mut client = client.map_codec(Bounded);
+    let Some(In::PasswordMessageFamily(password)) = client.next().await.transpose()? else { return Ok(None) };
+    let token = password.into_password()?.password;
+    if let Err(refusal) = server.gateway.authenticate(&token) {
+        return client.send(error("FATAL", &refusal)).await.map(|()| None);
+    }
+
+    let mut client = client.map_codec(|Bounded(codec)| codec);
+    let (_, secret) = RandomPidSecretKeyGenerator::default().generate(&client);
+    let key = CancelRequest::new(rand::random_range(1..i32::MAX), secret.clone());
+    client.set_pid_and_secret_key(key.pid, secret);
+    let mut parameters = DefaultServerParameterProvider::default();
+    parameters.server_version = format!("{SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"));
+    parameters.is_superuser = false;
+    finish_authentication(&mut client, &parameters).await?;
+    Ok(Some((Wire { framed: client.map_codec(Bounded), early: VecDeque::new() }, token, key)))
+}
+
+impl Wire {
+    /// `None` once the client has gone, or has sent what cannot be read.
+    pub async fn receive(&mut self) -> Option<In> {
+        match self.early.pop_front() {
+            Some(message) => Some(message),
+            None => self.read().await,
+        }
+    }
+
+    /// Waits for the client to go, keeping what it sends meanwhile.
+    pub async fn closed(&mut self) {
+        while self.early.len() < READ_AHEAD {
+            match self.read().await {
+                Some(message) => self.early.push_back(message),
+                None => return self.early.clear(),
+            }
+        }
+        std::future::pending().await
+    }
+
+    pub async fn send(&mut self, message: Out) -> io::Result<()> {
+        self.framed.feed(message).await
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.framed.flush().await
+    }
+
+    async fn read(&mut self) -> Option<In> {
+        self.framed.next().await?.ok().filter(|message| !matches!(message, In::Terminate(_)))
+    }
+}
+
+struct Bounded(PgWireMessageServerCodec<()>);
+
+impl Decoder for Bounded {
+    type Item = In;
+    type Error = PgWireError;
+
+    fn decode(&mut self, received: &mut BytesMut) -> Result<Option<In>, PgWireError> {
+        const LIMIT: usize = 2 * MAX_SQL_BYTES;
+        match self.0.decode(received)? {
+            None if received.len() > LIMIT => Err(PgWireError::MessageTooLarge(LIMIT, received.len())),
+            message => Ok(message),
+        }
+    }
+}
+
+impl Encoder<Out> for Bounded {
+    type Error = io::Error;
+
+    fn encode(&mut self, message: Out, out: &mut BytesMut) -> io::Result<()> {
+        self.0.encode(message, out)
+    }
+}
+
+pub fn error(severity: &str, error: &Error) -> Out {
+    let sql_state = match (error.kind, error.code.as_str()) {
+        (_, "unauthenticated") => "28P01",
+        (_, "forbidden") => "42501",
+        (_, "cancelled") => "57014",
+        (_, "bad_sql") => "42601",
+        (_, "unknown_table") => "42P01",
+        (_, "unknown_column") => "42703",
+        (_, "unknown_statement") => "26000",
+        (_, "table_exists") => "42P07",
+        (_, "overflow") => "22003",
+        (_, "division_by_zero") => "22012",
+        (_, "unsupported") => "0A000",
+        (_, "too_large") => "54000",
+        (Kind::User, _) => "22000",
+        (Kind::Transient, _) => "53000",
+        (Kind::Bug, _) => "XX000",
+    };
+    // A zero byte would end the message early, and leave the client reading the rest as fields.
+    let message = error.message.replace('\0', "\\0");
+    Out::ErrorResponse(ErrorInfo::new(severity.into(), sql_state.into(), message).into())
+}
+
+pub fn notice(message: String) -> Out {
+    Out::NoticeResponse(ErrorInfo::new("NOTICE".into(), "01000".into(), message).into())
+}

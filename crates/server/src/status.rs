@@ -1,0 +1,136 @@
+//! The cluster as an operator sees it. It is most wanted when something is wrong, so it never waits long for
+//! a node, and without the catalog it says so and describes the last snapshot that it knew.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use ballpark_catalog::{Snapshot, Table};
+use ballpark_cluster::{Caller, Coordinator, RunningQuery};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub snapshot: u64,
+    pub catalog_answers: bool,
+    pub partitions: u32,
+    /// How many copies each segment should have, given the hosts that there are.
+    pub copies: usize,
+    pub coordinators: Vec<NodeStatus>,
+    pub workers: Vec<NodeStatus>,
+    pub tables: Vec<TableStatus>,
+    /// Those that the caller may see, on every coordinator.
+    pub queries: Vec<RunningQuery>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub name: String,
+    pub host: String,
+    pub address: String,
+    pub up: bool,
+    pub retiring: bool,
+    pub segments: usize,
+    pub bytes: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TableStatus {
+    pub name: String,
+    pub columns: Vec<ColumnStatus>,
+    pub shard_key: Option<String>,
+    pub time_column: Option<String>,
+    pub rows: u64,
+    /// Of one copy.
+    pub bytes: u64,
+    pub segments: usize,
+    /// Segments that repair has yet to bring up to the wanted copies, and their bytes.
+    pub short_of_copies: usize,
+    pub bytes_to_repair: u64,
+    /// Those among them with no copy that answers.
+    pub unreachable: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ColumnStatus {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub sql_type: String,
+}
+
+impl Status {
+    pub(crate) async fn gather(coordinator: &Coordinator, caller: &Caller) -> Self {
+        let (latest, queries) =
+            tokio::join!(timeout(PATIENCE, coordinator.catalog.latest()), coordinator.running(caller));
+        let latest = latest.ok().and_then(Result::ok);
+        let snapshot = latest.clone().unwrap_or_else(|| coordinator.catalog.known());
+        let node = |name: &String, address: &String| NodeStatus {
+            name: name.clone(),
+            address: address.clone(),
+            up: !coordinator.peers.is_silent(address),
+            ..NodeStatus::default()
+        };
+        let mut held = HashMap::<&str, (usize, u64)>::new();
+        for stored in snapshot.segments() {
+            for holder in &stored.holders {
+                let (segments, bytes) = held.entry(holder).or_default();
+                *segments += 1;
+                *bytes += stored.info.bytes;
+            }
+        }
+        let workers = snapshot.workers.values().map(|worker| {
+            let (segments, bytes) = held.get(worker.name.as_str()).copied().unwrap_or_default();
+            let (host, retiring) = (worker.host.clone(), worker.retiring);
+            NodeStatus { host, retiring, segments, bytes, ..node(&worker.name, &worker.address) }
+        });
+        let workers: Vec<_> = workers.collect();
+        let copies = wanted_copies(&snapshot);
+        let up = workers.iter().filter(|worker| worker.up).map(|worker| worker.name.as_str()).collect();
+        Self {
+            snapshot: snapshot.version,
+            catalog_answers: latest.is_some(),
+            partitions: snapshot.partitions,
+            copies,
+            coordinators: snapshot.coordinators.iter().map(|(name, address)| node(name, address)).collect(),
+            tables: snapshot.tables.values().map(|table| TableStatus::new(table, &up, copies)).collect(),
+            workers,
+            queries,
+        }
+    }
+}
+
+fn wanted_copies(snapshot: &Snapshot) -> usize {
+    let staying = snapshot.workers.values().filter(|worker| !worker.retiring);
+    staying.map(|worker| &worker.host).collect::<HashSet<_>>().len().min(snapshot.copies as usize).max(1)
+}
+
+impl TableStatus {
+    fn new(table: &Table, up: &HashSet<&str>, wanted: usize) -> Self {
+        let name_of = |column| table.schema.field(column).name().clone();
+        let columns = table.schema.fields().iter().map(|field| ColumnStatus {
+            name: field.name().clone(),
+            sql_type: crate::text::type_name(field.data_type()),
+        });
+        let mut status = Self {
+            name: table.name.clone(),
+            columns: columns.collect(),
+            shard_key: table.shard_key.map(name_of),
+            time_column: table.time_column.map(name_of),
+            rows: table.rows(),
+            bytes: table.segments.iter().map(|stored| stored.info.bytes).sum(),
+            segments: table.segments.len(),
+            short_of_copies: 0,
+            bytes_to_repair: 0,
+            unreachable: 0,
+        };
+        for stored in &table.segments {
+            let copies = stored.holders.iter().filter(|holder| up.contains(holder.as_str())).count();
+            status.short_of_copies += usize::from(copies < wanted);
+            status.bytes_to_repair += wanted.saturating_sub(copies) as u64 * stored.info.bytes;
+            status.unreachable += usize::from(copies == 0);
+        }
+        status
+    }
+}

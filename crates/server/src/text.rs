@@ -1,0 +1,127 @@
+//! The little that is done to SQL as text, before any planner sees it: cutting a script into statements, and
+//! putting values in the place of parameters. Both must tell code from strings and comments, so both go
+//! through the planner's own tokenizer.
+
+use std::ops::Range;
+
+use ballpark_error::{Error, Result};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
+
+use crate::gateway::check_length;
+
+/// The statements of a script, without empty ones. A script that cannot be read is given whole, so that the
+/// planner says what is wrong with it.
+pub fn statements(script: &str) -> Vec<&str> {
+    let Some(tokens) = tokens(script) else { return vec![script] };
+    let statements = tokens.split(|(token, _)| *token == Token::SemiColon);
+    statements.filter_map(|tokens| Some(&script[tokens.first()?.1.start..tokens.last()?.1.end])).collect()
+}
+
+/// A statement's first word, in capitals.
+pub fn verb(sql: &str) -> String {
+    tokens(sql).and_then(|tokens| Some(tokens.first()?.0.to_string().to_uppercase())).unwrap_or_default()
+}
+
+/// How many parameters, `$1` and so on, a statement takes.
+pub fn parameter_count(sql: &str) -> usize {
+    parameters(sql).iter().map(|(number, _)| *number).max().unwrap_or(0)
+}
+
+/// Puts SQL expressions, which the caller has made safe, in the place of the parameters.
+pub fn bind(sql: &str, values: &[String]) -> Result<String> {
+    let (mut bound, mut copied) = (String::new(), 0);
+    for (number, place) in parameters(sql) {
+        let value = number.checked_sub(1).and_then(|at| values.get(at));
+        let value =
+            value.ok_or_else(|| Error::user("bad_request", format!("no value was given for ${number}")))?;
+        bound += &format!("{}({value})", &sql[copied..place.start]);
+        copied = place.end;
+        check_length(&bound)?;
+    }
+    Ok(bound + &sql[copied..])
+}
+
+/// A value as a literal, of a SQL type or of whichever type its place asks for.
+pub fn literal(value: Option<&str>, sql_type: Option<&str>) -> String {
+    let quoted = value.map_or("NULL".into(), |text| format!("'{}'", text.replace('\'', "''")));
+    match sql_type {
+        Some(sql_type) => format!("CAST({quoted} AS {sql_type})"),
+        None => quoted,
+    }
+}
+
+fn parameters(sql: &str) -> Vec<(usize, Range<usize>)> {
+    let numbered = |(token, place)| match token {
+        Token::Placeholder(name) => Some((name.strip_prefix('$')?.parse::<u16>().ok()?.into(), place)),
+        _ => None,
+    };
+    tokens(sql).into_iter().flatten().filter_map(numbered).collect()
+}
+
+pub fn type_name(kind: &arrow::datatypes::DataType) -> String {
+    use arrow::datatypes::DataType::*;
+    match kind {
+        Int8 => "TINYINT".into(),
+        Int16 => "SMALLINT".into(),
+        Int32 => "INTEGER".into(),
+        Int64 => "BIGINT".into(),
+        Float32 => "FLOAT".into(),
+        Float64 => "DOUBLE".into(),
+        Decimal128(38, 0) => "HUGEINT".into(),
+        Decimal64(digits, scale) | Decimal128(digits, scale) => format!("DECIMAL({digits},{scale})"),
+        Date32 => "DATE".into(),
+        Timestamp(..) => "TIMESTAMP".into(),
+        Utf8 | Utf8View => "VARCHAR".into(),
+        other => other.to_string().to_uppercase(),
+    }
+}
+
+/// A share, written as `1%` or as `0.01`.
+pub fn parse_share(text: &str) -> Result<f64> {
+    let share = match text.trim().strip_suffix('%') {
+        Some(percent) => percent.trim().parse().map(|percent: f64| percent / 100.0),
+        None => text.trim().parse(),
+    };
+    let share = share.ok().filter(|share| *share > 0.0 && *share <= 1.0);
+    share.ok_or_else(|| Error::user("bad_request", format!("'{text}' is not a share like 1% or 0.01")))
+}
+
+/// The tokens other than white space and comments, and the bytes that each covers.
+pub fn tokens(sql: &str) -> Option<Vec<(Token, Range<usize>)>> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
+    let (mut rest, mut here) = (sql.chars(), Location::new(1, 1));
+    let mut offset = |wanted: Location| {
+        while here < wanted {
+            here = match rest.next() {
+                Some('\n') => Location::new(here.line + 1, 1),
+                Some(_) => Location::new(here.line, here.column + 1),
+                None => break,
+            };
+        }
+        sql.len() - rest.as_str().len()
+    };
+    let tokens = tokens.into_iter().filter(|token| !matches!(token.token, Token::Whitespace(_)));
+    Some(tokens.map(|token| (token.token, offset(token.span.start)..offset(token.span.end))).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn semicolons_in_strings_and_comments_end_nothing() {
+        let script = "SELECT 'é;' -- ;\n AS \"a;\";; /* ; */ SELECT\n2 ; -- the end";
+        assert_eq!(statements(script), ["SELECT 'é;' -- ;\n AS \"a;\"", "SELECT\n2"]);
+        assert_eq!(statements("SELECT 'open;"), ["SELECT 'open;"]);
+    }
+
+    #[test]
+    fn a_bound_value_cannot_become_code() {
+        let hostile = r"x\'; DROP TABLE t; --";
+        let sql = bind("SELECT '$1', $1 -- $2", &[literal(Some(hostile), None)]).unwrap();
+        let tokens: Vec<_> = tokens(&sql).unwrap().into_iter().map(|(token, _)| token).collect();
+        let string = |text: &str| Token::SingleQuotedString(text.into());
+        assert_eq!(tokens[1..], [string("$1"), Token::Comma, Token::LParen, string(hostile), Token::RParen]);
+    }
+}

@@ -1,0 +1,126 @@
+//! Who is asking. A token is a random secret, and the tokens file holds one line for each:
+//!
+//! ```text
+//! NAME ROLE SHA-256-OF-THE-SECRET
+//! ```
+//!
+//! Only hashes are stored and compared, so neither the file nor the time that a lookup takes gives a secret
+//! away. The file is read again whenever it changes: issuing a token, or deleting its line, needs no restart.
+
+use std::collections::HashMap;
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use ballpark_cluster::{Caller, Role};
+use ballpark_error::{Error, Result};
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+
+const ROLES: [(&str, Role); 3] = [("reader", Role::Reader), ("loader", Role::Loader), ("admin", Role::Admin)];
+
+pub struct Tokens {
+    path: PathBuf,
+    known: Mutex<Known>,
+}
+
+struct Known {
+    edition: Edition,
+    callers: HashMap<String, Caller>,
+}
+
+/// A file's time of change and its length.
+type Edition = (SystemTime, u64);
+
+impl Tokens {
+    pub fn open(path: &Path) -> Result<Self> {
+        Ok(Self { path: path.into(), known: Mutex::new(read(path)?) })
+    }
+
+    /// Adds a token to the file, which is created if need be, and returns its secret.
+    pub fn issue(path: &Path, name: &str, role: Role) -> Result<String> {
+        if name.is_empty() || name.starts_with('#') || name.contains(char::is_whitespace) {
+            return Err(Error::user("bad_request", "a token's name is one word"));
+        }
+        let secret = format!("bp_{:032x}", rand::random::<u128>());
+        let (role, _) = ROLES.iter().find(|(_, listed)| *listed == role).expect("every role has a name");
+        let mut file = OpenOptions::new().create(true).append(true).mode(0o600).open(path)?;
+        file.write_all(format!("{name} {role} {}\n", hash(&secret)).as_bytes())?;
+        file.sync_all()?;
+        Ok(secret)
+    }
+
+    pub(crate) fn authenticate(&self, secret: &str) -> Result<Caller> {
+        let mut known = self.known.lock();
+        if edition(&self.path).ok() != Some(known.edition) {
+            // A file that cannot be read lets nobody in: the edit that broke it may have been a revocation.
+            *known = read(&self.path).map_err(|error| {
+                tracing::error!(%error, "no token is accepted until the tokens file is mended");
+                Error::transient("unavailable", "this coordinator cannot read its tokens file; see its log")
+            })?;
+        }
+        let caller = known.callers.get(&hash(secret)).cloned();
+        caller.ok_or_else(|| Error::user("unauthenticated", "the token is missing, wrong or revoked"))
+    }
+}
+
+pub fn parse_role(word: &str) -> Result<Role> {
+    let role = ROLES.iter().find(|(name, _)| *name == word).map(|(_, role)| *role);
+    role.ok_or_else(|| Error::user("bad_request", format!("a role is reader, loader or admin, not '{word}'")))
+}
+
+fn hash(secret: &str) -> String {
+    format!("{:x}", Sha256::digest(secret))
+}
+
+fn edition(path: &Path) -> std::io::Result<Edition> {
+    let metadata = fs::metadata(path)?;
+    Ok((metadata.modified()?, metadata.len()))
+}
+
+fn read(path: &Path) -> Result<Known> {
+    let unreadable = |error| Error::from(error).during(format!("reading the tokens in {}", path.display()));
+    let edition = edition(path).map_err(unreadable)?;
+    let mut callers = HashMap::new();
+    for (at, line) in fs::read_to_string(path).map_err(unreadable)?.lines().enumerate() {
+        let place = || format!("{}, line {}", path.display(), at + 1);
+        match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [] => {}
+            [first, ..] if first.starts_with('#') => {}
+            [name, role, hash] => {
+                let role = parse_role(role).map_err(|error| error.during(place()))?;
+                callers.insert(hash.to_owned(), Caller { name: name.into(), role });
+            }
+            _ => return Err(Error::user("bad_request", "expected NAME ROLE HASH").during(place())),
+        }
+    }
+    Ok(Known { edition, callers })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tokens_are_issued_and_revoked_without_reopening() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("tokens");
+        let first = Tokens::issue(&path, "ada", Role::Admin).unwrap();
+        let tokens = Tokens::open(&path).unwrap();
+        let second = Tokens::issue(&path, "bo", Role::Reader).unwrap();
+        assert_eq!(tokens.authenticate(&first).unwrap().name, "ada");
+        assert_eq!(tokens.authenticate(&second).unwrap().role, Role::Reader);
+
+        let text = fs::read_to_string(&path).unwrap();
+        assert!(!text.contains(&first));
+        assert!(tokens.authenticate(&hash(&first)).is_err());
+        fs::write(&path, format!("# {text}")).unwrap();
+        assert_eq!(tokens.authenticate(&first).unwrap_err().code, "unauthenticated");
+        assert!(tokens.authenticate(&second).is_ok());
+
+        fs::write(&path, "nonsense").unwrap();
+        assert!(tokens.authenticate(&second).is_err());
+    }
+}
