@@ -13,6 +13,7 @@ use arrow::array::{
     ArrayRef, Decimal128Array, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
 };
 use arrow::datatypes::SchemaRef;
+use rayon::prelude::*;
 
 use crate::draw::{Draw, Purpose};
 
@@ -23,7 +24,7 @@ const STANDING_QUOTES: u64 = 1000;
 /// The data runs from 2024-01-01 to the end of 2026.
 const FIRST_SECOND: i64 = 1_704_067_200;
 const SECONDS: f64 = 1096.0 * 86_400.0;
-const BATCH_ROWS: u64 = 65_536;
+pub(crate) const BATCH_ROWS: u64 = 65_536;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Table {
@@ -92,10 +93,12 @@ impl DataSet {
         self.batch(table, 0..0).schema()
     }
 
-    /// Cuts a range of rows into ranges of a size to pass to [`Self::batch`].
-    pub fn batch_ranges(rows: Range<u64>) -> impl Iterator<Item = Range<u64>> + Send {
-        let end = rows.end;
-        rows.step_by(BATCH_ROWS as usize).map(move |start| start..end.min(start + BATCH_ROWS))
+    /// Rows in order, made a few batches at a time on every core.
+    pub fn batches(self, table: Table, rows: Range<u64>) -> impl Iterator<Item = RecordBatch> + Send {
+        cut(rows, BATCH_ROWS * rayon::current_num_threads() as u64).flat_map(move |rows| {
+            let ranges: Vec<_> = cut(rows, BATCH_ROWS).collect();
+            ranges.into_par_iter().map(|rows| self.batch(table, rows)).collect::<Vec<_>>()
+        })
     }
 
     /// Any rows of a table, counted from 0. They do not depend on how the table is cut.
@@ -193,6 +196,11 @@ impl DataSet {
         let charter = if self.draw.uniform(quote, Purpose::Charter) < 1e-5 { 200.0 } else { 1.0 };
         self.miles(lane) * per_mile * self.draw.log_normal(quote, Purpose::Market, 0.3) * charter
     }
+}
+
+pub(crate) fn cut(rows: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> + Send {
+    let end = rows.end;
+    rows.step_by(length as usize).map(move |start| start..end.min(start + length))
 }
 
 /// Reads a number of rows, such as `400e6`.

@@ -11,6 +11,7 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use rayon::prelude::*;
 
+use crate::data::{BATCH_ROWS, cut};
 use crate::{DataSet, Table};
 
 const FILE_ROWS: u64 = 4_000_000;
@@ -46,15 +47,13 @@ impl FromStr for Part {
 pub fn write_parquet(data: DataSet, table: Table, part: Part, dir: &Path) -> Result<Vec<PathBuf>> {
     let dir = dir.join(table.name());
     fs::create_dir_all(&dir).with_context(|| format!("creating {}", dir.display()))?;
-    let rows = part.of(data.rows(table));
-    let starts: Vec<u64> = rows.clone().step_by(FILE_ROWS as usize).collect();
-    let write = |start: u64| {
-        let path = dir.join(format!("{start:012}.parquet"));
-        write_file(data, table, start..rows.end.min(start + FILE_ROWS), &path)
-            .with_context(|| format!("writing {}", path.display()))?;
+    let files: Vec<_> = cut(part.of(data.rows(table)), FILE_ROWS).collect();
+    let write = |rows: Range<u64>| {
+        let path = dir.join(format!("{:012}.parquet", rows.start));
+        write_file(data, table, rows, &path).with_context(|| format!("writing {}", path.display()))?;
         Ok(path)
     };
-    starts.into_par_iter().map(write).collect()
+    files.into_par_iter().map(write).collect()
 }
 
 fn write_file(data: DataSet, table: Table, rows: Range<u64>, path: &Path) -> Result<()> {
@@ -63,7 +62,7 @@ fn write_file(data: DataSet, table: Table, rows: Range<u64>, path: &Path) -> Res
         .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
         .build();
     let mut writer = ArrowWriter::try_new(File::create(path)?, data.schema(table), Some(properties))?;
-    for rows in DataSet::batch_ranges(rows) {
+    for rows in cut(rows, BATCH_ROWS) {
         writer.write(&data.batch(table, rows))?;
     }
     writer.close()?;
