@@ -17,6 +17,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     #[command(flatten)]
     Client(ballpark::client::Command),
+    #[command(flatten)]
+    Larkspur(ballpark::larkspur::Command),
     /// Run a whole cluster on this machine
     #[command(subcommand)]
     Cluster(ClusterCommand),
@@ -44,6 +46,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Client(client) => on_threads(2, client.run())?,
+        Command::Larkspur(larkspur) => larkspur.run()?,
         Command::Cluster(cluster) => on_threads(1, cluster.run())?,
         Command::Credentials(credentials) => credentials.run()?,
         Command::Worker(worker) => on_threads(worker.network_threads(), worker.run())?,

@@ -187,7 +187,7 @@ impl Rig {
             let line = metrics.lines().find_map(|line| line.strip_prefix(name));
             anyhow::Ok(line.with_context(|| format!("no metric {name}"))?.trim().parse::<f64>()?)
         };
-        Ok([read("ballpark_rows_read_total")?, read("ballpark_node_bytes_total")?])
+        Ok([read("ballpark_rows_read_total")?, read("ballpark_query_bytes_moved_total")?])
     }
 }
 
