@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::{exact, load, membership, query};
+use crate::{exact, load, membership, query, upkeep};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
 const FOLLOW_EVERY: Duration = Duration::from_millis(250);
@@ -27,6 +27,7 @@ pub struct CoordinatorOptions {
     pub backend: Backend,
     pub settings: Settings,
     pub history: Duration,
+    pub upkeep: upkeep::UpkeepOptions,
 }
 
 pub struct Coordinator {
@@ -39,9 +40,10 @@ pub struct Coordinator {
     /// Shared by all coordinators, to sign what a client carries from one to another.
     pub(crate) secret: [u8; 32],
     /// How long a snapshot, and so its files, can still be read after a later one has been committed.
-    history: Duration,
+    pub(crate) history: Duration,
     pub(crate) arrivals: membership::Arrivals,
     pub(crate) loads: load::Loads,
+    pub(crate) upkeep: upkeep::Upkeep,
     pub(crate) queries: query::Queries,
     pub(crate) exact: exact::Lanes,
 }
@@ -49,7 +51,7 @@ pub struct Coordinator {
 impl Coordinator {
     /// Opens the catalog, and tells the other coordinators where this one is.
     pub async fn open(options: &CoordinatorOptions, credentials: &Credentials) -> Result<Arc<Self>> {
-        let CoordinatorOptions { name, address, dir, backend, settings, history } = options;
+        let CoordinatorOptions { name, address, dir, backend, settings, history, upkeep } = options;
         std::fs::create_dir_all(dir)?;
         let catalog = Catalog::open(backend, *settings).await?;
         catalog.commit(Change::Coordinator { name: name.clone(), address: address.clone() }).await?;
@@ -64,6 +66,7 @@ impl Coordinator {
             history: *history,
             arrivals: membership::Arrivals::default(),
             loads: load::Loads::default(),
+            upkeep: upkeep::Upkeep::new(*upkeep),
             exact: exact::Lanes::new(dir),
             catalog,
         }))
@@ -79,11 +82,13 @@ impl Coordinator {
         let mut router = Router::new();
         router = membership::routes(router, self);
         router = load::coordinator_routes(router, self);
+        router = upkeep::routes(router, self);
         router = query::routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             () = self.follow_catalog() => Ok(()),
             () = self.bound_history() => Ok(()),
+            () = self.keep_up() => Ok(()),
         }
     }
 

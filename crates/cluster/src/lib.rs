@@ -10,6 +10,7 @@ mod pool;
 mod query;
 mod scatter;
 mod task;
+mod upkeep;
 mod worker;
 
 pub use caller::{Caller, Role};
@@ -17,4 +18,5 @@ pub use coordinator::{Coordinator, CoordinatorOptions};
 pub use copies::Located;
 pub use load::{LoadRequest, Loaded};
 pub use query::{QueryRequest, RunningQuery, State, Update};
+pub use upkeep::{UpkeepOptions, UpkeepStatus};
 pub use worker::{WorkerNode, WorkerOptions};

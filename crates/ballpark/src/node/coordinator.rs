@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_catalog::{Backend, Settings};
-use ballpark_cluster::{Coordinator, CoordinatorOptions};
+use ballpark_cluster::{Coordinator, CoordinatorOptions, UpkeepOptions};
 use ballpark_error::Result;
 use ballpark_server::{Tls, Tokens};
 use ballpark_transport::Credentials;
@@ -50,6 +50,12 @@ pub struct CoordinatorCommand {
     /// For how long a replaced snapshot can still be read and resumed, and so keeps its files
     #[arg(long, env = "BALLPARK_HISTORY_SECONDS", default_value_t = 900, value_parser = 1..=30 * 86_400)]
     history_seconds: i64,
+    /// For how long a worker may be silent before its copies are made again elsewhere
+    #[arg(long, env = "BALLPARK_AWAY_SECONDS", default_value_t = 60)]
+    away_seconds: u32,
+    /// The most MiB a second that repair and rebalancing send to one worker
+    #[arg(long, env = "BALLPARK_REPAIR_RATE", default_value_t = 200, value_parser = 1..=1 << 20)]
+    repair_rate: i64,
 }
 
 impl CoordinatorCommand {
@@ -97,6 +103,10 @@ impl CoordinatorCommand {
             backend,
             settings: Settings { partitions: self.partitions, copies: self.copies },
             history: Duration::from_secs(self.history_seconds.unsigned_abs()),
+            upkeep: UpkeepOptions {
+                away_after: Duration::from_secs(self.away_seconds.into()),
+                bytes_per_second: self.repair_rate.unsigned_abs() << 20,
+            },
         })
     }
 }

@@ -4,7 +4,7 @@
 //! same protocol code through delays, crashes and lost replies that a seed decides.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Catalog, Change, Snapshot, Worker};
 use ballpark_error::Result;
@@ -28,6 +28,8 @@ pub(crate) trait Fleet: Sync {
 
     fn commit(&self, change: Change) -> impl Future<Output = Result<Arc<Snapshot>>> + Send;
 
+    fn now(&self) -> Instant;
+
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send;
 }
 
@@ -50,6 +52,10 @@ impl Fleet for Coordinator {
 
     async fn commit(&self, change: Change) -> Result<Arc<Snapshot>> {
         self.catalog.commit(change).await
+    }
+
+    fn now(&self) -> Instant {
+        Instant::now()
     }
 
     async fn sleep(&self, duration: Duration) {

@@ -96,6 +96,11 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         parcels.buffer_unordered(PARCELS_AT_ONCE).try_collect().await
     }
 
+    /// How many segments have been built and spread.
+    pub fn segments(&self) -> usize {
+        self.parcels.lock().iter().map(|parcel| parcel.segments.len()).sum()
+    }
+
     async fn build_and_spread(&self, build: &Build) -> Result<Parcel> {
         let snapshot = self.fleet.catalog().known();
         let partition = build.layout.partition;

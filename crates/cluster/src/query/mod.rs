@@ -52,6 +52,11 @@ impl Queries {
             metrics: Metrics::default(),
         }
     }
+
+    /// The oldest snapshot that a running query reads. Upkeep spares its files.
+    pub fn oldest_snapshot(&self) -> Option<u64> {
+        self.registry.oldest_snapshot()
+    }
 }
 
 impl Coordinator {

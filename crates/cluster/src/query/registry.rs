@@ -70,6 +70,10 @@ impl Registry {
         self.0.lock().taken.len()
     }
 
+    pub fn oldest_snapshot(&self) -> Option<u64> {
+        self.0.lock().taken.values().flatten().map(|entry| entry.latest.lock().snapshot).min()
+    }
+
     /// Whether there was such a query. Another's is not to be told from none.
     fn cancel(&self, Cancel { query_id, caller }: &Cancel) -> bool {
         let places = self.0.lock();

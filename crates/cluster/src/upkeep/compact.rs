@@ -1,0 +1,150 @@
+//! Merging small segments, so that how a table was loaded does not decide how fast it is read.
+//!
+//! A slice seeks once in every segment of its partition and in every unpartitioned one. So:
+//!
+//! - Small segments of one partition, or of none, are merged in *tiers*: the smallest few, as many as can be
+//!   taken while the largest is no more than twice the rest together. A row's segment then grows by half
+//!   each time it is rewritten, which keeps both the rewrites and the number of segments logarithmic.
+//! - Once the unpartitioned rows are more than a small load, they are *folded* into the partitions.
+//!
+//! A merge is a build whose rows come from segments, delivered like a load. The catalog swaps new for old in
+//! one change, and the old files stay for as long as a snapshot that names them can be read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ballpark_catalog::{Snapshot, Stored, Table};
+use ballpark_error::Result;
+
+use super::Steward;
+use super::repair::View;
+use crate::Located;
+use crate::copies::Fleet;
+use crate::load::{Delivery, Source, small_load_rows};
+
+const LEAST_MERGED: usize = 4;
+/// Segments with fewer rows are small. A build would only cut larger ones into time bands again.
+const SMALL_WITH_TIME: u64 = 200_000;
+const SMALL_WITHOUT_TIME: u64 = 1 << 20;
+const MOST_MERGED: usize = 512;
+const MOST_MERGED_BYTES: u64 = 128 << 20;
+
+/// Segments to replace, and the partitions to build from their rows.
+struct Merge {
+    inputs: Vec<Arc<Stored>>,
+    into: Vec<Option<u32>>,
+}
+
+impl<F: Fleet> Steward<'_, F> {
+    /// Makes one round of merges in each table. A table that fails does not hold up the others.
+    pub async fn compact(&self) -> Result<()> {
+        let snapshot = self.fleet.catalog().known();
+        let mut outcome = Ok(());
+        for table in snapshot.tables.values() {
+            let merges = self.merges(table, &snapshot);
+            if !merges.is_empty() {
+                let delivery = Delivery::new(self.fleet, self.uncommitted, table.definition());
+                let merged = self.merge(&delivery, table, &merges, &snapshot).await;
+                delivery.clear_away().await;
+                outcome = outcome.and(merged.map_err(|error| error.during(&table.name)));
+            }
+        }
+        outcome
+    }
+
+    fn merges(&self, table: &Table, snapshot: &Snapshot) -> Vec<Merge> {
+        let small = if table.time_column.is_some() { SMALL_WITH_TIME } else { SMALL_WITHOUT_TIME };
+        let (survey, unmergeable) = (self.survey.lock(), self.unmergeable.lock());
+        let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
+        let mut candidates: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for stored in &table.segments {
+            let is_small = stored.info.partition.is_none() || stored.info.rows < small;
+            if is_small && view.is_reachable(stored) {
+                candidates.entry(stored.info.partition).or_default().push(stored.clone());
+            }
+        }
+        let merges = candidates.into_iter().filter_map(|(partition, segments)| {
+            let mut inputs = smallest(segments);
+            if partition.is_none() && rows(&inputs) > small_load_rows(snapshot.partitions) {
+                return Some(Merge { inputs, into: (0..snapshot.partitions).map(Some).collect() });
+            }
+            inputs.retain(|stored| !unmergeable.contains(&stored.info.id));
+            inputs.truncate(tier(&inputs.iter().map(|stored| stored.info.rows).collect::<Vec<_>>())?);
+            Some(Merge { inputs, into: vec![partition] })
+        });
+        merges.collect()
+    }
+
+    async fn merge(
+        &self,
+        delivery: &Delivery<'_, F>,
+        table: &Table,
+        merges: &[Merge],
+        snapshot: &Snapshot,
+    ) -> Result<()> {
+        let (mut builds, mut removed) = (Vec::new(), Vec::new());
+        for Merge { inputs, into } in merges {
+            let ids: Vec<_> = inputs.iter().map(|stored| stored.info.id).collect();
+            let segments = inputs.iter().map(|stored| Located::of(stored, snapshot)).collect();
+            let decoded_bytes = 16 * table.schema.fields().len() as u64 * rows(inputs) / into.len() as u64;
+            let source = Source::Segments { segments, decoded_bytes };
+            builds.extend(into.iter().map(|&partition| delivery.order(partition, source.clone(), &ids)));
+            removed.extend(ids);
+        }
+        delivery.build_all(builds).await?;
+
+        // Very wide rows are cut by size, and come out as they went in. Without this they would go round for ever.
+        let is_fold = merges.iter().any(|merge| merge.into[0] != merge.inputs[0].info.partition);
+        if !is_fold && delivery.segments() >= removed.len() {
+            self.unmergeable.lock().extend(removed);
+            return Ok(());
+        }
+        tracing::info!(table = table.name, from = removed.len(), into = delivery.segments(), "compacting");
+        delivery.commit_replacing(table.id, removed).await
+    }
+}
+
+fn rows(segments: &[Arc<Stored>]) -> u64 {
+    segments.iter().map(|stored| stored.info.rows).sum()
+}
+
+/// As many as one build may take, smallest first.
+fn smallest(mut segments: Vec<Arc<Stored>>) -> Vec<Arc<Stored>> {
+    segments.sort_by_key(|stored| stored.info.rows);
+    let mut bytes = 0;
+    segments.truncate(MOST_MERGED);
+    segments.retain(|stored| {
+        bytes += stored.info.bytes;
+        bytes <= MOST_MERGED_BYTES
+    });
+    segments
+}
+
+/// How many of these sizes, in ascending order, to merge. Of 1, 1, 1, 1, 6 and 40 it is the first five: 6 is
+/// within twice 4, and 40 is beyond twice 10.
+fn tier(sizes: &[u64]) -> Option<usize> {
+    (LEAST_MERGED..=sizes.len()).rev().find(|&n| sizes[n - 1] <= 2 * sizes[..n - 1].iter().sum::<u64>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::tier;
+
+    #[test]
+    fn a_trickle_leaves_few_segments_and_is_rewritten_few_times() {
+        const LOADS: u64 = 3600;
+        let (mut sizes, mut most, mut rewritten) = (Vec::new(), 0, 0);
+        for _ in 0..LOADS {
+            sizes.insert(0, 1);
+            most = most.max(sizes.len());
+            if let Some(n) = tier(&sizes) {
+                let merged = sizes.drain(..n).sum();
+                rewritten += merged;
+                sizes.push(merged);
+                sizes.sort_unstable();
+            }
+        }
+        assert!(most <= 10, "{most} segments at once");
+        assert!(rewritten <= 12 * LOADS, "each row was rewritten {} times", rewritten / LOADS);
+    }
+}

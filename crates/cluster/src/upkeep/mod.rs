@@ -1,0 +1,200 @@
+//! Keeping the files on the workers in step with the catalog.
+//!
+//! - `survey`: what each worker really has, and who has stayed away.
+//! - `repair`: copying segments to where they belong, after a loss, a new worker or a retirement.
+//! - `compact`: merging the small segments that small loads leave.
+//! - `sweep`: removing the files that nothing refers to.
+//!
+//! One coordinator does all this: the first by name that answers and can reach the catalog. That only saves
+//! effort. There is no lease, and any number may believe that they lead, because every step is either
+//! harmless, like making a copy, or is checked where it lands: by the catalog's rules, or by the worker's
+//! custody of its files. A leader remembers nothing that its successor needs.
+
+mod compact;
+mod repair;
+mod survey;
+mod sweep;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_error::Result;
+use ballpark_storage::SegmentId;
+use ballpark_transport::{Request, Router};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use self::survey::Survey;
+pub(crate) use self::sweep::InUse;
+use crate::Coordinator;
+use crate::copies::{Fleet, with};
+use crate::load::Uncommitted;
+
+const TICK: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub struct UpkeepOptions {
+    /// How long a worker may be silent before its copies are made again elsewhere.
+    pub away_after: Duration,
+    /// The most that repair sends to one worker.
+    pub bytes_per_second: u64,
+}
+
+/// What the leader last saw.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UpkeepStatus {
+    pub leader: String,
+    /// Workers that have been silent for so long that their copies no longer count.
+    pub away: Vec<String>,
+    /// Segments with fewer copies on answering workers than the cluster should keep.
+    pub short_segments: u64,
+    /// Those of them with none.
+    pub unreachable_segments: u64,
+    pub bytes_to_copy: u64,
+    /// Since there was last nothing to copy.
+    pub bytes_copied: u64,
+}
+
+/// A coordinator's part in upkeep, whether it leads or not.
+pub(crate) struct Upkeep {
+    options: UpkeepOptions,
+    /// `None` unless it leads.
+    status: Mutex<Option<UpkeepStatus>>,
+}
+
+impl Upkeep {
+    pub fn new(options: UpkeepOptions) -> Self {
+        Self { options, status: Mutex::default() }
+    }
+}
+
+/// One term as leader.
+pub(crate) struct Steward<'a, F> {
+    fleet: &'a F,
+    uncommitted: &'a Uncommitted,
+    options: UpkeepOptions,
+    survey: Mutex<Survey>,
+    /// Segments whose merging was tried, and gave no fewer.
+    unmergeable: Mutex<HashSet<SegmentId>>,
+}
+
+impl<'a, F: Fleet> Steward<'a, F> {
+    pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, options: UpkeepOptions) -> Self {
+        Self { fleet, uncommitted, options, survey: Mutex::default(), unmergeable: Mutex::default() }
+    }
+}
+
+/// Fails unless the coordinator could lead, and gives its status if it does.
+#[derive(Serialize, Deserialize)]
+struct AskLeader;
+
+impl Request for AskLeader {
+    const METHOD: &'static str = "ask_leader";
+    type Reply = Option<UpkeepStatus>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskInUse;
+
+impl Request for AskInUse {
+    const METHOD: &'static str = "ask_in_use";
+    type Reply = InUse;
+}
+
+pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router
+        .call(with(coordinator, |coordinator, AskLeader| async move {
+            coordinator.catalog.latest().await?;
+            Ok(coordinator.upkeep.status.lock().clone())
+        }))
+        .call(with(coordinator, |coordinator, AskInUse| async move { Ok(coordinator.in_use_here()) }))
+}
+
+impl Coordinator {
+    /// `None` while no coordinator leads.
+    pub async fn upkeep_status(&self) -> Option<UpkeepStatus> {
+        let own = self.upkeep.status.lock().clone();
+        if own.is_some() { own } else { self.ask_seniors().await.flatten() }
+    }
+
+    /// Leads whenever no senior coordinator can.
+    pub(crate) async fn keep_up(&self) {
+        loop {
+            while self.ask_seniors().await.is_some() {
+                sleep(TICK).await;
+            }
+            tracing::info!("leading upkeep");
+            let outranked = async {
+                while self.ask_seniors().await.is_none() {
+                    sleep(TICK).await;
+                }
+            };
+            tokio::select! {
+                () = self.lead() => {}
+                () = outranked => tracing::info!("no longer leading upkeep"),
+            }
+            *self.upkeep.status.lock() = None;
+        }
+    }
+
+    /// The reply of the first coordinator, among those named before this one, that could lead.
+    async fn ask_seniors(&self) -> Option<Option<UpkeepStatus>> {
+        let coordinators = self.catalog.known().coordinators.clone();
+        for (_, address) in coordinators.range(..self.name.clone()) {
+            if *address != self.address
+                && !self.peers.is_silent(address)
+                && let Ok(status) = self.peers.call(address, &AskLeader).await
+            {
+                return Some(status);
+            }
+        }
+        None
+    }
+
+    /// The duties run side by side, so that a long compaction never holds up a repair.
+    async fn lead(&self) {
+        let steward = Steward::new(self, &self.loads.uncommitted, self.upkeep.options);
+        // Long enough for a builder's reply to reach its coordinator, which then speaks for the files.
+        let grace = self.history.min(Duration::from_secs(60));
+        let repair = || async {
+            steward.survey().await;
+            let status = self.upkeep.status.lock().clone().unwrap_or_default();
+            let repairs = steward.plan_repairs(&status);
+            *self.upkeep.status.lock() =
+                Some(UpkeepStatus { leader: self.name.clone(), ..repairs.status.clone() });
+            steward.repair(repairs).await
+        };
+        tokio::join!(
+            repeat("repair", TICK, repair),
+            repeat("compaction", TICK, || steward.compact()),
+            repeat("sweeping", (grace / 4).max(TICK), || steward.sweep(grace, self.in_use())),
+        );
+    }
+
+    /// What the coordinators that answer are using. One that does not may lose a load, never an answer.
+    async fn in_use(&self) -> InUse {
+        let snapshot = self.catalog.known();
+        let asked = snapshot.coordinators.values().map(|address| self.peers.call(address, &AskInUse));
+        join_all(asked).await.into_iter().flatten().fold(self.in_use_here(), InUse::and)
+    }
+
+    fn in_use_here(&self) -> InUse {
+        InUse { uncommitted: self.loads.uncommitted.list(), oldest_snapshot: self.queries.oldest_snapshot() }
+    }
+}
+
+/// Starts a duty at most once in each period, and less often while it fails.
+async fn repeat<D: Future<Output = Result<()>>>(name: &str, period: Duration, duty: impl Fn() -> D) {
+    let mut failures = 0;
+    loop {
+        let (outcome, ()) = tokio::join!(duty(), sleep(period));
+        failures = if outcome.is_ok() { 0 } else { failures + 1 };
+        if let Err(error) = outcome {
+            tracing::warn!(%error, "{name} will be tried again");
+            sleep(TICK * (failures - 1).min(10)).await;
+        }
+    }
+}

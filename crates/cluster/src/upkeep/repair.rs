@@ -1,0 +1,230 @@
+//! Copying segments to where they belong.
+//!
+//! A lost disk, a corrupt file, a host that stays away, a new worker and a retiring one are all the same
+//! problem: a segment's copies are not on its *targets*, the first of its partition's homes that can have it.
+//! The cure is always to have every target keep it, and only then to drop the other holders from the catalog.
+//! Their files go later, in a sweep.
+//!
+//! Each pass sends a worker a second's worth of bytes, starting with the segments that have fewest copies.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ballpark_catalog::{Change, HolderChange, Snapshot, Stored, Worker};
+use ballpark_error::Result;
+use ballpark_storage::SegmentId;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+
+use super::survey::{Sighting, Survey};
+use super::{Steward, UpkeepStatus};
+use crate::Located;
+use crate::copies::{Fleet, Keep, home_partition};
+
+const MENDS_AT_ONCE: usize = 32;
+/// So that a pass over very small segments still ends soon.
+const LEAST_CHARGE_BYTES: u64 = 512 << 10;
+
+pub(crate) struct Repairs {
+    pub status: UpkeepStatus,
+    snapshot: Arc<Snapshot>,
+    mends: Vec<Mend>,
+}
+
+/// What to do about one segment.
+struct Mend {
+    stored: Arc<Stored>,
+    /// The answering workers that have it, whether the catalog knows or not.
+    sources: Vec<String>,
+    /// The targets that answer.
+    targets: Vec<String>,
+    /// The holders to drop if every one of `targets` keeps it.
+    surplus: Vec<String>,
+}
+
+impl Mend {
+    fn receivers(&self) -> impl Iterator<Item = &String> {
+        self.targets.iter().filter(|target| !self.sources.contains(target))
+    }
+
+    fn bytes(&self) -> u64 {
+        self.stored.info.bytes * self.receivers().count() as u64
+    }
+}
+
+/// The catalog and the survey, read together.
+pub(super) struct View<'a> {
+    snapshot: &'a Snapshot,
+    survey: &'a Survey,
+    now: Instant,
+    away_after: Duration,
+    /// How many copies each segment should have: fewer than `copies` in a cluster of few hosts.
+    wanted: usize,
+}
+
+impl<'a> View<'a> {
+    pub fn new(snapshot: &'a Snapshot, survey: &'a Survey, now: Instant, away_after: Duration) -> Self {
+        Self { snapshot, survey, now, away_after, wanted: snapshot.homes_among(0, |_| true).len() }
+    }
+
+    /// Whether the segment has all its copies, on workers that answer.
+    pub fn is_sound(&self, stored: &Stored) -> bool {
+        self.standing(stored).count() >= self.wanted.max(1)
+    }
+
+    pub fn is_reachable(&self, stored: &Stored) -> bool {
+        self.standing(stored).next().is_some()
+    }
+
+    fn standing(&self, stored: &'a Stored) -> impl Iterator<Item = &'a String> {
+        let has = |seen: &Sighting| !seen.is_silent() && !seen.missing.contains(&stored.info.id);
+        stored.holders.iter().filter(move |name| self.survey.workers.get(*name).is_some_and(has))
+    }
+
+    fn sources(&self, stored: &'a Stored) -> Vec<String> {
+        let has = |seen: &Sighting| !seen.is_silent() && seen.unlisted.contains_key(&stored.info.id);
+        let others =
+            self.survey.workers.iter().filter(|(name, seen)| has(seen) && !stored.holders.contains(name));
+        self.standing(stored).chain(others.map(|(name, _)| name)).cloned().collect()
+    }
+
+    fn mend(&self, stored: &'a Arc<Stored>, partition: u32) -> Mend {
+        let sources = self.sources(stored);
+        let sighting = |worker: &Worker| self.survey.workers.get(&worker.name);
+        let can_have = |worker: &Worker| {
+            sighting(worker).is_some_and(|seen| {
+                let has_room = sources.contains(&worker.name) || !seen.is_full(self.now);
+                has_room && !seen.is_away(self.now, self.away_after)
+            })
+        };
+        let homes = self.snapshot.homes_among(partition, can_have).into_iter();
+        let answering = homes.filter(|home| sighting(home).is_some_and(|seen| !seen.is_silent()));
+        let targets: Vec<_> = answering.map(|home| home.name.clone()).collect();
+        let is_surplus = |holder: &&String| targets.len() >= self.wanted && !targets.contains(holder);
+        let surplus = stored.holders.iter().filter(is_surplus).cloned().collect();
+        Mend { stored: stored.clone(), sources, targets, surplus }
+    }
+
+    /// Everything that can be done now, most urgent first.
+    fn mends(&self, status: &mut UpkeepStatus) -> Vec<Mend> {
+        let partitions = self.snapshot.partitions;
+        let homes: Vec<_> = (0..partitions).map(|p| self.snapshot.homes_among(p, |_| true)).collect();
+        let mut mends = Vec::new();
+        for table in self.snapshot.tables.values() {
+            for stored in &table.segments {
+                let partition = home_partition(&table.name, stored.info.partition, partitions);
+                let is_home = |name: &String| homes[partition as usize].iter().any(|home| home.name == *name);
+                let is_sound = self.is_sound(stored);
+                if is_sound && stored.holders.iter().all(is_home) {
+                    continue;
+                }
+                let mend = self.mend(stored, partition);
+                status.short_segments += u64::from(!is_sound);
+                status.unreachable_segments += u64::from(mend.sources.is_empty());
+                let is_unlisted = mend.targets.iter().any(|target| !stored.holders.contains(target));
+                if !mend.sources.is_empty() && (mend.bytes() > 0 || is_unlisted || !mend.surplus.is_empty()) {
+                    mends.push(mend);
+                }
+            }
+        }
+        mends.sort_by_key(|mend| mend.sources.len());
+        mends
+    }
+}
+
+impl<F: Fleet> Steward<'_, F> {
+    /// Plans one pass. `before` is the status that the last one gave.
+    pub fn plan_repairs(&self, before: &UpkeepStatus) -> Repairs {
+        let (snapshot, now) = (self.fleet.catalog().known(), self.fleet.now());
+        let survey = self.survey.lock();
+        let away = survey.workers.iter().filter(|(_, seen)| seen.is_away(now, self.options.away_after));
+        let mut status =
+            UpkeepStatus { away: away.map(|(name, _)| name.clone()).collect(), ..Default::default() };
+        let mut mends = View::new(&snapshot, &survey, now, self.options.away_after).mends(&mut status);
+        status.bytes_to_copy = mends.iter().map(Mend::bytes).sum();
+        if status.bytes_to_copy > 0 {
+            status.bytes_copied =
+                before.bytes_copied + before.bytes_to_copy.saturating_sub(status.bytes_to_copy);
+        }
+
+        let mut sent: HashMap<String, u64> = HashMap::new();
+        mends.retain(|mend| {
+            let has_room =
+                |name: &String| sent.get(name).is_none_or(|&sent| sent < self.options.bytes_per_second);
+            let fits = mend.receivers().all(has_room);
+            for name in mend.receivers().filter(|_| fits) {
+                *sent.entry(name.clone()).or_default() += mend.stored.info.bytes.max(LEAST_CHARGE_BYTES);
+            }
+            fits
+        });
+        Repairs { status, snapshot, mends }
+    }
+
+    pub async fn repair(&self, Repairs { status, snapshot, mends }: Repairs) -> Result<()> {
+        if !mends.is_empty() {
+            tracing::info!(segments = mends.len(), status.bytes_to_copy, "repairing");
+            let mending: Vec<_> = mends.iter().map(|mend| self.mend(mend, &snapshot)).collect();
+            let changes: Vec<_> = stream::iter(mending).buffer_unordered(MENDS_AT_ONCE).collect().await;
+            let changes: Vec<_> = changes.into_iter().flatten().collect();
+            if !changes.is_empty() {
+                self.fleet.commit(Change::Holders { begun: snapshot.version, changes }).await?;
+            }
+        }
+        self.dismiss_retired().await?;
+        // A segment larger than a second's worth was sent whole, so the next pass waits for the excess.
+        let mut sent: BTreeMap<_, u64> = BTreeMap::new();
+        for mend in &mends {
+            mend.receivers().for_each(|name| *sent.entry(name).or_default() += mend.stored.info.bytes);
+        }
+        let seconds = sent.into_values().max().unwrap_or(0) / self.options.bytes_per_second;
+        if seconds > 1 {
+            self.fleet.sleep(Duration::from_secs(seconds - 1)).await;
+        }
+        Ok(())
+    }
+
+    /// The targets that already have the segment are asked too. Their promise is what makes it safe to drop
+    /// a holder, whatever another leader has dropped meanwhile.
+    async fn mend(&self, mend: &Mend, snapshot: &Snapshot) -> Option<HolderChange> {
+        let segment = mend.stored.info.id;
+        let keep = Keep(vec![Located::on(segment, &mend.sources, snapshot)]);
+        let asked = mend.targets.iter().map(|name| self.ask_to_keep(&snapshot.workers[name], segment, &keep));
+        let kept = join_all(asked).await;
+        let lost = if kept.contains(&false) { Vec::new() } else { mend.surplus.clone() };
+        let keepers = mend.targets.iter().zip(kept).filter(|(_, kept)| *kept);
+        let gained: Vec<_> = keepers.map(|(name, _)| snapshot.workers[name].holder()).collect();
+        let is_news = !lost.is_empty() || gained.iter().any(|new| !mend.stored.holders.contains(&new.worker));
+        is_news.then_some(HolderChange { segment, gained, lost })
+    }
+
+    async fn ask_to_keep(&self, worker: &Worker, segment: SegmentId, keep: &Keep) -> bool {
+        let reply = self.fleet.call(worker, keep).await;
+        let mut survey = self.survey.lock();
+        let sighting = survey.workers.entry(worker.name.clone()).or_default();
+        match reply {
+            Ok(holder) => {
+                sighting.missing.remove(&segment);
+                holder == worker.holder()
+            }
+            Err(error) => {
+                tracing::warn!(worker = worker.name, %segment, %error, "could not make a copy");
+                if error.code == "disk_full" {
+                    sighting.found_full = Some(self.fleet.now());
+                }
+                false
+            }
+        }
+    }
+
+    async fn dismiss_retired(&self) -> Result<()> {
+        let snapshot = self.fleet.catalog().known();
+        for worker in snapshot.workers.values().filter(|worker| worker.retiring) {
+            if !snapshot.segments().any(|stored| stored.holders.contains(&worker.name)) {
+                self.fleet.commit(Change::Remove { worker: worker.name.clone() }).await?;
+                tracing::info!(worker = worker.name, "a worker has retired, and can be stopped");
+            }
+        }
+        Ok(())
+    }
+}

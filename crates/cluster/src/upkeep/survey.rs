@@ -1,0 +1,124 @@
+//! What the workers really have, as against what the catalog says.
+//!
+//! The two differ after a disk is rolled back, a corrupt copy is dropped, a load is broken off or a segment
+//! is replaced. Only the differences are remembered. A worker that has just started is asked at once, and the
+//! rest in turn, at a rate that does not grow with the cluster.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::{Duration, Instant};
+
+use ballpark_catalog::{Snapshot, Worker};
+use ballpark_storage::SegmentId;
+use futures::{StreamExt, stream};
+
+use super::Steward;
+use crate::copies::{Fleet, Inventory, Stamp, TakeInventory};
+
+const LEAST_PERIOD: Duration = Duration::from_secs(5);
+const PERIOD_FOR_EACH_WORKER: Duration = Duration::from_millis(50);
+const INVENTORIES_AT_ONCE: usize = 32;
+/// How long after refusing a copy a worker is offered no more.
+const FULL_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Survey {
+    pub workers: BTreeMap<String, Sighting>,
+}
+
+#[derive(Default)]
+pub(super) struct Sighting {
+    /// When the last inventory came, and from which of the worker's starts.
+    answered: Option<(Instant, u64)>,
+    silent_since: Option<Instant>,
+    pub found_full: Option<Instant>,
+    pub taken: Option<Stamp>,
+    /// The catalog lists these copies, and the worker does not have them.
+    pub missing: BTreeSet<SegmentId>,
+    /// The reverse.
+    pub unlisted: BTreeMap<SegmentId, FirstSeen>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct FirstSeen {
+    pub at: Instant,
+    pub version: u64,
+}
+
+impl Sighting {
+    pub fn is_silent(&self) -> bool {
+        self.silent_since.is_some()
+    }
+
+    pub fn is_away(&self, now: Instant, away_after: Duration) -> bool {
+        self.silent_since.is_some_and(|since| now - since >= away_after)
+    }
+
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.found_full.is_some_and(|found| now - found < FULL_FOR)
+    }
+
+    fn is_due(&self, worker: &Worker, now: Instant, period: Duration) -> bool {
+        self.is_silent()
+            || self.answered.is_none_or(|(at, joined)| joined != worker.joined || now - at >= period)
+    }
+
+    /// `listed` is from a snapshot read before the inventory, so a copy that it lists had been written.
+    fn compare(&mut self, inventory: Inventory, listed: &[SegmentId], seen: FirstSeen) {
+        let mut found: BTreeSet<_> = inventory.segments.into_iter().collect();
+        self.missing = listed.iter().copied().filter(|id| !found.remove(id)).collect();
+        self.unlisted = found.into_iter().map(|id| (id, *self.unlisted.get(&id).unwrap_or(&seen))).collect();
+        self.taken = Some(inventory.taken);
+    }
+}
+
+impl<F: Fleet> Steward<'_, F> {
+    /// Takes the inventories that are due.
+    pub async fn survey(&self) {
+        let snapshot = self.fleet.catalog().known();
+        let due = self.due(&snapshot);
+        if due.is_empty() {
+            return;
+        }
+        let mut listed: HashMap<_, _> = due.iter().map(|worker| (&worker.name, Vec::new())).collect();
+        for stored in snapshot.segments() {
+            for holder in &stored.holders {
+                listed.entry(holder).and_modify(|listed| listed.push(stored.info.id));
+            }
+        }
+        let asked: Vec<_> =
+            due.iter().map(|worker| self.sight(worker, &listed[&worker.name], &snapshot)).collect();
+        stream::iter(asked).buffer_unordered(INVENTORIES_AT_ONCE).collect().await
+    }
+
+    fn due<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
+        let now = self.fleet.now();
+        let period = LEAST_PERIOD.max(PERIOD_FOR_EACH_WORKER * snapshot.workers.len() as u32);
+        let mut survey = self.survey.lock();
+        survey.workers.retain(|name, _| snapshot.workers.contains_key(name));
+        let mut due = Vec::new();
+        for worker in snapshot.workers.values() {
+            let sighting = survey.workers.entry(worker.name.clone()).or_default();
+            if self.fleet.is_silent(worker) {
+                sighting.silent_since.get_or_insert(now);
+            } else if sighting.is_due(worker, now, period) {
+                due.push(worker);
+            }
+        }
+        due
+    }
+
+    async fn sight(&self, worker: &Worker, listed: &[SegmentId], snapshot: &Snapshot) {
+        let reply = self.fleet.call(worker, &TakeInventory).await;
+        let now = self.fleet.now();
+        let mut survey = self.survey.lock();
+        let sighting = survey.workers.entry(worker.name.clone()).or_default();
+        // A worker with a disk that has not joined yet, or that cannot be read, is as good as absent.
+        match reply.ok().filter(|inventory| inventory.holder == worker.holder()) {
+            Some(inventory) => {
+                (sighting.answered, sighting.silent_since) = (Some((now, worker.joined)), None);
+                sighting.compare(inventory, listed, FirstSeen { at: now, version: snapshot.version });
+            }
+            None => _ = sighting.silent_since.get_or_insert(now),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Removing the files that nothing refers to: those of broken loads, dropped tables, replaced segments and
+//! moved copies.
+//!
+//! This is the one step of upkeep that could lose data. A file that looks like an orphan may be part of a
+//! load that commits a moment later, and the leader may be paused for any time between looking and acting.
+//! So the order is:
+//!
+//! 1. take the worker's inventory;
+//! 2. commit a *fence*, after which the catalog refuses any change that was begun before it;
+//! 3. tell the worker to remove what the fenced snapshot does not list, *unless it has been asked to keep it
+//!    since the inventory*.
+//!
+//! Take any change that names the worker as the holder of a file. If it commits before the fence, the
+//! snapshot lists the file. If after, it was begun after the inventory, and whoever made it asked the worker
+//! to keep the file later still: so either the worker ignores the order, or it had already obeyed and fetched
+//! the file again. No clock comes into it. The grace and [`InUse`] only spare honest work from being redone.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use ballpark_catalog::{Change, Snapshot};
+use ballpark_error::Result;
+use ballpark_storage::SegmentId;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::Steward;
+use super::repair::View;
+use super::survey::FirstSeen;
+use crate::copies::{Fleet, Remove, Stamp};
+
+const REMOVALS_AT_ONCE: usize = 16;
+
+/// What coordinators need that the catalog's history does not show.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct InUse {
+    pub uncommitted: Vec<SegmentId>,
+    /// The oldest snapshot that a running query reads.
+    pub oldest_snapshot: Option<u64>,
+}
+
+impl InUse {
+    pub fn and(mut self, other: Self) -> Self {
+        self.uncommitted.extend(other.uncommitted);
+        self.oldest_snapshot = self.oldest_snapshot.into_iter().chain(other.oldest_snapshot).min();
+        self
+    }
+}
+
+/// Files that one inventory showed and the catalog did not list.
+struct Suspects {
+    worker: String,
+    taken: Stamp,
+    files: Vec<(SegmentId, FirstSeen)>,
+}
+
+impl<F: Fleet> Steward<'_, F> {
+    /// Removes what has been unlisted for `grace`. `in_use` is awaited only if there is any.
+    pub async fn sweep(&self, grace: Duration, in_use: impl Future<Output = InUse>) -> Result<()> {
+        let mut suspects = self.unlisted_for(grace);
+        self.acquit(&mut suspects, &self.fleet.catalog().known(), &InUse::default());
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        let in_use = in_use.await;
+        let latest = self.fleet.latest().await?;
+        self.acquit(&mut suspects, &latest, &in_use);
+        if suspects.is_empty() {
+            return Ok(());
+        }
+
+        let fenced = self.fleet.commit(Change::Sweep { horizon: latest.version + 1 }).await?;
+        self.acquit(&mut suspects, &fenced, &in_use);
+        let removals: Vec<_> = suspects.into_iter().map(|guilty| self.remove(guilty, &fenced)).collect();
+        stream::iter(removals).buffer_unordered(REMOVALS_AT_ONCE).collect::<()>().await;
+        Ok(())
+    }
+
+    fn unlisted_for(&self, grace: Duration) -> Vec<Suspects> {
+        let (survey, now) = (self.survey.lock(), self.fleet.now());
+        let answering = survey.workers.iter().filter(|(_, seen)| !seen.is_silent());
+        let suspects = answering.filter_map(|(worker, seen)| {
+            let old = seen.unlisted.iter().filter(|(_, first)| now - first.at >= grace);
+            let files: Vec<_> = old.map(|(id, first)| (*id, *first)).collect();
+            let taken = seen.taken.filter(|_| !files.is_empty())?;
+            Some(Suspects { worker: worker.clone(), taken, files })
+        });
+        suspects.collect()
+    }
+
+    /// Leaves only the files that nobody can need.
+    fn acquit(&self, suspects: &mut Vec<Suspects>, snapshot: &Snapshot, in_use: &InUse) {
+        if suspects.is_empty() {
+            return;
+        }
+        let live: HashMap<_, _> = snapshot.segments().map(|stored| (stored.info.id, stored)).collect();
+        let referenced = self.fleet.catalog().referenced();
+        let uncommitted: HashSet<_> = in_use.uncommitted.iter().collect();
+        let survey = self.survey.lock();
+        let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
+        for Suspects { worker, files, .. } in suspects.iter_mut() {
+            files.retain(|(id, first)| match live.get(id) {
+                // A spare copy is worth keeping until the listed ones are all there.
+                Some(stored) => !stored.holders.contains(worker) && view.is_sound(stored),
+                None => {
+                    let may_be_read = in_use.oldest_snapshot.is_some_and(|oldest| oldest < first.version);
+                    !(referenced.contains(id) || uncommitted.contains(id) || may_be_read)
+                }
+            });
+        }
+        suspects.retain(|suspects| !suspects.files.is_empty());
+    }
+
+    async fn remove(&self, Suspects { worker, taken, files }: Suspects, snapshot: &Snapshot) {
+        let Some(worker) = snapshot.workers.get(&worker) else { return };
+        let segments = files.iter().map(|(id, _)| *id).collect();
+        match self.fleet.call(worker, &Remove { segments, unless_kept_since: Some(taken) }).await {
+            Ok(()) => tracing::info!(worker = worker.name, files = files.len(), "swept"),
+            Err(error) => tracing::warn!(worker = worker.name, %error, "could not sweep"),
+        }
+        // Whatever is still there starts its grace again at the next inventory.
+        if let Some(seen) = self.survey.lock().workers.get_mut(&worker.name) {
+            files.iter().for_each(|(id, _)| _ = seen.unlisted.remove(id));
+        }
+    }
+}
