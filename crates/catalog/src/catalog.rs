@@ -64,7 +64,8 @@ impl Catalog {
         }
     }
 
-    pub(crate) fn over(log: Box<dyn Log>) -> Self {
+    /// A catalog on any log, of which it has read nothing yet.
+    pub fn over(log: Box<dyn Log>) -> Self {
         let history = Mutex::new(History::starting_at(Arc::default(), Lasting::default()));
         Self { log, history, known: watch::Sender::default(), turn: tokio::sync::Mutex::default() }
     }

@@ -23,4 +23,5 @@ pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, Placed};
 pub use history::Receipt;
 pub use log::etcd::EtcdAccess;
+pub use log::{Log, Tail};
 pub use snapshot::{Snapshot, Stored, Table, Worker};

@@ -17,6 +17,8 @@
 mod build;
 mod delivery;
 mod route;
+#[cfg(test)]
+mod simulation;
 mod spool;
 
 use std::sync::Arc;

@@ -1,0 +1,277 @@
+//! Loading and upkeep in a world that a seed decides.
+//!
+//! The code under test is the real [`Delivery`], [`Steward`], custody and catalog. Only the disks and the
+//! network are simulated. In each schedule some clients load, each retrying under its id and some through two
+//! coordinators at once, while two coordinators both lead upkeep with no grace and no word of loads in flight.
+//! Coordinators pause and crash; workers crash, fill up, lose files or whole disks, join and retire.
+//!
+//! At every step, each copy that the catalog lists exists, and no segment enters it on fewer than two hosts.
+//! Then the faults stop. Every load must be in the table exactly once, and upkeep must bring the files on the
+//! disks to just those that belong there.
+//!
+//! `SCHEDULES=100000` runs more than the default share, and `SEED=n` runs one.
+
+mod fleet;
+mod world;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use arrow::datatypes::Schema;
+use ballpark_catalog::{Change, Definition};
+use ballpark_error::Result;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use rayon::prelude::*;
+
+use self::fleet::Simulated;
+use self::world::{Lot, PARTITIONS, World, at_once};
+use super::{Delivery, Loaded, Uncommitted};
+use crate::UpkeepOptions;
+use crate::copies::{Fleet, home_partition};
+use crate::upkeep::{InUse, Steward};
+
+const TABLE: &str = "t";
+const LOADS: usize = 5;
+const STORMY_STEPS: u64 = 1000;
+const MOST_CALM_STEPS: u64 = 5000;
+
+#[test]
+fn loads_count_once_and_no_listed_copy_is_removed() {
+    let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
+    let seeds = setting("SEED").map_or(0..setting("SCHEDULES").unwrap_or(2000), |seed| seed..seed + 1);
+    let failed = seeds.into_par_iter().find_any(|&seed| std::panic::catch_unwind(|| run(seed)).is_err());
+    assert_eq!(failed, None, "this seed broke a promise");
+}
+
+#[test]
+fn a_seed_decides_everything() {
+    assert!((0..20).all(|seed| run(seed) == run(seed)));
+    assert_ne!(run(1), run(2));
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Client { load: usize },
+    Leader,
+}
+
+/// A coordinator, and the one thing that it is doing.
+struct Actor<'a> {
+    role: Role,
+    work: LocalBoxFuture<'a, ()>,
+    paused_until: u64,
+}
+
+impl<'a> Actor<'a> {
+    fn start(role: Role, world: &'a Mutex<World>, paused_until: u64) -> Self {
+        let work = match role {
+            Role::Client { load } => insist(world, load).boxed_local(),
+            Role::Leader => lead(world).boxed_local(),
+        };
+        Self { role, work, paused_until }
+    }
+}
+
+/// Returns a fingerprint of how the schedule went.
+fn run(seed: u64) -> u64 {
+    let world = Mutex::new(World::new(seed));
+    let clients = (0..LOADS).chain([0, 1]).map(|load| Role::Client { load });
+    let start = |role| {
+        let delay = world.lock().random.random_range(0..STORMY_STEPS / 4);
+        Actor::start(role, &world, delay)
+    };
+    let mut actors: Vec<_> = clients.chain([Role::Leader; 2]).map(start).collect();
+
+    for _ in 0..STORMY_STEPS {
+        trouble_a_coordinator(&world, &mut actors);
+        trouble_a_worker(&mut world.lock());
+        advance(&world, &mut actors);
+    }
+    heal(&mut world.lock());
+    for step in 0..MOST_CALM_STEPS {
+        advance(&world, &mut actors);
+        let mut world = world.lock();
+        if step % 50 == 0 && actors.iter().all(|actor| actor.role == Role::Leader) && is_tidy(&world) {
+            assert_eq!(world.contents(), (0..LOADS).flat_map(lots_of).collect::<Vec<_>>());
+            return world.random.random();
+        }
+    }
+    panic!("the loads never ended, or upkeep never put the files right");
+}
+
+fn advance(world: &Mutex<World>, actors: &mut Vec<Actor>) {
+    let step = {
+        let world = &mut *world.lock();
+        if !world.late.is_empty() && world.random.random_bool(0.03) {
+            let message = world.late.swap_remove(world.random.random_range(0..world.late.len()));
+            world.deliver(message);
+        }
+        if world.random.random_bool(0.01) {
+            world.snapshot();
+            at_once(world.catalog.forget_older_than(Duration::ZERO)).expect("the log is in memory");
+        }
+        world.step += 1;
+        world.step
+    };
+    let mut context = Context::from_waker(Waker::noop());
+    actors.retain_mut(|actor| actor.paused_until > step || actor.work.poll_unpin(&mut context).is_pending());
+}
+
+fn trouble_a_coordinator<'a>(world: &'a Mutex<World>, actors: &mut [Actor<'a>]) {
+    let World { random, step, .. } = &mut *world.lock();
+    let actor = &mut actors[random.random_range(0..actors.len())];
+    match random.random_range(0..1000) {
+        0..40 => actor.paused_until = *step + random.random_range(0..150),
+        40..45 => *actor = Actor::start(actor.role, world, 0),
+        _ => {}
+    }
+}
+
+fn trouble_a_worker(world: &mut World) {
+    let name = world.machines.keys().choose(&mut world.random).expect("there are machines").clone();
+    let is_up = world.machines[&name].is_up;
+    match world.random.random_range(0..1000) {
+        0..8 => world.machine(&name).is_up = false,
+        8..60 if !is_up => world.restart(&name),
+        60..62 => world.machine(&name).is_full = true,
+        62..80 => world.machine(&name).is_full = false,
+        80..86 => {
+            let files = spare_files(world, &name);
+            files
+                .into_iter()
+                .choose(&mut world.random)
+                .into_iter()
+                .for_each(|id| world.machine(&name).destroy(id));
+        }
+        86..90 if spare_files(world, &name).len() == world.machines[&name].files.len() => {
+            spare_files(world, &name).into_iter().for_each(|id| world.machine(&name).destroy(id));
+            world.machine(&name).worker.disk = format!("since step {}", world.step);
+            world.machine(&name).is_up = false;
+        }
+        90 => world.add_machine(world.machines.len()),
+        91 => _ = world.commit(&world.catalog, Change::Retire { worker: name }),
+        _ => {}
+    }
+}
+
+/// The files that a fault may take from this worker. Nothing can be promised if it takes the last listed copy.
+fn spare_files(world: &World, name: &str) -> Vec<ballpark_storage::SegmentId> {
+    let snapshot = world.snapshot();
+    let is_spare = |id: &_| {
+        let has_it = |other: &String| other != name && world.machines[other].files.contains(id);
+        snapshot.segments().all(|stored| stored.info.id != *id || stored.holders.iter().any(has_it))
+    };
+    world.machines[name].files.iter().copied().filter(is_spare).collect()
+}
+
+fn heal(world: &mut World) {
+    world.unreliability = 0.0;
+    for name in world.machines.keys().cloned().collect::<Vec<_>>() {
+        world.machine(&name).is_full = false;
+        if !world.machines[&name].is_up {
+            world.restart(&name);
+        }
+    }
+}
+
+/// Whether each segment is on just its homes, and no worker has any other file.
+fn is_tidy(world: &World) -> bool {
+    let snapshot = world.snapshot();
+    let mut belong = BTreeSet::new();
+    for stored in snapshot.segments() {
+        // Faults took every copy between their confirmation and the commit, which is as if just after it.
+        if world.machines.values().all(|machine| !machine.files.contains(&stored.info.id)) {
+            continue;
+        }
+        let homes = snapshot.homes_among(home_partition(TABLE, stored.info.partition, PARTITIONS), |_| true);
+        if homes.len() != stored.holders.len()
+            || !homes.iter().all(|home| stored.holders.contains(&home.name))
+        {
+            return false;
+        }
+        belong.extend(stored.holders.iter().map(|name| (name, stored.info.id)));
+    }
+    let files =
+        snapshot.workers.keys().flat_map(|name| world.machines[name].files.iter().map(move |id| (name, *id)));
+    world.late.is_empty() && files.collect::<BTreeSet<_>>() == belong
+}
+
+/// Even loads are small. Odd ones fill two spools.
+fn lots_of(load: usize) -> Vec<Lot> {
+    let spools = 0..1 + load % 2;
+    spools.flat_map(|spool| (0..PARTITIONS).map(move |partition| Lot { load, spool, partition })).collect()
+}
+
+/// A client that sends its load until it is acknowledged.
+async fn insist(world: &Mutex<World>, load: usize) {
+    let fleet = Simulated::new(world);
+    while attempt(&fleet, world, load).await.is_err() {
+        fleet.sleep(Duration::from_secs(1)).await;
+    }
+    let mut contents = world.lock().contents();
+    contents.retain(|lot| lot.load == load);
+    assert_eq!(contents, lots_of(load), "an acknowledged load is not in the table once");
+}
+
+async fn attempt(fleet: &Simulated<'_>, world: &Mutex<World>, load: usize) -> Result<Loaded> {
+    let table_id = fleet.latest().await?.tables.get(TABLE).map(|table| table.id);
+    let table = Definition {
+        name: TABLE.into(),
+        schema: Arc::new(Schema::empty()),
+        shard_key: None,
+        time_column: None,
+    };
+    let uncommitted = Uncommitted::default();
+    let delivery = Delivery::new(fleet, &uncommitted, table);
+    let outcome = async {
+        for spool in lots_of(load).chunks(PARTITIONS as usize) {
+            let order =
+                |partition, lots: &[Lot]| delivery.order(partition, world.lock().spool(lots.into()), &[]);
+            let builds = match load % 2 {
+                0 => vec![order(None, spool)],
+                _ => spool.iter().map(|lot| order(Some(lot.partition), &[*lot])).collect(),
+            };
+            delivery.build_all(builds).await?;
+        }
+        delivery.commit_load(table_id, &load.to_string()).await
+    }
+    .await;
+    delivery.clear_away().await;
+    outcome
+}
+
+async fn lead(world: &Mutex<World>) {
+    let (fleet, uncommitted) = (Simulated::new(world), Uncommitted::default());
+    let options = UpkeepOptions { away_after: Duration::from_secs(3), bytes_per_second: 2 << 20 };
+    let steward = Steward::new(&fleet, &uncommitted, options);
+    let repair = async || {
+        fleet.latest().await?;
+        steward.survey().await;
+        steward.repair(steward.plan_repairs(&Default::default())).await
+    };
+    // With no grace at all, a load can be swept from under its feet for ever. That is safe, but never ends.
+    let sweep = async || {
+        let grace = if world.lock().step < STORMY_STEPS { Duration::ZERO } else { Duration::from_secs(10) };
+        steward.sweep(grace, async { InUse::default() }).await
+    };
+    futures::join!(
+        for_ever(&fleet, repair),
+        for_ever(&fleet, async || steward.compact().await),
+        for_ever(&fleet, sweep)
+    );
+}
+
+async fn for_ever(fleet: &Simulated<'_>, duty: impl AsyncFn() -> Result<()>) {
+    loop {
+        if let Err(error) = duty().await {
+            assert!(error.is_transient() || error.code == "unknown_worker", "{error}");
+        }
+        fleet.sleep(Duration::from_secs(1)).await;
+    }
+}
