@@ -1,23 +1,26 @@
 //! SQL to an online plan.
+//!
+//! A query passes through the modules in this order:
+//!
+//! 1. `sql` has DataFusion parse and type it, and refuses what Ballpark does not run.
+//! 2. `dialect` gives its numbers DuckDB's meaning.
+//! 3. `online` splits it in two: a [`Recipe`] of sums over joined rows, for the workers, and a [`Finish`],
+//!    which makes an answer of those sums on the coordinator.
+//!
+//! A query that cannot be split so becomes an [`ExactPlan`], which says why. Nothing here reads a row or
+//! talks to a node: a plan is a function of the SQL and the snapshot, the same on every coordinator.
 
+mod dialect;
 mod finish;
+mod online;
 mod recipe;
 mod scalar;
 mod sql;
 mod statement;
 
+pub use dialect::{aggregate_functions, scalar_functions};
 pub use finish::{Answer, Bounds, Finish, Groups};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
+pub use sql::plan;
 pub use statement::{ExactPlan, OnlinePlan, Statement};
-
-pub fn plan(_sql: &str, _snapshot: &ballpark_catalog::Snapshot) -> ballpark_error::Result<Statement> {
-    Err(ballpark_error::Error::bug("not written yet"))
-}
-
-pub fn scalar_functions() -> Vec<datafusion::logical_expr::ScalarUDF> {
-    Vec::new()
-}
-pub fn aggregate_functions() -> Vec<datafusion::logical_expr::AggregateUDF> {
-    Vec::new()
-}

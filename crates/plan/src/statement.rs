@@ -31,6 +31,27 @@ pub enum Statement {
     ExplainAnalyze(Box<Statement>),
 }
 
+impl Statement {
+    /// The lines that EXPLAIN prints for a query.
+    pub fn explain(&self) -> Vec<String> {
+        match self {
+            Self::Online(plan) => {
+                let again = plan
+                    .second_pass
+                    .iter()
+                    .map(|it| format!("read again for the exact answer: {}", it.reason));
+                plan.explanation.iter().cloned().chain(again).collect()
+            }
+            Self::Exact(plan) => {
+                let tree = plan.logical.display_indent().to_string();
+                let heading = format!("exact only, because {}", plan.reason);
+                std::iter::once(heading).chain(tree.lines().map(String::from)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
 /// A query that is estimated from samples on its way to the exact answer.
 #[derive(Clone, Debug)]
 pub struct OnlinePlan {
@@ -43,6 +64,8 @@ pub struct OnlinePlan {
     /// Present when totals are good for estimates but cannot give every digit, as for a median. After the
     /// last round, this gives the exact answer in place of [`Finish::exact`].
     pub second_pass: Option<ExactPlan>,
+    /// What is read and how each join is made, in lines of words.
+    pub explanation: Vec<String>,
 }
 
 /// A query that DataFusion runs to its end, with no estimates on the way.

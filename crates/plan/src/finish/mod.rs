@@ -1,8 +1,29 @@
 //! From the totals of each group to the rows of an answer.
+//!
+//! HAVING, ORDER BY and LIMIT are applied in the same way to estimates as to exact totals, so until the end
+//! they are provisional. Intervals cost far more than values, and are worked out only for the groups that are
+//! returned, and for the largest, which decide whether the answer is usable.
 
-use arrow::array::{ArrayRef, Float64Array, RecordBatch};
-use ballpark_error::{Error, Result};
+mod aggregate;
+mod formula;
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array};
+use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices, take};
+use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
+use ballpark_error::Result;
 use ballpark_estimate::Estimator;
+use datafusion::logical_expr::utils::conjunction;
+use itertools::Itertools;
+
+use crate::online::{Outline, Planned, Scope, obstacle};
+use crate::{Scalar, widen};
+pub(crate) use aggregate::Aggregate;
+use formula::{Cell, Evidence, Formula};
+
+/// How many of the largest groups must be precise for an answer to be usable.
+const LARGEST: usize = 20;
 
 /// What the committed rounds have found, one element for each group.
 #[derive(Clone, Debug)]
@@ -37,21 +58,232 @@ impl Answer {
     }
 }
 
+/// Its scalars number the keys, then the aggregates.
 #[derive(Clone, Debug)]
-pub struct Finish {}
+pub struct Finish {
+    keys: usize,
+    aggregates: Vec<(Aggregate, DataType)>,
+    having: Option<Scalar>,
+    order: Vec<(Scalar, SortOptions)>,
+    skip: usize,
+    fetch: Option<usize>,
+    outputs: Vec<Output>,
+    schema: SchemaRef,
+}
+
+#[derive(Clone, Debug)]
+enum Output {
+    /// Of the keys alone.
+    Certain(Scalar),
+    Smooth(Scalar, Formula),
+    /// Of the aggregates, but in a way that no interval can be carried through.
+    Rough(Scalar),
+}
 
 impl Finish {
-    pub fn exact(&self, _: &Groups) -> Result<Answer> {
-        Err(Error::bug("not written yet"))
+    pub(crate) fn new(
+        outline: &Outline,
+        aggregates: Vec<Aggregate>,
+        scope: &Scope,
+        schema: SchemaRef,
+    ) -> Planned<Self> {
+        let layout = [outline.keys.as_slice(), &outline.aggregates].concat();
+        let mut outputs = Vec::new();
+        for (expr, field) in outline.outputs.iter().zip(schema.fields()) {
+            let scalar = scope.bind(expr, &layout)?;
+            outputs.push(if scalar.columns().iter().all(|&at| at < outline.keys.len()) {
+                Output::Certain(scalar)
+            } else if !scalar.data_type().is_numeric() {
+                return obstacle(format!(
+                    "its column {} depends on aggregates but is not a number",
+                    field.name()
+                ));
+            } else if let Some(formula) = Formula::of(expr, outline, &aggregates, scope) {
+                Output::Smooth(scalar, formula)
+            } else {
+                Output::Rough(scalar)
+            });
+        }
+        if outputs.iter().all(|output| matches!(output, Output::Certain(_))) {
+            return obstacle("it only lists groups, and no sample tells which groups it missed");
+        }
+        let order = outline.order.iter().map(|by| {
+            Ok((
+                scope.bind(&by.expr, &layout)?,
+                SortOptions { descending: !by.asc, nulls_first: by.nulls_first },
+            ))
+        });
+        Ok(Self {
+            keys: outline.keys.len(),
+            aggregates: aggregates
+                .into_iter()
+                .zip(outline.aggregates.iter().map(|it| scope.type_of(it)))
+                .collect(),
+            having: conjunction(outline.having.clone()).map(|it| scope.bind(&it, &layout)).transpose()?,
+            order: order.collect::<Planned<_>>()?,
+            skip: outline.skip,
+            fetch: outline.fetch,
+            outputs,
+            schema,
+        })
+    }
+
+    /// Why the totals cannot give the exact answer, if they cannot.
+    pub(crate) fn needs_second_pass(&self) -> Option<&'static str> {
+        self.aggregates.iter().find_map(|(aggregate, _)| aggregate.needs_second_pass())
+    }
+
+    pub fn exact(&self, groups: &Groups) -> Result<Answer> {
+        let groups = self.at_least_one(groups);
+        let view = View { finish: self, groups: &groups, estimator: None };
+        let rows = self.ordered(&view, self.passing(&view)?, self.fetch)?;
+        let columns = self.outputs.iter().zip(self.schema.fields()).map(|(output, field)| {
+            let (Output::Certain(scalar) | Output::Smooth(scalar, _) | Output::Rough(scalar)) = output;
+            widen(&view.evaluate(scalar, &rows)?, field.data_type())
+        });
+        Ok(Answer::exact(RecordBatch::try_new(self.schema.clone(), columns.try_collect()?)?))
     }
 
     pub fn estimate(
         &self,
-        _: &Groups,
-        _: &dyn Estimator,
-        _confidence: f64,
-        _max_rows: usize,
+        groups: &Groups,
+        estimator: &dyn Estimator,
+        confidence: f64,
+        max_rows: usize,
     ) -> Result<Answer> {
-        Err(Error::bug("not written yet"))
+        let view = View { finish: self, groups, estimator: Some(estimator) };
+        let (shown, largest, count) = self.choose(&view, estimator, max_rows)?;
+        let rows: Vec<u32> = shown.iter().chain(&largest).copied().collect();
+
+        let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
+        let mut error = (!largest.is_empty()).then_some(0f64);
+        for (output, field) in self.outputs.iter().zip(self.schema.fields()) {
+            let cells: Vec<Cell> = match output {
+                Output::Certain(scalar) => {
+                    fields.push(field.as_ref().clone());
+                    columns.push(widen(&view.evaluate(scalar, &shown)?, field.data_type())?);
+                    bounds.push(None);
+                    continue;
+                }
+                Output::Smooth(_, formula) => {
+                    let given =
+                        formula.given.iter().map(|scalar| view.floats(scalar, &rows)).try_collect()?;
+                    let evidence = Evidence { estimator, confidence, measures: groups.measures.len(), given };
+                    rows.iter()
+                        .enumerate()
+                        .map(|(row, &group)| formula.cell(&evidence, row, group as usize))
+                        .collect()
+                }
+                Output::Rough(scalar) => view
+                    .floats(scalar, &rows)?
+                    .iter()
+                    .map(|value| Cell { value, ..Cell::default() })
+                    .collect(),
+            };
+            let (cells, deciding) = cells.split_at(shown.len());
+            error = deciding.iter().fold(error, |worst, cell| Some(worst?.max(cell.relative_half_width()?)));
+            let column = |part: fn(&Cell) -> Option<f64>| cells.iter().map(part).collect::<Float64Array>();
+            fields.push(Field::new(field.name(), DataType::Float64, true));
+            columns.push(Arc::new(column(|cell| cell.value)));
+            bounds.push(Some(Bounds { low: column(|cell| cell.low), high: column(|cell| cell.high) }));
+        }
+        let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
+        Ok(Answer { rows, bounds, error, groups: count })
+    }
+
+    /// The groups to show, the largest of the whole answer, and how many it has.
+    fn choose(
+        &self,
+        view: &View,
+        estimator: &dyn Estimator,
+        max_rows: usize,
+    ) -> Result<(Vec<u32>, Vec<u32>, usize)> {
+        let mut rows = self.passing(view)?;
+        let is_cut = self.fetch.is_some() || self.skip > 0;
+        if is_cut && self.order.is_empty() {
+            let wanted = self.skip.saturating_add(self.fetch.unwrap_or(usize::MAX));
+            rows = largest(&rows, estimator, wanted).into_iter().skip(self.skip).collect();
+        } else if is_cut {
+            rows = self.ordered(view, rows, self.fetch)?;
+        }
+        let count = rows.len();
+        let mut by_size =
+            largest(&rows, estimator, if self.order.is_empty() { max_rows.max(LARGEST) } else { LARGEST });
+        let mut shown = match (self.order.is_empty(), is_cut) {
+            (true, _) => by_size.clone(),
+            (false, true) => rows,
+            (false, false) => self.ordered(view, rows, Some(max_rows))?,
+        };
+        shown.truncate(max_rows);
+        by_size.truncate(LARGEST);
+        Ok((shown, by_size, count))
+    }
+
+    /// With no GROUP BY there is one group, even if no row has reached it.
+    fn at_least_one(&self, groups: &Groups) -> Groups {
+        if self.keys > 0 || !groups.measures[0].is_empty() {
+            return groups.clone();
+        }
+        let nothing =
+            groups.measures.iter().map(|totals| arrow::array::new_null_array(totals.data_type(), 1));
+        Groups { keys: Vec::new(), measures: nothing.collect() }
+    }
+
+    fn passing(&self, view: &View) -> Result<Vec<u32>> {
+        let all: Vec<u32> = (0..view.groups.measures[0].len() as u32).collect();
+        let Some(having) = &self.having else { return Ok(all) };
+        let passed = widen(&view.evaluate(having, &all)?, &DataType::Boolean)?;
+        Ok(passed.as_boolean().iter().positions(|passed| passed == Some(true)).map(|at| at as u32).collect())
+    }
+
+    /// `rows` in order, from the OFFSET on, and no more than `most`.
+    fn ordered(&self, view: &View, mut rows: Vec<u32>, most: Option<usize>) -> Result<Vec<u32>> {
+        let end = most.map_or(rows.len(), |most| most.saturating_add(self.skip).min(rows.len()));
+        if !self.order.is_empty() && end > 0 {
+            let by = self.order.iter().map(|(scalar, options)| {
+                view.evaluate(scalar, &rows).map(|values| SortColumn { values, options: Some(*options) })
+            });
+            let order = lexsort_to_indices(&by.collect::<Result<Vec<_>>>()?, Some(end))?;
+            rows = order.values().iter().map(|&at| rows[at as usize]).collect();
+        }
+        Ok(rows.into_iter().take(end).skip(self.skip).collect())
+    }
+}
+
+/// Those with the most joined rows, the largest first.
+fn largest(rows: &[u32], estimator: &dyn Estimator, most: usize) -> Vec<u32> {
+    let mut sized: Vec<_> = rows.iter().map(|&group| (estimator.total(group as usize, 0), group)).collect();
+    let larger = |a: &(f64, u32), b: &(f64, u32)| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1));
+    if most < sized.len() {
+        sized.select_nth_unstable_by(most, larger);
+        sized.truncate(most);
+    }
+    sized.sort_unstable_by(larger);
+    sized.into_iter().map(|(_, group)| group).collect()
+}
+
+/// The groups' keys and aggregates as columns of their SQL types, estimated if there is an estimator.
+struct View<'a> {
+    finish: &'a Finish,
+    groups: &'a Groups,
+    estimator: Option<&'a dyn Estimator>,
+}
+
+impl View<'_> {
+    fn evaluate(&self, scalar: &Scalar, rows: &[u32]) -> Result<ArrayRef> {
+        let rows = UInt32Array::from(rows.to_vec());
+        let column =
+            |&at: &usize| match at.checked_sub(self.finish.keys).map(|at| &self.finish.aggregates[at]) {
+                None => Ok(take(&self.groups.keys[at], &rows, None)?),
+                Some((aggregate, of)) => match self.estimator {
+                    Some(estimator) => aggregate.estimated(of, self.groups, estimator, &rows),
+                    None => aggregate.exact(of, self.groups, &rows),
+                },
+            };
+        scalar.evaluate(scalar.columns().iter().map(column).try_collect()?, rows.len())
+    }
+
+    fn floats(&self, scalar: &Scalar, rows: &[u32]) -> Result<Float64Array> {
+        Ok(widen(&self.evaluate(scalar, rows)?, &DataType::Float64)?.as_primitive::<Float64Type>().clone())
     }
 }

@@ -1,9 +1,48 @@
-use datafusion::logical_expr::TableScan;
-pub struct Reference {
-    pub input: usize,
+//! From text to a [`Statement`].
+//!
+//! Statements are let in by name, never kept out by name, and DataFusion is given no table functions, file
+//! formats or catalog. So no SQL can reach a server's files, whatever a later DataFusion learns to do.
+
+mod definitions;
+mod errors;
+mod parse;
+mod query;
+
+use ballpark_catalog::Snapshot;
+use ballpark_error::{Error, Result};
+use datafusion::sql::sqlparser::ast::{self, ObjectType};
+
+use crate::Statement;
+pub(crate) use query::Reference;
+
+pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+    plan_statement(parse::parse(sql)?, sql, snapshot)
 }
-impl Reference {
-    pub fn of(_: &TableScan) -> &Self {
-        &Self { input: 0 }
+
+fn plan_statement(statement: ast::Statement, sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+    match statement {
+        ast::Statement::Query(query) => query::plan(query, sql, snapshot),
+        ast::Statement::Explain { analyze, statement, .. }
+            if matches!(*statement, ast::Statement::Query(_)) =>
+        {
+            let planned = plan_statement(*statement, sql, snapshot)?;
+            if analyze {
+                return Ok(Statement::ExplainAnalyze(Box::new(planned)));
+            }
+            definitions::lines("plan", planned.explain())
+        }
+        ast::Statement::CreateTable(create) => definitions::create_table(&create),
+        ast::Statement::Drop { object_type: ObjectType::Table, if_exists, names, .. } if names.len() == 1 => {
+            Ok(Statement::DropTable { name: definitions::table_name(&names[0])?, if_exists })
+        }
+        ast::Statement::ShowTables { .. } => definitions::show_tables(snapshot),
+        ast::Statement::ExplainTable { table_name, .. } => {
+            definitions::describe(snapshot.table(&definitions::table_name(&table_name)?)?)
+        }
+        _ => Err(Error::user(
+            "unsupported",
+            "Ballpark runs SELECT, EXPLAIN SELECT, CREATE TABLE, DROP TABLE (one at a time), SHOW TABLES and \
+             DESCRIBE, and nothing else; to add rows, use `ballpark load`",
+        )),
     }
 }

@@ -1,0 +1,135 @@
+//! Writes out DuckDB's coercions before DataFusion can apply its own. Every cast seen here is the user's.
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::string::expr_fn::replace;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit};
+
+use super::{Kernel, TIMESTAMP};
+use crate::EXACT_SUM;
+
+pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| {
+        let typed = Typed(merge_schema(&node.inputs()));
+        let names = NamePreserver::new(&node);
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let adapted = expr.transform_up(|expr| typed.adapt(expr).map(Transformed::yes))?;
+            Ok(adapted.update_data(|expr| name.restore(expr)))
+        })?
+        .map_data(LogicalPlan::recompute_schema)
+    })
+    .data()
+}
+
+struct Typed(DFSchema);
+
+impl Typed {
+    /// A mistake of typing is left for DataFusion, which reports it better.
+    fn type_of(&self, expr: &Expr) -> DataType {
+        expr.get_type(&self.0).unwrap_or(DataType::Null)
+    }
+
+    fn adapt(&self, mut expr: Expr) -> Result<Expr> {
+        if let Some((Kernel::Summand, [value])) = Kernel::called_by(&expr) {
+            let is_flag = self.type_of(value) == DataType::Boolean;
+            let value = if is_flag { cast(value.clone(), DataType::Int64) } else { value.clone() };
+            return Ok(cast(value, expr.get_type(&self.0)?));
+        }
+        match &mut expr {
+            Expr::BinaryExpr(binary) if !binary.op.is_logic_operator() => {
+                let kernel = match binary.op {
+                    Operator::Plus => Some(Kernel::Add),
+                    Operator::Minus => Some(Kernel::Subtract),
+                    Operator::Multiply => Some(Kernel::Multiply),
+                    _ => None,
+                };
+                if let Some(checked) =
+                    kernel.and_then(|kernel| self.checked(kernel, &binary.left, &binary.right))
+                {
+                    return Ok(checked);
+                }
+                if binary.op != Operator::StringConcat {
+                    self.unify(vec![&mut binary.left, &mut binary.right]);
+                }
+            }
+            Expr::Negative(value) if !matches!(**value, Expr::Literal(..)) => {
+                return Ok(self.checked(Kernel::Subtract, &lit(0i64), value).unwrap_or(expr));
+            }
+            Expr::Between(between) => {
+                self.unify(vec![&mut between.expr, &mut between.low, &mut between.high])
+            }
+            Expr::InList(among) => self.unify(among.list.iter_mut().chain([&mut *among.expr]).collect()),
+            Expr::Case(case) => {
+                let (tests, values): (Vec<_>, Vec<_>) =
+                    case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
+                self.unify(tests.into_iter().chain(case.expr.as_deref_mut()).collect());
+                self.unify(values.into_iter().chain(case.else_expr.as_deref_mut()).collect());
+            }
+            Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
+                let (from, to) = (self.type_of(value), field.data_type());
+                if to.is_integer() && from.is_floating() {
+                    **value = Kernel::Nearest.of(vec![std::mem::take(value)]);
+                } else if to.is_integer() && from.is_decimal() {
+                    convert(value, &EXACT_SUM);
+                } else if to.is_string() && matches!(from, DataType::Timestamp(..)) {
+                    **value = replace(cast(std::mem::take(value), to.clone()), lit("T"), lit(" "));
+                }
+            }
+            Expr::ScalarFunction(call) => match (call.func.name(), call.args.as_mut_slice()) {
+                ("coalesce" | "nullif" | "nvl" | "greatest" | "least", args) => {
+                    self.unify(args.iter_mut().collect())
+                }
+                ("power" | "log", args) => args.iter_mut().for_each(|arg| convert(arg, &DataType::Float64)),
+                ("date_trunc", [_, time]) if self.type_of(time) == DataType::Date32 => {
+                    convert(time, &TIMESTAMP)
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+        Ok(expr)
+    }
+
+    /// Integer arithmetic in the wider operand's type. A literal takes the other operand's, if it fits.
+    fn checked(&self, kernel: Kernel, left: &Expr, right: &Expr) -> Option<Expr> {
+        let types = [self.type_of(left), self.type_of(right)];
+        if !types.iter().all(DataType::is_signed_integer) {
+            return None;
+        }
+        let fits = |value: &ScalarValue, of: &DataType| value.cast_to(of).is_ok();
+        let common = match (left, right) {
+            (Expr::Literal(value, _), _) if fits(value, &types[1]) => &types[1],
+            (_, Expr::Literal(value, _)) if fits(value, &types[0]) => &types[0],
+            _ => types.iter().max_by_key(|of| of.primitive_width())?,
+        };
+        let operand = |expr: &Expr| expr.clone().cast_to(common, &self.0).ok();
+        Some(kernel.of(vec![operand(left)?, operand(right)?]))
+    }
+
+    /// Among operands that must share a type, decimals yield to floats and dates to timestamps.
+    fn unify(&self, operands: Vec<&mut Expr>) {
+        let types: Vec<_> = operands.iter().map(|operand| self.type_of(operand)).collect();
+        let Some(common) =
+            [DataType::Float64, DataType::Float32, TIMESTAMP].into_iter().find(|of| types.contains(of))
+        else {
+            return;
+        };
+        for (operand, of) in operands.into_iter().zip(types) {
+            let yields = match common {
+                DataType::Timestamp(..) => of == DataType::Date32,
+                _ => of.is_numeric() && of != common,
+            };
+            if yields {
+                convert(operand, &common);
+            }
+        }
+    }
+}
+
+fn convert(expr: &mut Expr, to: &DataType) {
+    *expr = cast(std::mem::take(expr), to.clone());
+}

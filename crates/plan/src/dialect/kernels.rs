@@ -1,0 +1,144 @@
+//! The few functions that DataFusion lacks for DuckDB's arithmetic.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, AsArray, Datum, Float64Array, Scalar};
+use arrow::compute::kernels::numeric;
+use arrow::compute::{binary, cast};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
+use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+
+use crate::EXACT_SUM;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kernel {
+    /// These three take two integers of one type, and fail where the result does not fit it.
+    Add,
+    Subtract,
+    Multiply,
+    /// `//` on whole numbers.
+    Quotient,
+    /// A value in the type of its SUM.
+    Summand,
+    /// A sum over a count, rounded once.
+    Mean,
+    /// The nearest whole double, halves to even.
+    Nearest,
+}
+
+impl Kernel {
+    pub const ALL: [Self; 7] =
+        [Self::Add, Self::Subtract, Self::Multiply, Self::Quotient, Self::Summand, Self::Mean, Self::Nearest];
+
+    pub fn of(self, args: Vec<Expr>) -> Expr {
+        ScalarUDF::from(self).call(args)
+    }
+
+    /// The kernel that `expr` calls, and its arguments.
+    pub fn called_by(expr: &Expr) -> Option<(Self, &[Expr])> {
+        let Expr::ScalarFunction(call) = expr else { return None };
+        Self::ALL
+            .into_iter()
+            .find(|kernel| kernel.name() == call.name())
+            .map(|kernel| (kernel, &call.args[..]))
+    }
+}
+
+/// Sees `a + b` alike whether it is an operator or a checked kernel.
+pub fn arithmetic(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
+    match (expr, Kernel::called_by(expr)) {
+        (Expr::BinaryExpr(binary), _) if binary.op.is_numerical_operators() => {
+            Some((&binary.left, binary.op, &binary.right))
+        }
+        (_, Some((Kernel::Add, [left, right]))) => Some((left, Operator::Plus, right)),
+        (_, Some((Kernel::Subtract, [left, right]))) => Some((left, Operator::Minus, right)),
+        (_, Some((Kernel::Multiply, [left, right]))) => Some((left, Operator::Multiply, right)),
+        _ => None,
+    }
+}
+
+impl ScalarUDFImpl for Kernel {
+    fn name(&self) -> &str {
+        match self {
+            Self::Add => "checked_add",
+            Self::Subtract => "checked_subtract",
+            Self::Multiply => "checked_multiply",
+            Self::Quotient => "quotient",
+            Self::Summand => "summand",
+            Self::Mean => "mean_of",
+            Self::Nearest => "nearest",
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        static ANY: LazyLock<Signature> = LazyLock::new(|| Signature::variadic_any(Volatility::Immutable));
+        &ANY
+    }
+
+    fn is_strict(&self) -> bool {
+        true
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(match (self, &types[0]) {
+            (Self::Add | Self::Subtract | Self::Multiply, of) => of.clone(),
+            (Self::Quotient, _) => {
+                if types.contains(&EXACT_SUM) {
+                    EXACT_SUM
+                } else {
+                    DataType::Int64
+                }
+            }
+            (Self::Mean | Self::Nearest, _) => DataType::Float64,
+            (Self::Summand, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
+            (Self::Summand, of) if of.is_floating() => DataType::Float64,
+            (Self::Summand, of) if of.is_integer() || of.is_null() || *of == DataType::Boolean => EXACT_SUM,
+            (Self::Summand, of) => return plan_err!("SUM and AVG take numbers, not {of}"),
+        })
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let arrays =
+            || call.args.iter().map(|arg| arg.to_array(call.number_rows)).collect::<Result<Vec<_>>>();
+        let checked = match self {
+            Self::Add => numeric::add,
+            Self::Subtract => numeric::sub,
+            Self::Multiply => numeric::mul,
+            Self::Quotient => return Ok(quotient(&arrays()?, call.return_type())?.into()),
+            Self::Summand => return call.args[0].cast_to(call.return_type(), None),
+            Self::Mean => return Ok(mean(&arrays()?)?.into()),
+            Self::Nearest => {
+                let values = cast(&arrays()?[0], &DataType::Float64)?;
+                let nearest: Float64Array = values.as_primitive::<Float64Type>().unary(f64::round_ties_even);
+                return Ok(ColumnarValue::Array(Arc::new(nearest)));
+            }
+        };
+        let left = call.args[0].to_array(call.number_rows)?;
+        let right: Box<dyn Datum> = match &call.args[1] {
+            ColumnarValue::Array(array) => Box::new(array.clone()),
+            ColumnarValue::Scalar(value) => Box::new(Scalar::new(value.to_array()?)),
+        };
+        Ok(checked(&left, right.as_ref())?.into())
+    }
+}
+
+fn quotient(args: &[ArrayRef], of: &DataType) -> Result<ArrayRef> {
+    let (left, right) = (cast(&args[0], of)?, cast(&args[1], of)?);
+    let exactly_divisible = numeric::sub(&left, &numeric::rem(&left, &right)?)?;
+    Ok(cast(&numeric::div(&exactly_divisible, &right)?, of)?)
+}
+
+fn mean(args: &[ArrayRef]) -> Result<ArrayRef> {
+    let counts = args[1].as_primitive::<Int64Type>();
+    let means: Float64Array = match args[0].data_type() {
+        DataType::Decimal128(_, scale) => {
+            let unit = 10f64.powi((*scale).into());
+            binary(args[0].as_primitive::<Decimal128Type>(), counts, |sum, n| sum as f64 / (n as f64 * unit))?
+        }
+        _ => binary(args[0].as_primitive::<Float64Type>(), counts, |sum, n| sum / n as f64)?,
+    };
+    Ok(Arc::new(means))
+}

@@ -1,0 +1,166 @@
+//! DuckDB's numbers, on DataFusion.
+//!
+//! | | DataFusion | Here |
+//! |---|---|---|
+//! | `7 / 2`, `AVG(decimal)` | truncated | DOUBLE |
+//! | integer `+`, `-`, `*` | wraps | overflow is an error |
+//! | `SUM(integer)` | wraps at 64 bits | 38 digits |
+//! | `CAST(2.6 AS INTEGER)` | 2 | 3 |
+//! | a float beside a decimal | both decimal | both float |
+//! | `date + interval` | a date | a timestamp |
+//!
+//! Both paths plan from the result, so they agree with each other. What changes the type of an expression is
+//! done here, as SQL is first planned, so that every schema is right from the start. The rest is in `adapt`.
+
+mod adapt;
+mod kernels;
+mod quantile;
+
+use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
+use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::functions_aggregate::count::count_udaf;
+use datafusion::functions_aggregate::sum::sum_udaf;
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction, WindowFunctionParams};
+use datafusion::logical_expr::planner::{
+    ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
+};
+use datafusion::logical_expr::{
+    AggregateUDF, Expr, ExprSchemable, Operator, ScalarUDF, WindowFunctionDefinition, binary_expr, cast,
+};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
+
+pub use adapt::adapt;
+pub use kernels::{Kernel, arithmetic};
+pub use quantile::Quantile;
+
+pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+/// Ballpark's own functions, which a session must know to decode or run a plan.
+pub fn scalar_functions() -> Vec<ScalarUDF> {
+    Kernel::ALL.map(ScalarUDF::from).into()
+}
+
+/// As [`scalar_functions`].
+pub fn aggregate_functions() -> Vec<AggregateUDF> {
+    [Quantile::Continuous, Quantile::Discrete].map(AggregateUDF::from).into()
+}
+
+#[derive(Debug)]
+pub struct Dialect;
+
+impl TypePlanner for Dialect {
+    fn plan_type_field(&self, sql_type: &ast::DataType) -> Result<Option<FieldRef>> {
+        use ast::DataType as Sql;
+        let data_type = match sql_type {
+            Sql::Timestamp(..) | Sql::Datetime(_) => TIMESTAMP,
+            Sql::Decimal(ExactNumberInfo::None) | Sql::Numeric(ExactNumberInfo::None) => {
+                DataType::Decimal128(18, 3)
+            }
+            Sql::HugeInt => crate::EXACT_SUM,
+            Sql::Custom(name, _) if name.to_string().eq_ignore_ascii_case("hugeint") => crate::EXACT_SUM,
+            _ => return Ok(None),
+        };
+        Ok(Some(Field::new("", data_type, true).into()))
+    }
+}
+
+impl ExprPlanner for Dialect {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{Divide, DuckIntegerDivide, Minus, PGExp, Plus};
+        if !matches!(raw.op, Divide | DuckIntegerDivide | Plus | Minus | PGExp) {
+            return Ok(PlannerResult::Original(raw));
+        }
+        let (Ok(left), Ok(right)) = (raw.left.get_type(schema), raw.right.get_type(schema)) else {
+            return Ok(PlannerResult::Original(raw));
+        };
+        let types = [left, right];
+        let numbers = types.iter().all(|of| of.is_numeric() || of.is_null());
+        let whole = types.iter().all(|of| of.is_integer() || *of == crate::EXACT_SUM);
+        let single = types.contains(&DataType::Float32) && !types.contains(&DataType::Float64);
+        let float = if single { DataType::Float32 } else { DataType::Float64 };
+        let RawBinaryExpr { op, left, right } = raw;
+        Ok(match (&op, &types) {
+            (DuckIntegerDivide, _) if whole => PlannerResult::Planned(Kernel::Quotient.of(vec![left, right])),
+            (Divide | DuckIntegerDivide, _) if numbers => PlannerResult::Planned(binary_expr(
+                cast(left, float.clone()),
+                Operator::Divide,
+                cast(right, float),
+            )),
+            (PGExp, _) => PlannerResult::Planned(datafusion::functions::math::expr_fn::power(
+                cast(left, DataType::Float64),
+                cast(right, DataType::Float64),
+            )),
+            (_, [DataType::Date32, DataType::Interval(_)]) => {
+                PlannerResult::Original(RawBinaryExpr { op, left: cast(left, TIMESTAMP), right })
+            }
+            (_, [DataType::Interval(_), DataType::Date32]) => {
+                PlannerResult::Original(RawBinaryExpr { op, left, right: cast(right, TIMESTAMP) })
+            }
+            _ => PlannerResult::Original(RawBinaryExpr { op, left, right }),
+        })
+    }
+
+    fn plan_aggregate(&self, raw: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
+        let call = |function, args| {
+            let filter = raw.filter.clone();
+            Expr::AggregateFunction(AggregateFunction::new_udf(
+                function,
+                args,
+                raw.distinct,
+                filter,
+                vec![],
+                None,
+            ))
+        };
+        if let Some(planned) = sum_or_mean(raw.func.name(), &raw.args, call) {
+            return Ok(PlannerResult::Planned(planned));
+        }
+        let Some(quantile) = Quantile::named(raw.func.name()) else {
+            return Ok(PlannerResult::Original(raw));
+        };
+        let descending = raw.order_by.first().is_some_and(|order| !order.asc);
+        let args = match (raw.func.name(), raw.args.as_slice()) {
+            ("median", [value]) => vec![value.clone(), datafusion::logical_expr::lit(0.5)],
+            // As in DuckDB, a negative fraction counts from the top.
+            (_, [value, fraction]) if descending => {
+                vec![value.clone(), -cast(fraction.clone(), DataType::Float64)]
+            }
+            (_, [value, fraction]) => vec![value.clone(), cast(fraction.clone(), DataType::Float64)],
+            (name, _) => return plan_err!("{name} has the wrong number of arguments"),
+        };
+        Ok(PlannerResult::Planned(call(AggregateUDF::from(quantile).into(), args)))
+    }
+
+    fn plan_window(&self, raw: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
+        let call = |function, args| {
+            let params = WindowFunctionParams {
+                args,
+                partition_by: raw.partition_by.clone(),
+                order_by: raw.order_by.clone(),
+                window_frame: raw.window_frame.clone(),
+                filter: raw.filter.clone(),
+                null_treatment: None,
+                distinct: raw.distinct,
+            };
+            Expr::from(WindowFunction { fun: WindowFunctionDefinition::AggregateUDF(function), params })
+        };
+        Ok(match sum_or_mean(raw.func_def.name(), &raw.args, call) {
+            Some(planned) => PlannerResult::Planned(planned),
+            None => PlannerResult::Original(raw),
+        })
+    }
+}
+
+/// SUM that cannot wrap, and AVG as that sum over a count, so that only its last step rounds.
+fn sum_or_mean(
+    name: &str,
+    args: &[Expr],
+    call: impl Fn(std::sync::Arc<AggregateUDF>, Vec<Expr>) -> Expr,
+) -> Option<Expr> {
+    let sum = || call(sum_udaf(), vec![Kernel::Summand.of(args.to_vec())]);
+    match (name, args) {
+        ("sum", [_]) => Some(sum()),
+        ("avg", [_]) => Some(Kernel::Mean.of(vec![sum(), call(count_udaf(), args.to_vec())])),
+        _ => None,
+    }
+}

@@ -1,0 +1,192 @@
+//! Exact medians and percentiles, with DuckDB's types and rounding.
+//!
+//! A group's state counts each distinct value, where DataFusion's keeps every row. Prices repeat, so the state
+//! of a billion of them fits in megabytes.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float64Type, Int64Type};
+use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, Signature, Volatility};
+use datafusion::physical_expr::expressions::Literal;
+use hashbrown::HashMap;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Quantile {
+    /// Interpolates between the two nearest values.
+    Continuous,
+    /// The first value at or past the fraction.
+    Discrete,
+}
+
+impl Quantile {
+    pub fn named(name: &str) -> Option<Self> {
+        match name {
+            "median" | "quantile_cont" => Some(Self::Continuous),
+            "quantile_disc" => Some(Self::Discrete),
+            _ => None,
+        }
+    }
+}
+
+impl AggregateUDFImpl for Quantile {
+    fn name(&self) -> &str {
+        match self {
+            Self::Continuous => "quantile_cont",
+            Self::Discrete => "quantile_disc",
+        }
+    }
+
+    fn aliases(&self) -> &[String] {
+        static ALIASES: LazyLock<[String; 3]> =
+            LazyLock::new(|| ["percentile_cont", "percentile_disc", "quantile"].map(String::from));
+        match self {
+            Self::Continuous => &ALIASES[..1],
+            Self::Discrete => &ALIASES[1..],
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        static TWO: LazyLock<Signature> = LazyLock::new(|| Signature::any(2, Volatility::Immutable));
+        &TWO
+    }
+
+    fn supports_within_group_clause(&self) -> bool {
+        true
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(match (self, &types[0]) {
+            (Self::Continuous, of) if of.is_integer() => DataType::Float64,
+            (Self::Continuous, DataType::Date32) => super::TIMESTAMP,
+            (_, of @ (DataType::Decimal128(..) | DataType::Date32 | DataType::Timestamp(..))) => of.clone(),
+            (_, of) if of.is_integer() || of.is_floating() => of.clone(),
+            (_, of) => return plan_err!("medians and percentiles take numbers or times, not {of}"),
+        })
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        Ok(vec![Arc::new(Field::new(format!("{}[counts]", args.name), DataType::LargeBinary, true))])
+    }
+
+    fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let fraction = match args.exprs[1].downcast_ref::<Literal>().map(Literal::value) {
+            Some(&ScalarValue::Float64(Some(fraction))) if fraction.abs() <= 1.0 => fraction,
+            _ => return plan_err!("a percentile's fraction must be a constant between 0 and 1"),
+        };
+        let data_type = args.return_type().clone();
+        Ok(Box::new(Tally {
+            kind: *self,
+            fraction,
+            distinct: args.is_distinct,
+            data_type,
+            counts: HashMap::new(),
+        }))
+    }
+}
+
+#[derive(Debug)]
+struct Tally {
+    kind: Quantile,
+    fraction: f64,
+    distinct: bool,
+    data_type: DataType,
+    /// By an integer that sorts as the value does.
+    counts: HashMap<i128, u64>,
+}
+
+/// Turns a double's bits into an integer of the same order, and back.
+fn flip(bits: i64) -> i64 {
+    bits ^ ((bits >> 63) & i64::MAX)
+}
+
+impl Tally {
+    fn value(&self, low: i128, high: i128, weight: f64) -> Result<ScalarValue> {
+        let float = |ordered: i128| f64::from_bits(flip(ordered as i64) as u64);
+        let exact = if low == high { low } else { (low as f64 + (high - low) as f64 * weight) as i128 };
+        match self.data_type {
+            DataType::Decimal128(precision, scale) => {
+                Ok(ScalarValue::Decimal128(Some(exact), precision, scale))
+            }
+            DataType::Float32 | DataType::Float64 => {
+                let mixed =
+                    if low == high { float(low) } else { float(low) * (1.0 - weight) + float(high) * weight };
+                ScalarValue::from(mixed).cast_to(&self.data_type)
+            }
+            _ => ScalarValue::from(low as i64 + ((high - low) as f64 * weight).round() as i64)
+                .cast_to(&self.data_type),
+        }
+    }
+}
+
+impl Accumulator for Tally {
+    fn update_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
+        let values = cast(&args[0], &self.data_type)?;
+        let count = |value: i128| *self.counts.entry(value).or_default() += 1;
+        match values.data_type() {
+            DataType::Decimal128(..) => {
+                values.as_primitive::<Decimal128Type>().iter().flatten().for_each(count)
+            }
+            DataType::Float32 | DataType::Float64 => {
+                let values = cast(&values, &DataType::Float64)?;
+                let floats = values.as_primitive::<Float64Type>().iter().flatten();
+                floats.map(|value| flip(value.to_bits() as i64).into()).for_each(count);
+            }
+            _ => {
+                let values = cast(&values, &DataType::Int64)?;
+                values.as_primitive::<Int64Type>().iter().flatten().map(i128::from).for_each(count);
+            }
+        }
+        Ok(())
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        let encoded = postcard::to_stdvec(&self.counts.iter().collect::<Vec<_>>());
+        Ok(vec![ScalarValue::LargeBinary(Some(encoded.map_err(ballpark_error::Error::bug)?))])
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        for state in states[0].as_binary::<i64>().iter().flatten() {
+            let counts: Vec<(i128, u64)> = postcard::from_bytes(state).map_err(ballpark_error::Error::bug)?;
+            counts.into_iter().for_each(|(value, count)| *self.counts.entry(value).or_default() += count);
+        }
+        Ok(())
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let mut sorted: Vec<_> = self.counts.iter().map(|(&value, &count)| (value, count)).collect();
+        sorted.sort_unstable();
+        if self.fraction.is_sign_negative() {
+            sorted.reverse();
+        }
+        let mut rows = 0;
+        for (_, count) in &mut sorted {
+            rows += if self.distinct { 1 } else { *count };
+            *count = rows;
+        }
+        if rows == 0 {
+            return ScalarValue::try_from(&self.data_type);
+        }
+        let nth = |n: u64| sorted[sorted.partition_point(|&(_, through)| through <= n)].0;
+        match self.kind {
+            Quantile::Continuous => {
+                let at = (rows - 1) as f64 * self.fraction.abs();
+                self.value(nth(at.floor() as u64), nth(at.ceil() as u64), at.fract())
+            }
+            Quantile::Discrete => {
+                // In whole numbers, so that 0.3 of 10 rows is 3 and not a little over.
+                const WHOLE: u128 = 1_000_000_000_000;
+                let parts = (self.fraction.abs() * WHOLE as f64).round() as u128;
+                let value = nth((parts * u128::from(rows)).div_ceil(WHOLE).max(1) as u64 - 1);
+                self.value(value, value, 0.0)
+            }
+        }
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Self>() + self.counts.allocation_size()
+    }
+}

@@ -1,0 +1,128 @@
+//! SQL's aggregates, as functions of a recipe's measures.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, UInt32Array};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, Decimal128Type, i256};
+use ballpark_error::{Error, Result};
+use ballpark_estimate::Estimator;
+use itertools::izip;
+
+use super::Groups;
+use crate::{EXACT_SUM, widen};
+
+/// Its numbers are those of measures, but for `scale`: the digits after the point that a sum leaves out.
+#[derive(Clone, Debug)]
+pub enum Aggregate {
+    Count(usize),
+    /// NULL where the count is zero.
+    Sum {
+        sum: usize,
+        count: usize,
+        scale: u32,
+    },
+    /// No stored value is below the floor.
+    Min {
+        measure: usize,
+        floor: Option<f64>,
+    },
+    Max {
+        measure: usize,
+        ceiling: Option<f64>,
+    },
+    /// With no scale, the sums are floats.
+    Variance {
+        count: usize,
+        sum: usize,
+        squares: usize,
+        scale: Option<u32>,
+        of_sample: bool,
+        root: bool,
+    },
+}
+
+impl Aggregate {
+    pub fn needs_second_pass(&self) -> Option<&'static str> {
+        matches!(self, Self::Variance { scale: None, .. }).then_some("sums of squared floats lose digits")
+    }
+
+    pub fn exact(&self, of: &DataType, groups: &Groups, rows: &UInt32Array) -> Result<ArrayRef> {
+        let totals = |measure: usize| take(&groups.measures[measure], rows, None);
+        let integers = |measure: usize| -> Result<Vec<i128>> {
+            let totals = widen(&totals(measure)?, &EXACT_SUM)?;
+            Ok(totals.as_primitive::<Decimal128Type>().iter().map(Option::unwrap_or_default).collect())
+        };
+        let values: ArrayRef = match *self {
+            Self::Count(count) => Arc::new(Decimal128Array::from(integers(count)?).with_data_type(EXACT_SUM)),
+            Self::Sum { sum, count, .. } => {
+                let sums = match of {
+                    DataType::Decimal128(precision, _) => {
+                        let sums = Decimal128Array::from(integers(sum)?).with_data_type(of.clone());
+                        sums.validate_decimal_precision(*precision)?;
+                        Arc::new(sums)
+                    }
+                    _ => totals(sum)?,
+                };
+                let is_empty = integers(count)?.into_iter().map(|count| Some(count == 0)).collect();
+                arrow::compute::nullif(&sums, &is_empty)?
+            }
+            Self::Min { measure, .. } | Self::Max { measure, .. } => totals(measure)?,
+            Self::Variance { scale: None, .. } => {
+                return Err(Error::bug("this answer needs its second pass"));
+            }
+            Self::Variance { count, sum, squares, scale: Some(scale), of_sample, root } => {
+                let each =
+                    izip!(integers(count)?, integers(sum)?, integers(squares)?).map(|(n, sum, squares)| {
+                        let wide = i256::from_i128;
+                        let spread = wide(n) * wide(squares) - wide(sum) * wide(sum);
+                        let (low, high) = spread.to_parts();
+                        let spread = high as f64 * 2f64.powi(128) + low as f64;
+                        variance(spread, n as f64, scale, of_sample, root)
+                    });
+                Arc::new(each.collect::<Float64Array>())
+            }
+        };
+        widen(&values, of)
+    }
+
+    /// Rounded to its SQL type, so that any expression can be asked of it.
+    pub fn estimated(
+        &self,
+        of: &DataType,
+        groups: &Groups,
+        estimator: &dyn Estimator,
+        rows: &UInt32Array,
+    ) -> Result<ArrayRef> {
+        let each = |value: &dyn Fn(&dyn Fn(usize) -> f64) -> Option<f64>| -> Float64Array {
+            rows.values()
+                .iter()
+                .map(|&group| value(&|measure| estimator.total(group as usize, measure)))
+                .collect()
+        };
+        let values = match *self {
+            Self::Count(count) => each(&|total| Some(total(count).round())),
+            Self::Sum { sum, count, .. } => {
+                let sums = each(&|total| (total(count) > 0.0).then(|| total(sum)));
+                if of.is_decimal() {
+                    let unscaled: Decimal128Array = sums.unary(|sum| sum.round() as i128);
+                    return Ok(Arc::new(unscaled.with_data_type(of.clone())));
+                }
+                sums
+            }
+            Self::Min { .. } | Self::Max { .. } => return self.exact(of, groups, rows),
+            Self::Variance { count, sum, squares, scale, of_sample, root } => each(&|total| {
+                let spread = total(count) * total(squares) - total(sum).powi(2);
+                variance(spread.max(0.0), total(count), scale.unwrap_or(0), of_sample, root)
+            }),
+        };
+        widen(&(Arc::new(values) as ArrayRef), of)
+    }
+}
+
+/// `spread` is `n·Σx² - (Σx)²`.
+fn variance(spread: f64, n: f64, scale: u32, of_sample: bool, root: bool) -> Option<f64> {
+    let freedom = if of_sample { n - 1.0 } else { n };
+    let variance = spread / (n * freedom) / 100f64.powi(scale as i32);
+    (freedom > 0.0).then(|| if root { variance.sqrt() } else { variance })
+}

@@ -1,0 +1,261 @@
+//! The order of the joins, and the shape of each.
+//!
+//! The largest table drives: it is the one that is sampled. The others are linked on one at a time, always the
+//! one that is likely to leave the fewest rows. A link is aligned if both sides are sharded by its key.
+//! Otherwise its right side is read whole, by each worker or by all of them together.
+
+use arrow::datatypes::DataType;
+use ballpark_storage::positions_agree;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::{Expr, cast, lit};
+
+use super::flatten::{Block, equality};
+use super::fold::Fold;
+use super::ranges::{distinct, expected_rows};
+use super::scope::{Inputs, Scope};
+use super::{Planned, obstacle};
+use crate::{JoinKind, Source};
+
+/// The most that each worker keeps of one table, across queries.
+const CACHED_ROWS: f64 = 8e6;
+const CACHED_BYTES: u64 = 256 << 20;
+/// So few that each worker may as well index them afresh for each query.
+const TRIFLING_ROWS: f64 = 30e3;
+
+#[derive(Clone)]
+pub struct Chain {
+    pub driver: usize,
+    /// Of the driver's rows, before any link.
+    pub fold: Option<Fold>,
+    pub links: Vec<Link>,
+    /// Columns that, in every joined row, are NULL or equal to the driver's shard key.
+    pub shard_keys: Vec<Expr>,
+}
+
+#[derive(Clone)]
+pub struct Link {
+    pub kind: JoinKind,
+    pub right: Chain,
+    pub shape: Shape,
+    /// Left, then right.
+    pub keys: Vec<(Expr, Expr)>,
+    pub conditions: Vec<Expr>,
+    /// Applied to the joined rows.
+    pub filters: Vec<Expr>,
+    /// Whether a key is likely to have more than one row on the right.
+    pub fans_out: bool,
+    pub right_rows: f64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Shape {
+    Aligned,
+    Lookup(Source),
+}
+
+impl Chain {
+    pub fn of(block: Block, scope: &mut Scope) -> Planned<Self> {
+        let driver = largest(&block, scope);
+        Self::driven_by(driver, block, scope)
+    }
+
+    fn driven_by(driver: usize, block: Block, scope: &mut Scope) -> Planned<Self> {
+        let Block { mut tables, mut attached, mut predicates } = block;
+        tables.retain(|&input| input != driver);
+        let shard_keys = scope.facts(driver).shard_key().cloned().into_iter().collect();
+        let mut chain = Self { driver, fold: None, links: Vec::new(), shard_keys };
+        chain.learn_shard_keys(&predicates, scope);
+        predicates.extend(
+            tables
+                .iter()
+                .filter_map(|&input| chain.implied_key(input, &predicates, scope))
+                .collect::<Vec<_>>(),
+        );
+
+        let mut joined: Inputs = 1 << driver;
+        loop {
+            let reads = |exprs: &[Expr]| exprs.iter().fold(0, |inputs, expr| inputs | scope.inputs_of(expr));
+            let ready = attached.iter().position(|it| reads(&it.on) & !(joined | it.block.inputs()) == 0);
+            let candidates = tables.iter().map(|&input| (partners(input, joined, &predicates, scope), input));
+            let best = candidates.min_by(|a, b| a.0.total_cmp(&b.0));
+            // An attached block leaves about as many rows as it finds, so it waits for links that leave fewer.
+            let (kind, right, on) = match (best, ready) {
+                (Some((partners, input)), _) if ready.is_none() || partners < 1.5 => {
+                    tables.retain(|&other| other != input);
+                    let on =
+                        predicates.extract_if(.., |it| scope.inputs_of(it) & !(joined | 1 << input) == 0);
+                    (JoinKind::Inner, Block { tables: vec![input], ..Block::default() }, on.collect())
+                }
+                (_, Some(at)) => {
+                    let next = attached.remove(at);
+                    (next.kind, next.block, next.on)
+                }
+                _ if attached.is_empty() && predicates.is_empty() => return Ok(chain),
+                _ => return obstacle("its joins cannot be put in a line"),
+            };
+            joined |= right.inputs();
+            let mut link = chain.link(kind, right, on, scope)?;
+            link.filters.extend(predicates.extract_if(.., |it| scope.inputs_of(it) & !joined == 0));
+            chain.links.push(link);
+        }
+    }
+
+    fn link(&mut self, kind: JoinKind, block: Block, on: Vec<Expr>, scope: &mut Scope) -> Planned<Link> {
+        let inside = block.inputs();
+        let (mut keys, mut conditions) = (Vec::new(), Vec::new());
+        for condition in on {
+            match as_key(&condition, inside, scope) {
+                Some((left, right)) => keys.push((left.clone(), right.clone())),
+                None => conditions.push(condition),
+            }
+        }
+        let aligned = block.tables.iter().copied().find(|&input| {
+            keys.iter().any(|(left, right)| {
+                self.is_shard_key(left, scope)
+                    && agree(left, right, scope)
+                    && scope.facts(input).shard_key() == Some(scope.uncast(right))
+            })
+        });
+        let right = Self::driven_by(aligned.unwrap_or_else(|| largest(&block, scope)), block, scope)?;
+        let fans_out = right.links.iter().any(|link| link.fans_out)
+            || !keys.iter().any(|(_, key)| is_unique_in(right.driver, key, scope));
+        if aligned.is_some() && kind == JoinKind::Left {
+            self.shard_keys.extend(right.shard_keys.iter().cloned());
+        }
+        let right_rows = expected_rows(right.driver, scope);
+        let mut link = Link {
+            kind,
+            right,
+            shape: Shape::Aligned,
+            keys,
+            conditions,
+            filters: Vec::new(),
+            fans_out,
+            right_rows,
+        };
+        if aligned.is_none() {
+            link.shape = Shape::Lookup(link.choose_source(inside, scope));
+        }
+        Ok(link)
+    }
+
+    pub fn is_shard_key(&self, expr: &Expr, scope: &Scope) -> bool {
+        self.shard_keys.contains(scope.uncast(expr))
+    }
+
+    fn learn_shard_keys(&mut self, predicates: &[Expr], scope: &Scope) {
+        let equalities = || predicates.iter().filter_map(equality).flat_map(|(a, b)| [(a, b), (b, a)]);
+        while let Some((_, new)) = equalities().find(|(known, new)| {
+            self.is_shard_key(known, scope) && !self.is_shard_key(new, scope) && agree(known, new, scope)
+        }) {
+            self.shard_keys.push(scope.uncast(new).clone());
+        }
+    }
+
+    /// `driver.key = input.key`, where the predicates say so only by way of other tables.
+    fn implied_key(&self, input: usize, predicates: &[Expr], scope: &Scope) -> Option<Expr> {
+        let (ours, theirs) = (self.shard_keys.first()?, scope.facts(input).shard_key()?);
+        let mut stated =
+            predicates.iter().filter_map(equality).map(|(a, b)| [scope.uncast(a), scope.uncast(b)]);
+        if !self.shard_keys.contains(theirs)
+            || stated.any(|pair| pair.contains(&ours) && pair.contains(&theirs))
+        {
+            return None;
+        }
+        let wide = |key: &Expr| cast(key.clone(), DataType::Int64);
+        match (scope.type_of(ours), scope.type_of(theirs)) {
+            (a, b) if a == b => Some(ours.clone().eq(theirs.clone())),
+            (a, b) => (a.is_integer() && b.is_integer()).then(|| wide(ours).eq(wide(theirs))),
+        }
+    }
+}
+
+impl Link {
+    fn choose_source(&mut self, inside: Inputs, scope: &mut Scope) -> Source {
+        let tables =
+            || scope.inputs.iter().filter(|(input, _)| inside >> *input & 1 == 1).map(|(_, facts)| facts);
+        let rows: f64 = tables().map(|facts| facts.table_rows()).sum();
+        let bytes: u64 =
+            tables().flat_map(|facts| &facts.table.segments).map(|stored| stored.info.bytes).sum();
+        let gathers = self.right.links.iter().any(|link| link.shape == Shape::Lookup(Source::Gathered));
+        if gathers || rows > CACHED_ROWS || bytes > CACHED_BYTES {
+            return Source::Gathered;
+        }
+        // An index is kept across queries only if their literals are not in it.
+        let unfiltered = tables().all(|facts| facts.ranges.is_empty() && facts.predicates.is_empty());
+        if rows <= TRIFLING_ROWS || !self.fans_out && (unfiltered || self.filter_after_joining(scope)) {
+            Source::Cached
+        } else {
+            Source::Gathered
+        }
+    }
+
+    /// Moves the right table's predicates to the joined rows, if they are cheap enough to ask of each.
+    fn filter_after_joining(&mut self, scope: &mut Scope) -> bool {
+        let facts = scope.facts(self.right.driver);
+        let is_costly = |predicate: &Expr| {
+            let calls = predicate.exists(|node| Ok(matches!(node, Expr::ScalarFunction(_) | Expr::Like(_))));
+            calls.unwrap_or(true) || scope.may_fail(predicate)
+        };
+        if self.kind != JoinKind::Inner || facts.predicates.iter().any(is_costly) {
+            return false;
+        }
+        let facts = scope.facts_mut(self.right.driver);
+        for (column, (low, high)) in std::mem::take(&mut facts.stated) {
+            let of = facts.table.schema.field(column).data_type();
+            let value = |stored: i64| match *of {
+                DataType::Decimal128(precision, scale) => {
+                    lit(datafusion::common::ScalarValue::Decimal128(Some(stored.into()), precision, scale))
+                }
+                _ => cast(lit(stored), of.clone()),
+            };
+            self.filters.push(facts.columns[column].clone().between(value(low), value(high)));
+        }
+        self.filters.append(&mut facts.predicates);
+        facts.ranges.clear();
+        facts.segments = facts.table.segments.clone();
+        self.right_rows = facts.table_rows();
+        true
+    }
+}
+
+/// The first of them, if several are as large.
+fn largest(block: &Block, scope: &Scope) -> usize {
+    let by_rows =
+        |a: &usize, b: &usize| scope.facts(*a).scanned_rows().total_cmp(&scope.facts(*b).scanned_rows());
+    block.tables.iter().copied().rev().max_by(by_rows).expect("a block has a table")
+}
+
+/// An equality between something outside the given inputs and something inside, in that order.
+fn as_key<'a>(condition: &'a Expr, inside: Inputs, scope: &Scope) -> Option<(&'a Expr, &'a Expr)> {
+    let (a, b) = equality(condition)?;
+    [(a, b), (b, a)].into_iter().find(|(left, right)| {
+        let (outer, inner) = (scope.inputs_of(left), scope.inputs_of(right));
+        let sides = outer != 0 && outer & inside == 0 && inner != 0 && inner & !inside == 0;
+        sides && scope.type_of(left) == scope.type_of(right)
+    })
+}
+
+/// Whether both are stored columns that would have the same position wherever they are equal.
+fn agree(a: &Expr, b: &Expr, scope: &Scope) -> bool {
+    let (a, b) = (scope.uncast(a), scope.uncast(b));
+    scope.stored(a).and(scope.stored(b)).is_some() && positions_agree(&scope.type_of(a), &scope.type_of(b))
+}
+
+pub fn is_unique_in(input: usize, key: &Expr, scope: &Scope) -> bool {
+    scope
+        .stored(scope.uncast(key))
+        .is_some_and(|(of, at)| of == input && scope.facts(of).is_nearly_unique(at))
+}
+
+/// How many rows of `input` each joined row is likely to meet.
+fn partners(input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> f64 {
+    let usable = predicates.iter().filter(|it| scope.inputs_of(it) & !(joined | 1 << input) == 0);
+    let keys: Vec<_> = usable.filter_map(|it| as_key(it, 1 << input, scope)).collect();
+    let (rows, all) = (expected_rows(input, scope), scope.facts(input).table_rows().max(1.0));
+    if keys.is_empty() {
+        // Even a single row waits, if there is a join with a key to be made.
+        return (rows + 1.0) * 1e12;
+    }
+    rows / keys.iter().map(|(_, key)| distinct(key, scope)).product::<f64>().min(all)
+}

@@ -1,0 +1,168 @@
+//! What the segments' statistics say of one input.
+//!
+//! Null counts and ranges are exact, and answers may rest on them. Distinct counts are estimates, and decide
+//! only how an answer is reached.
+
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ballpark_catalog::{Stored, Table};
+use datafusion::logical_expr::Expr;
+
+use super::scope::scale_of;
+
+/// Stored integers from the first to the second, inclusive. Empty if they are the wrong way round.
+pub type Range = (i64, i64);
+
+pub const EVERYTHING: Range = (i64::MIN, i64::MAX);
+
+pub fn intersect(a: Range, b: Range) -> Range {
+    (a.0.max(b.0), a.1.min(b.1))
+}
+
+#[derive(Debug)]
+pub struct Facts {
+    pub alias: String,
+    pub table: Arc<Table>,
+    pub columns: Vec<Expr>,
+    /// On the side of a left join that is filled with NULLs.
+    pub optional: bool,
+    /// Ranges that the query states, by column.
+    pub stated: BTreeMap<usize, Range>,
+    /// Those, and ranges outside which no row has a partner.
+    pub ranges: BTreeMap<usize, Range>,
+    /// Its other predicates.
+    pub predicates: Vec<Expr>,
+    /// Those that meet every range.
+    pub segments: Vec<Arc<Stored>>,
+    summaries: Vec<OnceCell<Summary>>,
+}
+
+/// One column over the whole table, so that it is the same whatever the query's literals.
+#[derive(Debug, Default)]
+struct Summary {
+    nulls: u64,
+    range: Option<Range>,
+    float_range: Option<(f64, f64)>,
+    /// The sum and the greatest of the segments' distinct counts.
+    distinct_sum: f64,
+    distinct_most: f64,
+}
+
+impl Facts {
+    pub fn new(alias: &str, table: Arc<Table>, columns: Vec<Expr>) -> Self {
+        Self {
+            alias: alias.into(),
+            segments: table.segments.clone(),
+            summaries: columns.iter().map(|_| OnceCell::new()).collect(),
+            table,
+            columns,
+            optional: false,
+            stated: BTreeMap::new(),
+            ranges: BTreeMap::new(),
+            predicates: Vec::new(),
+        }
+    }
+
+    fn summary(&self, column: usize) -> &Summary {
+        self.summaries[column].get_or_init(|| {
+            let filled = || {
+                let all =
+                    self.table.segments.iter().map(|stored| (stored.info.rows, &stored.info.columns[column]));
+                all.filter(|(rows, stats)| stats.nulls < *rows).map(|(_, stats)| stats)
+            };
+            let ranges = filled().map(|stats| stats.range);
+            let float_ranges = filled().map(|stats| stats.float_range);
+            Summary {
+                nulls: self.table.segments.iter().map(|stored| stored.info.columns[column].nulls).sum(),
+                range: ranges.reduce(|a, b| Some((a?.0.min(b?.0), a?.1.max(b?.1)))).flatten(),
+                float_range: float_ranges.reduce(|a, b| Some((a?.0.min(b?.0), a?.1.max(b?.1)))).flatten(),
+                distinct_sum: filled().map(|stats| stats.distinct as f64).sum(),
+                distinct_most: filled().map(|stats| stats.distinct as f64).fold(1.0, f64::max),
+            }
+        })
+    }
+
+    pub fn shard_key(&self) -> Option<&Expr> {
+        self.table.shard_key.map(|at| &self.columns[at])
+    }
+
+    /// Keeps only the rows, and so the segments, in which `column` lies in `range`.
+    pub fn restrict(&mut self, column: usize, range: Range) {
+        let range = intersect(range, self.ranges.get(&column).copied().unwrap_or(EVERYTHING));
+        self.ranges.insert(column, range);
+        self.segments.retain(|stored| {
+            stored.info.columns[column]
+                .range
+                .map(|held| intersect(held, range))
+                .is_some_and(|(low, high)| low <= high)
+        });
+    }
+
+    pub fn may_be_null(&self, column: usize) -> bool {
+        self.optional || self.summary(column).nulls > 0 && !self.stated.contains_key(&column)
+    }
+
+    /// The range of the whole column.
+    pub fn stored_range(&self, column: usize) -> Option<Range> {
+        self.summary(column).range
+    }
+
+    /// The range of the rows that are kept.
+    pub fn range(&self, column: usize) -> Option<Range> {
+        Some(intersect(self.stored_range(column)?, self.ranges.get(&column).copied().unwrap_or(EVERYTHING)))
+    }
+
+    /// [`Self::range`] as numbers.
+    pub fn span(&self, column: usize) -> Option<(f64, f64)> {
+        let Some(scale) = scale_of(self.table.schema.field(column).data_type()) else {
+            return self.summary(column).float_range;
+        };
+        let unit = 10f64.powi(scale as i32);
+        self.range(column).map(|(low, high)| (low as f64 / unit, high as f64 / unit))
+    }
+
+    pub fn table_rows(&self) -> f64 {
+        self.table.rows() as f64
+    }
+
+    /// Rows of the segments that are left.
+    pub fn scanned_rows(&self) -> f64 {
+        self.segments.iter().map(|stored| stored.info.rows as f64).sum()
+    }
+
+    /// Of those, the rows likely to lie in every range, were values spread evenly within a segment.
+    pub fn rows_in_range(&self) -> f64 {
+        let width = |(low, high): Range| (high as f64 - low as f64 + 1.0).max(0.0);
+        let share = |stored: &Stored, column: usize, range: Range| {
+            let stats = &stored.info.columns[column];
+            let held = stats.range.unwrap_or(range);
+            (width(intersect(held, range)) / width(held)).max(1.0 / stats.distinct.max(1) as f64)
+        };
+        let kept = |stored: &Arc<Stored>| {
+            let shares = self.ranges.iter().map(|(&column, &range)| share(stored, column, range));
+            stored.info.rows as f64 * shares.product::<f64>()
+        };
+        self.segments.iter().map(kept).sum()
+    }
+
+    /// Segments share no values of the shard key, or of a column that is unique within them. Of any other
+    /// column they are taken to hold much the same values.
+    pub fn distinct(&self, column: usize) -> f64 {
+        let summary = self.summary(column);
+        let disjoint = self.table.shard_key == Some(column) || summary.distinct_sum > 0.9 * self.table_rows();
+        let distinct = if disjoint { summary.distinct_sum } else { summary.distinct_most };
+        let room = summary.range.map_or(f64::MAX, |(low, high)| high as f64 - low as f64 + 1.0);
+        distinct.min(room).max(1.0)
+    }
+
+    pub fn is_nearly_unique(&self, column: usize) -> bool {
+        self.distinct(column) * 1.5 > self.table_rows() - self.summary(column).nulls as f64
+    }
+
+    /// Rows for each value of `column` within one segment.
+    pub fn local_fan_out(&self, column: usize) -> f64 {
+        self.table_rows() / self.summary(column).distinct_sum.max(1.0)
+    }
+}

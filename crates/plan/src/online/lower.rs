@@ -1,0 +1,189 @@
+//! From names to column numbers. Each step yields only the columns that a later one reads.
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::{Expr, cast, lit, when};
+use itertools::Itertools;
+
+use super::algebra::{Factor, Terms};
+use super::chain::{Chain, Link, Shape};
+use super::fold::Fold;
+use super::measures::{self, Sums};
+use super::scope::Scope;
+use super::{Planned, obstacle};
+use crate::{Filter, Input, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Scalar, Step, Term};
+
+/// The most rows that a lookup may be expected to bring to every worker.
+const MOST_GATHERED: f64 = 50e6;
+
+/// A step, and the name of each column that it yields.
+type Laid = (Step, Vec<Expr>);
+
+pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Planned<Recipe> {
+    let mut lowering = Lowering { scope, lookups: Vec::new() };
+    let read = sums.measures.iter().flat_map(|measure| match measure {
+        measures::Measure::Sum(terms) | measures::Measure::Keys(terms) => factors(terms).collect(),
+        measures::Measure::Min(value) | measures::Measure::Max(value) => vec![value],
+    });
+    let (rows, layout) =
+        lowering.chain(chain, &columns_of(read.chain(&sums.groups).chain(&sums.counted_key)))?;
+    let groups = lowering.bind_all(&sums.groups, &layout)?;
+    let mut measures = Vec::new();
+    for measure in &sums.measures {
+        measures.push(match measure {
+            measures::Measure::Sum(terms) | measures::Measure::Keys(terms) => {
+                Measure::Sum(lowering.polynomial(terms, &layout)?)
+            }
+            measures::Measure::Min(value) => Measure::Min(scope.bind(value, &layout)?),
+            measures::Measure::Max(value) => Measure::Max(scope.bind(value, &layout)?),
+        });
+    }
+    let recipe = Recipe { inputs: inputs.into(), lookups: lowering.lookups, rows, groups, measures };
+    match &sums.counted_key {
+        Some(key) => by_key(recipe, scope.bind(key, &layout)?, sums),
+        None => Ok(recipe),
+    }
+}
+
+/// Sums each key's rows first, so that a key can count once in each group.
+fn by_key(recipe: Recipe, key: Scalar, sums: &Sums) -> Planned<Recipe> {
+    let column = |at: usize, of: &DataType| Scalar::column(at, of.clone());
+    let groups = recipe.groups.iter().enumerate().map(|(at, group)| column(at, group.data_type())).collect();
+    let keys = [recipe.groups, vec![key]].concat();
+    let (mut folded, mut measures) = (Vec::new(), Vec::new());
+    for (measure, meaning) in recipe.measures.into_iter().zip(&sums.measures) {
+        let (at, of) = (keys.len() + folded.len(), measure.data_type());
+        let Measure::Sum(polynomial) = measure else { unreachable!("MIN and MAX were turned away") };
+        folded.push(polynomial);
+        let factor = match meaning {
+            measures::Measure::Keys(_) => {
+                let any = datafusion::logical_expr::col("rows").gt(cast(lit(0), of.clone()));
+                Scalar::computed(&cast(any, DataType::Int64), vec![(at, "rows".into(), of)])?
+            }
+            _ => column(at, &of),
+        };
+        measures
+            .push(Measure::Sum(Polynomial { terms: vec![Term { coefficient: 1, factors: vec![factor] }] }));
+    }
+    let rows = Step::Fold { input: Box::new(recipe.rows), keys, sums: folded, reach: Reach::Complete };
+    Ok(Recipe { rows, groups, measures, ..recipe })
+}
+
+struct Lowering<'a> {
+    scope: &'a Scope,
+    lookups: Vec<Lookup>,
+}
+
+impl Lowering<'_> {
+    fn chain(&mut self, chain: &Chain, wanted: &[Expr]) -> Planned<Laid> {
+        self.links(chain, &chain.links, wanted)
+    }
+
+    /// Yields those of `wanted` that it has, and perhaps more.
+    fn links(&mut self, chain: &Chain, links: &[Link], wanted: &[Expr]) -> Planned<Laid> {
+        let Some((link, earlier)) = links.split_last() else {
+            return match &chain.fold {
+                Some(fold) => self.fold(chain.driver, fold),
+                None => self.scan(chain.driver, wanted),
+            };
+        };
+        let yielded = columns_of(wanted.iter().chain(&link.filters));
+        let (left_keys, right_keys): (Vec<_>, Vec<_>) = link.keys.iter().cloned().unzip();
+        let read = |keys| columns_of(yielded.iter().chain(&link.conditions).chain(keys));
+        let (left, left_layout) = self.links(chain, earlier, &read(&left_keys))?;
+        let (rows, right_layout) = self.chain(&link.right, &read(&right_keys))?;
+
+        let keys = self.bind_all(&right_keys, &right_layout)?;
+        let right = match link.shape {
+            Shape::Aligned => Right::Aligned { rows, keys },
+            Shape::Lookup(_) if link.right_rows > MOST_GATHERED => {
+                return obstacle("it joins two very large tables on a key that they are not sharded by");
+            }
+            Shape::Lookup(source) => {
+                self.lookups.push(Lookup { rows, keys, source, expected_rows: link.right_rows as u64 });
+                Right::Lookup(self.lookups.len() - 1)
+            }
+        };
+        let left_keys = self.bind_all(&left_keys, &left_layout)?;
+        let both = [left_layout, right_layout].concat();
+        let condition =
+            conjunction(link.conditions.clone()).map(|it| self.scope.bind(&it, &both)).transpose()?;
+        let (columns, layout): (_, Vec<_>) =
+            both.into_iter().enumerate().filter(|(_, it)| yielded.contains(it)).unzip();
+        let mut step =
+            Step::Join(Box::new(Join { kind: link.kind, left, left_keys, right, condition, columns }));
+        if let Some(predicate) = conjunction(link.filters.clone()) {
+            step = Step::Filter { input: Box::new(step), predicate: self.scope.bind(&predicate, &layout)? };
+        }
+        Ok((step, layout))
+    }
+
+    fn scan(&self, input: usize, wanted: &[Expr]) -> Planned<Laid> {
+        let facts = self.scope.facts(input);
+        // Most segments lie wholly inside a range of time. After that, the narrowest range leaves the least.
+        let share = |column: usize, (low, high): (i64, i64)| match facts.stored_range(column) {
+            Some((first, last)) if facts.table.time_column != Some(column) => {
+                (high as f64 - low as f64) / (last as f64 - first as f64 + 1.0)
+            }
+            _ => f64::MIN,
+        };
+        let ranges = facts.ranges.iter().sorted_by(|a, b| share(*a.0, *a.1).total_cmp(&share(*b.0, *b.1)));
+        let mut filters: Vec<_> =
+            ranges.map(|(&column, &(low, high))| Filter::Between { column, low, high }).collect();
+        for predicate in facts.predicates.iter().sorted_by_key(|predicate| self.cost(predicate)) {
+            filters.push(Filter::Predicate(self.scope.bind(predicate, &facts.columns)?));
+        }
+        let (columns, layout) =
+            facts.columns.iter().cloned().enumerate().filter(|(_, it)| wanted.contains(it)).unzip();
+        Ok((Step::Scan { input, filters, columns }, layout))
+    }
+
+    /// Those that may fail go last, as written, behind whatever was put there to guard them.
+    fn cost(&self, predicate: &Expr) -> u8 {
+        match predicate {
+            _ if self.scope.may_fail(predicate) => 3,
+            Expr::Like(_) | Expr::SimilarTo(_) => 2,
+            _ => columns_of([predicate]).iter().any(|column| self.scope.type_of(column).is_string()).into(),
+        }
+    }
+
+    fn fold(&self, input: usize, fold: &Fold) -> Planned<Laid> {
+        let read =
+            fold.keys.iter().map(|(_, key)| key).chain(fold.sums.iter().flat_map(|(_, sum)| factors(sum)));
+        let (scan, layout) = self.scan(input, &columns_of(read))?;
+        let step = Step::Fold {
+            input: Box::new(scan),
+            keys: fold.keys.iter().map(|(_, key)| self.scope.bind(key, &layout)).try_collect()?,
+            sums: fold.sums.iter().map(|(_, sum)| self.polynomial(sum, &layout)).try_collect()?,
+            reach: fold.reach,
+        };
+        let keys = fold.keys.iter().map(|(column, _)| column);
+        Ok((step, keys.chain(fold.sums.iter().map(|(column, _)| column)).cloned().collect()))
+    }
+
+    fn polynomial(&self, terms: &Terms, layout: &[Expr]) -> Planned<Polynomial> {
+        let is_float = factors(terms).any(|factor| self.scope.type_of(factor).is_floating());
+        let bind = |factor: &Factor| match factor {
+            Factor::Value(value) => self.scope.bind(value, layout),
+            // A zero would not do here: zero times infinity is not zero.
+            Factor::Test(test) if is_float => self.scope.bind(&when(test.clone(), lit(1i64)).end()?, layout),
+            Factor::Test(test) => self.scope.bind(&cast(test.clone(), DataType::Int64), layout),
+        };
+        let terms = terms.0.iter().map(|(coefficient, factors)| {
+            Ok(Term { coefficient: *coefficient, factors: factors.iter().map(bind).collect::<Planned<_>>()? })
+        });
+        Ok(Polynomial { terms: terms.collect::<Planned<_>>()? })
+    }
+
+    fn bind_all(&self, exprs: &[Expr], layout: &[Expr]) -> Planned<Vec<Scalar>> {
+        exprs.iter().map(|expr| self.scope.bind(expr, layout)).collect()
+    }
+}
+
+fn factors(terms: &Terms) -> impl Iterator<Item = &Expr> {
+    terms.0.iter().flat_map(|(_, factors)| factors).map(Factor::expr)
+}
+
+fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Vec<Expr> {
+    exprs.into_iter().flat_map(Expr::column_refs).unique().cloned().map(Expr::Column).collect()
+}

@@ -1,0 +1,163 @@
+//! Each aggregate as a function of a few plain sums.
+//!
+//! The cost of a variance grows with the square of their number, so equal sums are taken once: AVG of a column
+//! with no NULLs divides by the count of rows that every query has.
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Expr, cast, lit, when};
+
+use super::algebra::{Expander, Expansion, Terms};
+use super::chain::Chain;
+use super::scope::{Scope, scale_of};
+use super::{Obstacle, Planned, obstacle};
+use crate::JoinKind;
+use crate::finish::Aggregate;
+
+/// What is summed over the joined rows, and by what.
+#[derive(Clone)]
+pub struct Sums {
+    pub groups: Vec<Expr>,
+    pub measures: Vec<Measure>,
+    /// The column whose distinct values are counted, if a measure does that.
+    pub counted_key: Option<Expr>,
+}
+
+#[derive(Clone, PartialEq)]
+pub enum Measure {
+    Sum(Terms),
+    /// How many values of the counted key have a sum above zero.
+    Keys(Terms),
+    Min(Expr),
+    Max(Expr),
+}
+
+impl Sums {
+    pub fn of(
+        groups: &[Expr],
+        calls: &[AggregateFunction],
+        chain: &Chain,
+        scope: &Scope,
+    ) -> Planned<(Self, Vec<Aggregate>)> {
+        let split_floats = chain.links.iter().any(|link| link.kind == JoinKind::Inner && link.fans_out);
+        let expander = Expander { scope, split_floats };
+        if let Some(of) =
+            groups.iter().map(|key| scope.type_of(key)).find(|of| of.is_nested() || of.is_null())
+        {
+            return obstacle(format!("it groups by a value of type {of}"));
+        }
+        let mut sums =
+            Self { groups: groups.into(), measures: vec![Measure::Sum(Terms::one())], counted_key: None };
+        let aggregates = calls.iter().map(|call| sums.add(call, chain, &expander)).collect::<Planned<_>>()?;
+        let has_extreme = sums.measures.iter().any(|it| matches!(it, Measure::Min(_) | Measure::Max(_)));
+        if has_extreme && sums.counted_key.is_some() {
+            return obstacle("it has COUNT(DISTINCT) beside MIN or MAX");
+        }
+        Ok((sums, aggregates))
+    }
+
+    fn number(&mut self, measure: Measure) -> usize {
+        self.measures.iter().position(|known| *known == measure).unwrap_or_else(|| {
+            self.measures.push(measure);
+            self.measures.len() - 1
+        })
+    }
+
+    fn sum(&mut self, terms: Option<Terms>) -> Planned<usize> {
+        Ok(self.number(Measure::Sum(terms.ok_or_else(too_long)?)))
+    }
+
+    fn add(&mut self, call: &AggregateFunction, chain: &Chain, expander: &Expander) -> Planned<Aggregate> {
+        let (name, scope) = (call.func.name(), expander.scope);
+        let unknown = || obstacle(format!("{} cannot be estimated from a sample", name.to_uppercase()));
+        let [argument] = call.params.args.as_slice() else { return unknown() };
+        let filter = call.params.filter.as_deref();
+        let passed = filter.map_or_else(Terms::one, |filter| expander.test(filter));
+        let data_type = scope.type_of(argument);
+        let scale = scale_of(&data_type);
+
+        match (name, call.params.distinct) {
+            ("count", true) if chain.is_shard_key(argument, scope) => {
+                self.counted_key = chain
+                    .shard_keys
+                    .first()
+                    .map(|_| scope.uncast(argument).clone())
+                    .filter(|key| self.counted_key.as_ref().is_none_or(|known| known == key));
+                if self.counted_key.is_none() {
+                    return obstacle("it counts the distinct values of two columns");
+                }
+                let present = expander.presence(argument).times(&passed).ok_or_else(too_long)?;
+                Ok(Aggregate::Count(self.number(Measure::Keys(present))))
+            }
+            ("min" | "max", _) if scale.is_some() || data_type.is_floating() => {
+                let value = match filter {
+                    Some(filter) => when(filter.clone(), argument.clone()).end()?,
+                    None => argument.clone(),
+                };
+                let span = scope.span(argument);
+                Ok(match name {
+                    "min" => Aggregate::Min {
+                        measure: self.number(Measure::Min(value)),
+                        floor: span.map(|it| it.0),
+                    },
+                    _ => Aggregate::Max {
+                        measure: self.number(Measure::Max(value)),
+                        ceiling: span.map(|it| it.1),
+                    },
+                })
+            }
+            ("min" | "max", _) => obstacle("it takes MIN or MAX of something other than a number"),
+            (_, true) => {
+                obstacle("a sample tells only how many distinct values the largest table's shard key has")
+            }
+            ("count", false) => {
+                Ok(Aggregate::Count(self.sum(expander.expand(argument).present.times(&passed))?))
+            }
+            ("sum", false) if scale.is_some() || data_type == DataType::Float64 => {
+                let Expansion { value, present } = expander.expand(argument);
+                let (count, sum) = (self.sum(present.times(&passed))?, self.sum(value.times(&passed))?);
+                Ok(Aggregate::Sum { sum, count, scale: scale.unwrap_or(0) })
+            }
+            ("var" | "var_pop" | "stddev" | "stddev_pop", false) => {
+                let (centred, scale) = centre(argument, expander).ok_or_else(too_long)?;
+                let value = centred.value.times(&passed).ok_or_else(too_long)?;
+                Ok(Aggregate::Variance {
+                    count: self.sum(centred.present.times(&passed))?,
+                    squares: self.sum(value.times(&value))?,
+                    sum: self.sum(Some(value))?,
+                    scale,
+                    of_sample: !name.ends_with("_pop"),
+                    root: name.starts_with("stddev"),
+                })
+            }
+            _ => unknown(),
+        }
+    }
+}
+
+fn too_long() -> Obstacle {
+    Obstacle("one of its aggregates has too many terms".into())
+}
+
+/// The argument of a variance, less the value nearest zero that it can take: squares of a large constant would
+/// drown its small changes. Returns its scale too, if its squares are sure to sum exactly in 38 digits.
+fn centre(argument: &Expr, expander: &Expander) -> Option<(Expansion, Option<u32>)> {
+    const LARGEST_EXACT: f64 = 1e13;
+    let scope = expander.scope;
+    let span = scope.span(argument).filter(|(low, high)| low <= high && (high - low).is_finite());
+    let offset = span.map_or(0.0, |(low, high)| 0f64.clamp(low, high));
+    let exact = match argument {
+        Expr::Cast(cast) => &cast.expr,
+        other => other,
+    };
+    if let (Some(scale), Some((low, high))) = (scale_of(&scope.type_of(exact)), span) {
+        let unit = 10f64.powi(scale as i32);
+        if low.abs().max(high.abs()) * unit < LARGEST_EXACT {
+            let Expansion { value, present } = expander.expand(exact);
+            let value = value.plus(&present.scaled(-(offset * unit) as i128)?)?;
+            return Some((Expansion { value, present }, Some(scale)));
+        }
+    }
+    let float = cast(argument.clone(), DataType::Float64) - lit(offset);
+    Some((Expander { scope, split_floats: false }.expand(&float), None))
+}

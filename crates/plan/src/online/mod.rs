@@ -1,0 +1,95 @@
+//! Splits a query into sums that can be sampled, and what is made of them afterwards.
+//!
+//! ```text
+//! flatten     the logical plan as tables, predicates and aggregates, with no tree left
+//! ranges      predicates as ranges of stored integers; segments pruned
+//! chain       the driver, the order of the joins, and the shape of each
+//! measures    each aggregate as a function of plain sums (by `algebra`)
+//! fold        those sums taken below the joins, where that saves work
+//! lower       names to column numbers: the recipe
+//! ```
+//!
+//! Any step may meet an [`Obstacle`]. That is never an error: the query then runs exactly, and says why.
+
+mod algebra;
+mod chain;
+mod explain;
+mod facts;
+mod flatten;
+mod fold;
+mod lower;
+mod measures;
+mod monotone;
+mod ranges;
+mod scope;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use ballpark_catalog::Stored;
+use ballpark_error::Error;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::LogicalPlan;
+
+use crate::{ExactPlan, Finish, Input, OnlinePlan};
+use chain::Chain;
+pub use flatten::Outline;
+use measures::Sums;
+pub use scope::Scope;
+
+/// Why a query cannot be estimated, as a clause.
+pub struct Obstacle(pub String);
+
+pub type Planned<T> = Result<T, Obstacle>;
+
+pub fn obstacle<T>(reason: impl Into<String>) -> Planned<T> {
+    Err(Obstacle(reason.into()))
+}
+
+impl From<Error> for Obstacle {
+    fn from(error: Error) -> Self {
+        Self(format!("one of its expressions cannot be sampled ({error})"))
+    }
+}
+
+impl From<DataFusionError> for Obstacle {
+    fn from(error: DataFusionError) -> Self {
+        Error::from(error).into()
+    }
+}
+
+pub fn plan(logical: &LogicalPlan, inputs: &[Input], schema: SchemaRef) -> Planned<OnlinePlan> {
+    let mut scope = Scope::default();
+    let mut query = flatten::flatten(logical, inputs, &mut scope)?;
+    ranges::narrow(&mut query.block, &mut scope);
+    let mut chain = Chain::of(query.block, &mut scope)?;
+    let (mut sums, aggregates) = Sums::of(&query.groups, &query.aggregates, &chain, &scope)?;
+    fold::fold(&mut chain, &mut sums, &mut scope)?;
+    Ok(OnlinePlan {
+        finish: Finish::new(&query.outline, aggregates, &scope, schema.clone())?,
+        recipe: lower::recipe(&chain, &sums, inputs, &scope)?,
+        explanation: explain::explain(&chain, &scope),
+        segments: scope.into_segments(),
+        schema,
+        second_pass: None,
+    })
+}
+
+/// For each input of an exact plan, the segments that the predicates on its scans do not rule out.
+pub fn prune(logical: &LogicalPlan, inputs: usize) -> Result<Vec<Vec<Arc<Stored>>>, Error> {
+    let mut segments: Vec<Vec<Arc<Stored>>> = vec![Vec::new(); inputs];
+    logical.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            // The optimiser may have copied a scan, and given each copy its own predicates.
+            let kept = &mut segments[ExactPlan::input_of(scan)];
+            let seen: HashSet<_> = kept.iter().map(|stored| stored.info.id).collect();
+            kept.extend(
+                ranges::segments_of(scan)?.into_iter().filter(|stored| !seen.contains(&stored.info.id)),
+            );
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(segments)
+}

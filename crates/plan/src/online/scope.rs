@@ -1,0 +1,251 @@
+//! Every column that a flattened query can name, and what is known of it.
+//!
+//! After flattening there are no schemas. A column is one unqualified name, unique in the query, so an
+//! expression means the same wherever it is moved.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef};
+use ballpark_catalog::{Stored, Table};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{Column, ExprSchema, plan_datafusion_err};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
+use itertools::Itertools;
+
+use super::facts::Facts;
+use super::{Planned, obstacle};
+use crate::Scalar;
+use crate::dialect::{Kernel, arithmetic};
+
+/// A set of inputs, one bit for each.
+pub type Inputs = u64;
+
+#[derive(Debug, Default)]
+pub struct Scope {
+    pub inputs: BTreeMap<usize, Facts>,
+    columns: HashMap<String, Known>,
+}
+
+#[derive(Debug)]
+struct Known {
+    field: FieldRef,
+    made_from: Inputs,
+    /// Its input and its number there, unless it is computed.
+    stored: Option<(usize, usize)>,
+}
+
+impl ExprSchema for Scope {
+    fn field_from_column(&self, column: &Column) -> datafusion::error::Result<&FieldRef> {
+        let known = self.columns.get(&column.name);
+        known.map(|known| &known.field).ok_or_else(|| plan_datafusion_err!("{column} is out of scope"))
+    }
+}
+
+impl Scope {
+    /// Returns the table's columns.
+    pub fn add_input(&mut self, input: usize, alias: &str, table: &Arc<Table>) -> Vec<Expr> {
+        let fields = table.schema.fields().iter().enumerate();
+        let columns: Vec<_> = fields
+            .map(|(at, field)| {
+                self.add(
+                    format!("{alias}.{}", field.name()),
+                    field.data_type().clone(),
+                    1 << input,
+                    Some((input, at)),
+                )
+            })
+            .collect();
+        self.inputs.insert(input, Facts::new(alias, table.clone(), columns.clone()));
+        columns
+    }
+
+    /// A new column for something computed.
+    pub fn define(&mut self, name: String, data_type: DataType, made_from: Inputs) -> Expr {
+        self.add(name, data_type, made_from, None)
+    }
+
+    fn add(
+        &mut self,
+        mut name: String,
+        of: DataType,
+        made_from: Inputs,
+        stored: Option<(usize, usize)>,
+    ) -> Expr {
+        while self.columns.contains_key(&name) {
+            name.push('\'');
+        }
+        let field = Arc::new(Field::new(&name, of, true));
+        self.columns.insert(name.clone(), Known { field, made_from, stored });
+        Expr::Column(Column::new_unqualified(name))
+    }
+
+    pub fn facts(&self, input: usize) -> &Facts {
+        &self.inputs[&input]
+    }
+
+    pub fn facts_mut(&mut self, input: usize) -> &mut Facts {
+        self.inputs.get_mut(&input).expect("an input of this query")
+    }
+
+    pub fn into_segments(self) -> Vec<Vec<Arc<Stored>>> {
+        self.inputs.into_values().map(|facts| facts.segments).collect()
+    }
+
+    /// DataFusion has typed the expression already, so this cannot fail but by a bug, which `bind` then meets.
+    pub fn type_of(&self, expr: &Expr) -> DataType {
+        expr.get_type(self).unwrap_or(DataType::Null)
+    }
+
+    pub fn inputs_of(&self, expr: &Expr) -> Inputs {
+        let known = expr.column_refs().into_iter().filter_map(|column| self.columns.get(&column.name));
+        known.fold(0, |inputs, known| inputs | known.made_from)
+    }
+
+    /// The input and column number of a bare stored column.
+    pub fn stored(&self, expr: &Expr) -> Option<(usize, usize)> {
+        self.columns.get(&expr.try_as_col()?.name)?.stored
+    }
+
+    /// Looks through casts that change no value.
+    pub fn uncast<'a>(&self, expr: &'a Expr) -> &'a Expr {
+        match expr {
+            Expr::Cast(cast) if is_lossless(&self.type_of(&cast.expr), cast.field.data_type()) => {
+                self.uncast(&cast.expr)
+            }
+            _ => expr,
+        }
+    }
+
+    /// False only where the stored counts prove that it is never NULL.
+    pub fn may_be_null(&self, expr: &Expr) -> bool {
+        if let Some((left, _, right)) = arithmetic(expr) {
+            return self.may_be_null(left) || self.may_be_null(right);
+        }
+        match expr {
+            Expr::Literal(value, _) => value.is_null(),
+            Expr::Column(_) => self.stored(expr).is_none_or(|(input, at)| self.facts(input).may_be_null(at)),
+            Expr::Cast(cast) => self.may_be_null(&cast.expr),
+            Expr::Negative(value) => self.may_be_null(value),
+            Expr::IsNull(_) | Expr::IsNotNull(_) => false,
+            Expr::Case(case) => {
+                case.else_expr.as_ref().is_none_or(|value| self.may_be_null(value))
+                    || case.when_then_expr.iter().any(|(_, value)| self.may_be_null(value))
+            }
+            _ => true,
+        }
+    }
+
+    /// Whether it could raise an error. If not, it may be computed for rows that SQL would never show it.
+    pub fn may_fail(&self, expr: &Expr) -> bool {
+        const SAFE: [&str; 14] = [
+            "date_trunc",
+            "date_part",
+            "coalesce",
+            "nullif",
+            "greatest",
+            "least",
+            "lower",
+            "upper",
+            "substr",
+            "character_length",
+            "starts_with",
+            "concat",
+            "exp",
+            "nearest",
+        ];
+        let fails = |node: &Expr| match node {
+            Expr::BinaryExpr(binary) => {
+                binary.op.is_numerical_operators() && !self.type_of(node).is_floating()
+            }
+            Expr::Cast(cast) => {
+                let (from, to) = (self.type_of(&cast.expr), cast.field.data_type());
+                let between_times = from.is_temporal() && to.is_temporal();
+                !(is_lossless(&from, to)
+                    || between_times
+                    || to.is_string()
+                    || from.is_numeric() && to.is_floating())
+            }
+            Expr::ScalarFunction(call) => !SAFE.contains(&call.name()),
+            _ => false,
+        };
+        expr.exists(|node| Ok(fails(node))).unwrap_or(true)
+    }
+
+    /// Bounds on a number, from the stored ranges.
+    pub fn span(&self, expr: &Expr) -> Option<(f64, f64)> {
+        if let Some((left, op, right)) = arithmetic(expr) {
+            let ((a, b), (c, d)) = (self.span(left)?, self.span(right)?);
+            return match op {
+                Operator::Plus => Some((a + c, b + d)),
+                Operator::Minus => Some((a - d, b - c)),
+                Operator::Multiply => [a * c, a * d, b * c, b * d].into_iter().minmax().into_option(),
+                _ => None,
+            };
+        }
+        match expr {
+            Expr::Literal(value, _) if value.data_type().is_numeric() => {
+                f64::try_from(value.cast_to(&DataType::Float64).ok()?).ok().map(|value| (value, value))
+            }
+            Expr::Column(_) => self.stored(expr).and_then(|(input, at)| self.facts(input).span(at)),
+            Expr::Cast(cast) if self.uncast(expr) != expr || *cast.field.data_type() == DataType::Float64 => {
+                self.span(&cast.expr)
+            }
+            _ => None,
+        }
+    }
+
+    /// `expr` over rows whose columns are `layout`.
+    pub fn bind(&self, expr: &Expr, layout: &[Expr]) -> Planned<Scalar> {
+        let mut fields = Vec::new();
+        for column in expr.column_refs() {
+            let Some(at) = layout.iter().position(|held| held.try_as_col() == Some(column)) else {
+                return obstacle(format!("it reads {column} where that column is not at hand"));
+            };
+            fields.push((at, column.name.clone(), self.data_type(column)?.clone()));
+        }
+        fields.sort();
+        Ok(match expr {
+            Expr::Column(_) => Scalar::column(fields[0].0, fields[0].2.clone()),
+            _ => Scalar::computed(expr, fields)?,
+        })
+    }
+}
+
+/// The digits after the point of an integer or a decimal.
+pub fn scale_of(data_type: &DataType) -> Option<u32> {
+    match data_type {
+        DataType::Decimal128(_, scale) => u32::try_from(*scale).ok(),
+        other => other.is_signed_integer().then_some(0),
+    }
+}
+
+fn is_lossless(from: &DataType, to: &DataType) -> bool {
+    let digits = |of: &DataType| match of {
+        DataType::Int8 => Some((3, 0)),
+        DataType::Int16 => Some((5, 0)),
+        DataType::Int32 => Some((10, 0)),
+        DataType::Int64 => Some((19, 0)),
+        DataType::Decimal128(precision, scale) => Some((*precision as i8 - scale, *scale)),
+        _ => None,
+    };
+    match (digits(from), digits(to)) {
+        _ if from == to => true,
+        // Not every number of 10 digits is an INTEGER.
+        _ if from.is_decimal() && to.is_integer() => false,
+        (Some((before, after)), Some((room, places))) => before <= room && after <= places,
+        _ => false,
+    }
+}
+
+/// Whether a NULL in any of its columns makes it NULL.
+pub fn is_strict(expr: &Expr) -> bool {
+    let lenient = |node: &Expr| match node {
+        Expr::Column(_) | Expr::Literal(..) | Expr::Cast(_) | Expr::Negative(_) => false,
+        Expr::ScalarFunction(call) => {
+            Kernel::called_by(node).is_none() && !["date_trunc", "date_part"].contains(&call.name())
+        }
+        _ => arithmetic(node).is_none(),
+    };
+    expr.any_column_refs() && !expr.exists(|node| Ok(lenient(node))).unwrap_or(true)
+}

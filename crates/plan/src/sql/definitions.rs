@@ -1,0 +1,149 @@
+//! Statements about tables rather than their rows.
+//!
+//! ```sql
+//! CREATE TABLE quotes (id BIGINT, at TIMESTAMP, cost DECIMAL(12, 2)) WITH (shard_key = id, time_column = at)
+//! ```
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
+use arrow::datatypes::{DataType, Field, Schema};
+use ballpark_catalog::{Snapshot, Table};
+use ballpark_error::{Error, Result};
+use datafusion::sql::sqlparser::ast::{
+    self, ColumnOption, CreateTable, CreateTableOptions, Ident, ObjectName, SqlOption,
+};
+
+use super::query::column_types;
+use crate::Statement;
+
+pub fn table_name(name: &ObjectName) -> Result<String> {
+    match name.0.iter().map(|part| part.as_ident().map(normalize)).collect::<Vec<_>>().as_slice() {
+        [Some(table)] => Ok(table.clone()),
+        [Some(schema), Some(table)] if schema == "public" => Ok(table.clone()),
+        _ => Err(Error::user("bad_sql", format!("there are no schemas; name {name} by its last part alone"))),
+    }
+}
+
+fn normalize(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
+}
+
+pub fn create_table(create: &CreateTable) -> Result<Statement> {
+    let refuse = |what: &str| Err(Error::user("unsupported", what));
+    if create.query.is_some() || create.external || create.temporary || create.or_replace {
+        return refuse("a table is created plain and empty, and filled by `ballpark load`");
+    }
+    let mut options = create.columns.iter().flat_map(|column| &column.options);
+    if !create.constraints.is_empty() || options.any(|option| option.option != ColumnOption::Null) {
+        return refuse("constraints and defaults are not enforced, so they cannot be declared");
+    }
+
+    let mut fields: Vec<Field> = Vec::new();
+    for (column, data_type) in create.columns.iter().zip(column_types(&create.columns)?) {
+        let name = normalize(&column.name);
+        if fields.iter().any(|field| *field.name() == name) {
+            return Err(Error::user("bad_sql", format!("the column {name} is declared twice")));
+        }
+        fields.push(Field::new(name, data_type, true));
+    }
+    if fields.is_empty() {
+        return Err(Error::user("bad_sql", "a table needs at least one column"));
+    }
+    let schema = ballpark_storage::stored_schema(&Schema::new(fields))?;
+
+    let (mut shard_key, mut time_column) = (None, None);
+    let options = match &create.table_options {
+        CreateTableOptions::None => &[][..],
+        CreateTableOptions::With(options) => options,
+        _ => return refuse(OPTIONS),
+    };
+    for option in options {
+        let SqlOption::KeyValue { key, value } = option else { return refuse(OPTIONS) };
+        match normalize(key).as_str() {
+            "shard_key" => shard_key = Some(column_named(value, &schema)?),
+            "time_column" => time_column = Some(column_named(value, &schema)?),
+            _ => return refuse(OPTIONS),
+        }
+    }
+    let name = table_name(&create.name)?;
+    Ok(Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists: create.if_not_exists })
+}
+
+const OPTIONS: &str = "a table's options are WITH (shard_key = COLUMN, time_column = COLUMN)";
+
+fn column_named(value: &ast::Expr, schema: &Schema) -> Result<usize> {
+    let name = match value {
+        ast::Expr::Identifier(ident) => Some(normalize(ident)),
+        ast::Expr::Value(literal) => literal.value.clone().into_string(),
+        _ => None,
+    };
+    name.and_then(|name| schema.index_of(&name).ok())
+        .ok_or_else(|| Error::user("unknown_column", format!("{value} is not one of the table's columns")))
+}
+
+pub fn show_tables(snapshot: &Snapshot) -> Result<Statement> {
+    let tables = || snapshot.tables.values();
+    let column = |of: fn(&Table) -> Option<usize>| {
+        texts(tables().map(|table| of(table).map(|at| table.schema.field(at).name().clone())))
+    };
+    let total = |of: fn(&ballpark_storage::SegmentInfo) -> u64| -> ArrayRef {
+        let sums =
+            tables().map(|table| table.segments.iter().map(|stored| of(&stored.info) as i64).sum::<i64>());
+        Arc::new(Int64Array::from_iter_values(sums))
+    };
+    listing(vec![
+        ("name", texts(tables().map(|table| Some(table.name.clone())))),
+        ("rows", total(|segment| segment.rows)),
+        ("bytes", total(|segment| segment.bytes)),
+        ("shard_key", column(|table| table.shard_key)),
+        ("time_column", column(|table| table.time_column)),
+    ])
+}
+
+pub fn describe(table: &Table) -> Result<Statement> {
+    let fields = || table.schema.fields().iter();
+    let role = |at| match (table.shard_key == Some(at), table.time_column == Some(at)) {
+        (true, true) => Some("shard key, time column".into()),
+        (true, false) => Some("shard key".into()),
+        (false, true) => Some("time column".into()),
+        (false, false) => None,
+    };
+    listing(vec![
+        ("column_name", texts(fields().map(|field| Some(field.name().clone())))),
+        ("column_type", texts(fields().map(|field| Some(type_name(field.data_type()))))),
+        ("role", texts((0..fields().len()).map(role))),
+    ])
+}
+
+pub fn lines(name: &str, lines: Vec<String>) -> Result<Statement> {
+    listing(vec![(name, texts(lines.into_iter().map(Some)))])
+}
+
+fn texts(values: impl Iterator<Item = Option<String>>) -> ArrayRef {
+    Arc::new(StringViewArray::from_iter(values))
+}
+
+fn listing(columns: Vec<(&str, ArrayRef)>) -> Result<Statement> {
+    let columns = columns.into_iter().map(|(name, array)| (name, array, true));
+    Ok(Statement::Listing(RecordBatch::try_from_iter_with_nullable(columns)?))
+}
+
+/// A type as SQL spells it.
+fn type_name(data_type: &DataType) -> String {
+    let name = match data_type {
+        DataType::Boolean => "BOOLEAN",
+        DataType::Int8 => "TINYINT",
+        DataType::Int16 => "SMALLINT",
+        DataType::Int32 => "INTEGER",
+        DataType::Int64 => "BIGINT",
+        DataType::Float32 => "FLOAT",
+        DataType::Float64 => "DOUBLE",
+        DataType::Date32 => "DATE",
+        DataType::Timestamp(..) => "TIMESTAMP",
+        DataType::Utf8 | DataType::Utf8View | DataType::LargeUtf8 => "VARCHAR",
+        DataType::Decimal128(precision, scale) => return format!("DECIMAL({precision},{scale})"),
+        other => return other.to_string().to_uppercase(),
+    };
+    name.into()
+}

@@ -1,0 +1,122 @@
+//! Text to a syntax tree that is safe to walk: the walks that follow recurse, so its depth is bounded here.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use ballpark_error::{Error, Result};
+use datafusion::sql::sqlparser::ast::{
+    self, Expr, Ident, Query, SelectItem, SetExpr, Value, VisitMut, VisitorMut,
+};
+use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect, PostgreSqlDialect};
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+
+use super::errors;
+
+/// Words and operators. Values and commas are not counted, so IN lists may be long.
+const MOST_TOKENS: usize = 5_000;
+const MOST_DEPTH: usize = 200;
+const MOST_TABLES: usize = 64;
+
+pub fn parse(sql: &str) -> Result<ast::Statement> {
+    // DuckDB's grammar adds what its numbers make necessary, such as `//` to divide integers.
+    let mut statements = parse_as(&PostgreSqlDialect {}, sql)
+        .or_else(|error| parse_as(&DuckDbDialect {}, sql).map_err(|_| error))
+        .map_err(|error| errors::of_parser(&error, sql))?;
+    let (Some(mut statement), None) = (statements.pop(), statements.pop()) else {
+        return Err(Error::user("bad_sql", "send exactly one statement"));
+    };
+    match statement.visit(&mut Prepare::default()) {
+        ControlFlow::Continue(()) => Ok(statement),
+        ControlFlow::Break(error) => Err(error),
+    }
+}
+
+fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, ParserError> {
+    let tokens = Tokenizer::new(dialect, sql).tokenize_with_location()?;
+    let is_free = |token: &Token| {
+        matches!(
+            token,
+            Token::Whitespace(_) | Token::Comma | Token::Number(..) | Token::SingleQuotedString(_)
+        )
+    };
+    if tokens.iter().filter(|token| !is_free(&token.token)).count() > MOST_TOKENS {
+        return Err(ParserError::ParserError(format!(
+            "the query has over {MOST_TOKENS} words and operators"
+        )));
+    }
+    Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()
+}
+
+#[derive(Default)]
+struct Prepare {
+    depth: usize,
+    tables: usize,
+}
+
+impl VisitorMut for Prepare {
+    type Break = Error;
+
+    fn pre_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<Error> {
+        self.depth += 1;
+        within(self.depth, MOST_DEPTH, "levels of operators in one expression")
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        self.depth -= 1;
+        // `0.1` is a decimal, but `1e-1` is a double.
+        if let Expr::Value(literal) = expr
+            && let Value::Number(digits, _) = &literal.value
+            && digits.contains(['e', 'E'])
+        {
+            *expr = Expr::TypedString(ast::TypedString {
+                data_type: ast::DataType::DoublePrecision,
+                value: Value::SingleQuotedString(digits.clone()).with_span(literal.span),
+                uses_odbc_syntax: false,
+            });
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_relation(&mut self, _: &mut ast::ObjectName) -> ControlFlow<Error> {
+        self.tables += 1;
+        within(self.tables, MOST_TABLES, "table references")
+    }
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        name_columns(&mut query.body);
+        ControlFlow::Continue(())
+    }
+}
+
+fn within(count: usize, most: usize, what: &str) -> ControlFlow<Error> {
+    if count <= most {
+        return ControlFlow::Continue(());
+    }
+    ControlFlow::Break(Error::user("too_large", format!("the query has over {most} {what}; simplify it")))
+}
+
+/// Names each computed column as it was written. DataFusion would name it by what it is rewritten to, and
+/// refuses two columns of one name.
+fn name_columns(body: &mut SetExpr) {
+    let select = match body {
+        SetExpr::Select(select) => select,
+        SetExpr::SetOperation { left, right, .. } => {
+            return [left, right].into_iter().for_each(|s| name_columns(s));
+        }
+        _ => return,
+    };
+    let mut taken = HashSet::new();
+    for item in &mut select.projection {
+        let SelectItem::UnnamedExpr(expr) = item else { continue };
+        let is_column = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
+        let mut name = expr.to_string();
+        if is_column && taken.insert(name.clone()) {
+            continue;
+        }
+        while !taken.insert(name.clone()) {
+            name.push('_');
+        }
+        *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+    }
+}
