@@ -22,5 +22,5 @@ pub use dialect::{aggregate_functions, scalar_functions};
 pub use finish::{Answer, Bounds, Finish, Groups};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
-pub use sql::plan;
+pub use sql::{plan, type_name};
 pub use statement::{ExactPlan, OnlinePlan, Statement};

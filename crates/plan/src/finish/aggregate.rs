@@ -94,7 +94,8 @@ impl Aggregate {
         estimator: &dyn Estimator,
         rows: &UInt32Array,
     ) -> Result<ArrayRef> {
-        let each = |value: &dyn Fn(&dyn Fn(usize) -> f64) -> Option<f64>| -> Float64Array {
+        type Totals<'a> = &'a dyn Fn(usize) -> f64;
+        let each = |value: &dyn Fn(Totals) -> Option<f64>| -> Float64Array {
             rows.values()
                 .iter()
                 .map(|&group| value(&|measure| estimator.total(group as usize, measure)))

@@ -133,6 +133,11 @@ impl Finish {
         self.aggregates.iter().find_map(|(aggregate, _)| aggregate.needs_second_pass())
     }
 
+    /// For each column of the answer, whether it is estimated until the end.
+    pub fn estimated_columns(&self) -> Vec<bool> {
+        self.outputs.iter().map(|output| !matches!(output, Output::Certain(_))).collect()
+    }
+
     pub fn exact(&self, groups: &Groups) -> Result<Answer> {
         let groups = self.at_least_one(groups);
         let view = View { finish: self, groups: &groups, estimator: None };

@@ -130,7 +130,7 @@ fn listing(columns: Vec<(&str, ArrayRef)>) -> Result<Statement> {
 }
 
 /// A type as SQL spells it.
-fn type_name(data_type: &DataType) -> String {
+pub fn type_name(data_type: &DataType) -> String {
     let name = match data_type {
         DataType::Boolean => "BOOLEAN",
         DataType::Int8 => "TINYINT",

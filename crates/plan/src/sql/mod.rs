@@ -13,6 +13,7 @@ use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
 use crate::Statement;
+pub use definitions::type_name;
 pub(crate) use query::Reference;
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {

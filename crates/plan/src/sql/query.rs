@@ -148,8 +148,6 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     options.sql_parser.parse_float_as_decimal = true;
     options.sql_parser.collect_spans = true;
     options.sql_parser.default_null_ordering = "nulls_last".into();
-    // As joins, subqueries can be cut into stages like everything else.
-    options.optimizer.enable_physical_uncorrelated_scalar_subquery = false;
 
     let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Dialect)];
     planners.extend(SessionStateDefaults::default_expr_planners());
