@@ -62,7 +62,8 @@ fn random_queries_equal_duckdb() -> Result<()> {
 
 fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
     let dice = Dice(StdRng::seed_from_u64(seed).into());
-    let harness = Harness::start(&format!("--workers {} --copies 2", dice.pick(&[2, 3, 4])))?;
+    let (workers, partitions) = (dice.pick(&[2, 3, 4]), dice.pick(&[8, 32]));
+    let harness = Harness::start(&format!("--workers {workers} --copies 2 --partitions {partitions}"))?;
     harness.duckdb.execute("SET threads = 1")?;
     data::load(&harness, &dice)?;
     let queries = match env::var("SQL") {
