@@ -18,6 +18,8 @@ mod log;
 mod placement;
 mod rules;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, Placed};

@@ -69,6 +69,28 @@ struct Deal<'a> {
     homes: Vec<Vec<usize>>,
     /// By worker, the partitions that it is a home of.
     held: Vec<Vec<usize>>,
+    /// How many partitions each two workers share.
+    shared: Pairs,
+}
+
+/// A count for each ordered pair of workers.
+struct Pairs {
+    workers: usize,
+    counts: Vec<i32>,
+}
+
+impl Pairs {
+    fn new(workers: usize) -> Self {
+        Self { workers, counts: vec![0; workers * workers] }
+    }
+
+    fn get(&self, a: usize, b: usize) -> i32 {
+        self.counts[a * self.workers + b]
+    }
+
+    fn add(&mut self, a: usize, b: usize, amount: i32) {
+        self.counts[a * self.workers + b] += amount;
+    }
 }
 
 impl<'a> Deal<'a> {
@@ -85,6 +107,7 @@ impl<'a> Deal<'a> {
             hash: workers.iter().map(|worker| xxh3_64(worker.name.as_bytes())).collect(),
             homes: vec![Vec::new(); partitions],
             held: vec![Vec::new(); workers.len()],
+            shared: Pairs::new(workers.len()),
             workers,
         };
         for (partition, names) in before.iter().enumerate() {
@@ -99,6 +122,7 @@ impl<'a> Deal<'a> {
     }
 
     fn add(&mut self, partition: usize, w: usize) {
+        self.count_shared(partition, w, 1);
         self.homes[partition].push(w);
         self.held[w].push(partition);
     }
@@ -106,6 +130,14 @@ impl<'a> Deal<'a> {
     fn remove(&mut self, partition: usize, w: usize) {
         self.homes[partition].retain(|&home| home != w);
         self.held[w].retain(|&held| held != partition);
+        self.count_shared(partition, w, -1);
+    }
+
+    fn count_shared(&mut self, partition: usize, w: usize, amount: i32) {
+        for &home in &self.homes[partition] {
+            self.shared.add(home, w, amount);
+            self.shared.add(w, home, amount);
+        }
     }
 
     fn others(&self, partition: usize, leaving: Option<usize>) -> impl Iterator<Item = usize> {
@@ -117,9 +149,8 @@ impl<'a> Deal<'a> {
     }
 
     /// How many partitions `w` already shares with the partition's other homes.
-    fn overlap(&self, partition: usize, w: usize, leaving: Option<usize>) -> isize {
-        let shared = |home| self.held[w].iter().filter(|&&held| self.homes[held].contains(&home)).count();
-        self.others(partition, leaving).map(shared).sum::<usize>() as isize
+    fn overlap(&self, partition: usize, w: usize, leaving: Option<usize>) -> i32 {
+        self.others(partition, leaving).map(|home| self.shared.get(home, w)).sum()
     }
 
     /// Breaks ties differently for each partition.
@@ -177,28 +208,42 @@ impl<'a> Deal<'a> {
         })
     }
 
-    /// Orders each partition's workers. Homes take turns at being first. The first stand-in is the one
-    /// that stands in least for these homes, so that one worker's absence is shared evenly.
+    /// For each partition, the worker to take a copy while one of its homes is down, chosen so that the
+    /// loads stay even whichever worker that is. Each pass chooses again in the light of the other choices.
+    fn stand_ins(&self) -> Vec<Option<usize>> {
+        let mut duty = Pairs::new(self.workers.len());
+        let mut chosen = vec![None; self.homes.len()];
+        for partition in (0..self.homes.len()).cycle().take(3 * self.homes.len()) {
+            let homes = &self.homes[partition];
+            if let Some(w) = chosen[partition] {
+                homes.iter().for_each(|&home| duty.add(home, w, -1));
+            }
+            let load = |w: usize| {
+                homes.iter().map(|&home| self.held[w].len() as i32 + duty.get(home, w)).sum::<i32>()
+            };
+            let fitting = (0..self.workers.len()).filter(|&w| self.fits(partition, w, None));
+            chosen[partition] = fitting.min_by_key(|&w| (load(w), self.lot(partition, w)));
+            if let Some(w) = chosen[partition] {
+                homes.iter().for_each(|&home| duty.add(home, w, 1));
+            }
+        }
+        chosen
+    }
+
+    /// Orders each partition's workers: its homes, which take turns at being first, then its stand-in,
+    /// then the rest by lot.
     fn rankings(self) -> Rankings {
         let mut firsts = vec![0; self.workers.len()];
-        let mut unranked: Vec<_> = self.held.iter().map(Vec::len).collect();
-        let mut stands_in: HashMap<(usize, usize), usize> = HashMap::new();
+        let mut chances_left: Vec<_> = self.held.iter().map(Vec::len).collect();
         let mut order = Vec::new();
-        for (partition, homes) in self.homes.iter().enumerate() {
-            let mut ranking = homes.clone();
-            // Among those that were first least often, the one with the fewest chances left.
-            ranking.sort_by_key(|&w| (firsts[w], unranked[w], self.lot(partition, w)));
+        for (partition, stand_in) in self.stand_ins().into_iter().enumerate() {
+            let mut ranking = self.homes[partition].clone();
+            ranking.sort_by_key(|&w| (firsts[w], chances_left[w], self.lot(partition, w)));
             ranking.first().inspect(|&&first| firsts[first] += 1);
-            homes.iter().for_each(|&w| unranked[w] -= 1);
+            ranking.iter().for_each(|&w| chances_left[w] -= 1);
 
-            let mut rest: Vec<_> = (0..self.workers.len()).filter(|w| !homes.contains(w)).collect();
-            rest.sort_by_cached_key(|&w| {
-                let duty: usize = homes.iter().filter_map(|&home| stands_in.get(&(home, w))).sum();
-                (!self.fits(partition, w, None), duty, self.lot(partition, w))
-            });
-            if let Some(&spare) = rest.first() {
-                homes.iter().for_each(|&home| *stands_in.entry((home, spare)).or_default() += 1);
-            }
+            let mut rest: Vec<_> = (0..self.workers.len()).filter(|w| !ranking.contains(w)).collect();
+            rest.sort_by_cached_key(|&w| (Some(w) != stand_in, self.lot(partition, w)));
             ranking.extend(rest);
             order.push(ranking);
         }

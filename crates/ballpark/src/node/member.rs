@@ -195,6 +195,7 @@ impl MemberCommand {
             let running =
                 self.members.iter().zip(&all).filter(|(_, standing)| **standing == Standing::Running);
             let running: Vec<_> = running.map(|(member, _)| member.address()).collect();
+            let running = if running.len() > all.len() / 2 { running } else { Vec::new() };
             let answers = join_all(running.iter().map(|member| answers_with_quorum(&access, member))).await;
             if let Some(guide) = answers.iter().position(|&answers| answers) {
                 let rejoining =
@@ -209,9 +210,6 @@ impl MemberCommand {
                     }
                     Err(error) => tracing::warn!(%error, "could not rejoin yet"),
                 }
-            } else if next == Standing::Running {
-                tracing::info!("starting on this disk");
-                return Ok(None);
             }
             sleep(Duration::from_millis(50)).await;
         }

@@ -1,0 +1,220 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use arrow_schema::{DataType, Field, Schema};
+use async_trait::async_trait;
+use ballpark_error::{Error, Result};
+use ballpark_storage::{SegmentId, SegmentInfo};
+use futures::future::join_all;
+use tempfile::TempDir;
+
+use super::worker;
+use crate::log::embedded::Embedded;
+use crate::log::{Log, Tail};
+use crate::{Backend, Catalog, Change, Definition, HolderChange, Placed, Settings, Worker};
+
+/// Workers 0 and 1 share a host. Workers 2 and 3 have their own.
+async fn cluster() -> (TempDir, Catalog) {
+    let dir = TempDir::new().unwrap();
+    let catalog = open(&dir).await.unwrap();
+    catalog.commit(Change::Join(vec![worker(0, 0), worker(1, 0), worker(2, 2), worker(3, 3)])).await.unwrap();
+    (dir, catalog)
+}
+
+async fn open(dir: &TempDir) -> Result<Catalog> {
+    Catalog::open(&Backend::Embedded(dir.path().join("log")), Settings { partitions: 32, copies: 3 }).await
+}
+
+fn table(data_type: DataType) -> Definition {
+    let schema = Arc::new(Schema::new(vec![Field::new("k", data_type, true)]));
+    Definition { name: "t".into(), schema, shard_key: Some(0), time_column: None }
+}
+
+fn segment(rows: u64, workers: &[usize]) -> Placed {
+    let info = SegmentInfo { id: SegmentId::random(), partition: None, rows, bytes: 1, columns: Vec::new() };
+    Placed { info, copies: workers.iter().map(|&number| worker(number, 0).holder()).collect() }
+}
+
+fn load(catalog: &Catalog, id: Option<&str>, segment: &Placed) -> Change {
+    let now = catalog.known();
+    Change::Load {
+        table: table(DataType::Int64),
+        table_id: now.tables.get("t").map(|table| table.id),
+        load_id: id.map(String::from),
+        begun: now.version,
+        segments: vec![segment.clone()],
+    }
+}
+
+fn replace(catalog: &Catalog, old: &Placed, new: &Placed) -> Change {
+    let now = catalog.known();
+    let (table_id, begun) = (now.tables["t"].id, now.version);
+    Change::Replace { table_id, begun, removed: vec![old.info.id], added: vec![new.clone()] }
+}
+
+async fn refusal(catalog: &Catalog, change: Change) -> String {
+    catalog.commit(change).await.unwrap_err().code
+}
+
+async fn rows(catalog: &Catalog) -> u64 {
+    catalog.latest().await.unwrap().tables["t"].rows()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_coordinators_commit_each_load_once() {
+    let (dir, first) = cluster().await;
+    let catalogs = [first, open(&dir).await.unwrap(), open(&dir).await.unwrap()];
+    let attempts = (0..300).map(async |n: usize| {
+        let catalog = &catalogs[n % 3];
+        catalog.commit(load(catalog, Some(&format!("load-{}", n / 3)), &segment(1, &[0, 2]))).await
+    });
+    let refusals: Vec<_> = join_all(attempts).await.into_iter().filter_map(Result::err).collect();
+    assert_eq!(refusals.iter().map(|error| error.code.as_str()).collect::<Vec<_>>(), ["repeated_load"; 200]);
+    for catalog in &catalogs {
+        assert_eq!(rows(catalog).await, 100);
+        assert_eq!(catalog.secret(), catalogs[0].secret());
+    }
+}
+
+/// Loses, in turn, a request and a reply.
+struct Lossy(Embedded, AtomicUsize);
+
+#[async_trait]
+impl Log for Lossy {
+    async fn read(&self, after: u64) -> Result<Tail> {
+        self.0.read(after).await
+    }
+
+    async fn append(&self, version: u64, record: &[u8]) -> Result<()> {
+        if self.1.fetch_add(1, Ordering::Relaxed) % 2 == 1 {
+            self.0.append(version, record).await?;
+        }
+        Err(Error::transient("catalog_unavailable", "lost"))
+    }
+
+    async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()> {
+        self.0.checkpoint(version, record).await
+    }
+}
+
+#[tokio::test]
+async fn a_commit_that_hears_no_reply_finds_out_and_counts_once() {
+    let (dir, catalog) = cluster().await;
+    let lossy = Catalog::over(Box::new(Lossy(Embedded::open(&dir.path().join("log")).unwrap(), 0.into())));
+    for _ in 0..3 {
+        lossy.commit(load(&catalog, None, &segment(5, &[0, 2]))).await.unwrap();
+    }
+    assert_eq!(rows(&catalog).await, 15);
+}
+
+#[tokio::test]
+async fn a_load_needs_two_hosts_with_the_disks_that_it_wrote_to() {
+    let (_dir, catalog) = cluster().await;
+    assert_eq!(refusal(&catalog, load(&catalog, None, &segment(1, &[0, 1]))).await, "too_few_copies");
+    assert!(catalog.known().tables.is_empty(), "a refused load makes no table");
+    catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap();
+
+    let under_way = load(&catalog, None, &segment(1, &[0, 2]));
+    let wiped =
+        catalog.commit(Change::Join(vec![Worker { disk: "new".into(), ..worker(2, 2) }])).await.unwrap();
+    assert_eq!(wiped.tables["t"].segments[0].holders, ["worker-0"]);
+    assert_eq!(refusal(&catalog, under_way).await, "too_few_copies");
+    let three = catalog.commit(load(&catalog, None, &segment(1, &[0, 2, 3]))).await.unwrap();
+    assert_eq!(three.tables["t"].segments[1].holders, ["worker-0", "worker-3"]);
+}
+
+#[tokio::test]
+async fn a_load_does_not_land_in_another_table_of_the_same_name() {
+    let (_dir, catalog) = cluster().await;
+    let creating = load(&catalog, None, &segment(1, &[0, 2]));
+    catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap();
+    let appending = load(&catalog, None, &segment(1, &[0, 2]));
+    for (data_type, stale) in [(DataType::Int64, appending), (DataType::Float64, creating)] {
+        catalog.commit(Change::DropTable { name: "t".into() }).await.unwrap();
+        catalog.commit(Change::CreateTable(table(data_type))).await.unwrap();
+        assert_eq!(refusal(&catalog, stale).await, "table_changed");
+    }
+}
+
+#[tokio::test]
+async fn a_coordinator_that_slept_can_neither_replace_twice_nor_commit_swept_files() {
+    let (dir, leader) = cluster().await;
+    let (old, new) = (segment(7, &[0, 2]), segment(7, &[0, 3]));
+    leader.commit(load(&leader, None, &old)).await.unwrap();
+    let sleeper = open(&dir).await.unwrap();
+    let late_replace = replace(&sleeper, &old, &segment(7, &[2, 3]));
+    let late_load = load(&sleeper, None, &segment(1, &[2, 3]));
+
+    assert_eq!(refusal(&leader, replace(&leader, &old, &segment(6, &[0, 3]))).await, "internal");
+    let replaced = leader.commit(replace(&leader, &old, &new)).await.unwrap();
+    assert_eq!(refusal(&sleeper, late_replace).await, "conflict");
+    leader.commit(Change::Sweep { horizon: replaced.version + 1 }).await.unwrap();
+    assert_eq!(refusal(&sleeper, late_load).await, "swept");
+    sleeper.commit(load(&sleeper, None, &segment(1, &[2, 3]))).await.unwrap();
+    assert_eq!(rows(&leader).await, 8);
+}
+
+#[tokio::test]
+async fn a_worker_leaves_only_once_its_copies_have_moved() {
+    let (_dir, catalog) = cluster().await;
+    let stored = segment(1, &[0, 2]);
+    catalog.commit(load(&catalog, None, &stored)).await.unwrap();
+    catalog.commit(Change::Retire { worker: "worker-2".into() }).await.unwrap();
+    assert_eq!(refusal(&catalog, Change::Retire { worker: "worker-3".into() }).await, "too_few_hosts");
+    assert_eq!(refusal(&catalog, Change::Remove { worker: "worker-2".into() }).await, "conflict");
+
+    let move_to = |number| {
+        let (gained, lost) = (vec![worker(number, 0).holder()], vec!["worker-2".into()]);
+        Change::Holders { begun: 0, changes: vec![HolderChange { segment: stored.info.id, gained, lost }] }
+    };
+    assert_eq!(refusal(&catalog, move_to(1)).await, "conflict");
+    catalog.commit(move_to(3)).await.unwrap();
+    let after = catalog.commit(Change::Remove { worker: "worker-2".into() }).await.unwrap();
+    assert_eq!(after.tables["t"].segments[0].holders, ["worker-0", "worker-3"]);
+    assert_eq!(after.homes(0).len(), 2);
+}
+
+#[tokio::test]
+async fn old_snapshots_and_their_files_last_until_the_checkpoint_and_load_ids_beyond() {
+    let (dir, catalog) = cluster().await;
+    let (behind, start) = (open(&dir).await.unwrap(), catalog.known().version);
+    let (old, new) = (segment(1, &[0, 2]), segment(1, &[0, 2]));
+    catalog.commit(load(&catalog, Some("first"), &old)).await.unwrap();
+    for _ in 1..600 {
+        catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap();
+    }
+    catalog.commit(replace(&catalog, &old, &new)).await.unwrap();
+
+    catalog.forget_older_than(Duration::from_secs(3600)).await.unwrap();
+    let fresh = open(&dir).await.unwrap();
+    for loads in 1..=600 {
+        assert_eq!(fresh.at(start + loads).await.unwrap().tables["t"].rows(), loads);
+    }
+    assert!(fresh.referenced().contains(&old.info.id));
+
+    catalog.forget_older_than(Duration::ZERO).await.unwrap();
+    for reader in [&catalog, &behind, &fresh, &open(&dir).await.unwrap()] {
+        assert_eq!(rows(reader).await, 600);
+        assert_eq!(reader.at(start + 600).await.unwrap_err().code, "snapshot_gone");
+        assert!(!reader.referenced().contains(&old.info.id) && reader.referenced().contains(&new.info.id));
+        assert_eq!(refusal(reader, load(reader, Some("first"), &old)).await, "repeated_load");
+        assert_eq!(
+            (reader.cluster(), reader.known().homes(5)),
+            (catalog.cluster(), catalog.known().homes(5))
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_record_or_one_from_another_release_is_a_clear_error() {
+    for (byte, code) in [(0, "format_mismatch"), (20, "corrupt_catalog")] {
+        let (dir, catalog) = cluster().await;
+        let log = Embedded::open(&dir.path().join("log")).unwrap();
+        let mut record = log.read(0).await.unwrap().entries.remove(0).1;
+        record[byte] ^= 0x40;
+        log.append(catalog.known().version + 1, &record).await.unwrap();
+        assert_eq!(catalog.latest().await.unwrap_err().code, code);
+        assert_eq!(open(&dir).await.err().unwrap().code, code);
+    }
+}

@@ -1,0 +1,17 @@
+//! Tests on the embedded backend. Those on etcd need real members, and are among the binary's tests.
+
+mod commits;
+mod placement;
+
+use crate::Worker;
+
+fn worker(number: usize, host: usize) -> Worker {
+    Worker {
+        name: format!("worker-{number}"),
+        host: format!("host-{host}"),
+        address: format!("127.0.0.1:{}", 10_000 + number),
+        disk: format!("disk-{number}"),
+        joined: 0,
+        retiring: false,
+    }
+}
