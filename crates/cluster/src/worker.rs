@@ -45,7 +45,7 @@ impl WorkerNode {
         let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
             store: Store::open(&dir)?,
-            tasks: task::Tasks::new(&peers, threads),
+            tasks: task::Tasks::new(&peers, threads, &dir),
             peers,
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use ballpark_execute::Counts;
+use ballpark_execute::{Counts, Routing};
 use ballpark_plan::{ExactPlan, OnlinePlan};
 
 use super::run::Ending;
-use crate::task::Effort;
+use crate::task::{Effort, Traffic};
 
 #[derive(Default)]
 pub(super) struct Analysis {
     details: Vec<String>,
+    shuffle: Vec<String>,
     rounds: u32,
     effort: Effort,
     /// When, and after how many rows.
@@ -31,6 +32,20 @@ impl Analysis {
         self.details.push(format!("gathering {alias}: {}", describe(effort)));
     }
 
+    /// Replaces what was said after the round before.
+    pub fn shuffled(&mut self, routing: &Routing, traffic: Traffic, (most, mean): (u64, u64)) {
+        let (ranges, hot, spilled) = (routing.ranges(), routing.hot_keys(), traffic.spilled_bytes);
+        self.shuffle = vec![
+            format!("shuffle: {ranges} key ranges, {hot} hot keys split, {spilled} bytes spilled"),
+            format!("owners: the busiest received {most} bytes, the mean is {mean}"),
+        ];
+        let [asked, passed] = traffic.sifted;
+        if asked > 0 {
+            let rate = 100.0 * passed as f64 / asked as f64;
+            self.shuffle.push(format!("key summaries: {passed} of {asked} rows passed ({rate:.2}%)"));
+        }
+    }
+
     pub fn round(&mut self, effort: Effort) {
         self.rounds += 1;
         self.effort += effort;
@@ -45,6 +60,7 @@ impl Analysis {
 
     pub fn inputs(&mut self, plan: &OnlinePlan, read: &[u64], counts: &[Counts]) {
         self.details.push(format!("{} rounds: {}", self.rounds, describe(self.effort)));
+        self.details.append(&mut self.shuffle);
         for (index, input) in plan.recipe.inputs.iter().enumerate() {
             let segments = plan.segments[index].len();
             let mut line = format!("{}: {} rows read from {segments} segments", input.alias, read[index]);
@@ -67,6 +83,6 @@ impl Analysis {
     }
 }
 
-fn describe(Effort { tasks, cpu, bytes_moved }: Effort) -> String {
+fn describe(Effort { tasks, cpu, bytes_moved, .. }: Effort) -> String {
     format!("{tasks} tasks, {cpu:.1?} of workers' CPU, {bytes_moved} bytes moved")
 }

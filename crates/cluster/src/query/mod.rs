@@ -11,6 +11,7 @@ mod pacing;
 mod publisher;
 mod registry;
 mod resume;
+mod ripple;
 mod run;
 mod statement;
 mod update;

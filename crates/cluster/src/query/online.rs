@@ -10,11 +10,12 @@ use std::time::Duration;
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
 use ballpark_execute::Totals;
-use ballpark_plan::{Answer, OnlinePlan, Source};
+use ballpark_plan::{Answer, OnlinePlan, Source, Step};
 use uuid::Uuid;
 
 use super::analysis::Analysis;
 use super::pacing::Pacing;
+use super::ripple::Ripple;
 use super::run::{Ending, Run};
 use crate::pool::Priority;
 use crate::task::{Effort, Fanout, Harvest, Job, Layout, Progress, Stage, Supplies};
@@ -40,22 +41,24 @@ const LONGEST_TASK: Duration = Duration::from_millis(150);
 const GUESSED_COST: f64 = 10e-9;
 
 pub(super) struct Online<'a> {
-    run: &'a mut Run,
-    plan: &'a Arc<OnlinePlan>,
-    analysis: &'a mut Analysis,
+    pub run: &'a mut Run,
+    pub plan: &'a Arc<OnlinePlan>,
+    pub analysis: &'a mut Analysis,
     id: Uuid,
-    sampling: Sampling,
-    harvest: Harvest,
-    supplies: Arc<Supplies>,
+    pub sampling: Sampling,
+    pub harvest: Harvest,
+    pub supplies: Arc<Supplies>,
     /// For each input, the rows of its segments, and how many of those have been read.
-    rows: Vec<u64>,
+    pub rows: Vec<u64>,
     read: Vec<u64>,
     pairs_done: u32,
     /// Seconds for each row read, in the last round.
-    cost: f64,
+    pub cost: f64,
     /// Bytes of replies for each pair, in the last round.
     bulk: u64,
-    priority: Priority,
+    pub priority: Priority,
+    /// Taken out while it is at work.
+    ripple: Option<Ripple>,
 }
 
 impl<'a> Online<'a> {
@@ -76,6 +79,7 @@ impl<'a> Online<'a> {
             supplies: Arc::default(),
             read: vec![0; rows.len()],
             pairs_done: 0,
+            ripple: None,
             cost: GUESSED_COST,
             bulk: 0,
             priority: run.urgent,
@@ -99,6 +103,7 @@ impl<'a> Online<'a> {
             return self.finish().await;
         }
         self.gather().await?;
+        self.ripple = Ripple::begin(self).await?;
 
         let target = self.run.request.until.unwrap_or(USABLE);
         let pacing = Pacing::new(self.sampling, self.sampled_rows(), self.run.request.max_step);
@@ -160,6 +165,7 @@ impl<'a> Online<'a> {
                 let effort = self.stage(job, GUESSED_COST).await?;
                 self.supplies.add(index, Arc::new(self.harvest.take_pieces()));
                 self.read_whole(&lookup.rows.aligned_inputs());
+                self.run.publisher.count(0, effort.bytes_moved);
                 self.analysis.gathered(self.plan, index, effort);
             }
         }
@@ -168,19 +174,33 @@ impl<'a> Online<'a> {
 
     async fn round(&mut self, pairs: Range<u32>) -> Result<()> {
         let share = pairs.len() as f64 / f64::from(self.sampling.pairs());
-        let job = Job::Round { sampling: self.sampling, pairs: pairs.clone() };
-        let effort = self.stage(job, self.cost * share).await?;
+        let effort = match self.ripple.take() {
+            None => {
+                self.stage(Job::Round { sampling: self.sampling, pairs: pairs.clone() }, self.cost * share)
+                    .await?
+            }
+            Some(mut ripple) => {
+                let effort = ripple.round(self, pairs.clone()).await?;
+                self.ripple = Some(ripple);
+                effort
+            }
+        };
         self.cost = effort.cpu.as_secs_f64() / (share * self.sampled_rows() as f64);
         self.bulk = effort.bytes_moved / pairs.len() as u64;
         self.pairs_done = pairs.end;
 
         let counts = self.harvest.read(self.priority, |totals| Ok(totals.counts().to_vec())).await?;
-        for input in self.plan.recipe.rows.aligned_inputs() {
+        let recipe = &self.plan.recipe;
+        let (shuffled, whole): (Vec<_>, _) =
+            recipe.lookups.iter().partition(|of| of.source == Source::Shuffled);
+        let sampled = shuffled.into_iter().map(|lookup| &lookup.rows).chain([&recipe.rows]);
+        for input in sampled.flat_map(Step::aligned_inputs) {
             self.set_read(input, counts[input].covered);
         }
-        for lookup in &self.plan.recipe.lookups {
+        for lookup in whole {
             self.read_whole(&lookup.rows.aligned_inputs());
         }
+        self.run.publisher.count(0, effort.bytes_moved);
         self.analysis.round(effort);
         self.run.coordinator.queries.metrics.round();
         tracing::debug!(?pairs, of = self.sampling.pairs(), ?effort, "a round is whole");
@@ -188,21 +208,35 @@ impl<'a> Online<'a> {
     }
 
     /// Has every partition do its part of `job`, waiting for as long as that takes.
-    async fn stage(&mut self, job: Job, cost_per_row: f64) -> Result<Effort> {
-        let coordinator = self.run.coordinator.clone();
-        let mut known = coordinator.catalog.known();
-        let layout = Layout::new(self.plan, &job, &known);
-        let stage = Arc::new(Stage {
+    pub async fn stage(&mut self, job: Job, cost_per_row: f64) -> Result<Effort> {
+        let (harvest, before) = (self.harvest.clone(), self.harvest.effort());
+        self.fan_out(self.describe(job, cost_per_row), &harvest, |layout| layout).await?;
+        Ok(harvest.effort() - before)
+    }
+
+    pub fn describe(&self, job: Job, cost_per_row: f64) -> Arc<Stage> {
+        Arc::new(Stage {
             query_id: self.run.publisher.bookmark().query_id.clone(),
             run: self.id,
             recipe: Arc::new(self.plan.recipe.clone()),
             priority: self.priority,
             job,
             cost_per_row,
-        });
-        let before = self.harvest.effort();
+        })
+    }
+
+    /// Gets a stage done on the partitions that `choose` leaves in its layout.
+    pub async fn fan_out(
+        &mut self,
+        stage: Arc<Stage>,
+        harvest: &Harvest,
+        choose: impl Fn(Layout) -> Layout,
+    ) -> Result<()> {
+        let coordinator = self.run.coordinator.clone();
+        let mut known = coordinator.catalog.known();
+        let layout = choose(Layout::new(self.plan, &stage.job, &known));
         let mut fanout = Fanout::new(&coordinator.queries.dispatcher, &self.supplies, stage.clone(), layout);
-        while let Some(progress) = fanout.next(&self.harvest).await? {
+        while let Some(progress) = fanout.next(harvest).await? {
             match progress {
                 Progress::Harvested(partitions) => self.note_gathered(&stage.job, &partitions),
                 Progress::Unreachable(partitions) => {
@@ -210,15 +244,22 @@ impl<'a> Online<'a> {
                     let newest = coordinator.catalog.known();
                     if newest.version != known.version {
                         known = newest;
-                        fanout.relocate(Layout::new(self.plan, &stage.job, &known));
+                        fanout.relocate(choose(Layout::new(self.plan, &stage.job, &known)));
                     }
                     self.require_snapshot().await?;
                 }
             }
         }
-        let effort = self.harvest.effort() - before;
-        self.run.publisher.count(0, effort.bytes_moved);
-        Ok(effort)
+        Ok(())
+    }
+
+    /// Tells the client which of a job's partitions have no copy that answers.
+    pub fn report_unreachable(&mut self, job: &Job) {
+        let coordinator = &self.run.coordinator;
+        let layout = Layout::new(self.plan, job, &coordinator.catalog.known());
+        let is_out =
+            |&partition: &u32| layout.holders(partition, |at| !coordinator.peers.is_silent(at)).is_empty();
+        self.run.publisher.unreachable(layout.partitions().into_iter().filter(is_out).collect());
     }
 
     /// An outage is waited out, but files that have been removed will never come back.
@@ -233,7 +274,12 @@ impl<'a> Online<'a> {
         Ok(())
     }
 
-    async fn answer(&self, pairs: u32) -> Result<Answer> {
+    async fn answer(&mut self, pairs: u32) -> Result<Answer> {
+        if let Some(mut ripple) = self.ripple.take() {
+            let answer = ripple.answer(self).await;
+            self.ripple = Some(ripple);
+            return answer;
+        }
         let (plan, sampling) = (self.plan.clone(), self.sampling);
         let (confidence, max_rows) = (self.run.request.confidence, self.run.request.max_rows);
         let answer = move |totals: &Totals| totals.answer(&plan, sampling, pairs, confidence, max_rows);
@@ -254,14 +300,19 @@ impl<'a> Online<'a> {
     /// The most pairs that one round can read and still be short, with replies that fit in memory even if
     /// they all come at once.
     fn affordable(&self) -> u32 {
-        let pair = self.cost * self.sampled_rows() as f64 / f64::from(self.sampling.pairs());
-        let budget = (LONGEST_ROUND * self.threads() as u32).min(LONGEST_TASK * self.sampling.partitions);
         let room = self.run.coordinator.queries.dispatcher.memory.limit() / 4;
-        (budget.as_secs_f64() / pair).min(room as f64 / self.bulk as f64) as u32
+        self.affordable_of(self.sampled_rows(), self.sampling).min((room as f64 / self.bulk as f64) as u32)
+    }
+
+    /// The most pairs of an input of so many rows that one stage can read and still be short.
+    pub fn affordable_of(&self, rows: u64, sampling: Sampling) -> u32 {
+        let pair = self.cost * rows as f64 / f64::from(sampling.pairs());
+        let budget = (LONGEST_ROUND * self.threads() as u32).min(LONGEST_TASK * sampling.partitions);
+        (budget.as_secs_f64() / pair) as u32
     }
 
     /// Of the whole cluster. Under a merge tree, most workers are known only from the catalog.
-    fn threads(&self) -> usize {
+    pub fn threads(&self) -> usize {
         self.run.coordinator.queries.dispatcher.crew.usual_threads() * self.run.snapshot.workers.len().max(1)
     }
 

@@ -24,6 +24,15 @@ pub struct QueryRequest {
     pub resume: Option<String>,
     /// The largest share of an input to read between two updates.
     pub max_step: Option<f64>,
+    /// What to do without, in order to measure what it is worth. The answer is the same.
+    pub without: Vec<Technique>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Technique {
+    KeySummaries,
+    HotKeySplitting,
 }
 
 impl Default for QueryRequest {
@@ -36,6 +45,7 @@ impl Default for QueryRequest {
             max_rows: 1000,
             resume: None,
             max_step: None,
+            without: Vec::new(),
         }
     }
 }
@@ -43,6 +53,10 @@ impl Default for QueryRequest {
 impl QueryRequest {
     pub fn new(sql: impl Into<String>) -> Self {
         Self { sql: sql.into(), ..Self::default() }
+    }
+
+    pub(super) fn uses(&self, technique: Technique) -> bool {
+        !self.without.contains(&technique)
     }
 
     pub(super) fn check(&self) -> Result<()> {

@@ -16,10 +16,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use serde::Serialize;
 use tokio::time::Instant;
 
-use super::{Done, Harvest, Layout, Memory, Reply, Stage, Supply, Task};
+use super::{Done, Harvest, Layout, Memory, Reply, Stage, Supply, Task, size};
 use crate::pool::Pool;
 use crate::scatter::{Address, Crew, Event, Scatter, TASK_COST, Work};
 
@@ -176,7 +175,12 @@ impl Work for Assignment {
     }
 }
 
-async fn send(dispatcher: Dispatcher, supplies: Arc<Supplies>, worker: Address, task: Task) -> Result<Done> {
+pub(super) async fn send(
+    dispatcher: Dispatcher,
+    supplies: Arc<Supplies>,
+    worker: Address,
+    task: Task,
+) -> Result<Done> {
     let mut bytes_moved = 0;
     for _ in 0..=task.stage.recipe.lookups.len() {
         let asked = Instant::now();
@@ -208,8 +212,4 @@ async fn send(dispatcher: Dispatcher, supplies: Arc<Supplies>, worker: Address, 
         "overloaded",
         format!("the worker at {worker} has no room for this query's lookups"),
     ))
-}
-
-fn size(message: &impl Serialize) -> u64 {
-    postcard::experimental::serialized_size(message).unwrap_or(0) as u64
 }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ballpark_error::{Error, Result};
-use ballpark_execute::Totals;
+use ballpark_execute::{Survey, Totals};
 use ballpark_plan::Recipe;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Dispatcher, Done, Effort, Job, Output};
+use super::{Dispatcher, Done, Effort, Job, Output, Receipt};
 use crate::pool::{Pool, Priority};
 
 /// Every worker gets a copy of a gathered lookup, and indexes it.
@@ -63,6 +63,7 @@ impl Drop for Reservation {
 }
 
 /// The sum of the replies accepted so far. It means something only when a stage is whole.
+#[derive(Clone)]
 pub struct Harvest {
     pool: Arc<Pool>,
     crop: Arc<Mutex<Crop>>,
@@ -72,6 +73,8 @@ struct Crop {
     totals: Totals,
     pieces: Vec<Bytes>,
     gathered_bytes: usize,
+    survey: Survey,
+    receipts: Vec<Receipt>,
     effort: Effort,
     reservation: Reservation,
 }
@@ -82,6 +85,8 @@ impl Harvest {
             totals: Totals::new(recipe)?,
             pieces: Vec::new(),
             gathered_bytes: 0,
+            survey: Survey::default(),
+            receipts: Vec::new(),
             effort: Effort::default(),
             reservation: Reservation { memory: dispatcher.memory.clone(), bytes: 0 },
         };
@@ -102,6 +107,14 @@ impl Harvest {
         std::mem::take(&mut self.crop.lock().pieces)
     }
 
+    pub fn take_survey(&self) -> Survey {
+        std::mem::take(&mut self.crop.lock().survey)
+    }
+
+    pub fn take_receipts(&self) -> Vec<Receipt> {
+        std::mem::take(&mut self.crop.lock().receipts)
+    }
+
     /// Computes something from the totals, on the pool.
     pub async fn read<T: Send + 'static>(
         &self,
@@ -118,7 +131,11 @@ impl Harvest {
         let crop = Arc::into_inner(crop).ok_or_else(|| Error::bug("a merge is still running"))?.into_inner();
         match job {
             Job::Gather { .. } => Ok(Output::Pieces(crop.pieces)),
-            Job::Round { .. } => pool.run(priority, || crop.totals.into_partial().map(Output::Totals)).await,
+            Job::Survey { .. } => Ok(Output::Survey(crop.survey)),
+            Job::Send(_) => Ok(Output::Sent(crop.receipts, vec![crop.totals.counts().to_vec()])),
+            Job::Round { .. } | Job::Meet(_) => {
+                pool.run(priority, || crop.totals.into_partial().map(Output::Totals)).await
+            }
         }
     }
 }
@@ -128,6 +145,12 @@ impl Crop {
         self.effort += done.effort;
         match done.output {
             Output::Totals(partial) => self.totals.merge(partial)?,
+            Output::Survey(survey) => self.survey.merge(survey),
+            Output::Sent(receipts, counts) => {
+                self.receipts.extend(receipts);
+                counts.iter().for_each(|counts| self.totals.count(counts));
+            }
+            Output::Missing(_) => {}
             Output::Pieces(pieces) => {
                 self.gathered_bytes += pieces.iter().map(Bytes::len).sum::<usize>();
                 self.pieces.extend(pieces);

@@ -27,14 +27,14 @@ pub struct Layout {
     shares: BTreeMap<u32, Arc<Share>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Read {
     pub input: usize,
     pub segment: Located,
 }
 
 /// One partition's part of a stage.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Share {
     reads: Vec<Read>,
     rows: u64,
@@ -57,7 +57,7 @@ impl Share {
 impl Layout {
     pub fn new(plan: &OnlinePlan, job: &Job, newest: &Snapshot) -> Self {
         let mut common = Vec::new();
-        for lookup in &plan.recipe.lookups[job.lookups(&plan.recipe)] {
+        for lookup in job.lookups(&plan.recipe).map(|lookup| &plan.recipe.lookups[lookup]) {
             if lookup.source == Source::Cached {
                 for input in lookup.rows.aligned_inputs() {
                     common.extend(locate(plan, input, newest).map(|(_, read)| read));
@@ -86,6 +86,17 @@ impl Layout {
     pub fn narrowed(&self, partitions: impl IntoIterator<Item = u32>) -> Self {
         let share = |partition| (partition, self.shares[&partition].clone());
         Self { common: self.common.clone(), shares: partitions.into_iter().map(share).collect() }
+    }
+
+    /// Only these partitions, each with a worker that failed at it and is now the last to be turned to.
+    pub fn again(&self, failures: &[(u32, Address)]) -> Self {
+        let mut layout = self.narrowed(failures.iter().map(|&(partition, _)| partition));
+        for (partition, failed) in failures {
+            let share = layout.shares.get_mut(partition).map(Arc::make_mut);
+            let holders = share.into_iter().flat_map(|share| &mut share.holders);
+            holders.filter(|(holder, _)| holder == failed).for_each(|(_, held)| *held /= 2);
+        }
+        layout
     }
 
     pub fn partitions(&self) -> Vec<u32> {

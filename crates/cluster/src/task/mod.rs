@@ -1,14 +1,18 @@
 //! What a coordinator asks of workers for a query, and what they answer.
 //!
-//! A *stage* is one pass over all partitions: a round, or the gathering of a lookup. A *task* is a stage
+//! A *stage* is one pass over all partitions: a round, the gathering of a lookup, or the sending of
+//! one side of a shuffled join. A *task* is a stage
 //! narrowed to some partitions. It says everything that is needed to do it, so any worker can, and a worker
 //! that has forgotten the query loses only time. The one thing left out is the rows of gathered lookups,
 //! which may be large: a worker that lacks them says so, and is supplied once.
 
+mod exchange;
 mod fanout;
 mod harvest;
 mod layout;
 mod lookups;
+mod meeting;
+mod shelf;
 mod worker;
 
 use std::ops::Range;
@@ -16,16 +20,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_estimate::Sampling;
-use ballpark_execute::Partial;
-use ballpark_plan::Recipe;
+use ballpark_execute::{Counts, Partial, Survey};
+use ballpark_plan::{Recipe, Side, Source};
 use ballpark_transport::Request;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+pub use self::exchange::{Meeting, Receipt, Sending, Traffic};
 pub use self::fanout::{Dispatcher, Fanout, Progress, Supplies};
 pub use self::harvest::{Harvest, Memory};
 pub use self::layout::Layout;
+pub use self::meeting::{Meetings, Met, Owners};
 pub use self::worker::{Tasks, routes};
 use crate::pool::Priority;
 
@@ -43,24 +49,40 @@ pub struct Stage {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
-    Gather { lookup: usize, partitions: u32 },
-    Round { sampling: Sampling, pairs: Range<u32> },
+    Gather {
+        lookup: usize,
+        partitions: u32,
+    },
+    Round {
+        sampling: Sampling,
+        pairs: Range<u32>,
+    },
+    /// Look for hot keys in the first pair of one side of a shuffled join.
+    Survey {
+        side: Side,
+        sampling: Sampling,
+    },
+    Send(Sending),
+    /// The one job that reads no partition.
+    Meet(Meeting),
 }
 
 impl Job {
     /// The lookups that must be at hand.
-    fn lookups(&self, recipe: &Recipe) -> Range<usize> {
-        match self {
-            Self::Gather { lookup, .. } => 0..*lookup,
-            Self::Round { .. } => 0..recipe.lookups.len(),
-        }
+    fn lookups<'a>(&self, recipe: &'a Recipe) -> impl Iterator<Item = usize> + use<'a> {
+        let end = if let Self::Gather { lookup, .. } = self { *lookup } else { recipe.lookups.len() };
+        (0..end).filter(|&lookup| recipe.lookups[lookup].source != Source::Shuffled)
     }
 
     /// The inputs that are read partition by partition, the driver first.
     pub fn inputs(&self, recipe: &Recipe) -> Vec<usize> {
         match self {
             Self::Gather { lookup, .. } => recipe.lookups[*lookup].rows.aligned_inputs(),
-            Self::Round { .. } => recipe.rows.aligned_inputs(),
+            Self::Survey { side: Side::Right, .. } | Self::Send(Sending { side: Side::Right, .. }) => {
+                recipe.shuffled().map_or_else(Vec::new, |(_, right)| right.rows.aligned_inputs())
+            }
+            Self::Round { .. } | Self::Survey { .. } | Self::Send(_) => recipe.rows.aligned_inputs(),
+            Self::Meet(_) => Vec::new(),
         }
     }
 }
@@ -98,6 +120,10 @@ struct Done {
 enum Output {
     Totals(Partial),
     Pieces(Vec<Bytes>),
+    Survey(Survey),
+    Sent(Vec<Receipt>, Vec<Vec<Counts>>),
+    /// The receipts whose parcels an owner could not get.
+    Missing(Vec<usize>),
 }
 
 /// What some accepted tasks cost.
@@ -106,6 +132,8 @@ pub struct Effort {
     pub tasks: u64,
     pub cpu: Duration,
     pub bytes_moved: u64,
+    /// Of a shuffled join. It only ever adds up: a difference of efforts keeps the later one's.
+    pub traffic: Traffic,
 }
 
 impl std::ops::AddAssign for Effort {
@@ -113,6 +141,7 @@ impl std::ops::AddAssign for Effort {
         self.tasks += other.tasks;
         self.cpu += other.cpu;
         self.bytes_moved += other.bytes_moved;
+        self.traffic += other.traffic;
     }
 }
 
@@ -124,6 +153,7 @@ impl std::ops::Sub for Effort {
             tasks: self.tasks - earlier.tasks,
             cpu: self.cpu - earlier.cpu,
             bytes_moved: self.bytes_moved - earlier.bytes_moved,
+            traffic: self.traffic,
         }
     }
 }
@@ -139,4 +169,8 @@ struct Supply {
 impl Request for Supply {
     const METHOD: &'static str = "supply";
     type Reply = ();
+}
+
+fn size(message: &impl Serialize) -> u64 {
+    postcard::experimental::serialized_size(message).unwrap_or(0) as u64
 }

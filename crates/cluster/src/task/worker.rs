@@ -1,10 +1,12 @@
 //! A worker's side of a task: find the segments, have the lookups ready, and compute; or delegate and merge.
 
+use std::ops::Range;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
-use ballpark_execute::{Part, Program, Segments, Stop};
+use ballpark_execute::{Border, Part, Program, Segments};
 use ballpark_plan::Source;
 use ballpark_transport::{Lease, Peers, Router};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,11 +16,14 @@ use nix::time::ClockId;
 use tracing::Instrument;
 use uuid::Uuid;
 
+use super::exchange::{self, Collector, Exchange};
 use super::lookups::Indexes;
+use super::shelf::Room;
 use super::{
-    Dispatcher, Done, Effort, Fanout, Harvest, Job, Output, Progress, Reply, Supplies, Supply, Task,
+    Dispatcher, Done, Effort, Fanout, Harvest, Job, Output, Progress, Reply, Supplies, Supply, Task, Traffic,
 };
 use crate::WorkerNode;
+use crate::copies::with;
 
 /// Nobody tells a worker that a query has ended. It forgets one that has sent no task for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(15);
@@ -28,17 +33,19 @@ const FETCHES_AT_ONCE: usize = 8;
 pub struct Tasks {
     pub dispatcher: Dispatcher,
     pub(super) indexes: Indexes,
+    pub(super) room: Arc<Room>,
     runs: Cache<Uuid, Arc<Run>>,
 }
 
 #[derive(Default)]
-struct Run {
-    program: OnceLock<Arc<Program>>,
+pub(super) struct Run {
+    pub program: OnceLock<Arc<Program>>,
+    pub exchange: Arc<Exchange>,
     supplies: Arc<Supplies>,
 }
 
 impl Tasks {
-    pub fn new(peers: &Peers, threads: usize) -> Self {
+    pub fn new(peers: &Peers, threads: usize, dir: &Path) -> Self {
         let dispatcher = Dispatcher::new(peers, threads);
         let room = (dispatcher.memory.limit() >> 10) as u64;
         // In KiB. An index takes about twice what its pieces do.
@@ -49,7 +56,12 @@ impl Tasks {
             .max_capacity(room)
             .weigher(move |id, run| weigh(id, run) as u32)
             .time_to_idle(FORGET_AFTER);
-        Self { indexes: Indexes::new(dispatcher.memory.limit()), runs: runs.build(), dispatcher }
+        Self {
+            room: Room::new(dispatcher.memory.limit() / 4, dir),
+            indexes: Indexes::new(dispatcher.memory.limit()),
+            runs: runs.build(),
+            dispatcher,
+        }
     }
 
     /// Frees what ended queries held, even if no other query comes. Runs for as long as the worker does.
@@ -60,7 +72,7 @@ impl Tasks {
         }
     }
 
-    fn run(&self, id: Uuid) -> Arc<Run> {
+    pub(super) fn run(&self, id: Uuid) -> Arc<Run> {
         self.runs.get_with(id, Arc::default)
     }
 }
@@ -72,6 +84,7 @@ pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
             let span = tracing::info_span!("task", query_id = task.stage.query_id);
             answer(for_tasks.clone(), task, lease).instrument(span)
         })
+        .call(with(node, exchange::supply))
         .call(move |supply: Supply| {
             let run = for_supplies.tasks.run(supply.run);
             run.supplies.add(supply.lookup, supply.pieces);
@@ -111,13 +124,41 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
         node.tasks.prepare(stage.run, &program, lookup, &segments, run.supplies.get(lookup), &lease).await?;
     }
 
-    let (job, partitions) = (stage.job.clone(), layout.partitions());
+    let exchange = run.exchange.clone();
+    let (mut effort, mut border) = (Effort::default(), Ok(Border::default()));
+    if let Job::Meet(meeting) = &stage.job {
+        let collector =
+            Collector { node, exchange: &exchange, program: &program, stage, meeting, effort: effort.into() };
+        border = collector.border().await?;
+        effort = collector.effort.into_inner();
+    }
+
+    let (worker, job, which) = (node.clone(), stage.job.clone(), layout.partitions());
     let pool = &node.tasks.dispatcher.pool;
     let threads = pool.threads();
     let work = move || {
-        let began = thread_time()?;
-        let output = perform(&program, job, &partitions, &segments, &|| lease.check())?;
-        let effort = Effort { tasks: 1, cpu: thread_time()? - began, bytes_moved: 0 };
+        let (began, stop) = (thread_time()?, &|| lease.check());
+        let parts = |pairs: Range<u32>| -> Vec<_> {
+            which.iter().map(|&partition| Part { partition, pairs: pairs.clone() }).collect()
+        };
+        let mut traffic = Traffic::default();
+        let output = match (job, border) {
+            (Job::Gather { lookup, partitions }, _) => {
+                Output::Pieces(vec![program.gather(lookup, partitions, &which, &segments, stop)?])
+            }
+            (Job::Round { sampling, pairs }, _) => {
+                Output::Totals(program.run(sampling, &parts(pairs), &segments, stop)?)
+            }
+            (Job::Survey { side, sampling }, _) => {
+                Output::Survey(program.survey(side, sampling, &parts(0..1), &segments, stop)?)
+            }
+            (Job::Send(sending), _) => {
+                exchange.send(&worker, &program, sending, (&which, &segments), &mut traffic, stop)?
+            }
+            (Job::Meet(_), Ok(border)) => Output::Totals(program.meet(&border, stop)?),
+            (Job::Meet(_), Err(missing)) => Output::Missing(missing),
+        };
+        effort += Effort { tasks: 1, cpu: thread_time()? - began, bytes_moved: 0, traffic };
         Ok(Done { output, missing: Vec::new(), effort, threads })
     };
     pool.run(stage.priority, work).await
@@ -131,19 +172,6 @@ async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {
         segments[read.input].push(segment);
     }
     Ok(segments)
-}
-
-fn perform(program: &Program, job: Job, which: &[u32], segments: &Segments, stop: Stop) -> Result<Output> {
-    match job {
-        Job::Gather { lookup, partitions } => {
-            Ok(Output::Pieces(vec![program.gather(lookup, partitions, which, segments, stop)?]))
-        }
-        Job::Round { sampling, pairs } => {
-            let parts: Vec<_> =
-                which.iter().map(|&partition| Part { partition, pairs: pairs.clone() }).collect();
-            program.run(sampling, &parts, segments, stop).map(Output::Totals)
-        }
-    }
 }
 
 /// Time on the processor. Wall time would make tasks shrink on a crowded host, and crowd it more.

@@ -115,7 +115,7 @@ impl Program {
         let mut totals = Totals::new(self.recipe())?;
         let all_right = [&old_right[..], new_right].concat();
         for (left, right) in [(new_left, &all_right), (old_left, new_right)] {
-            if left.is_empty() || right.is_empty() {
+            if left.is_empty() || (right.is_empty() && !shuffle.keeps_unmatched()) {
                 continue;
             }
             // Each side's margins take a pass, in which the other side only needs to say if it was sampled.
