@@ -23,6 +23,7 @@ use rayon::prelude::*;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EVENTS: u64 = 400_000_000;
+const BATCH_ROWS: u64 = 1 << 16;
 const PARTITIONS: u32 = 64;
 const PARTITIONS_READ: u32 = 4;
 
@@ -158,7 +159,8 @@ fn generate() -> Vec<Vec<RecordBatch>> {
         };
         (0..PARTITIONS_READ).map(of_partition).collect()
     };
-    let ranges: Vec<_> = DataSet::batch_ranges(0..EVENTS).collect();
+    let ranges: Vec<_> =
+        (0..EVENTS).step_by(BATCH_ROWS as usize).map(|at| at..EVENTS.min(at + BATCH_ROWS)).collect();
     let batches: Vec<_> = ranges.into_par_iter().map(split).collect();
     (0..PARTITIONS_READ as usize)
         .map(|partition| batches.iter().map(|of| of[partition].clone()).collect())
