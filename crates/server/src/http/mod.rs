@@ -1,5 +1,6 @@
 //! The HTTP routes, which docs/http.md describes. Whatever refuses a request, the reply is the same JSON.
 
+mod console;
 mod load;
 mod render;
 
@@ -45,6 +46,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
             Refusal(Error::user("bad_method", "this path takes another method"))
         })
         .with_state(gateway.clone())
+        .merge(console::routes())
 }
 
 async fn query(

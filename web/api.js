@@ -1,0 +1,68 @@
+// The coordinator's HTTP interface. The token lasts as long as the tab.
+
+/** A live coordinator writes at least once a second. */
+const SILENCE_MS = 1500;
+const OUTAGE_MS = 60_000;
+
+export class Refusal extends Error {
+  constructor({ code, message, transient }) {
+    super(message);
+    Object.assign(this, { code, transient });
+  }
+}
+
+export const isFinal = (update) => !['running', 'waiting'].includes(update.state);
+export const setToken = (token) => sessionStorage.setItem('token', token);
+export const hasToken = () => Boolean(sessionStorage.getItem('token'));
+
+async function request(method, path, options) {
+  const headers = { authorization: `Bearer ${sessionStorage.getItem('token')}` };
+  const reply = await fetch(`v1/${path}`, { method, headers, ...options });
+  if (!reply.ok) throw new Refusal((await reply.json()).error);
+  return reply;
+}
+
+export const status = async () => (await request('GET', 'status')).json();
+export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}`);
+
+/** A query's updates, resumed if the connection breaks or falls silent. Aborting `signal` cancels it. */
+export async function* updates(query, signal) {
+  let [resume, heardAt, patience] = [undefined, undefined, SILENCE_MS];
+  for (;;) {
+    try {
+      for await (const update of attempt({ ...query, resume }, signal, patience)) {
+        if (update.error) throw new Refusal(update.error);
+        [resume, heardAt, patience] = [update.resume, Date.now(), SILENCE_MS];
+        yield update;
+        if (isFinal(update)) return;
+      }
+      throw new Error('The coordinator closed the connection.');
+    } catch (error) {
+      const hopeless = !heardAt || Date.now() - heardAt > OUTAGE_MS || error.transient === false;
+      if (hopeless || signal.aborted) throw error;
+      patience *= 1.5;
+      await new Promise((wake) => setTimeout(wake, 250));
+    }
+  }
+}
+
+/** Each update stands alone, so of those that arrive together only the last is parsed. */
+async function* attempt(query, signal, patience) {
+  const silence = new AbortController();
+  const options = { body: JSON.stringify(query), signal: AbortSignal.any([signal, silence.signal]) };
+  const listen = async (reading) => {
+    const timer = setTimeout(() => silence.abort(new Error('The coordinator does not answer.')), patience);
+    return reading.finally(() => clearTimeout(timer));
+  };
+  const asking = request('POST', 'query', options);
+  const reader = (await (query.resume ? listen(asking) : asking)).body.pipeThrough(new TextDecoderStream()).getReader();
+  let partial = '';
+  for (;;) {
+    const { value, done } = await listen(reader.read());
+    if (done) return;
+    const lines = value.split('\n');
+    lines[0] = partial + lines[0];
+    partial = lines.pop();
+    if (lines.length) yield JSON.parse(lines.at(-1));
+  }
+}

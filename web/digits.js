@@ -1,0 +1,39 @@
+// Numbers with no more digits than their bounds support, by the rule in docs/intervals.md.
+
+export const isEstimate = (cell) => cell !== null && typeof cell === 'object';
+export const isBounded = (cell) => isEstimate(cell) && cell.low !== null && cell.high !== null;
+export const isNumeric = (column) => /INT|DOUBLE|FLOAT|REAL|DECIMAL/.test(column.type);
+
+/** The power of ten of the last of so many significant digits. */
+const place = (value, digits) => (value ? Math.floor(Math.log10(Math.abs(value))) + 1 - digits : 0);
+
+function atPlace(value, power) {
+  const decimals = Math.min(Math.max(-power, 0), 100);
+  const rounded = Math.round(value / 10 ** power) * 10 ** power + 0;
+  return rounded.toLocaleString('en-US', { minimumFractionDigits: decimals, maximumFractionDigits: decimals });
+}
+
+/** A double that is known exactly, to the ten digits that exact answers agree on. */
+export const plain = (value) => value.toLocaleString('en-US', Math.abs(value) < 1e10 ? { maximumSignificantDigits: 10 } : { maximumFractionDigits: 0 });
+
+/** The value, and what follows it. */
+export function estimate({ value, low, high }) {
+  if (value === null) return ['?', ''];
+  if (low === null && high === null) return [`~${atPlace(value, place(value, 2))}`, '± ?'];
+  if (high === null) return [`≥ ${plain(low)}`, ''];
+  if (low === null) return [`≤ ${plain(high)}`, ''];
+  if (low === high) return [plain(value), '± 0'];
+  const halfWidth = Math.max(high - value, value - low);
+  const power = place(halfWidth, halfWidth / 10 ** place(halfWidth, 1) < 3 ? 2 : 1);
+  const unit = 10 ** power;
+  const shown = Math.round(value / unit) * unit;
+  const spread = Math.ceil(Math.max(high - shown, shown - low) / unit - 1e-9) * unit;
+  return [atPlace(shown, power), `± ${atPlace(spread, power)}`];
+}
+
+export const count = (number, noun) => `${number.toLocaleString('en-US')} ${noun}${number === 1 ? '' : 's'}`;
+export const compact = (number) => number.toLocaleString('en-US', { notation: 'compact' });
+export const seconds = (ms) => `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
+/** Rounded down, so that only a whole input reads 100%. */
+export const percent = (fraction) => `${(Math.floor(fraction * 1000) / 10).toFixed(1)}%`;
+export const size = (bytes) => `${bytes.toLocaleString('en-US', { notation: 'compact' }).replace('B', 'G').replace(/([\d.]+)/, '$1 ')}B`;

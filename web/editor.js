@@ -1,0 +1,47 @@
+// The SQL editor, which completes the names of the cluster's tables and columns.
+
+import { byId } from './dom.js';
+import { basicSetup, Compartment, EditorView, keymap, PostgreSQL, Prec, sql } from './vendor/libraries.js';
+
+export class Editor {
+  language = new Compartment();
+
+  constructor(onRun) {
+    this.view = new EditorView({
+      parent: byId('editor'),
+      extensions: [
+        Prec.highest(keymap.of([{ key: 'Mod-Enter', run: () => Boolean(onRun()) || true }])),
+        basicSetup,
+        EditorView.lineWrapping,
+        EditorView.contentAttributes.of({ 'aria-label': 'SQL' }),
+        this.language.of([]),
+      ],
+    });
+  }
+
+  get text() {
+    return this.view.state.doc.toString();
+  }
+
+  set text(insert) {
+    this.view.dispatch({ changes: { from: 0, to: this.view.state.doc.length, insert }, selection: { anchor: 0 } });
+    this.view.focus();
+  }
+
+  insert(text) {
+    this.view.dispatch(this.view.state.replaceSelection(text));
+    this.view.focus();
+  }
+
+  learn(tables) {
+    const schema = Object.fromEntries(tables.map(({ name, columns }) => [name, columns.map((column) => column.name)]));
+    const { language, support } = sql({ dialect: PostgreSQL, schema, upperCaseKeywords: true });
+    // The library offers a column only after its table's name or alias.
+    const bare = [...new Set(Object.values(schema).flat())].map((label) => ({ label, type: 'property' }));
+    const autocomplete = (context) => {
+      const word = context.matchBefore(/[\w.]+/);
+      return word && !word.text.includes('.') && !/^\d/.test(word.text) ? { from: word.from, options: bare } : null;
+    };
+    this.view.dispatch({ effects: this.language.reconfigure([language, support, language.data.of({ autocomplete })]) });
+  }
+}
