@@ -245,7 +245,7 @@ fn literal(value: &dyn Array) -> Result<String, Status> {
     let kind = value.data_type();
     let text = (value.logical_null_count() == 0).then(|| array_value_to_string(value, 0)).transpose();
     let sql_type = (kind.is_primitive() || *kind == arrow::datatypes::DataType::Boolean)
-        .then(|| crate::text::type_name(kind));
+        .then(|| ballpark_plan::type_name(kind));
     Ok(text::literal(text.map_err(status)?.as_deref(), sql_type.as_deref()))
 }
 

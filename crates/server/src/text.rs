@@ -59,24 +59,6 @@ fn parameters(sql: &str) -> Vec<(usize, Range<usize>)> {
     tokens(sql).into_iter().flatten().filter_map(numbered).collect()
 }
 
-pub fn type_name(kind: &arrow::datatypes::DataType) -> String {
-    use arrow::datatypes::DataType::*;
-    match kind {
-        Int8 => "TINYINT".into(),
-        Int16 => "SMALLINT".into(),
-        Int32 => "INTEGER".into(),
-        Int64 => "BIGINT".into(),
-        Float32 => "FLOAT".into(),
-        Float64 => "DOUBLE".into(),
-        Decimal128(38, 0) => "HUGEINT".into(),
-        Decimal64(digits, scale) | Decimal128(digits, scale) => format!("DECIMAL({digits},{scale})"),
-        Date32 => "DATE".into(),
-        Timestamp(..) => "TIMESTAMP".into(),
-        Utf8 | Utf8View => "VARCHAR".into(),
-        other => other.to_string().to_uppercase(),
-    }
-}
-
 /// A share, written as `1%` or as `0.01`.
 pub fn parse_share(text: &str) -> Result<f64> {
     let share = match text.trim().strip_suffix('%') {

@@ -89,16 +89,13 @@ impl Gateway {
         let planning = tokio::task::spawn_blocking(move || ballpark_plan::plan(&sql, &snapshot));
         Ok(match planning.await.map_err(Error::bug)?? {
             Statement::Online(plan) if precision.until.is_some() => {
-                return Err(Error::user(
-                    "unsupported",
-                    format!("{} columns cannot have bounds here yet", plan.schema.fields().len()),
-                ));
+                (plan.schema, plan.finish.estimated_columns())
             }
             Statement::Online(plan) => (plan.schema, Vec::new()),
             Statement::Exact(plan) => (plan.schema, Vec::new()),
             Statement::Listing(rows) => (rows.schema(), Vec::new()),
             Statement::ExplainAnalyze(_) => {
-                (Schema::new(vec![Field::new("plan", DataType::Utf8, true)]).into(), Vec::new())
+                (Schema::new(vec![Field::new("analysis", DataType::Utf8, true)]).into(), Vec::new())
             }
             Statement::CreateTable { .. } | Statement::DropTable { .. } => {
                 (Schema::empty().into(), Vec::new())

@@ -13,9 +13,24 @@ macro_rules! files {
 }
 
 const FILES: &[(&str, &str)] = &files![
-    "index.html", "icon.svg", "style.css", "api.js", "cluster.js", "digits.js", "dom.js", "editor.js",
-    "export.js", "grid.js", "main.js", "plot.js", "sidebar.js", "trail.js", "verdict.js",
-    "vendor/libraries.css", "vendor/libraries.js", "vendor/LICENSES.txt",
+    "index.html",
+    "icon.svg",
+    "style.css",
+    "api.js",
+    "cluster.js",
+    "digits.js",
+    "dom.js",
+    "editor.js",
+    "export.js",
+    "grid.js",
+    "main.js",
+    "plot.js",
+    "sidebar.js",
+    "trail.js",
+    "verdict.js",
+    "vendor/libraries.css",
+    "vendor/libraries.js",
+    "vendor/LICENSES.txt",
 ];
 
 pub fn routes() -> Router {

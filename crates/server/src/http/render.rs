@@ -6,14 +6,13 @@
 
 use std::ops::Range;
 
-use crate::text::type_name;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use ballpark_cluster::{State, Update};
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Answer, Bounds};
+use ballpark_plan::{Answer, Bounds, type_name};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};

@@ -12,8 +12,11 @@ pub const TABLES: [&str; 3] = ["big", "mid", "tiny"];
 
 pub fn load(harness: &Harness, dice: &Dice) -> Result<()> {
     // The largest sizes are enough for a load to be partitioned.
-    let sizes =
-        [dice.pick(&[2000, 30_000, 300_000, 300_000]), dice.pick(&[300, 5000, 40_000, 280_000]), dice.pick(&[1, 40, 400])];
+    let sizes = [
+        dice.pick(&[2000, 30_000, 300_000, 300_000]),
+        dice.pick(&[300, 5000, 40_000, 280_000]),
+        dice.pick(&[1, 40, 400]),
+    ];
     for (table, rows) in TABLES.into_iter().zip(sizes) {
         let columns = Columns { dice, rows };
         harness

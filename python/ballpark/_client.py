@@ -1,0 +1,188 @@
+"""Queries that carry on through another coordinator, and loads that are safe to send twice."""
+
+from __future__ import annotations
+
+import io
+import json
+import os
+import re
+import sys
+import time
+import uuid
+from collections import deque
+from collections.abc import Generator, Iterator, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import quote, urlencode
+
+import pyarrow as pa
+
+from ._connection import Coordinators, Error
+from ._update import Update
+
+#: A live coordinator writes at least once a second.
+SILENCE = 1.5
+#: Sending a load again is dear, and a busy cluster takes it slowly.
+LOAD_SILENCE = 30.0
+#: How long a query that has begun waits for some coordinator to carry it on.
+OUTAGE = 60.0
+#: How often each coordinator is tried before concluding that the cluster is not there.
+LAPS = 3
+EVERY_GROUP = 2**31
+BATCH_BYTES = 8 << 20
+#: Such a statement may have taken effect though its reply was lost, so it is never sent twice.
+CHANGES_TABLES = re.compile(r"(\s|--.*\n|/\*[\s\S]*?\*/)*(create|drop)\b", re.IGNORECASE)
+
+
+@dataclass(frozen=True)
+class Loaded:
+    rows: int
+    snapshot: int
+    #: A load with this id had been acknowledged before, so nothing was added.
+    repeated: bool
+
+
+class Client:
+    """A cluster. The arguments default to BALLPARK_URL, BALLPARK_TOKEN and BALLPARK_CA."""
+
+    def __init__(self, url: str | Sequence[str] | None = None, token: str | None = None, *, ca: str | None = None) -> None:
+        url = url or os.environ.get("BALLPARK_URL", "")
+        urls = [one.strip() for one in (url.split(",") if isinstance(url, str) else url)]
+        token = token or os.environ.get("BALLPARK_TOKEN", "")
+        self._coordinators = Coordinators(urls, token, ca or os.environ.get("BALLPARK_CA"))
+
+    def query(
+        self,
+        sql: str,
+        *,
+        confidence: float = 0.95,
+        seed: int | None = None,
+        max_rows: int | None = None,
+        max_step: float | None = None,
+    ) -> Query:
+        """A query, which runs when it is iterated or asked for an answer.
+
+        `max_rows` is how many groups an estimate carries: by default 1,000 when iterating, and all of them
+        for `until`. `max_step` is the largest share of an input to read between two updates.
+        """
+        fields = {"sql": sql, "confidence": confidence, "seed": seed, "max_rows": max_rows, "max_step": max_step}
+        return Query(self._coordinators, {name: value for name, value in fields.items() if value is not None})
+
+    def load(
+        self,
+        table: str,
+        data: Any,
+        *,
+        shard_key: str | None = None,
+        time_column: str | None = None,
+        load_id: str | None = None,
+    ) -> Loaded:
+        """Appends a pandas, Polars or Arrow table, wholly or not at all, and returns once it is acknowledged.
+
+        The table is created if there is none. A pandas index is left out.
+        """
+        pandas = sys.modules.get("pandas")
+        is_pandas = pandas is not None and isinstance(data, pandas.DataFrame)
+        rows = pa.Table.from_pandas(data, preserve_index=False) if is_pandas else pa.table(data)
+        options = {"shard_key": shard_key, "time_column": time_column, "load_id": load_id or str(uuid.uuid4())}
+        path = f"/v1/tables/{quote(table, safe='')}/load?" + urlencode({k: v for k, v in options.items() if v})
+        failures = 0
+        while True:
+            try:
+                with self._coordinators.post(path, _arrow_stream(rows), LOAD_SILENCE, slow=True) as reply:
+                    return Loaded(**json.load(reply))
+            except Error as error:
+                failures += 1
+                if not error.transient:
+                    raise
+                if failures >= LAPS * len(self._coordinators):
+                    advice = f"To be sure that it lands once, repeat it with load_id={options['load_id']!r}"
+                    raise Error(error.code, f"{error}. {advice}", transient=True) from error
+                time.sleep(0.5 * failures)
+
+
+class Query:
+    def __init__(self, coordinators: Coordinators, request: dict[str, Any]) -> None:
+        self._coordinators = coordinators
+        self._request = request
+
+    def __iter__(self) -> Generator[Update, None, None]:
+        """Every update, up to the exact one. Leaving the loop cancels the query."""
+        return self._updates(self._request)
+
+    def until(self, relative_error: float) -> Update:
+        """The first answer whose largest groups are this close, such as 0.01 for 1%."""
+        return self._last({"max_rows": EVERY_GROUP, **self._request, "until": relative_error})
+
+    def exact(self) -> Update:
+        return self._last({**self._request, "max_rows": 1})
+
+    def show(self, until: float | None = None) -> None:
+        """Runs the query in a notebook, as a table that is redrawn with each update."""
+        from IPython.display import DisplayHandle
+
+        place: Any = DisplayHandle()  # type: ignore[no-untyped-call]
+        place.display({"text/plain": "Starting"}, raw=True)
+        drawn_at, update = 0.0, None
+        try:
+            with closing(self._updates({**self._request, "until": until})) as updates:
+                for update in updates:
+                    if update.state != "running" or time.monotonic() > drawn_at + 0.1:
+                        place.update(update)
+                        drawn_at = time.monotonic()
+        except KeyboardInterrupt:
+            if update:
+                place.update(update._cancelled())
+            raise
+
+    def _ipython_display_(self) -> None:
+        self.show()
+
+    def _last(self, request: dict[str, Any]) -> Update:
+        (last,) = deque(self._updates(request), maxlen=1)
+        if last.state == "cancelled":
+            raise Error("cancelled", "the query was cancelled")
+        return last
+
+    def _updates(self, request: dict[str, Any]) -> Generator[Update, None, None]:
+        repeatable = not CHANGES_TABLES.match(request["sql"])
+        resume, give_up_at, failures = None, None, 0
+        while True:
+            laps = failures // len(self._coordinators)
+            # Patience grows while nobody answers, so that a busy cluster is not asked over and over.
+            patience = SILENCE * 2 ** min(laps, 4) if repeatable else OUTAGE
+            try:
+                body = json.dumps({**request, "resume": resume}).encode()
+                with self._coordinators.post("/v1/query", body, patience) as reply:
+                    for line in reply:
+                        fields = json.loads(line)
+                        if "error" in fields:
+                            raise Error(**fields["error"])
+                        yield Update(fields, request["confidence"])
+                        if fields["state"] not in ("running", "waiting"):
+                            return
+                        resume, give_up_at, failures = fields["resume"], time.monotonic() + OUTAGE, 0
+                    raise ConnectionError("it closed the connection")
+            except Error as error:
+                failures += 1
+                hopeless = time.monotonic() > give_up_at if give_up_at else failures >= LAPS * len(self._coordinators)
+                if hopeless or not (error.transient and repeatable):
+                    raise
+                time.sleep(0.2 if laps else 0)
+
+
+def _arrow_stream(rows: pa.Table) -> Iterator[bytes]:
+    """The end marker comes only after the last batch, and a coordinator commits nothing without it."""
+    sink = io.BytesIO()
+    # A slice of a string view would carry all the strings of its column with it.
+    plain = [field.with_type(pa.large_string()) if field.type == pa.string_view() else field for field in rows.schema]
+    rows = rows.cast(pa.schema(plain))
+    writer = pa.ipc.new_stream(sink, rows.schema)
+    for batch in rows.to_batches(max_chunksize=max(1, BATCH_BYTES * len(rows) // max(1, rows.nbytes))):
+        writer.write_batch(batch)
+        yield sink.getvalue()
+        sink.seek(0)
+        sink.truncate()
+    writer.close()
+    yield sink.getvalue()

@@ -1,0 +1,83 @@
+"""Talking to a cluster through whichever of its coordinators answers.
+
+A paused or cut-off machine closes no connection, so silence counts as failure. Each request has a connection
+of its own, because closing it is what cancels a query.
+"""
+
+import json
+import random
+import ssl
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from select import select
+from urllib.parse import urlsplit
+
+PASS_OVER_SECONDS = 20
+
+
+class Error(Exception):
+    """What went wrong. `code` is a stable word, and `transient` says whether asking again may help."""
+
+    def __init__(self, code: str, message: str, transient: bool = False) -> None:
+        super().__init__(message)
+        self.code = code
+        self.transient = transient
+
+
+class Coordinators:
+    def __init__(self, urls: Sequence[str], token: str, ca: str | None) -> None:
+        if not urls or any(urlsplit(url).scheme not in ("http", "https") for url in urls):
+            raise ValueError("give one or more URLs like http://127.0.0.1:7700, or set BALLPARK_URL")
+        self._failed_at = dict.fromkeys(urls, -float("inf"))
+        self._token = token
+        self._ca = ca
+
+    def __len__(self) -> int:
+        return len(self._failed_at)
+
+    def choose(self) -> str:
+        """Any that has not failed lately, or else the one that failed longest ago."""
+        forgiven = time.monotonic() - PASS_OVER_SECONDS
+        return min(self._failed_at, key=lambda url: (max(self._failed_at[url], forgiven), random.random()))
+
+    @contextmanager
+    def post(self, path: str, body: bytes | Iterable[bytes], patience: float, slow: bool = False) -> Iterator[HTTPResponse]:
+        """Fails after `patience` seconds of silence. A `slow` reply is awaited while its sender is alive."""
+        url = self.choose()
+        connection = self._connect(url, patience)
+        try:
+            # A refusal may come before the body has all been sent, and says more than a broken pipe does.
+            with suppress(BrokenPipeError, ConnectionResetError):
+                headers = {"Authorization": f"Bearer {self._token}"}
+                connection.request("POST", urlsplit(url).path.rstrip("/") + path, body, headers)
+            while slow and not select([connection.sock], [], [], 1)[0]:
+                self._require_alive(url, patience)
+            with connection.getresponse() as reply:
+                if reply.status != 200:
+                    raise Error(**json.load(reply)["error"])
+                yield reply
+        except (OSError, HTTPException, json.JSONDecodeError) as cause:
+            self._failed_at[url] = time.monotonic()
+            raise Error("unreachable", f"cannot reach {url}: {cause}", transient=True) from cause
+        except Error as error:
+            if error.transient:
+                self._failed_at[url] = time.monotonic()
+            raise
+        finally:
+            connection.close()
+
+    def _require_alive(self, url: str, patience: float) -> None:
+        connection = self._connect(url, patience)
+        try:
+            connection.request("GET", urlsplit(url).path.rstrip("/") + "/healthz")
+            connection.getresponse().close()
+        finally:
+            connection.close()
+
+    def _connect(self, url: str, patience: float) -> HTTPConnection:
+        parts = urlsplit(url)
+        if parts.scheme == "http":
+            return HTTPConnection(parts.netloc, timeout=patience)
+        return HTTPSConnection(parts.netloc, timeout=patience, context=ssl.create_default_context(cafile=self._ca))

@@ -1,0 +1,167 @@
+"""One update of a query: as Python values, as a table, and as a notebook shows it."""
+
+from __future__ import annotations
+
+import math
+import re
+from dataclasses import dataclass
+from functools import cached_property
+from html import escape
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple
+
+import pyarrow as pa
+
+if TYPE_CHECKING:
+    import pandas
+    import polars
+
+State = Literal["running", "waiting", "exact", "stopped", "cancelled"]
+
+ROWS_SHOWN = 20
+ARROW_TYPES = {
+    "BOOLEAN": pa.bool_(),
+    "TINYINT": pa.int8(),
+    "SMALLINT": pa.int16(),
+    "INTEGER": pa.int32(),
+    "BIGINT": pa.int64(),
+    "UBIGINT": pa.uint64(),
+    "FLOAT": pa.float32(),
+    "DOUBLE": pa.float64(),
+    "DATE": pa.date32(),
+    "TIMESTAMP": pa.timestamp("us"),
+}
+
+
+class Column(NamedTuple):
+    name: str
+    type: str
+
+
+@dataclass(frozen=True)
+class Estimate:
+    """A bound of None means unbounded."""
+
+    value: float | None
+    low: float | None
+    high: float | None
+
+    def __str__(self) -> str:
+        """With no more digits than the bounds support."""
+        value, low, high = self.value, self.low, self.high
+        if value is None:
+            return "?"
+        if low is None:
+            return f"~{_at_place(value, _place(value, 2))} ± ?" if high is None else f"≤ {high:,.10g}"
+        if high is None:
+            return f"≥ {low:,.10g}"
+        if low == high:
+            return f"{value:,.10g} ± 0"
+        half_width = max(high - value, value - low)
+        place = _place(half_width, 2 if half_width / 10.0 ** _place(half_width, 1) < 3 else 1)
+        shown, unit = round(value, -place), 10.0**place
+        spread = math.ceil(max(high - shown, shown - low) / unit - 1e-9) * unit
+        return f"{_at_place(shown, place)} ± {_at_place(spread, place)}"
+
+
+class Update:
+    """All that is known of a query at one moment. Each stands alone."""
+
+    def __init__(self, fields: dict[str, Any], confidence: float) -> None:
+        self._fields = fields
+        self.confidence = confidence
+        self.query_id: str = fields["query_id"]
+        self.state: State = fields["state"]
+        self.elapsed_ms: int = fields["elapsed_ms"]
+        self.snapshot: int = fields["snapshot"]
+        #: The fraction processed of each input, under its alias.
+        self.inputs: dict[str, float] = fields["inputs"]
+        #: The partitions that hold a waiting query up.
+        self.unreachable: list[int] = fields["unreachable"]
+        #: How many groups there are so far, of which the rows may be only the first.
+        self.groups: int = fields["groups"]
+        #: The widest relative half-width among the largest groups, once they all have bounds.
+        self.relative_error: float | None = fields["relative_error"]
+        self.notice: str | None = fields.get("notice")
+        self.columns = [Column(**column) for column in fields["columns"]]
+
+    @cached_property
+    def rows(self) -> list[tuple[Any, ...]]:
+        """Each cell is a plain value, or an Estimate."""
+        return list(zip(*(
+            [Estimate(**cell) for cell in cells] if _is_estimated(cells) else _array(column, cells).to_pylist()
+            for column, cells in self._cells()
+        )))
+
+    def to_arrow(self) -> pa.Table:
+        """Each estimated column `x` is followed by `x_low` and `x_high`. An exact answer has no such columns."""
+        names, arrays = [], []
+        for column, cells in self._cells():
+            if _is_estimated(cells):
+                names += [column.name, f"{column.name}_low", f"{column.name}_high"]
+                arrays += [pa.array([cell[part] for cell in cells], pa.float64()) for part in ("value", "low", "high")]
+            else:
+                names.append(column.name)
+                arrays.append(_array(column, cells))
+        return pa.table(arrays, names=names)
+
+    def to_pandas(self) -> pandas.DataFrame:
+        return self.to_arrow().to_pandas()
+
+    def to_polars(self) -> polars.DataFrame:
+        import polars
+
+        return polars.DataFrame(self.to_arrow())
+
+    def __repr__(self) -> str:
+        return f"<Update {self._verdict()}>"
+
+    def _repr_html_(self) -> str:
+        def line(tag: str, cells: Any) -> str:
+            return "<tr>" + "".join(f"<{tag}>{escape(str(cell))}</{tag}>" for cell in cells) + "</tr>"
+
+        first = Update({**self._fields, "rows": self._fields["rows"][:ROWS_SHOWN]}, self.confidence).rows
+        table = line("th", (column.name for column in self.columns)) + "".join(line("td", row) for row in first)
+        more = f"<p>… and {self.groups - len(first):,} more</p>" if self.groups > len(first) else ""
+        bars = " &emsp; ".join(
+            f"{escape(alias)} <progress value='{read}'></progress> {math.floor(read * 1000) / 10}%"
+            for alias, read in self.inputs.items()
+        )
+        notice = f"<p>{escape(self.notice)}</p>" if self.notice else ""
+        return f"<p><b>{self._verdict()}</b></p><p>{bars}</p>{notice}<table>{table}</table>{more}"
+
+    def _verdict(self) -> str:
+        if self.state == "exact":
+            return "exact"
+        if self.state == "waiting":
+            return "waiting for a machine"
+        word = {"running": "estimating", "stopped": "estimate", "cancelled": "cancelled"}[self.state]
+        if self.relative_error is None:
+            return f"{word}: not enough data for bounds yet"
+        error = math.ceil(self.relative_error * 1e4) / 100
+        return f"{word}: largest groups within ±{error:.2f}%, at {self.confidence * 100:g}% confidence"
+
+    def _cancelled(self) -> Update:
+        return Update({**self._fields, "state": "cancelled"}, self.confidence)
+
+    def _cells(self) -> list[tuple[Column, list[Any]]]:
+        return [(column, [row[at] for row in self._fields["rows"]]) for at, column in enumerate(self.columns)]
+
+
+def _is_estimated(cells: list[Any]) -> bool:
+    return bool(cells) and isinstance(cells[0], dict)
+
+
+def _array(column: Column, cells: list[Any]) -> pa.Array:
+    """Any type can arrive as text, since JSON has no exact form for dates, decimals or large integers."""
+    decimal = re.fullmatch(r"DECIMAL\((\d+), ?(\d+)\)", column.type)
+    kind = pa.decimal128(*map(int, decimal.groups())) if decimal else ARROW_TYPES.get(column.type, pa.string())
+    return pa.array([None if cell is None else str(cell) for cell in cells], pa.string()).cast(kind)
+
+
+def _place(value: float, digits: int) -> int:
+    """The power of ten of the last of so many significant digits."""
+    return math.floor(math.log10(abs(value))) + 1 - digits if value else 0
+
+
+def _at_place(value: float, place: int) -> str:
+    return f"{round(value, -place) + 0.0:,.{max(-place, 0)}f}"
