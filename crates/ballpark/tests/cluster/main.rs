@@ -1,9 +1,11 @@
 //! Tests against clusters of real processes. They are modules of one binary, so that it is linked once.
 
 mod bad_input;
+mod catalog;
 mod coverage;
 mod exact;
 mod harness;
+mod operating;
 mod random;
 mod rounds;
 mod stopping;

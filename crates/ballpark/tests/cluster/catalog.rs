@@ -1,0 +1,184 @@
+//! The catalog on real etcd members that are paused, killed, wiped and rolled back.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ballpark::node::catalog_access;
+use ballpark_catalog::{Backend, Catalog, Change, EtcdAccess, Settings};
+use ballpark_referee::Oracle;
+use serde_json::{Value, json};
+
+use crate::harness::Harness;
+
+const FLAGS: &str = "--workers 2 --coordinators 2 --catalog etcd";
+const MEMBERS: [&str; 3] = ["catalog-0", "catalog-1", "catalog-2"];
+const ROWS: &str = "SELECT i AS k FROM range(1000) r(i)";
+const COUNT: &str = "SELECT COUNT(*), SUM(k) FROM t";
+
+fn manifest(harness: &Harness) -> Result<Value> {
+    Ok(serde_json::from_slice(&fs::read(harness.cluster.dir().join("cluster.json"))?)?)
+}
+
+fn access(harness: &Harness) -> Result<EtcdAccess> {
+    let manifest = manifest(harness)?;
+    let members = (0..3).map(|member| format!("127.0.0.1:{}", manifest["nodes"][member]["port"])).collect();
+    Ok(catalog_access(&harness.cluster.dir().join("credentials"), members)?)
+}
+
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Runtime::new()?.block_on(work)
+}
+
+fn identities(harness: &Harness) -> Result<BTreeSet<u64>> {
+    let access = access(harness)?;
+    block_on(async {
+        let listed = access.client(&access.members[0]).await?.member_list().await?;
+        Ok(listed.members().iter().map(|member| member.id()).collect())
+    })
+}
+
+fn copy(from: &Path, to: &Path) -> Result<()> {
+    ensure!(Command::new("cp").arg("-R").args([from, to]).status()?.success());
+    Ok(())
+}
+
+/// Leaves every member stopped, with the second of two loads only on the disk of `catalog-2`: `catalog-0`
+/// missed it, and `catalog-1` acknowledged it and was then rolled back.
+fn lose_a_load_from_two_disks(harness: &Harness) -> Result<()> {
+    let cluster = &harness.cluster;
+    harness.load("t", ROWS, "")?;
+    let (disk, old_disk) = (cluster.node("catalog-1")?.data_dir, harness.path("old-disk"));
+    cluster.pause("catalog-1")?;
+    copy(&disk, &old_disk)?;
+    cluster.resume("catalog-1")?;
+    cluster.kill("catalog-0")?;
+    harness.load("t", ROWS, "")?;
+    cluster.kill("catalog-1")?;
+    cluster.kill("catalog-2")?;
+    fs::remove_dir_all(&disk)?;
+    copy(&old_disk, &disk)
+}
+
+#[test]
+fn any_one_member_can_pause_and_every_coordinator_still_sees_every_load() -> Result<()> {
+    let harness = Harness::start(FLAGS)?;
+    for member in MEMBERS {
+        harness.cluster.pause(member)?;
+        harness.load("t", ROWS, "")?;
+        for url in harness.cluster.urls()? {
+            let client = ballpark_referee::Client::new(vec![url], &harness.cluster.token()?)?;
+            client.answer(COUNT)?.must_answer(COUNT, &harness.duckdb)?;
+        }
+        harness.cluster.resume(member)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn without_a_quorum_a_query_fails_clearly_and_with_one_it_works_again() -> Result<()> {
+    let harness = Harness::start(FLAGS)?;
+    harness.load("t", ROWS, "")?;
+    MEMBERS[1..].iter().try_for_each(|member| harness.cluster.kill(member))?;
+    let refusal = harness.client().answer(COUNT).err().context("answered without a quorum")?;
+    assert!(format!("{refusal:#}").contains("quorum"), "{refusal:#}");
+    MEMBERS[1..].iter().try_for_each(|member| harness.cluster.start(member))?;
+    harness.check(COUNT)
+}
+
+#[test]
+fn each_member_in_turn_is_wiped_and_returns_as_a_stranger() -> Result<()> {
+    let harness = Harness::start(FLAGS)?;
+    let before = identities(&harness)?;
+    for member in MEMBERS {
+        harness.cluster.kill(member)?;
+        harness.cluster.wipe(member)?;
+        harness.load("t", ROWS, "")?;
+        harness.cluster.start(member)?;
+    }
+    let after = identities(&harness)?;
+    assert!(after.len() == 3 && after.is_disjoint(&before));
+    harness.cluster.down()?;
+    harness.cluster.up_again()?;
+    harness.check(COUNT)
+}
+
+#[test]
+fn a_rolled_back_member_cannot_vote_a_load_away() -> Result<()> {
+    let harness = Harness::start(FLAGS)?;
+    lose_a_load_from_two_disks(&harness)?;
+    MEMBERS[..2].iter().try_for_each(|member| harness.cluster.start(member))?;
+    assert!(harness.client().answer(COUNT).is_err(), "two disks without the load made a quorum");
+    harness.cluster.start("catalog-2")?;
+    harness.check(COUNT)?;
+    // Coordinators that never saw the load find it too.
+    harness.cluster.down()?;
+    harness.cluster.up_again()?;
+    harness.check(COUNT)
+}
+
+/// What plain etcd does with the same disks, and so the proof that the test above can fail.
+#[test]
+fn disks_that_an_operator_trusts_do_lose_the_load() -> Result<()> {
+    let harness = Harness::start(FLAGS)?;
+    lose_a_load_from_two_disks(&harness)?;
+    harness.cluster.down()?;
+    let mut manifest = manifest(&harness)?;
+    manifest["nodes"][0]["flags"] = json!(["--trust-disk"]);
+    manifest["nodes"][1]["flags"] = json!(["--trust-disk"]);
+    fs::write(harness.cluster.dir().join("cluster.json"), manifest.to_string())?;
+    for node in ["catalog-0", "catalog-1", "coordinator-0"] {
+        harness.cluster.start(node)?;
+    }
+    harness.cluster.up_again()?;
+    harness.duckdb.execute(&format!("CREATE OR REPLACE TABLE t AS {ROWS}"))?;
+    harness.check(COUNT)
+}
+
+#[test]
+fn records_too_large_for_etcd_survive_races_and_checkpoints_and_leave_no_chunks() -> Result<()> {
+    let harness = Harness::start("--workers 1 --catalog etcd")?;
+    harness.cluster.kill("coordinator-0")?;
+    let access = access(&harness)?;
+    let backend = Backend::Etcd(access.clone());
+    let open = || Catalog::open(&backend, Settings { partitions: 32, copies: 3 });
+    let large = |name: &str| Change::Coordinator { name: name.into(), address: name.repeat(2 << 20) };
+    block_on(async {
+        let (one, other) = (open().await?, open().await?);
+        let (a, b) = tokio::try_join!(one.commit(large("a")), other.commit(large("b")))?;
+        assert_eq!(a.version.abs_diff(b.version), 1);
+        for checkpoint in [false, true] {
+            if checkpoint {
+                one.forget_older_than(Duration::ZERO).await?;
+            }
+            let read = open().await?.latest().await?;
+            assert!(["a", "b"].iter().all(|name| read.coordinators[*name] == name.repeat(2 << 20)));
+        }
+
+        for name in ["a", "b"] {
+            other.commit(Change::Coordinator { name: name.into(), address: String::new() }).await?;
+        }
+        other.forget_older_than(Duration::ZERO).await?;
+        let everything = etcd_client::GetOptions::new().with_all_keys();
+        let left = access.client(&access.members[0]).await?.get("", Some(everything)).await?;
+        let left: Vec<_> = left.kvs().iter().map(|found| found.key_str()).collect::<Result<_, _>>()?;
+        assert_eq!(left, ["ballpark/checkpoint", "ballpark/end", "ballpark/oldest"]);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_workers_key_does_not_open_the_catalog() -> Result<()> {
+    let harness = Harness::start("--workers 1 --catalog etcd")?;
+    let honest = access(&harness)?;
+    let read = |file| fs::read_to_string(harness.cluster.dir().join("credentials").join(file));
+    let worker = EtcdAccess { certificate: read("node.pem")?, key: read("node.key")?, ..honest.clone() };
+    block_on(async {
+        assert!(honest.client(&honest.members[0]).await?.get("ballpark/end", None).await.is_ok());
+        assert!(worker.client(&honest.members[0]).await?.get("ballpark/end", None).await.is_err());
+        Ok(())
+    })
+}
