@@ -192,6 +192,10 @@ impl MemberCommand {
                 tracing::info!(members = ?all, "deciding how to start; without a quorum, every member must be in sight");
                 logged.clone_from(&all);
             }
+            if next == Standing::Running {
+                tracing::info!("starting on this disk");
+                return Ok(None);
+            }
             let running =
                 self.members.iter().zip(&all).filter(|(_, standing)| **standing == Standing::Running);
             let running: Vec<_> = running.map(|(member, _)| member.address()).collect();
