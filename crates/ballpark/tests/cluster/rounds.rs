@@ -139,7 +139,7 @@ fn a_merge_tree_survives_the_loss_of_any_node() -> Result<()> {
     let calm = harness.client().query(request.clone())?.finish()?;
     let metrics = harness.client().get("/metrics")?;
     let count = |name: &str| -> Option<f64> {
-        metrics.lines().find_map(|line| line.split_once(&format!("_{name}_total "))?.1.parse().ok())
+        metrics.lines().find_map(|line| line.strip_prefix(&format!("ballpark_{name}_total "))?.parse().ok())
     };
     assert!(count("tasks").context("no tasks")? <= 32.0 * count("rounds").context("no rounds")?);
 

@@ -64,8 +64,8 @@ impl Analysis {
         for (index, input) in plan.recipe.inputs.iter().enumerate() {
             let segments = plan.segments[index].len();
             let mut line = format!("{}: {} rows read from {segments} segments", input.alias, read[index]);
-            if let Some(counts) = counts.get(index).filter(|counts| counts.covered > 0) {
-                let rate = 100.0 * counts.passed as f64 / counts.covered as f64;
+            if let Some(counts) = counts.get(index).filter(|counts| counts.read > 0) {
+                let rate = 100.0 * counts.passed as f64 / counts.read as f64;
                 line += &format!(", {} passed its filters ({rate:.2}%)", counts.passed);
             }
             self.details.push(line);

@@ -128,6 +128,7 @@ impl<'a> Online<'a> {
 
             let answer = self.answer(end).await?;
             let error = answer.error;
+            tracing::debug!(pairs = end, error, "estimated");
             let within = |bound: f64| error.is_some_and(|error| error <= bound);
             if self.run.publisher.round(self.sampling.grain, end, &self.fractions(), answer) {
                 if within(USABLE) {
