@@ -1,0 +1,170 @@
+//! Queries that cannot be estimated: they equal DuckDB, and keep the promises while workers fail.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ballpark_referee::{State, Update, Updates};
+use serde_json::json;
+
+use crate::harness::Harness;
+
+pub fn why_exact_only(update: &Update) -> Option<&str> {
+    update.extra.get("notice")?.as_str().filter(|notice| notice.to_lowercase().contains("no estimates"))
+}
+
+pub fn must_be_exact_only(harness: &Harness, sql: &str) -> Result<()> {
+    must_finish(harness, harness.client().query(json!({"sql": sql})).with_context(|| sql.to_owned())?, sql)
+}
+
+fn must_finish(harness: &Harness, updates: Updates, sql: &str) -> Result<()> {
+    let last = updates.finish().with_context(|| sql.to_owned())?;
+    ensure!(last.state == State::Exact && why_exact_only(&last).is_some(), "{sql} ended as {:?}", last.extra);
+    last.table.must_answer(sql, &harness.duckdb)
+}
+
+/// `big` and `other` are spread over the workers, by different keys. `small` is not.
+fn cluster(flags: &str, rows: u64) -> Result<Harness> {
+    let harness = Harness::start(flags)?;
+    let big = format!(
+        "SELECT i AS id, NULLIF(i % 1000, 7) AS k, (i * 7919 % 10007 / 100)::DECIMAL(9, 2) AS price, \
+         'a name too long to inline ' || i % 97 AS name, DATE '2026-01-01' + (i % 300)::INT AS day \
+         FROM range({rows}) r(i)"
+    );
+    harness.load("big", &big, "--shard-key id --time-column day")?;
+    harness.load("other", "SELECT i * 3 AS id, NULLIF(i % 13, 0) AS v FROM range(80000) r(i)", "--shard-key v")?;
+    harness.load("small", "SELECT i AS k, 'group ' || i % 5 AS label FROM range(900, 1100) r(i)", "")?;
+    Ok(harness)
+}
+
+#[test]
+fn every_kind_of_select_equals_duckdb() -> Result<()> {
+    let harness = cluster("--workers 4 --copies 2", 300_000)?;
+    let queries = [
+        "SELECT 1 + 1 AS two",
+        "SELECT * FROM small ORDER BY k",
+        "SELECT * FROM big WHERE k = 3 AND day > DATE '2026-06-01' ORDER BY id",
+        "SELECT * FROM big WHERE day > DATE '2030-01-01'",
+        "SELECT id, name FROM big ORDER BY price DESC, id LIMIT 7 OFFSET 3",
+        "SELECT COUNT(*) FROM (SELECT id FROM big LIMIT 1234) AS t",
+        "SELECT name, COUNT(DISTINCT k), COUNT(DISTINCT price), SUM(price), AVG(price) FROM big GROUP BY name",
+        "SELECT k % 3 AS a, name, COUNT(*) FROM big GROUP BY ROLLUP (k % 3, name)",
+        "SELECT k, SUM(r) FROM (SELECT k, RANK() OVER (PARTITION BY k ORDER BY price) AS r FROM big) AS t GROUP BY k",
+        "SELECT MAX(s) FROM (SELECT SUM(price) OVER (ORDER BY id) AS s FROM big) AS t",
+        "SELECT id FROM big WHERE k = 3 UNION ALL SELECT k FROM small UNION ALL SELECT 5 UNION ALL SELECT v FROM other",
+        "SELECT k FROM big UNION SELECT k FROM small EXCEPT SELECT v FROM other",
+        "SELECT k FROM big INTERSECT SELECT v FROM other",
+        "SELECT label, COUNT(*), COUNT(id) FROM big FULL JOIN small ON big.k = small.k GROUP BY label",
+        "SELECT COUNT(*), COUNT(v), COUNT(name) FROM big FULL JOIN other ON big.id = other.id + 200000 AND k > v",
+        "SELECT DISTINCT small.k, name FROM small LEFT JOIN big ON big.k = small.k AND id < 5000",
+        "SELECT DISTINCT small.k, id FROM small FULL JOIN other ON id + 1098 < small.k",
+        "SELECT id FROM big WHERE k NOT IN (SELECT v FROM other)",
+        "SELECT id FROM big WHERE id < 2000 AND k NOT IN (SELECT v FROM other WHERE v IS NOT NULL)",
+        "SELECT k FROM small WHERE k > 1090 OR EXISTS (SELECT 1 FROM big WHERE big.k = small.k)",
+        "SELECT k, (SELECT COUNT(*) FROM big WHERE big.k = small.k) AS n FROM small",
+        "SELECT id FROM big WHERE price = (SELECT MAX(price) FROM big WHERE k < (SELECT MAX(v) FROM other))",
+        "SELECT k, (SELECT id FROM big WHERE id < 0) AS nothing FROM small",
+        "WITH t AS (SELECT k, COUNT(*) AS n FROM big GROUP BY k) SELECT a.k, b.n FROM t a JOIN t b ON a.k = b.k + 1",
+        "WITH RECURSIVE r(n) AS (SELECT 1::BIGINT UNION ALL SELECT id + 3 FROM r JOIN other ON id = n + 2 WHERE n < 40) \
+         SELECT n FROM r",
+    ];
+    let failures = queries.iter().filter_map(|sql| must_be_exact_only(&harness, sql).err());
+    let failures: Vec<String> = failures.map(|error| format!("{error:#}")).collect();
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+
+    let refusal = |sql| harness.client().refusal(sql).map(|refusal| refusal.code);
+    assert_eq!(refusal("SELECT DISTINCT id * 9223372036854775807 FROM big")?, "overflow");
+    assert_eq!(refusal("SELECT k, (SELECT id FROM big WHERE k = 3) FROM small")?, "bad_value");
+    Ok(())
+}
+
+/// Every worker reads, sends and receives for as long as this runs.
+const SLOW: &str = "SELECT big.k, COUNT(DISTINCT price) FROM big JOIN small ON (id + small.k) % 199 = 0 GROUP BY big.k";
+
+fn wait_for(updates: &mut Updates, condition: impl Fn(&Update) -> bool) -> Result<Update> {
+    updates.find(|update| update.as_ref().map_or(true, &condition)).context("the query ended first")?
+}
+
+fn under_way(update: &Update) -> bool {
+    update.inputs["big"] > 0.0 && update.inputs["big"] < 1.0
+}
+
+#[test]
+fn a_query_outlives_a_killed_and_a_paused_worker() -> Result<()> {
+    let harness = cluster("--workers 4", 6_000_000)?;
+    let mut updates = harness.client().query(json!({"sql": SLOW}))?;
+    wait_for(&mut updates, under_way)?;
+    harness.cluster.kill("worker-1")?;
+    must_finish(&harness, updates, SLOW)?;
+
+    let mut updates = harness.client().query(json!({"sql": SLOW}))?;
+    wait_for(&mut updates, under_way)?;
+    harness.cluster.pause("worker-2")?;
+    must_finish(&harness, updates, SLOW)?;
+    harness.cluster.resume("worker-2")
+}
+
+/// Their sandboxes close, which ends their streams as if they were whole.
+#[test]
+fn lapsed_leases_never_make_a_partial_answer() -> Result<()> {
+    let harness = cluster("--workers 3", 6_000_000)?;
+    let mut updates = harness.client().query(json!({"sql": SLOW}))?;
+    wait_for(&mut updates, under_way)?;
+    harness.cluster.pause("coordinator-0")?;
+    until_idle(&harness)?;
+    harness.cluster.resume("coordinator-0")?;
+    must_finish(&harness, updates, SLOW)
+}
+
+#[test]
+fn a_query_waits_for_the_only_copy() -> Result<()> {
+    let harness = cluster("--workers 3 --copies 1", 300_000)?;
+    harness.cluster.kill("worker-0")?;
+    let sql = "SELECT DISTINCT k FROM big";
+    let mut updates = harness.client().query(json!({"sql": sql}))?;
+    let waiting = wait_for(&mut updates, |update| update.state == State::Waiting)?;
+    assert!(!waiting.unreachable.is_empty() && waiting.inputs["big"] < 1.0, "{waiting:?}");
+    harness.cluster.start("worker-0")?;
+    must_finish(&harness, updates, sql)
+}
+
+#[test]
+fn rows_are_read_from_workers_that_are_not_members() -> Result<()> {
+    let harness = cluster("--workers 20 --copies 1", 1_000_000)?;
+    must_be_exact_only(&harness, "SELECT name, COUNT(DISTINCT v), COUNT(*) FROM big JOIN other USING (id) GROUP BY name")
+}
+
+/// The queries that call this would otherwise keep every core busy for hours.
+fn until_idle(harness: &Harness) -> Result<()> {
+    const WINDOW: Duration = Duration::from_millis(500);
+    for _ in 0..40 {
+        let before = harness.cluster.cpu()?;
+        sleep(WINDOW);
+        if harness.cluster.cpu()? - before < WINDOW / 10 {
+            return Ok(());
+        }
+    }
+    anyhow::bail!("the cluster is still working")
+}
+
+#[test]
+fn endless_joins_stop_when_cancelled_and_when_their_coordinator_is_paused() -> Result<()> {
+    let harness = cluster("--workers 2", 3_000_000)?;
+    let gives_nothing = "SELECT DISTINCT a.id FROM big a JOIN big b ON a.id * 2 + b.id * 4 = 1";
+    let gives_everything = "SELECT COUNT(DISTINCT a.k + b.k) FROM big a, big b";
+    for sql in [gives_nothing, gives_everything] {
+        for pause in [false, true] {
+            let mut updates = harness.client().query(json!({"sql": sql}))?;
+            let started = wait_for(&mut updates, |update| update.inputs.values().all(|&read| read > 0.0))?;
+            if pause {
+                harness.cluster.pause("coordinator-0")?;
+                until_idle(&harness)?;
+                harness.cluster.resume("coordinator-0")?;
+            }
+            harness.client().cancel(&started.query_id)?;
+            assert_eq!(updates.finish()?.state, State::Cancelled);
+            until_idle(&harness)?;
+        }
+    }
+    Ok(())
+}
