@@ -133,7 +133,7 @@ async fn cost(peers: &Peers, workers: &[Node], task: bool, reply_bytes: usize, r
     let (after, requests) = (cpu(), rounds * workers.len() as u32);
     times.sort();
     println!(
-        "{} x {:4}, {reply_bytes:9} B reply: CPU each {:9.0?} asking + {:9.0?} answering; median round {:.2?}",
+        "{} x {:4}, {reply_bytes:9} B reply: CPU each {:9.2?} asking + {:9.2?} answering; median round {:.2?}",
         if task { "task" } else { "call" },
         workers.len(),
         (after.0 - before.0) / requests,

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use ballpark_error::{Error, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ED25519,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -97,12 +97,13 @@ impl Credentials {
 }
 
 /// The name and text of each file. The loopback names are for a local catalog, which checks addresses.
+/// Keys are Ed25519, whose handshakes are the cheapest: a coordinator may make a thousand at once.
 fn issue(hosts: &[String]) -> Result<[(&'static str, String); 3], rcgen::Error> {
     let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, "Ballpark cluster authority");
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+    let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate_for(&PKCS_ED25519)?)?;
 
     let names = [Credentials::NAME, "localhost", "127.0.0.1"].map(String::from);
     let mut node = CertificateParams::new([&names, hosts].concat())?;
@@ -110,7 +111,7 @@ fn issue(hosts: &[String]) -> Result<[(&'static str, String); 3], rcgen::Error> 
     node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     node.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
+    let key = KeyPair::generate_for(&PKCS_ED25519)?;
 
     Ok([
         (Credentials::AUTHORITY_FILE, authority.pem()),

@@ -32,7 +32,11 @@ fn cluster(flags: &str, rows: u64) -> Result<Harness> {
          FROM range({rows}) r(i)"
     );
     harness.load("big", &big, "--shard-key id --time-column day")?;
-    harness.load("other", "SELECT i * 3 AS id, NULLIF(i % 13, 0) AS v FROM range(80000) r(i)", "--shard-key v")?;
+    harness.load(
+        "other",
+        "SELECT i * 3 AS id, NULLIF(i % 13, 0) AS v FROM range(80000) r(i)",
+        "--shard-key v",
+    )?;
     harness.load("small", "SELECT i AS k, 'group ' || i % 5 AS label FROM range(900, 1100) r(i)", "")?;
     Ok(harness)
 }
@@ -79,7 +83,8 @@ fn every_kind_of_select_equals_duckdb() -> Result<()> {
 }
 
 /// Every worker reads, sends and receives for as long as this runs.
-const SLOW: &str = "SELECT big.k, COUNT(DISTINCT price) FROM big JOIN small ON (id + small.k) % 199 = 0 GROUP BY big.k";
+const SLOW: &str =
+    "SELECT big.k, COUNT(DISTINCT price) FROM big JOIN small ON (id + small.k) % 199 = 0 GROUP BY big.k";
 
 fn wait_for(updates: &mut Updates, condition: impl Fn(&Update) -> bool) -> Result<Update> {
     updates.find(|update| update.as_ref().map_or(true, &condition)).context("the query ended first")?
@@ -131,7 +136,10 @@ fn a_query_waits_for_the_only_copy() -> Result<()> {
 #[test]
 fn rows_are_read_from_workers_that_are_not_members() -> Result<()> {
     let harness = cluster("--workers 20 --copies 1", 1_000_000)?;
-    must_be_exact_only(&harness, "SELECT name, COUNT(DISTINCT v), COUNT(*) FROM big JOIN other USING (id) GROUP BY name")
+    must_be_exact_only(
+        &harness,
+        "SELECT name, COUNT(DISTINCT v), COUNT(*) FROM big JOIN other USING (id) GROUP BY name",
+    )
 }
 
 /// The queries that call this would otherwise keep every core busy for hours.

@@ -54,9 +54,14 @@ fn query(number: usize) -> Result<String> {
     Ok(sql.replace("day (3)", "day").replace(';', ""))
 }
 
-fn load(harness: &Harness, table: &str, flags: &str, header: &str, rows: impl Iterator<Item: Display>) -> Result<()> {
-    const MONEY: [&str; 6] =
-        ["price", "acctbal", "supplycost", "quantity", "discount", "tax"];
+fn load(
+    harness: &Harness,
+    table: &str,
+    flags: &str,
+    header: &str,
+    rows: impl Iterator<Item: Display>,
+) -> Result<()> {
+    const MONEY: [&str; 6] = ["price", "acctbal", "supplycost", "quantity", "discount", "tax"];
     let path = harness.path("rows.csv");
     let mut file = BufWriter::new(File::create(&path)?);
     writeln!(file, "{header}")?;
@@ -76,7 +81,13 @@ fn all_22_queries_equal_duckdb_on_both_paths() -> Result<()> {
     let harness = Harness::start("--workers 4")?;
     macro_rules! load {
         ($table:literal, $generator:ident, $csv:ident, $flags:literal) => {
-            load(&harness, $table, $flags, $csv::header(), $generator::new(scale, 1, 1).iter().map($csv::new))?
+            load(
+                &harness,
+                $table,
+                $flags,
+                $csv::header(),
+                $generator::new(scale, 1, 1).iter().map($csv::new),
+            )?
         };
     }
     load!("region", RegionGenerator, RegionCsv, "");
