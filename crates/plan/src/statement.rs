@@ -82,8 +82,9 @@ pub struct ExactPlan {
 }
 
 impl ExactPlan {
-    /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads.
-    pub fn input_of(scan: &TableScan) -> usize {
-        Reference::of(scan).input
+    /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads. `None` where a recursive query reads
+    /// its own rows.
+    pub fn input_of(scan: &TableScan) -> Option<usize> {
+        Reference::find(scan).map(|reference| reference.input)
     }
 }

@@ -45,7 +45,6 @@ fn cluster(flags: &str, rows: u64) -> Result<Harness> {
 fn every_kind_of_select_equals_duckdb() -> Result<()> {
     let harness = cluster("--workers 4 --copies 2", 300_000)?;
     let queries = [
-        "SELECT 1 + 1 AS two",
         "SELECT * FROM small ORDER BY k",
         "SELECT * FROM big WHERE k = 3 AND day > DATE '2026-06-01' ORDER BY id",
         "SELECT * FROM big WHERE day > DATE '2030-01-01'",
@@ -76,6 +75,7 @@ fn every_kind_of_select_equals_duckdb() -> Result<()> {
     let failures: Vec<String> = failures.map(|error| format!("{error:#}")).collect();
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
 
+    harness.check("SELECT 1 + 1 AS two")?;
     let refusal = |sql| harness.client().refusal(sql).map(|refusal| refusal.code);
     assert_eq!(refusal("SELECT DISTINCT id * 9223372036854775807 FROM big")?, "overflow");
     assert_eq!(refusal("SELECT k, (SELECT id FROM big WHERE k = 3) FROM small")?, "bad_value");

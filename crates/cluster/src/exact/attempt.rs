@@ -110,7 +110,7 @@ async fn answer(planner: Planner, plan: ExactPlan, pieces: Arc<Pieces>) -> Resul
 fn runnable(logical: LogicalPlan, pieces: &Arc<Pieces>) -> Result<LogicalPlan> {
     let rewritten = logical.transform_up_with_subqueries(|node| {
         Ok(Transformed::yes(match node {
-            LogicalPlan::TableScan(scan) => match Option::from(ExactPlan::input_of(&scan)) {
+            LogicalPlan::TableScan(scan) => match ExactPlan::input_of(&scan) {
                 Some(input) => {
                     let source = Source { table: scan.source.schema(), pieces: pieces.clone(), input };
                     let source = provider_as_source(Arc::new(source));

@@ -81,9 +81,11 @@ pub fn plan(logical: &LogicalPlan, inputs: &[Input], schema: SchemaRef) -> Plann
 pub fn prune(logical: &LogicalPlan, inputs: usize) -> Result<Vec<Vec<Arc<Stored>>>, Error> {
     let mut segments: Vec<Vec<Arc<Stored>>> = vec![Vec::new(); inputs];
     logical.apply_with_subqueries(|node| {
-        if let LogicalPlan::TableScan(scan) = node {
+        if let LogicalPlan::TableScan(scan) = node
+            && let Some(input) = ExactPlan::input_of(scan)
+        {
             // The optimiser may have copied a scan, and given each copy its own predicates.
-            let kept = &mut segments[ExactPlan::input_of(scan)];
+            let kept = &mut segments[input];
             let seen: HashSet<_> = kept.iter().map(|stored| stored.info.id).collect();
             kept.extend(
                 ranges::segments_of(scan)?.into_iter().filter(|stored| !seen.contains(&stored.info.id)),

@@ -13,6 +13,8 @@ use ballpark_error::{Error, Result};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{TableReference, plan_err};
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
 use datafusion::error::Result as Planned;
 use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
@@ -37,7 +39,12 @@ pub struct Reference {
 
 impl Reference {
     pub fn of(scan: &TableScan) -> &Self {
-        (scan.source.as_ref() as &dyn Any).downcast_ref().expect("a scan that this crate planned")
+        Self::find(scan).expect("a scan of a table")
+    }
+
+    /// `None` where a recursive query reads its own rows.
+    pub fn find(scan: &TableScan) -> Option<&Self> {
+        (scan.source.as_ref() as &dyn Any).downcast_ref()
     }
 }
 
@@ -96,7 +103,7 @@ fn number_inputs(plan: LogicalPlan) -> Planned<(LogicalPlan, Vec<Input>)> {
         let above = alias.take();
         match node {
             LogicalPlan::SubqueryAlias(ref named) => alias = Some(named.alias.table().to_owned()),
-            LogicalPlan::TableScan(mut scan) => {
+            LogicalPlan::TableScan(mut scan) if Reference::find(&scan).is_some() => {
                 let table = Reference::of(&scan).table.clone();
                 let wanted = above.unwrap_or_else(|| table.name.clone());
                 let mut candidates =
@@ -198,6 +205,10 @@ impl ContextProvider for Names<'_> {
             );
         };
         Ok(Arc::new(Reference { input: 0, table: snapshot.table(name.table())?.clone() }))
+    }
+
+    fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Planned<Arc<dyn TableSource>> {
+        Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
