@@ -225,7 +225,7 @@ impl Link {
     async fn pulse(&self, renew: Renew) -> bool {
         let Ok(message) = wire::encode(&renew) else { return false };
         let channel = self.state.lock().pulses.get_or_insert_with(|| self.dial()).clone();
-        let mut reply = pin!(unary(channel, Renew::METHOD, message));
+        let mut reply = pin!(unary(channel, Renew::METHOD, None, message));
         let (mut waited, mut quiet) = (Duration::ZERO, Duration::ZERO);
         while waited < REDIAL_AFTER {
             let received = self.traffic().received;
@@ -281,12 +281,19 @@ fn count(counter: &AtomicU64, bytes: &[u8]) {
 pub(crate) async fn unary(
     channel: BoxCloneSyncChannel,
     method: &str,
+    lease: Option<Uuid>,
     message: Bytes,
 ) -> Result<Bytes, Status> {
     let path = format!("{}{method}", wire::CALL_PATH).try_into().map_err(|_| Status::internal(method))?;
     let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
     client.ready().await.map_err(|error| Status::from_error(error.into()))?;
-    Ok(client.unary(tonic::Request::new(message), path, Frames).await?.into_inner())
+    let mut request = tonic::Request::new(message);
+    if let Some(lease) = lease {
+        request
+            .metadata_mut()
+            .insert(wire::LEASE_HEADER, lease.to_string().parse().expect("a UUID is ASCII"));
+    }
+    Ok(client.unary(request, path, Frames).await?.into_inner())
 }
 
 /// A request that is out. While there is one, the node is sent pulses.

@@ -41,7 +41,8 @@ impl Peers {
     /// this future is dropped, the request may have been carried out wholly, in part or not at all.
     pub async fn call<R: Request>(&self, address: &str, request: &R) -> Result<R::Reply> {
         let link = self.link(address)?;
-        let reply = link.await_reply(None, unary(link.channel(), R::METHOD, wire::encode(request)?)).await?;
+        let reply =
+            link.await_reply(None, unary(link.channel(), R::METHOD, None, wire::encode(request)?)).await?;
         wire::decode(&reply)?
     }
 
@@ -49,6 +50,11 @@ impl Peers {
     pub async fn run<R: Request>(&self, address: &str, task: &R) -> Result<R::Reply> {
         let link = self.link(address)?;
         let id = Uuid::new_v4();
+        // For comparing the two ways of sending a task, in one build.
+        if std::env::var_os("BALLPARK_PLAIN_TASKS").is_some() {
+            let sent = unary(link.channel(), R::METHOD, Some(id), wire::encode(task)?);
+            return wire::decode(&link.await_reply(Some(id), sent).await?)?;
+        }
         let sent = task::send(link.channel(), id, R::METHOD, wire::encode(task)?);
         wire::decode(&link.await_reply(Some(id), sent).await?)?
     }

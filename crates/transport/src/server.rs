@@ -18,6 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tonic::body::Body;
 use tower::{BoxError, ServiceExt};
+use uuid::Uuid;
 
 use crate::wire::{self, Frames};
 use crate::{Router, stages, task};
@@ -107,7 +108,12 @@ impl Server {
         };
         let (router, method) = (&self.router, &method);
         let handler = tower::service_fn(|request: tonic::Request<Bytes>| async move {
-            Ok(tonic::Response::new(router.answer_call(method, request.into_inner()).await))
+            let lease = request.metadata().get(wire::LEASE_HEADER);
+            let reply = match lease.and_then(|id| Uuid::try_parse_ascii(id.as_bytes()).ok()) {
+                Some(id) => router.answer_task(id, method, request.into_inner()).await,
+                None => router.answer_call(method, request.into_inner()).await,
+            };
+            Ok(tonic::Response::new(reply))
         });
         let mut grpc = tonic::server::Grpc::new(Frames).max_decoding_message_size(wire::MAX_MESSAGE_BYTES);
         Ok(grpc.unary(handler, request).await)

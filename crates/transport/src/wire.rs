@@ -23,6 +23,9 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("1");
 pub(crate) const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("ballpark-protocol");
 
+/// Marks a request as a task, and names its lease.
+pub(crate) const LEASE_HEADER: &str = "ballpark-lease";
+
 pub(crate) const CALL_PATH: &str = "/ballpark.Node/";
 pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 30;
 

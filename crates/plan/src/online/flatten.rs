@@ -232,6 +232,7 @@ fn reason_against(plan: &LogicalPlan) -> &'static str {
         LogicalPlan::Window(_) => "it uses a window function",
         LogicalPlan::Distinct(_) => "it uses DISTINCT or UNION, and no sample tells which values it missed",
         LogicalPlan::Union(_) => "it uses UNION",
+        LogicalPlan::RecursiveQuery(_) => "it is recursive",
         LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => "it has a LIMIT inside a subquery",
         LogicalPlan::EmptyRelation(_) | LogicalPlan::Values(_) => "some of its rows come from no table",
         _ => SUBQUERY,
