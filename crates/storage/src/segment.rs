@@ -94,7 +94,7 @@ impl Segment {
     }
 
     pub(crate) fn column(&self, column: usize) -> Result<&Column> {
-        let missing = || self.blame(Error::bug(format!("there is no column {column}")));
+        let missing = || Error::bug(format!("there is no column {column}"));
         self.footer.columns.get(column).ok_or_else(missing)
     }
 

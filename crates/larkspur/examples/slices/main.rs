@@ -96,8 +96,8 @@ fn read(slices: &[Slice], schema: &SchemaRef) -> Result<()> {
     report("position, quote and lane for each run, and revenue", &by_key)?;
     report("the same, of one lane", &|rows| by_key(rows.between(LANE, 20, 20)?))?;
     report("time and revenue of one event type", &|rows| {
-        let wanted = eq(&column(&rows, EVENT_TYPE)?, &StringViewArray::new_scalar("delivered"))?;
-        let rows = rows.filter(wanted.values());
+        let wanted = StringViewArray::new_scalar("delivered");
+        let rows = rows.matching(EVENT_TYPE, |types| Ok(eq(&types, &wanted)?.values().clone()))?;
         column(&rows, TIME)?;
         Ok(column(&rows, REVENUE)?)
     })

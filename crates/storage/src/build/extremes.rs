@@ -20,6 +20,7 @@ use ballpark_error::Result;
 
 use crate::Segment;
 use crate::format::Scale;
+use crate::schema::SHORT_DECIMAL_DIGITS;
 
 const DEVIATIONS: f64 = 10.0;
 const SAMPLED_VALUES: usize = 4096;
@@ -103,10 +104,10 @@ fn between(ranges: &[Range<usize>], len: usize) -> Vec<Range<usize>> {
 
 fn in_stored_units(values: &ArrayRef) -> Result<Float64Array> {
     Ok(match values.data_type() {
-        DataType::Decimal128(..) => values.as_primitive::<Decimal128Type>().unary(|value| {
-            // Converting 64 bits takes one instruction, and 128 a library call.
-            i64::try_from(value).map_or_else(|_| value as f64, |short| short as f64)
-        }),
+        DataType::Decimal128(..=SHORT_DECIMAL_DIGITS, _) => {
+            values.as_primitive::<Decimal128Type>().unary(|value| value as i64 as f64)
+        }
+        DataType::Decimal128(..) => values.as_primitive::<Decimal128Type>().unary(|value| value as f64),
         _ => cast(values, &DataType::Float64)?.as_primitive::<Float64Type>().clone(),
     })
 }

@@ -7,11 +7,12 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch};
+use arrow::array::Array;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 
 use super::Layout;
+use super::load::Load;
 use super::order::Band;
 use crate::{KeyRuns, Position, Rows, Segment};
 
@@ -28,12 +29,7 @@ pub(super) struct FanOut {
 }
 
 impl FanOut {
-    pub fn count(
-        rows: &RecordBatch,
-        bands: &[Band],
-        layout: Layout,
-        earlier: &[Arc<Segment>],
-    ) -> Result<Self> {
+    pub fn count(rows: &Load, bands: &[Band], layout: Layout, earlier: &[Arc<Segment>]) -> Result<Self> {
         let Some(key) = layout.shard_key else { return Ok(Self::default()) };
         let keys = bands.iter().flat_map(|band| &band.keys).filter(|key| !key.is_null);
         let mut counts = add_up(keys.map(|key| (key.position, key.rows.into())).collect());
@@ -41,7 +37,7 @@ impl FanOut {
         let window = sample_window(layout, counts.len(), earlier);
         let mut sample: Vec<_> = counts.iter().copied().take_while(|(at, _)| window.contains(at)).collect();
         for segment in earlier {
-            sample.extend(keys_at(segment, window.clone(), key, rows.column(key).data_type())?);
+            sample.extend(keys_at(segment, window.clone(), key, rows.schema().field(key).data_type())?);
             segment.runs().add_rows(segment.bytes(), &mut counts).map_err(|error| segment.blame(error))?;
         }
         let mut sample: Vec<u64> = add_up(sample).into_iter().map(|(_, rows)| rows).collect();

@@ -6,6 +6,7 @@
 
 mod extremes;
 mod fan_out;
+mod load;
 mod order;
 mod stats;
 
@@ -15,15 +16,16 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp::distinct;
-use arrow::compute::{concat_batches, take};
+use arrow::compute::take;
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Column, Encoding, Footer, Runs, Writer};
-use crate::{Position, Segment, SegmentId, SegmentInfo, normalize, positions_of_partition};
+use crate::{Position, Segment, SegmentId, SegmentInfo, positions_of_partition};
 use extremes::Extremes;
 use fan_out::FanOut;
+use load::Load;
 use order::Band;
 
 /// To be stored once for each run, the columns together may split off one more run for this many keys.
@@ -53,15 +55,13 @@ pub fn build_segments(
     layout: Layout,
     earlier: &[Arc<Segment>],
 ) -> Result<Vec<(SegmentInfo, Bytes)>> {
-    let Some(first) = batches.iter().find(|batch| batch.num_rows() > 0) else { return Ok(Vec::new()) };
-    let rows = normalize(&concat_batches(first.schema_ref(), batches)?)?;
-    let known = |column: Option<usize>| column.is_none_or(|column| column < rows.num_columns());
+    let rows = Load::new(batches)?;
+    if rows.len() == 0 {
+        return Ok(Vec::new());
+    }
+    let known = |column: Option<usize>| column.is_none_or(|column| column < rows.schema().fields().len());
     let placed = layout.partitions.is_power_of_two() && layout.partition.unwrap_or(0) < layout.partitions;
-    if !(known(layout.shard_key)
-        && known(layout.time_column)
-        && placed
-        && rows.num_rows() <= u32::MAX as usize)
-    {
+    if !(known(layout.shard_key) && known(layout.time_column) && placed) {
         return Err(Error::bug(format!("{layout:?} does not fit the rows")));
     }
     let bands = order::cut(&rows, layout)?;
@@ -71,16 +71,14 @@ pub fn build_segments(
 }
 
 fn build_segment(
-    rows: &RecordBatch,
+    rows: &Load,
     band: Band,
     layout: Layout,
     fan_out: &FanOut,
     largest_earlier: Option<&Segment>,
 ) -> Result<(SegmentInfo, Bytes)> {
     let hot_rows = band.rows_at(&fan_out.hot);
-    let (len, order) = (band.rows.len(), UInt32Array::from(band.rows));
-    let sorted =
-        rows.columns().iter().map(|values| take(values, &order, None)).collect::<Result<Vec<_>, _>>()?;
+    let (len, sorted) = (band.rows.len(), rows.take(&band.rows)?);
     let (run_starts, per_run) = choose_runs(&sorted, &band.key_starts)?;
 
     let mut writer = Writer::default();
@@ -94,6 +92,7 @@ fn build_segment(
     }
     let runs = Runs::write(&mut writer, len as u32, starts.values(), &positions, continued);
 
+    let pinned = runs.pinned();
     let (mut columns, mut all_stats) = (Vec::new(), Vec::new());
     for (index, (values, per_run)) in sorted.iter().zip(per_run).enumerate() {
         let stored = if per_run { take(values, &starts, None)? } else { values.clone() };
@@ -102,7 +101,7 @@ fn build_segment(
             _ => Extremes::find(values, &hot_rows, index, largest_earlier)?,
         };
         all_stats.push(stats::describe(&stored, values.null_count() as u64, extremes.unlisted));
-        let encoding = Encoding::write(&mut writer, &stored);
+        let encoding = Encoding::write(&mut writer, &stored, if per_run { &pinned } else { &[] });
         columns.push(Column { encoding, per_run, extreme_rows: extremes.rows, scale: extremes.scale });
     }
 

@@ -2,14 +2,15 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, AsArray, BooleanBufferBuilder, RecordBatch};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::array::{Array, AsArray, BooleanBufferBuilder};
+use arrow::buffer::BooleanBuffer;
 use ballpark_error::{Error, Result};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 
 use super::Layout;
+use super::load::{Load, Place};
 use crate::Position;
 use crate::format::{MAX_ROWS, stored_integers};
 use crate::position::{hashes, position_in};
@@ -22,7 +23,7 @@ const MOST_TEXT_BYTES: usize = 128 << 20;
 /// The rows of one segment.
 pub(super) struct Band {
     /// By position, then by key, then at random, so that any stretch of a key's rows is a fair sample.
-    pub rows: Vec<u32>,
+    pub rows: Vec<Place>,
     /// Whether each of `rows` is the first of its key.
     pub key_starts: BooleanBuffer,
     pub keys: Vec<Key>,
@@ -48,34 +49,47 @@ impl Band {
     }
 }
 
-pub(super) fn cut(rows: &RecordBatch, layout: Layout) -> Result<Vec<Band>> {
-    let len = rows.num_rows();
-    let key = layout.shard_key.map(|column| rows.column(column));
-    let no_key = key.map_or_else(|| Some(NullBuffer::new_null(len)), |key| key.nulls().cloned());
+/// A row on its way to a band.
+#[derive(Clone, Copy)]
+struct Row {
+    time: i64,
+    hash: u64,
+    place: Place,
+}
 
-    let mut hashes = hashes(key, len, rand::random());
+pub(super) fn cut(load: &Load, layout: Layout) -> Result<Vec<Band>> {
     let positions = layout.positions();
     let free_bits = u64::from(positions.end() - positions.start()) << 32 | u64::from(u32::MAX);
-    for row in no_key.iter().flat_map(|nulls| (0..len).filter(|&row| nulls.is_null(row))) {
-        hashes[row] = u64::from(*positions.start()) << 32 | hashes[row] & free_bits;
-    }
-    if !hashes.iter().all(|&hash| positions.contains(&position_in(hash))) {
-        return Err(Error::bug(format!("rows of another partition were sent to {layout:?}")));
+    let (mut rows, mut text_bytes) = (Vec::with_capacity(load.len()), 0);
+    for (index, batch) in (0..).zip(&load.batches) {
+        let key = layout.shard_key.map(|column| batch.column(column));
+        let times = layout.time_column.and_then(|column| times(batch.column(column)));
+        for (row, mut hash) in hashes(key, batch.num_rows(), rand::random()).into_iter().enumerate() {
+            if !positions.contains(&position_in(hash)) {
+                if key.is_some_and(|key| key.is_valid(row)) {
+                    return Err(Error::bug(format!("rows of another partition were sent to {layout:?}")));
+                }
+                hash = u64::from(*positions.start()) << 32 | hash & free_bits;
+            }
+            let time = times.as_ref().map_or(rows.len() as i64, |times| times[row]);
+            rows.push(Row { time, hash, place: (index, row as u32) });
+        }
+        let strings = batch.columns().iter().filter_map(|values| values.as_string_view_opt());
+        text_bytes +=
+            strings.flat_map(|strings| strings.lengths()).map(|length| length as usize).sum::<usize>();
     }
 
-    let times = layout.time_column.and_then(|column| times(rows.column(column)));
-    let for_time = if times.is_some() { (len / LEAST_BAND_ROWS).min(MOST_BANDS) } else { 1 };
-    let for_size = len.div_ceil(MAX_ROWS).max(text_bytes(rows).div_ceil(MOST_TEXT_BYTES));
-    let mut by_time: Vec<(i64, u32)> = match times {
-        Some(times) => times.into_iter().zip(0..).collect(),
-        None => (0..len as u32).map(|row| (0, row)).collect(),
+    let for_time = layout.time_column.map_or(1, |_| (rows.len() / LEAST_BAND_ROWS).min(MOST_BANDS));
+    let for_size = rows.len().div_ceil(MAX_ROWS).max(text_bytes.div_ceil(MOST_TEXT_BYTES));
+    let key_nulls: Option<Vec<_>> =
+        layout.shard_key.map(|key| load.batches.iter().map(|batch| batch.column(key).nulls()).collect());
+    let has_key = |(batch, row): Place| {
+        key_nulls
+            .as_ref()
+            .is_some_and(|nulls| nulls[batch as usize].is_none_or(|nulls| nulls.is_valid(row as usize)))
     };
-    let mut bands = Vec::new();
-    for band in split_evenly(&mut by_time, for_time.max(for_size).min(len)) {
-        let by_hash = band.iter().map(|&(_, row)| (hashes[row as usize], row)).collect();
-        bands.push(sort(by_hash, no_key.as_ref()));
-    }
-    Ok(bands)
+    let bands = split_evenly(&mut rows, for_time.max(for_size).min(load.len()));
+    Ok(bands.into_iter().map(|rows| sort(rows, has_key)).collect())
 }
 
 /// NULLs come first, so that they keep only one band from being passed whole by a predicate.
@@ -87,34 +101,33 @@ fn times(values: &dyn Array) -> Option<Vec<i64>> {
     Some(times)
 }
 
-fn text_bytes(rows: &RecordBatch) -> usize {
-    let strings = rows.columns().iter().filter_map(|values| values.as_string_view_opt());
-    strings.flat_map(|strings| strings.lengths()).map(|length| length as usize).sum()
-}
-
-/// Cuts at the quantiles, which is much less work than sorting.
-fn split_evenly(rows: &mut [(i64, u32)], parts: usize) -> Vec<&[(i64, u32)]> {
+/// Cuts at the quantiles of time, which is much less work than sorting.
+fn split_evenly(rows: &mut [Row], parts: usize) -> Vec<&mut [Row]> {
     if parts == 1 {
         return vec![rows];
     }
     let middle = rows.len() * (parts / 2) / parts;
-    rows.select_nth_unstable_by_key(middle, |&(time, _)| time);
+    if !rows.is_sorted_by_key(|row| row.time) {
+        rows.select_nth_unstable_by_key(middle, |row| row.time);
+    }
     let (earlier, later) = rows.split_at_mut(middle);
-    [split_evenly(earlier, parts / 2), split_evenly(later, parts - parts / 2)].concat()
+    let mut bands = split_evenly(earlier, parts / 2);
+    bands.extend(split_evenly(later, parts - parts / 2));
+    bands
 }
 
-fn sort(mut by_hash: Vec<(u64, u32)>, no_key: Option<&NullBuffer>) -> Band {
-    by_hash.sort_unstable_by_key(|&(hash, _)| hash);
+fn sort(rows: &mut [Row], has_key: impl Fn(Place) -> bool) -> Band {
+    rows.sort_unstable_by_key(|row| row.hash);
     let mut random = SmallRng::seed_from_u64(rand::random());
-    let mut key_starts = BooleanBufferBuilder::new(by_hash.len());
-    key_starts.append_n(by_hash.len(), false);
+    let mut key_starts = BooleanBufferBuilder::new(rows.len());
+    key_starts.append_n(rows.len(), false);
     let (mut keys, mut start) = (Vec::new(), 0);
-    for rows in by_hash.chunk_by_mut(|a, b| a.0 == b.0) {
-        rows.shuffle(&mut random);
-        let is_null = no_key.is_some_and(|nulls| nulls.is_null(rows[0].1 as usize));
-        keys.push(Key { position: position_in(rows[0].0), rows: rows.len() as u32, is_null });
+    for of_key in rows.chunk_by_mut(|a, b| a.hash == b.hash) {
+        of_key.shuffle(&mut random);
+        let Row { hash, place, .. } = of_key[0];
+        keys.push(Key { position: position_in(hash), rows: of_key.len() as u32, is_null: !has_key(place) });
         key_starts.set_bit(start, true);
-        start += rows.len();
+        start += of_key.len();
     }
-    Band { rows: by_hash.iter().map(|&(_, row)| row).collect(), key_starts: key_starts.finish(), keys }
+    Band { rows: rows.iter().map(|row| row.place).collect(), key_starts: key_starts.finish(), keys }
 }

@@ -52,8 +52,9 @@ pub(crate) enum Encoding {
 }
 
 impl Encoding {
-    pub fn write(writer: &mut Writer, values: &dyn Array) -> Self {
-        let mut stream = |numbers: Vec<i64>| Numbers::write(writer, &numbers, values.nulls());
+    /// `pin` are the indexes of values that will often be read alone.
+    pub fn write(writer: &mut Writer, values: &dyn Array, pin: &[u32]) -> Self {
+        let mut stream = |numbers: Vec<i64>| Numbers::write(writer, &numbers, values.nulls(), pin);
         if let Some(integers) = stored_integers(values) {
             return Self::Narrow(stream(integers));
         }
@@ -80,15 +81,17 @@ impl Encoding {
         }
     }
 
-    pub fn read_narrow<T>(
-        &self,
-        file: &[u8],
-        at: &Selection,
-        out: &mut Decoded<T>,
-        convert: impl Fn(i64) -> T,
-    ) -> Result<()> {
-        let Self::Narrow(numbers) = self else { return Err(wrong_type()) };
-        numbers.read(file, at, out, convert)
+    /// Speeds up a read that is soon to follow.
+    pub fn warm(&self, file: &[u8], at: &Selection) {
+        if let Self::Narrow(numbers) | Self::Wide { low: numbers, .. } | Self::Coded { codes: numbers, .. } =
+            self
+        {
+            numbers.warm(file, at);
+        }
+    }
+
+    pub fn narrow(&self) -> Result<&Numbers> {
+        if let Self::Narrow(numbers) = self { Ok(numbers) } else { Err(wrong_type()) }
     }
 
     pub fn read_wide(&self, file: &[u8], at: &Selection, out: &mut Decoded<i128>) -> Result<()> {
@@ -103,17 +106,21 @@ impl Encoding {
     }
 
     pub fn read_strings(&self, file: &[u8], at: &Selection, out: &mut Strings) -> Result<()> {
-        match self {
-            Self::Text(text) => text.read(file, at, out),
-            Self::Coded { codes, entries, dictionary } => {
-                let dictionary = match dictionary.get() {
-                    Some(decoded) => decoded,
-                    None => entries.read_dictionary(file).map(|read| dictionary.get_or_init(|| read))?,
-                };
-                dictionary.read(file, codes, at, out)
-            }
+        match (self, self.coded(file)?) {
+            (Self::Text(text), _) => text.read(file, at, out),
+            (_, Some((codes, dictionary))) => dictionary.read(file, codes, at, out),
             _ => Err(wrong_type()),
         }
+    }
+
+    /// The codes and what they stand for, if this is a column of coded strings.
+    pub fn coded(&self, file: &[u8]) -> Result<Option<(&Numbers, &Dictionary)>> {
+        let Self::Coded { codes, entries, dictionary } = self else { return Ok(None) };
+        let dictionary = match dictionary.get() {
+            Some(decoded) => decoded,
+            None => entries.read_dictionary(file).map(|read| dictionary.get_or_init(|| read))?,
+        };
+        Ok(Some((codes, dictionary)))
     }
 }
 

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use column::{Column, Encoding, Scale, stored_integers};
-pub(crate) use numbers::Decoded;
+pub(crate) use numbers::{Decoded, Numbers};
 pub(crate) use pages::Writer;
 pub(crate) use runs::Runs;
 pub(crate) use selection::Selection;

@@ -28,10 +28,12 @@ pub(crate) struct Numbers {
     pages: Pages,
     len: u32,
     step: u64,
+    /// Copies of the few values that are read alone, again and again. Sorted by index.
+    pinned: Vec<(u32, i64)>,
 }
 
 impl Numbers {
-    pub fn write(writer: &mut Writer, values: &[i64], nulls: Option<&NullBuffer>) -> Self {
+    pub fn write(writer: &mut Writer, values: &[i64], nulls: Option<&NullBuffer>, pin: &[u32]) -> Self {
         let step = match nulls {
             Some(nulls) => common_step(nulls.valid_indices().map(|index| values[index])),
             None => common_step(values.iter().copied()),
@@ -41,7 +43,9 @@ impl Numbers {
             let nulls = nulls.map(|nulls| nulls.slice(start, len)).filter(|nulls| nulls.null_count() > 0);
             write_page(file, &values[start..start + len], nulls, step);
         });
-        Self { pages, len: values.len() as u32, step }
+        let pin = pin.iter().filter(|&&index| nulls.is_none_or(|nulls| nulls.is_valid(index as usize)));
+        let pinned = pin.map(|&index| (index, values[index as usize])).collect();
+        Self { pages, len: values.len() as u32, step, pinned }
     }
 
     pub fn len(&self) -> u32 {
@@ -53,6 +57,22 @@ impl Numbers {
         Cursor { numbers: self, file, page: usize::MAX, least: 0, validity: None, low, high }
     }
 
+    /// Speeds up a read that is soon to follow.
+    pub fn warm(&self, file: &[u8], at: &Selection) {
+        let span = at.span();
+        let pages = span.start as usize / PAGE_VALUES..(span.end as usize).div_ceil(PAGE_VALUES);
+        match at {
+            Selection::List(list) if list.len() < 16 * pages.len() => {
+                for indexes in list.chunk_by(|a, b| *a as usize / PAGE_VALUES == *b as usize / PAGE_VALUES) {
+                    let page = indexes[0] as usize / PAGE_VALUES;
+                    self.pages.warm(file, page..page + 1);
+                }
+            }
+            _ if self.pinned_at(at).is_some() => {}
+            _ => self.pages.warm(file, pages),
+        }
+    }
+
     pub fn read<T>(
         &self,
         file: &[u8],
@@ -60,10 +80,20 @@ impl Numbers {
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T,
     ) -> Result<()> {
+        if let Some(value) = self.pinned_at(at) {
+            (0..at.len()).for_each(|_| out.push(convert(value), true));
+            return Ok(());
+        }
         match at {
             Selection::Range(range) => self.cursor(file).read_range(range.clone(), out, convert),
             Selection::List(list) => self.cursor(file).read_list(list, out, convert),
         }
+    }
+
+    fn pinned_at(&self, at: &Selection) -> Option<i64> {
+        let index = Some(at.span()).filter(|span| span.len() == 1)?.start;
+        let found = self.pinned.binary_search_by_key(&index, |&(index, _)| index).ok()?;
+        Some(self.pinned[found].1)
     }
 }
 
@@ -142,8 +172,8 @@ impl Cursor<'_> {
             if let Some(validity) = self.validity {
                 out.validity().append_packed_range(slots.clone(), validity);
             }
-            if let Some(least) = self.plain_least() {
-                out.values.extend(self.low[slots].iter().map(|&low| convert(least.wrapping_add(low.into()))));
+            if let Some(value_of) = self.short_cut() {
+                out.values.extend(self.low[slots].iter().map(|&low| convert(value_of(low))));
             } else {
                 out.values.extend(slots.map(|slot| convert(self.value(slot))));
             }
@@ -166,8 +196,8 @@ impl Cursor<'_> {
                 let builder = out.validity();
                 slots.clone().for_each(|slot| builder.append(get_bit(validity, slot)));
             }
-            if let Some(least) = self.plain_least() {
-                out.values.extend(slots.map(|slot| convert(least.wrapping_add(self.low[slot].into()))));
+            if let Some(value_of) = self.short_cut() {
+                out.values.extend(slots.map(|slot| convert(value_of(self.low[slot]))));
             } else {
                 out.values.extend(slots.map(|slot| convert(self.value(slot))));
             }
@@ -175,9 +205,11 @@ impl Cursor<'_> {
         Ok(())
     }
 
-    /// Most pages need only an addition, which vectorises.
-    fn plain_least(&self) -> Option<i64> {
-        (self.numbers.step == 1 && self.high.is_none()).then_some(self.least)
+    /// Most pages need only a 32-bit multiplication and an addition, which vectorise.
+    fn short_cut(&self) -> Option<impl Fn(u32) -> i64 + use<>> {
+        let (least, step) =
+            (self.least, u32::try_from(self.numbers.step).ok().filter(|_| self.high.is_none())?);
+        Some(move |low| least.wrapping_add_unsigned(u64::from(low) * u64::from(step)))
     }
 
     #[inline]

@@ -3,7 +3,11 @@
 //! Two sorted streams give each run's position and first row. Columns that do not change within a run are
 //! stored once for it. So that a few exceptions do not cost a column that saving, a key's rows may be
 //! split into several runs.
+//!
+//! Every slice holds a few rows of every hot key, and finding their run, its position and its values would
+//! take a page apiece. So the longest runs are *pinned*: the footer has a copy of all that.
 
+use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 
 use ballpark_error::Result;
@@ -13,6 +17,9 @@ use super::numbers::{Cursor, Numbers, PAGE_VALUES};
 use super::{Decoded, Selection, Writer, corrupt};
 use crate::Position;
 
+const LEAST_PINNED_ROWS: usize = 32;
+const MOST_PINNED: usize = 128;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Runs {
     rows: u32,
@@ -21,6 +28,8 @@ pub(crate) struct Runs {
     starts: Option<Sorted>,
     /// The runs that carry on the key of the one before.
     continued: Vec<u32>,
+    /// The rows of each pinned run, and its number.
+    pinned: Vec<(Range<u32>, u32)>,
 }
 
 impl Runs {
@@ -31,8 +40,20 @@ impl Runs {
         positions: &[Position],
         continued: Vec<u32>,
     ) -> Self {
-        let starts = (starts.len() < rows as usize).then(|| Sorted::write(writer, starts));
-        Self { rows, positions: Sorted::write(writer, positions), starts, continued }
+        let ends = starts.iter().copied().skip(1).chain([rows]);
+        let runs = starts.iter().zip(ends).map(|(&start, end)| start..end).zip(0..);
+        let mut pinned: Vec<_> = runs.filter(|(rows, _)| rows.len() >= LEAST_PINNED_ROWS).collect();
+        pinned.sort_unstable_by_key(|(rows, _)| Reverse(rows.len()));
+        pinned.truncate(MOST_PINNED);
+        pinned.sort_unstable_by_key(|&(_, run)| run);
+
+        let positions = Sorted::write(writer, positions, &Vec::from_iter(pinned.iter().map(|&(_, run)| run)));
+        let starts = (starts.len() < rows as usize).then(|| Sorted::write(writer, starts, &[]));
+        Self { rows, positions, starts, continued, pinned }
+    }
+
+    pub fn pinned(&self) -> Vec<u32> {
+        self.pinned.iter().map(|&(_, run)| run).collect()
     }
 
     pub fn rows(&self) -> u32 {
@@ -72,8 +93,9 @@ impl Runs {
         Ok(self.positions.numbers.cursor(file).get(run)? as Position)
     }
 
-    pub fn positions(&self, file: &[u8], runs: &Selection, out: &mut Decoded<Position>) -> Result<()> {
-        self.positions.numbers.read(file, runs, out, |position| position as Position)
+    /// The position of each run.
+    pub fn positions(&self) -> &Numbers {
+        &self.positions.numbers
     }
 
     /// Adds to each count the rows at its position, reading only the pages that may hold one. The
@@ -98,9 +120,23 @@ impl Runs {
         Ok(())
     }
 
+    /// Speeds up a search for the runs of these rows that is soon to follow.
+    pub fn warm(&self, file: &[u8], rows: Range<u32>) {
+        if let (Some(starts), None) = (&self.starts, self.pinned_around(&rows)) {
+            let page_of = |row: u32| starts.firsts.partition_point(|&first| first <= row).saturating_sub(1);
+            let run_on = |page: usize| (page * PAGE_VALUES) as u32;
+            starts
+                .numbers
+                .warm(file, &Selection::Range(run_on(page_of(rows.start))..run_on(page_of(rows.end) + 1)));
+        }
+    }
+
     /// The runs that meet a range of rows, which is not empty, and the first of those rows in each.
     pub fn within(&self, file: &[u8], rows: Range<u32>) -> Result<(Range<u32>, Vec<u32>)> {
         let Some(starts) = &self.starts else { return Ok((rows.clone(), rows.collect())) };
+        if let Some(run) = self.pinned_around(&rows) {
+            return Ok((run..run + 1, vec![rows.start]));
+        }
         let mut cursor = starts.numbers.cursor(file);
         let last = starts.last_at_most(&mut cursor, rows.end - 1)?;
         let runs = starts.last_at_most(&mut cursor, rows.start)?..last + 1;
@@ -137,6 +173,12 @@ impl Runs {
             }
             Selection::Range(_) => repeat_runs(runs, &firsts),
         })
+    }
+
+    fn pinned_around(&self, rows: &Range<u32>) -> Option<u32> {
+        let (around, run) =
+            self.pinned.get(self.pinned.partition_point(|(pinned, _)| pinned.end < rows.end))?;
+        (around.start <= rows.start && *run < self.len()).then_some(*run)
     }
 
     fn rows_of(&self, mut starts: Option<&mut Cursor>, runs: Range<u32>) -> Result<Range<u32>> {
@@ -180,10 +222,10 @@ struct Sorted {
 }
 
 impl Sorted {
-    fn write(writer: &mut Writer, values: &[u32]) -> Self {
+    fn write(writer: &mut Writer, values: &[u32], pin: &[u32]) -> Self {
         let widened: Vec<i64> = values.iter().map(|&value| value.into()).collect();
         let firsts = values.iter().copied().step_by(PAGE_VALUES).collect();
-        Self { numbers: Numbers::write(writer, &widened, None), firsts }
+        Self { numbers: Numbers::write(writer, &widened, None, pin), firsts }
     }
 
     fn count_below(&self, cursor: &mut Cursor, value: i64) -> Result<u32> {

@@ -23,7 +23,7 @@ pub(crate) struct Text {
 impl Text {
     pub fn write(writer: &mut Writer, values: &StringViewArray) -> Self {
         let lengths: Vec<i64> = values.lengths().map(i64::from).collect();
-        let lengths = Numbers::write(writer, &lengths, values.nulls());
+        let lengths = Numbers::write(writer, &lengths, values.nulls(), &[]);
         let mut strings = values.iter();
         let bytes = writer.pages(values.len().div_ceil(PAGE_VALUES), |_, file| {
             strings.by_ref().take(PAGE_VALUES).flatten().for_each(|string| file.extend(string.as_bytes()));
@@ -80,21 +80,33 @@ pub(crate) struct Dictionary {
 }
 
 impl Dictionary {
+    pub fn len(&self) -> usize {
+        self.views.len()
+    }
+
+    /// Appends every entry, in the order of their codes.
+    pub fn list(&self, out: &mut Strings) {
+        let view_of = self.views_for(&mut out.buffers);
+        out.views.values.extend((0..self.len() as i64).map(view_of));
+    }
+
     pub fn read(&self, file: &[u8], codes: &Numbers, at: &Selection, out: &mut Strings) -> Result<()> {
-        // Only a NULL has a code with no entry.
-        let view_of = |code: i64| self.views.get(code as usize).copied().unwrap_or(0);
-        let Some(long_strings) = &self.long_strings else {
-            return codes.read(file, at, &mut out.views, view_of);
-        };
-        let known = out.buffers.iter().rposition(|buffer| buffer.ptr_eq(long_strings));
-        let buffer = known.unwrap_or_else(|| {
-            out.buffers.push(long_strings.clone());
-            out.buffers.len() - 1
+        codes.read(file, at, &mut out.views, self.views_for(&mut out.buffers))
+    }
+
+    /// The view of each code, for an array with these buffers.
+    fn views_for<'a>(&'a self, buffers: &mut Vec<Buffer>) -> impl Fn(i64) -> u128 + use<'a> {
+        let buffer = self.long_strings.as_ref().map_or(0, |long_strings| {
+            buffers.iter().rposition(|buffer| buffer.ptr_eq(long_strings)).unwrap_or_else(|| {
+                buffers.push(long_strings.clone());
+                buffers.len() - 1
+            })
         });
-        codes.read(file, at, &mut out.views, |code| match view_of(code) {
-            view if view as u32 > INLINE_BYTES => view | (buffer as u128) << 64,
+        // Only a NULL has a code with no entry.
+        move |code| match self.views.get(code as usize).copied().unwrap_or(0) {
+            view if buffer > 0 && view as u32 > INLINE_BYTES => view | (buffer as u128) << 64,
             view => view,
-        })
+        }
     }
 }
 
@@ -107,6 +119,10 @@ pub(crate) struct Strings {
 impl Strings {
     pub fn with_capacity(capacity: usize) -> Self {
         Self { views: Decoded::with_capacity(capacity), buffers: Vec::new() }
+    }
+
+    pub fn push_null(&mut self) {
+        self.views.push(0, false);
     }
 
     /// Must not follow a failed read.

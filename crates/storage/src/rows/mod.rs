@@ -13,6 +13,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch,
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::*;
 use ballpark_error::{Error, Result};
+use hashbrown::hash_map::{Entry, HashMap};
 
 use crate::format::{Decoded, Encoding, Selection, Strings};
 use crate::schema::SHORT_DECIMAL_DIGITS;
@@ -76,7 +77,7 @@ impl Rows {
             Boolean => {
                 let mut out = Decoded::with_capacity(self.len);
                 self.decode(column, |encoding, file, at| {
-                    encoding.read_narrow(file, at, &mut out, |v| v != 0)
+                    encoding.narrow()?.read(file, at, &mut out, |v| v != 0)
                 })?;
                 let (values, nulls) = out.finish();
                 Ok(Arc::new(BooleanArray::new(
@@ -123,22 +124,33 @@ impl Rows {
     /// The rows whose stored integer is from `low` to `high`. NULL fails. Nothing is read from a segment
     /// whose range decides the matter.
     pub fn between(&self, column: usize, low: i64, high: i64) -> Result<Rows> {
+        let test = |value: i64| value.wrapping_sub(low) as u64 <= high.abs_diff(low);
         let mut kept = Rows::new();
-        for piece in &self.pieces {
-            let segment = &piece.segment;
-            segment.column(column)?;
-            let stats = &segment.info().columns[column];
+        self.each_piece(|piece| {
+            let (stored, info) = (piece.segment.column(column)?, piece.segment.info());
+            let stats = &info.columns[column];
             match stats.range {
-                None if stats.nulls == segment.info().rows => {}
+                None if stats.nulls == info.rows => {}
                 None => return Err(Error::bug(format!("column {column} holds no stored integers"))),
                 Some((least, greatest)) if low.max(least) > high.min(greatest) => {}
                 Some((least, greatest)) if low <= least && greatest <= high && stats.nulls == 0 => {
                     kept.push_piece(piece.clone());
                 }
-                Some(_) => kept.push_piece(piece.between(column, low, high).map_err(|e| segment.blame(e))?),
+                Some(_) => kept.push_piece(piece.passing(stored, stored.encoding.narrow()?, test, false)?),
             }
-        }
+            Ok(())
+        })?;
         Ok(kept)
+    }
+
+    /// The rows whose string passes a test that depends on nothing else. Where strings are coded, it is
+    /// put to each dictionary entry, and not to each row.
+    pub fn matching(&self, column: usize, test: impl Fn(ArrayRef) -> Result<BooleanBuffer>) -> Result<Rows> {
+        // The test may fail on an entry that none of these rows has, and that must not fail the query.
+        match self.match_entries(column, &test) {
+            Ok(Some(kept)) => Ok(kept),
+            Ok(None) | Err(_) => Ok(self.filter(&test(self.read(column, &DataType::Utf8View)?)?)),
+        }
     }
 
     /// Cuts the rows into runs within which the shard key and `columns` do not change. A pushed range
@@ -148,26 +160,63 @@ impl Rows {
     /// are compared, so where a segment does not store a column once for each run, every row is a run.
     pub fn key_runs(&self, columns: &[usize]) -> Result<KeyRuns> {
         let (mut starts, mut firsts, mut start) = (Vec::new(), Rows::new(), 0);
-        for piece in &self.pieces {
-            let (offsets, first_rows) =
-                piece.key_runs(columns).map_err(|error| piece.segment.blame(error))?;
+        self.pieces.iter().for_each(Piece::warm_runs);
+        self.each_piece(|piece| {
+            let (offsets, first_rows) = piece.key_runs(columns)?;
             starts.extend(offsets.iter().map(|offset| start + offset));
             firsts.push_piece(first_rows);
             start += piece.rows.len() as u32;
-        }
+            Ok(())
+        })?;
         Ok(KeyRuns { starts, firsts })
     }
 
     /// The position of each row.
     pub fn positions(&self) -> Result<Vec<Position>> {
-        let mut positions = Decoded::with_capacity(self.len);
-        for piece in &self.pieces {
-            let (segment, runs) = (&piece.segment, piece.run_of_each());
-            let outcome =
-                runs.and_then(|runs| segment.runs().positions(segment.bytes(), &runs, &mut positions));
-            outcome.map_err(|error| segment.blame(error))?;
+        let mut out = Decoded::with_capacity(self.len);
+        let runs = self.each_piece(Piece::run_of_each)?;
+        let pieces = || self.pieces.iter().map(|piece| &piece.segment).zip(&runs);
+        pieces().for_each(|(segment, runs)| segment.runs().positions().warm(segment.bytes(), runs));
+        for (segment, runs) in pieces() {
+            let read = segment.runs().positions().read(segment.bytes(), runs, &mut out, |at| at as Position);
+            read.map_err(|error| segment.blame(error))?;
         }
-        Ok(positions.values)
+        Ok(out.values)
+    }
+
+    /// `None` if there are no dictionaries, or they have nearly as many entries as there are rows.
+    fn match_entries(
+        &self,
+        column: usize,
+        test: impl Fn(ArrayRef) -> Result<BooleanBuffer>,
+    ) -> Result<Option<Rows>> {
+        let (mut entries, mut listed) = (Strings::with_capacity(0), 1);
+        entries.push_null();
+        let mut entries_of = HashMap::new();
+        for Piece { segment, .. } in &self.pieces {
+            if let Entry::Vacant(unseen) = entries_of.entry(segment.info().id) {
+                let coded = segment.column(column)?.encoding.coded(segment.bytes())?;
+                let few = coded.filter(|(_, dictionary)| listed + dictionary.len() <= self.len / 2);
+                let Some((codes, dictionary)) = few else { return Ok(None) };
+                dictionary.list(&mut entries);
+                unseen.insert((codes, listed..listed + dictionary.len()));
+                listed += dictionary.len();
+            }
+        }
+        let passes: Vec<bool> = test(Arc::new(entries.finish()))?.iter().collect();
+        let mut kept = Rows::new();
+        for piece in &self.pieces {
+            let (codes, entries) = &entries_of[&piece.segment.info().id];
+            let (null_passes, passes) = (passes[0], &passes[entries.clone()]);
+            let test = |code: i64| passes.get(code as usize) == Some(&true);
+            kept.push_piece(piece.passing(piece.segment.column(column)?, codes, test, null_passes)?);
+        }
+        Ok(Some(kept))
+    }
+
+    /// Does `work` on each piece, and names the segment in any error.
+    fn each_piece<'a, T>(&'a self, mut work: impl FnMut(&'a Piece) -> Result<T>) -> Result<Vec<T>> {
+        self.pieces.iter().map(|piece| work(piece).map_err(|error| piece.segment.blame(error))).collect()
     }
 
     fn push_piece(&mut self, piece: Piece) {
@@ -184,7 +233,7 @@ impl Rows {
         convert: impl Fn(i64) -> T::Native + Copy,
     ) -> Result<ArrayRef> {
         let mut out = Decoded::with_capacity(self.len);
-        self.decode(column, |encoding, file, at| encoding.read_narrow(file, at, &mut out, convert))?;
+        self.decode(column, |encoding, file, at| encoding.narrow()?.read(file, at, &mut out, convert))?;
         Ok(primitive::<T>(out, data_type))
     }
 
@@ -194,12 +243,14 @@ impl Rows {
         column: usize,
         mut read: impl FnMut(&Encoding, &[u8], &Selection) -> Result<()>,
     ) -> Result<()> {
-        for piece in &self.pieces {
-            let (segment, column) = (&piece.segment, piece.segment.column(column)?);
-            let outcome = piece.values_of(column).and_then(|at| read(&column.encoding, segment.bytes(), &at));
-            outcome.map_err(|error| segment.blame(error))?;
-        }
-        Ok(())
+        let places = self.each_piece(|piece| {
+            let column = piece.segment.column(column)?;
+            Ok((&piece.segment, &column.encoding, piece.values_of(column)?))
+        })?;
+        places.iter().for_each(|(segment, encoding, at)| encoding.warm(segment.bytes(), at));
+        places.iter().try_for_each(|(segment, encoding, at)| {
+            read(encoding, segment.bytes(), at).map_err(|error| segment.blame(error))
+        })
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ballpark_error::Result;
 
 use crate::Segment;
-use crate::format::{Column, Decoded, Selection};
+use crate::format::{Column, Decoded, Numbers, Selection};
 
 #[derive(Clone)]
 pub(super) struct Piece {
@@ -27,16 +27,24 @@ impl Piece {
         if column.per_run { self.run_of_each() } else { Ok(Cow::Borrowed(&self.rows)) }
     }
 
-    pub fn between(&self, column: usize, low: i64, high: i64) -> Result<Self> {
-        let (file, column) = (self.segment.bytes(), self.segment.column(column)?);
+    /// The rows whose number in `stream`, which belongs to `column`, passes `test`.
+    pub fn passing(
+        &self,
+        column: &Column,
+        stream: &Numbers,
+        test: impl Fn(i64) -> bool + Copy,
+        null_passes: bool,
+    ) -> Result<Self> {
+        let file = self.segment.bytes();
         let passing = |at: &Selection| -> Result<Vec<u32>> {
             let mut passes = Decoded::with_capacity(at.len());
-            let test = |value: i64| value.wrapping_sub(low) as u64 <= high.abs_diff(low);
-            column.encoding.read_narrow(file, at, &mut passes, test)?;
-            Ok(match passes.finish() {
-                (passes, None) => offsets_where(passes.into_iter()),
-                (passes, Some(nulls)) => offsets_where(passes.into_iter().zip(&nulls).map(|(a, b)| a & b)),
-            })
+            stream.warm(file, at);
+            stream.read(file, at, &mut passes, test)?;
+            let (mut passes, nulls) = passes.finish();
+            if let Some(nulls) = nulls {
+                (!nulls.inner()).set_indices().for_each(|offset| passes[offset] = null_passes);
+            }
+            Ok(offsets_where(passes.into_iter()))
         };
         let (Selection::Range(range), true) = (&self.rows, column.per_run) else {
             return Ok(self.pick(&passing(self.values_of(column)?.as_ref())?));
@@ -50,6 +58,12 @@ impl Piece {
             kept_runs.resize(kept_rows.len(), runs.start + offset);
         }
         Ok(self.with(Selection::List(kept_rows), Some(Selection::List(kept_runs))))
+    }
+
+    pub fn warm_runs(&self) {
+        if self.runs.is_none() {
+            self.segment.runs().warm(self.segment.bytes(), self.rows.span());
+        }
     }
 
     /// The offset at which each run starts, and the rows there.

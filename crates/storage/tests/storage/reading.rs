@@ -7,6 +7,7 @@ use arrow::array::*;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, concat_batches, filter, filter_record_batch, take, take_record_batch};
 use arrow::datatypes::*;
+use ballpark_error::Error;
 use ballpark_storage::*;
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
@@ -106,7 +107,7 @@ proptest! {
 /// Takes one random step from `rows`, and says by plain Arrow which of them it should have kept.
 fn narrow(random: &mut StdRng, rows: &Rows, expected: &RecordBatch) -> (Rows, BooleanArray) {
     let column = random.random_range(0..expected.num_columns());
-    match (random.random_range(0..3), stored_integers(expected.column(column))) {
+    match (random.random_range(0..4), stored_integers(expected.column(column))) {
         (0, Some(values)) if !values.is_empty() => {
             let mut edge = |open: i64| match random.random_bool(0.4) {
                 true => open,
@@ -115,6 +116,14 @@ fn narrow(random: &mut StdRng, rows: &Rows, expected: &RecordBatch) -> (Rows, Bo
             let (low, high) = (edge(i64::MIN), edge(i64::MAX));
             let keep = BooleanArray::from_unary(&values, |value| low <= value && value <= high);
             (rows.between(column, low, high).unwrap(), keep)
+        }
+        (2, _) => {
+            let (column, salt) = (expected.num_columns() - 1, random.random_range(0..3));
+            let test = |values: &ArrayRef| -> BooleanBuffer {
+                let sum = |text: &str| text.bytes().map(usize::from).sum::<usize>();
+                values.as_string_view().iter().map(|text| text.map_or(1, sum) % 3 != salt).collect()
+            };
+            (rows.matching(column, |values| Ok(test(&values))).unwrap(), test(expected.column(column)).into())
         }
         (1, _) => {
             let KeyRuns { starts, firsts } = rows.key_runs(&[column]).unwrap();
@@ -177,6 +186,19 @@ fn a_column_that_nearly_follows_the_key_is_read_once_a_run() {
     let rows = all_rows(&build(&table, KEYED, &[]));
     assert!((1001..=1002).contains(&rows.key_runs(&[KEY, 2]).unwrap().starts.len()));
     assert_eq!(rows.key_runs(&[]).unwrap().starts.len(), 1000);
+}
+
+#[test]
+fn a_string_that_was_filtered_out_cannot_fail_a_test() {
+    let strings = StringViewArray::from_iter_values((0..900).map(|row| ["1", "2", "x"][row % 3]));
+    let table = table(vec![integers((0..900).map(|row| row % 3)), Arc::new(strings)]);
+    let is_two = |strings: ArrayRef| {
+        let parse = |text: Option<&str>| text.map(str::parse::<u8>).transpose().map_err(Error::bug);
+        strings.as_string_view().iter().map(|text| Ok(parse(text)? == Some(2))).collect()
+    };
+    let rows = all_rows(&build(&table, KEYED, &[]));
+    assert_eq!(rows.between(KEY, 0, 1).unwrap().matching(2, is_two).unwrap().len(), 300);
+    assert!(rows.matching(2, is_two).is_err());
 }
 
 #[test]

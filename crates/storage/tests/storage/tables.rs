@@ -25,7 +25,9 @@ pub fn integers(values: impl IntoIterator<Item = i64>) -> ArrayRef {
 }
 
 pub fn build(rows: &RecordBatch, layout: Layout, earlier: &[Arc<Segment>]) -> Vec<Arc<Segment>> {
-    let built = build_segments(std::slice::from_ref(rows), layout, earlier).unwrap();
+    let starts = (0..rows.num_rows()).step_by(999);
+    let batches: Vec<_> = starts.map(|start| rows.slice(start, 999.min(rows.num_rows() - start))).collect();
+    let built = build_segments(&batches, layout, earlier).unwrap();
     let open = |(info, bytes)| {
         let segment = Segment::from_bytes(bytes).unwrap();
         assert_eq!(segment.info(), &info);
