@@ -81,15 +81,6 @@ impl Encoding {
         }
     }
 
-    /// Speeds up a read that is soon to follow.
-    pub fn warm(&self, file: &[u8], at: &Selection) {
-        if let Self::Narrow(numbers) | Self::Wide { low: numbers, .. } | Self::Coded { codes: numbers, .. } =
-            self
-        {
-            numbers.warm(file, at);
-        }
-    }
-
     pub fn narrow(&self) -> Result<&Numbers> {
         if let Self::Narrow(numbers) = self { Ok(numbers) } else { Err(wrong_type()) }
     }

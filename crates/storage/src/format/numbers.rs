@@ -57,22 +57,6 @@ impl Numbers {
         Cursor { numbers: self, file, page: usize::MAX, least: 0, validity: None, low, high }
     }
 
-    /// Speeds up a read that is soon to follow.
-    pub fn warm(&self, file: &[u8], at: &Selection) {
-        let span = at.span();
-        let pages = span.start as usize / PAGE_VALUES..(span.end as usize).div_ceil(PAGE_VALUES);
-        match at {
-            Selection::List(list) if list.len() < 16 * pages.len() => {
-                for indexes in list.chunk_by(|a, b| *a as usize / PAGE_VALUES == *b as usize / PAGE_VALUES) {
-                    let page = indexes[0] as usize / PAGE_VALUES;
-                    self.pages.warm(file, page..page + 1);
-                }
-            }
-            _ if self.pinned_at(at).is_some() => {}
-            _ => self.pages.warm(file, pages),
-        }
-    }
-
     pub fn read<T>(
         &self,
         file: &[u8],

@@ -8,14 +8,10 @@
 //! its own: each CRC starts from the page's number and a random seed, so a damaged directory that points
 //! at some other sound page is caught as well.
 
-use std::ops::Range;
-
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::corrupt;
-
-const CACHE_LINE_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pages {
@@ -55,26 +51,15 @@ impl Writer {
 
 impl Pages {
     pub fn read<'a>(&self, file: &'a [u8], page: usize) -> Result<&'a [u8]> {
-        let parts = self.unchecked(file, page..page + 1).and_then(<[u8]>::split_last_chunk);
-        match parts {
-            Some((content, stated)) if checksum(self.seed, page, content) == *stated => Ok(content),
-            _ => Err(corrupt("a page fails its checksum")),
-        }
-    }
-
-    /// Draws pages into the processor's cache. Decoding waits for memory one page at a time, whereas these
-    /// loads depend on nothing, and so all wait together.
-    pub fn warm(&self, file: &[u8], pages: Range<usize>) {
-        let bytes = self.unchecked(file, pages).unwrap_or_default();
-        std::hint::black_box(bytes.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all | byte));
-    }
-
-    fn unchecked<'a>(&self, file: &'a [u8], pages: Range<usize>) -> Option<&'a [u8]> {
         let offset = |page: usize| {
             let entry = file.get(self.directory as usize + 4 * page..)?.first_chunk()?;
             Some(u32::from_le_bytes(*entry) as usize)
         };
-        file.get(offset(pages.start)?..offset(pages.end)?)
+        let checked = || {
+            let (content, stated) = file.get(offset(page)?..offset(page + 1)?)?.split_last_chunk()?;
+            (checksum(self.seed, page, content) == *stated).then_some(content)
+        };
+        checked().ok_or_else(|| corrupt("a page fails its checksum"))
     }
 }
 

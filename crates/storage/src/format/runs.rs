@@ -120,17 +120,6 @@ impl Runs {
         Ok(())
     }
 
-    /// Speeds up a search for the runs of these rows that is soon to follow.
-    pub fn warm(&self, file: &[u8], rows: Range<u32>) {
-        if let (Some(starts), None) = (&self.starts, self.pinned_around(&rows)) {
-            let page_of = |row: u32| starts.firsts.partition_point(|&first| first <= row).saturating_sub(1);
-            let run_on = |page: usize| (page * PAGE_VALUES) as u32;
-            starts
-                .numbers
-                .warm(file, &Selection::Range(run_on(page_of(rows.start))..run_on(page_of(rows.end) + 1)));
-        }
-    }
-
     /// The runs that meet a range of rows, which is not empty, and the first of those rows in each.
     pub fn within(&self, file: &[u8], rows: Range<u32>) -> Result<(Range<u32>, Vec<u32>)> {
         let Some(starts) = &self.starts else { return Ok((rows.clone(), rows.collect())) };

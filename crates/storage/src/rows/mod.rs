@@ -160,7 +160,6 @@ impl Rows {
     /// are compared, so where a segment does not store a column once for each run, every row is a run.
     pub fn key_runs(&self, columns: &[usize]) -> Result<KeyRuns> {
         let (mut starts, mut firsts, mut start) = (Vec::new(), Rows::new(), 0);
-        self.pieces.iter().for_each(Piece::warm_runs);
         self.each_piece(|piece| {
             let (offsets, first_rows) = piece.key_runs(columns)?;
             starts.extend(offsets.iter().map(|offset| start + offset));
@@ -174,13 +173,10 @@ impl Rows {
     /// The position of each row.
     pub fn positions(&self) -> Result<Vec<Position>> {
         let mut out = Decoded::with_capacity(self.len);
-        let runs = self.each_piece(Piece::run_of_each)?;
-        let pieces = || self.pieces.iter().map(|piece| &piece.segment).zip(&runs);
-        pieces().for_each(|(segment, runs)| segment.runs().positions().warm(segment.bytes(), runs));
-        for (segment, runs) in pieces() {
-            let read = segment.runs().positions().read(segment.bytes(), runs, &mut out, |at| at as Position);
-            read.map_err(|error| segment.blame(error))?;
-        }
+        self.each_piece(|piece| {
+            let (file, positions) = (piece.segment.bytes(), piece.segment.runs().positions());
+            positions.read(file, piece.run_of_each()?.as_ref(), &mut out, |at| at as Position)
+        })?;
         Ok(out.values)
     }
 
@@ -215,8 +211,8 @@ impl Rows {
     }
 
     /// Does `work` on each piece, and names the segment in any error.
-    fn each_piece<'a, T>(&'a self, mut work: impl FnMut(&'a Piece) -> Result<T>) -> Result<Vec<T>> {
-        self.pieces.iter().map(|piece| work(piece).map_err(|error| piece.segment.blame(error))).collect()
+    fn each_piece(&self, mut work: impl FnMut(&Piece) -> Result<()>) -> Result<()> {
+        self.pieces.iter().try_for_each(|piece| work(piece).map_err(|error| piece.segment.blame(error)))
     }
 
     fn push_piece(&mut self, piece: Piece) {
@@ -243,13 +239,9 @@ impl Rows {
         column: usize,
         mut read: impl FnMut(&Encoding, &[u8], &Selection) -> Result<()>,
     ) -> Result<()> {
-        let places = self.each_piece(|piece| {
+        self.each_piece(|piece| {
             let column = piece.segment.column(column)?;
-            Ok((&piece.segment, &column.encoding, piece.values_of(column)?))
-        })?;
-        places.iter().for_each(|(segment, encoding, at)| encoding.warm(segment.bytes(), at));
-        places.iter().try_for_each(|(segment, encoding, at)| {
-            read(encoding, segment.bytes(), at).map_err(|error| segment.blame(error))
+            read(&column.encoding, piece.segment.bytes(), piece.values_of(column)?.as_ref())
         })
     }
 }

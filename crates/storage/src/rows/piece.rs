@@ -38,7 +38,6 @@ impl Piece {
         let file = self.segment.bytes();
         let passing = |at: &Selection| -> Result<Vec<u32>> {
             let mut passes = Decoded::with_capacity(at.len());
-            stream.warm(file, at);
             stream.read(file, at, &mut passes, test)?;
             let (mut passes, nulls) = passes.finish();
             if let Some(nulls) = nulls {
@@ -58,12 +57,6 @@ impl Piece {
             kept_runs.resize(kept_rows.len(), runs.start + offset);
         }
         Ok(self.with(Selection::List(kept_rows), Some(Selection::List(kept_runs))))
-    }
-
-    pub fn warm_runs(&self) {
-        if self.runs.is_none() {
-            self.segment.runs().warm(self.segment.bytes(), self.rows.span());
-        }
     }
 
     /// The offset at which each run starts, and the rows there.
