@@ -204,6 +204,14 @@ fn passing(rows: &Rows, filter: &Filter, types: &[DataType]) -> Result<Rows> {
     match filter {
         Filter::Between { column, low, high } => rows.between(*column, *low, *high),
         Filter::Predicate(predicate) => {
+            if let &[column] = predicate.columns()
+                && types[column] == DataType::Utf8View
+            {
+                return rows.matching(column, |strings| {
+                    let len = strings.len();
+                    truths(&predicate.evaluate(vec![strings], len)?)
+                });
+            }
             let arguments = predicate.columns().iter().map(|&column| rows.read(column, &types[column]));
             Ok(rows.filter(&truths(&predicate.evaluate(arguments.collect::<Result<_>>()?, rows.len())?)?))
         }
