@@ -5,6 +5,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::string::expr_fn::replace;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit};
 
@@ -67,7 +68,7 @@ impl Typed {
                 let (tests, values): (Vec<_>, Vec<_>) =
                     case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
                 self.unify(tests.into_iter().chain(case.expr.as_deref_mut()).collect());
-                self.unify(values.into_iter().chain(case.else_expr.as_deref_mut()).collect());
+                self.unify_branches(values.into_iter().chain(case.else_expr.as_deref_mut()).collect());
             }
             Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
                 let (from, to) = (self.type_of(value), field.data_type());
@@ -108,6 +109,17 @@ impl Typed {
         };
         let operand = |expr: &Expr| expr.clone().cast_to(common, &self.0).ok();
         Some(kernel.of(vec![operand(left)?, operand(right)?]))
+    }
+
+    /// Until DataFusion coerces a CASE it takes the first branch's type for the whole, and what is built on
+    /// that type would drop the cents of `CASE WHEN free THEN 0 ELSE price END`.
+    fn unify_branches(&self, mut branches: Vec<&mut Expr>) {
+        self.unify(branches.iter_mut().map(|branch| &mut **branch).collect());
+        let types: Vec<_> = branches.iter().map(|branch| self.type_of(branch)).collect();
+        let Some(common) = get_coerce_type_for_case_expression(&types, None) else { return };
+        for (branch, _) in branches.into_iter().zip(types).filter(|(_, of)| *of != common) {
+            convert(branch, &common);
+        }
     }
 
     /// Among operands that must share a type, decimals yield to floats and dates to timestamps.

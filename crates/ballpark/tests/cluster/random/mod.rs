@@ -9,6 +9,7 @@ mod query;
 
 use std::cell::RefCell;
 use std::env;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ballpark_referee::Oracle;
@@ -21,6 +22,9 @@ use crate::harness::Harness;
 const QUERIES_IN_A_WORLD: usize = 200;
 /// Skewed keys can join to billions of rows, which DuckDB would list one by one.
 const MOST_JOINED_ROWS: u64 = 1_000_000;
+
+/// A query that costs the cluster more than this is shown, since it may have been planned badly.
+const COSTLY: Duration = Duration::from_secs(3);
 
 /// A seeded source of choices that can be used twice in one expression.
 struct Dice(RefCell<StdRng>);
@@ -77,14 +81,20 @@ fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
         if dice.one_in(2) {
             request["max_step"] = json!(dice.pick(&[0.25, 0.5]));
         }
-        match compare(&harness, &sql, request.clone()) {
+        let cpu = harness.cluster.cpu()?;
+        let outcome = compare(&harness, &sql, request.clone());
+        let cpu = harness.cluster.cpu()? - cpu;
+        if cpu > COSTLY {
+            println!("COSTLY in world {seed}: {cpu:.1?} of CPU\n  {request}{}", explain(&harness, &sql));
+        }
+        match outcome {
             Ok(estimated) => {
                 tally.equal += 1;
                 tally.estimated += usize::from(estimated);
             }
             Err(error) => {
                 tally.failed += 1;
-                println!("FAILED in world {seed}: {}\n  {request}", error.root_cause());
+                println!("FAILED in world {seed}: {}\n  {request}{}", error.root_cause(), explain(&harness, &sql));
             }
         }
     }
@@ -104,9 +114,14 @@ fn affordable_query(harness: &Harness, dice: &Dice) -> Result<String> {
     }
 }
 
+fn explain(harness: &Harness, sql: &str) -> String {
+    let plan = harness.client().answer(&format!("EXPLAIN {sql}")).unwrap_or_default();
+    plan.rows.iter().map(|row| format!("\n    {}", row[0].as_str().unwrap_or_default())).collect()
+}
+
 /// Returns whether the query showed an estimate before its exact answer.
 fn compare(harness: &Harness, sql: &str, request: serde_json::Value) -> Result<bool> {
-    let updates = harness.client().query(request)?.collect::<Result<Vec<_>>>()?;
+    let updates = harness.client().within(Duration::from_secs(60)).query(request)?.collect::<Result<Vec<_>>>()?;
     let (last, earlier) = updates.split_last().context("no update")?;
     last.table.must_answer(sql, &harness.duckdb)?;
     Ok(earlier.iter().any(|update| !update.table.rows.is_empty()))
