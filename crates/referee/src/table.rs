@@ -62,9 +62,10 @@ impl Table {
             match candidates.iter().position(|got| truth.same_row(got, wanted)) {
                 Some(at) => candidates.swap_remove(at),
                 None => {
-                    let mut alike = candidates.iter().copied().chain(&self.rows);
-                    let nearest = alike.find(|got| spell(&got[0]) == spell(&wanted[0]));
-                    bail!("no row is {}; compare {}", show(wanted), show(nearest.unwrap_or(&self.rows[0])))
+                    let alike =
+                        |got: &&Row| got.iter().zip(wanted).filter(|(a, b)| spell(a) == spell(b)).count();
+                    let nearest = self.rows.iter().max_by_key(alike).unwrap_or(wanted);
+                    bail!("no row is {}; the nearest is {}", show(wanted), show(nearest))
                 }
             };
         }

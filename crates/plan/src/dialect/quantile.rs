@@ -106,9 +106,12 @@ fn flip(bits: i64) -> i64 {
 impl Tally {
     fn value(&self, low: i128, high: i128, weight: f64) -> Result<ScalarValue> {
         let float = |ordered: i128| f64::from_bits(flip(ordered as i64) as u64);
-        let exact = if low == high { low } else { (low as f64 + (high - low) as f64 * weight) as i128 };
         match self.data_type {
             DataType::Decimal128(precision, scale) => {
+                // DuckDB truncates the whole of a narrow decimal, and only the step of a wide one.
+                let step = (high - low) as f64 * weight;
+                let narrow = precision <= 18 && low != high;
+                let exact = if narrow { (low as f64 + step) as i128 } else { low + step as i128 };
                 Ok(ScalarValue::Decimal128(Some(exact), precision, scale))
             }
             DataType::Float32 | DataType::Float64 => {

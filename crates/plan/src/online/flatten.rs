@@ -10,6 +10,7 @@ use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, FetchType, Join, JoinType, LogicalPlan, Operator, SkipType, SortExpr,
 };
+use itertools::Itertools;
 
 use super::scope::{Inputs, Scope, is_strict};
 use super::{Planned, obstacle};
@@ -127,7 +128,8 @@ impl Flattener<'_> {
     fn aggregate(&mut self, node: &datafusion::logical_expr::Aggregate) -> Planned<Query> {
         let (block, columns) = self.rows(&node.input)?;
         let rewrite = |expr: &Expr| substitute(expr, node.input.schema(), &columns);
-        let groups = node.group_expr.iter().map(rewrite).collect::<Planned<Vec<_>>>()?;
+        // A key that is named twice has only one column in the schema.
+        let groups = node.group_expr.iter().unique().map(rewrite).collect::<Planned<Vec<_>>>()?;
         let mut aggregates = Vec::new();
         for expr in &node.aggr_expr {
             let Expr::AggregateFunction(call) = rewrite(expr)? else { return obstacle(NESTED) };

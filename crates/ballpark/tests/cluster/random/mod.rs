@@ -94,7 +94,11 @@ fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
             }
             Err(error) => {
                 tally.failed += 1;
-                println!("FAILED in world {seed}: {}\n  {request}{}", error.root_cause(), explain(&harness, &sql));
+                println!(
+                    "FAILED in world {seed}: {}\n  {request}{}",
+                    error.root_cause(),
+                    explain(&harness, &sql)
+                );
             }
         }
     }
@@ -121,7 +125,8 @@ fn explain(harness: &Harness, sql: &str) -> String {
 
 /// Returns whether the query showed an estimate before its exact answer.
 fn compare(harness: &Harness, sql: &str, request: serde_json::Value) -> Result<bool> {
-    let updates = harness.client().within(Duration::from_secs(60)).query(request)?.collect::<Result<Vec<_>>>()?;
+    let updates =
+        harness.client().within(Duration::from_secs(60)).query(request)?.collect::<Result<Vec<_>>>()?;
     let (last, earlier) = updates.split_last().context("no update")?;
     last.table.must_answer(sql, &harness.duckdb)?;
     Ok(earlier.iter().any(|update| !update.table.rows.is_empty()))
