@@ -18,5 +18,5 @@ pub use coordinator::{Coordinator, CoordinatorOptions};
 pub use copies::Located;
 pub use load::{LoadRequest, Loaded};
 pub use query::{QueryRequest, RunningQuery, State, Update};
-pub use upkeep::{UpkeepOptions, UpkeepStatus};
+pub use upkeep::{BackedUpTable, Backup, UpkeepOptions, UpkeepStatus};
 pub use worker::{WorkerNode, WorkerOptions};

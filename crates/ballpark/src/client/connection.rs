@@ -191,7 +191,7 @@ impl Client {
     }
 
     /// Sends a request that is safe to repeat to one coordinator after another, until one answers.
-    async fn ask_any(&self, method: Method, path: &[&str]) -> Result<Response> {
+    pub(super) async fn ask_any(&self, method: Method, path: &[&str]) -> Result<Response> {
         let mut failures = 0;
         loop {
             let coordinator = self.choose();

@@ -1,5 +1,6 @@
 //! The client of the HTTP interface, and the commands that people run through it.
 
+mod backup;
 mod connection;
 mod digits;
 mod load;
@@ -39,6 +40,10 @@ pub enum Command {
     Cancel { query_id: String },
     /// Move a worker's copies elsewhere. It can be stopped once `status` no longer lists it
     Retire { worker: String },
+    /// Copy every table, as of one snapshot, to a folder. Doing it again fetches only what is new
+    Backup { dir: PathBuf },
+    /// Load the tables of a backup: those named, or all
+    Restore { dir: PathBuf, tables: Vec<String> },
     /// Issue a token and print it. To revoke one, delete its line from the file
     Token {
         /// Whose it is. Queries belong to this name
@@ -70,6 +75,8 @@ impl Command {
             }
             Self::Cancel { query_id } => Client::from_env()?.cancel(&query_id).await,
             Self::Retire { worker } => Client::from_env()?.retire(&worker).await,
+            Self::Backup { dir } => backup::back_up(&Client::from_env()?, &dir).await,
+            Self::Restore { dir, tables } => backup::restore(&Client::from_env()?, &dir, &tables).await,
             Self::Token { name, role, file } => {
                 Ok(writeln!(stdout(), "{}", Tokens::issue(&file, &name, role)?)?)
             }

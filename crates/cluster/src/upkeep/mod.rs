@@ -4,12 +4,14 @@
 //! - `repair`: copying segments to where they belong, after a loss, a new worker or a retirement.
 //! - `compact`: merging the small segments that small loads leave.
 //! - `sweep`: removing the files that nothing refers to.
+//! - `backup`: handing out a snapshot's files, when an operator asks.
 //!
 //! One coordinator does all this: the first by name that answers and can reach the catalog. That only saves
 //! effort. There is no lease, and any number may believe that they lead, because every step is either
 //! harmless, like making a copy, or is checked where it lands: by the catalog's rules, or by the worker's
 //! custody of its files. A leader remembers nothing that its successor needs.
 
+mod backup;
 mod compact;
 mod repair;
 mod survey;
@@ -27,6 +29,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+pub use self::backup::{BackedUpTable, Backup};
 use self::survey::Survey;
 pub(crate) use self::sweep::InUse;
 use crate::Coordinator;

@@ -16,7 +16,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use ballpark_cluster::{Caller, QueryRequest, Role};
+use ballpark_cluster::{Backup, Caller, QueryRequest, Role};
 use ballpark_error::{Error, Kind};
 use futures::StreamExt;
 use serde_json::{Value, json};
@@ -36,6 +36,8 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/tables/{name}/load", post(load::load))
         .route("/v1/tables/{name}/schema", get(table))
         .route("/v1/workers/{name}", delete(retire))
+        .route("/v1/backup", get(backup))
+        .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
         .route_service("/arrow.flight.protocol.FlightService/{method}", Flight::service(gateway.clone()))
@@ -86,6 +88,23 @@ async fn retire(
     caller.require(Role::Admin, "retire a worker")?;
     gateway.coordinator.retire(&name).await?;
     Ok(Json(json!({ "retiring": name })))
+}
+
+async fn backup(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+) -> Result<Json<Backup>, Refusal> {
+    caller.require(Role::Admin, "back up")?;
+    Ok(Json(gateway.coordinator.backup().await?))
+}
+
+async fn segment_file(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path((snapshot, segment)): Path<(u64, String)>,
+) -> Result<Bytes, Refusal> {
+    caller.require(Role::Admin, "back up")?;
+    Ok(gateway.coordinator.segment_file(snapshot, segment.parse()?).await?)
 }
 
 /// A table's Arrow schema, which a loader needs in order to read text as the right types.

@@ -102,7 +102,9 @@ fn run(seed: u64) -> u64 {
             return world.random.random();
         }
     }
-    panic!("the loads never ended, or upkeep never put the files right");
+    let world = world.lock();
+    let files: Vec<_> = world.machines.iter().map(|(name, machine)| (name, &machine.files)).collect();
+    panic!("the loads never ended, or upkeep never put the files right: {files:?} {:?}", world.snapshot());
 }
 
 fn advance(world: &Mutex<World>, actors: &mut Vec<Actor>) {

@@ -1,0 +1,160 @@
+//! `ballpark backup` and `ballpark restore`.
+//!
+//! A backup is a folder like a worker's, with one copy of every segment of one snapshot, and `backup.json`,
+//! which says what tables they make. Segments never change, so backing up again into the same folder fetches
+//! only the new ones. The list is replaced last, in one step, so a backup that is broken off leaves the one
+//! before it whole.
+//!
+//! Restoring is loading: each table's rows are read from the folder and sent as one load. So a backup fits a
+//! cluster of any shape. The ids of the original loads are not restored.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_cluster::{BackedUpTable, Backup};
+use ballpark_error::{Error, Result};
+use ballpark_storage::{Segment, SegmentId, Store};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{ProgressBar, ProgressFinish};
+use reqwest::Method;
+use tokio::task::spawn_blocking;
+
+use super::connection::{Client, send};
+use super::digits::thousands;
+use super::upload::{Load, Source};
+
+const LIST_FILE: &str = "backup.json";
+const DOWNLOADS_AT_ONCE: usize = 4;
+const DOWNLOAD_WITHIN: Duration = Duration::from_secs(300);
+
+pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
+    if dir.join("cluster-id").exists() {
+        return Err(Error::user(
+            "bad_request",
+            format!("{} is a worker's folder; choose another", dir.display()),
+        ));
+    }
+    let store = Arc::new(Store::open(dir)?);
+    let (backup, ids) = loop {
+        let backup: Backup =
+            client.ask_any(Method::GET, &["backup"]).await?.json().await.map_err(Error::bug)?;
+        let ids = backup.tables.iter().map(segment_ids).collect::<Result<Vec<_>>>()?.concat();
+        let bar = ProgressBar::new(ids.len() as u64).with_finish(ProgressFinish::AndClear);
+        let copies = stream::iter(&ids).map(|&id| copy(client, backup.snapshot, id, store.clone()));
+        match copies.buffer_unordered(DOWNLOADS_AT_ONCE).inspect(|_| bar.inc(1)).try_collect().await {
+            Ok(()) => break (backup, ids),
+            // It outlasted the snapshot. Most of what it fetched is in the next one too.
+            Err(error) if error.code == "snapshot_gone" => {}
+            Err(error) => return Err(error),
+        }
+    };
+
+    let mut list = tempfile::NamedTempFile::new_in(dir)?;
+    list.write_all(&serde_json::to_vec_pretty(&backup).map_err(Error::bug)?)?;
+    list.as_file().sync_all()?;
+    list.persist(dir.join(LIST_FILE)).map_err(|failed| failed.error)?;
+    File::open(dir)?.sync_all()?;
+
+    let listed: HashSet<_> = ids.into_iter().collect();
+    store
+        .list()?
+        .iter()
+        .filter(|kept| !listed.contains(&kept.id))
+        .try_for_each(|old| store.remove(old.id))?;
+    let rows = thousands(backup.tables.iter().map(|table| table.rows).sum::<u64>());
+    println!("Backed up {} tables and {rows} rows, as of snapshot {}.", backup.tables.len(), backup.snapshot);
+    Ok(())
+}
+
+/// Fetches a segment, unless the folder has a sound copy.
+async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) -> Result<()> {
+    let folder = store.clone();
+    if spawn_blocking(move || open(&folder, id)?.verify()).await.map_err(Error::bug)?.is_ok() {
+        return Ok(());
+    }
+    let mut failures = 0;
+    let bytes = loop {
+        let coordinator = client.choose();
+        let request =
+            client.request(coordinator, Method::GET, &["backup", &snapshot.to_string(), &id.to_string()]);
+        let download = async {
+            let reply = send(coordinator, request.timeout(DOWNLOAD_WITHIN)).await?;
+            reply.bytes().await.map_err(|error| coordinator.broken(error))
+        };
+        failures += 1;
+        match download.await {
+            Err(error) if error.is_transient() && failures < client.first_attempts() => {
+                coordinator.note_failure()
+            }
+            outcome => break outcome?,
+        }
+    };
+    spawn_blocking(move || store.put(id, &bytes)).await.map_err(Error::bug)?
+}
+
+/// Restores the tables named, or all. None of them may exist.
+pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()> {
+    let mut tables = read_list(dir)?.tables;
+    if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
+        return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
+    }
+    tables.retain(|table| names.is_empty() || names.contains(&table.definition.name));
+    for name in tables.iter().map(|table| &table.definition.name) {
+        if client.schema(name).await?.is_some() {
+            let advice = "drop it, or name the tables to restore";
+            return Err(Error::user("table_exists", format!("table {name} already exists; {advice}")));
+        }
+    }
+
+    let store = Arc::new(Store::open(dir)?);
+    for table in &tables {
+        let (definition, ids) = (&table.definition, segment_ids(table)?);
+        let name_of =
+            |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
+        let load = Load {
+            table: definition.name.clone(),
+            shard_key: name_of(definition.shard_key),
+            time_column: name_of(definition.time_column),
+            // Two restores that race then load the table once.
+            load_id: Some("restored from a backup".into()),
+        };
+        let source = || {
+            let (store, schema) = (store.clone(), definition.schema.clone());
+            let batches = ids.clone().into_iter().flat_map(move |id| -> Box<dyn Iterator<Item = _> + Send> {
+                match open(&store, id) {
+                    Ok(segment) => Box::new(segment.batches(&schema)),
+                    Err(error) => Box::new(std::iter::once(Err(error))),
+                }
+            });
+            Ok(Source { schema: definition.schema.clone(), batches: Box::new(batches) })
+        };
+        let loaded = client.load(&load, source).await.map_err(|error| error.during(&definition.name))?;
+        println!("Restored {} rows into {}.", thousands(loaded.rows), definition.name);
+    }
+    Ok(())
+}
+
+fn read_list(dir: &Path) -> Result<Backup> {
+    let path = dir.join(LIST_FILE);
+    let unusable =
+        |why: &dyn std::fmt::Display| Error::user("bad_backup", format!("{}: {why}", path.display()));
+    let list: serde_json::Value = serde_json::from_slice(&fs::read(&path).map_err(|error| unusable(&error))?)
+        .map_err(|error| unusable(&error))?;
+    if list["format"] != Backup::FORMAT {
+        let (theirs, ours) = (&list["format"], Backup::FORMAT);
+        return Err(unusable(&format!("it is in format {theirs}, and this Ballpark reads {ours}")));
+    }
+    serde_json::from_value(list).map_err(|error| unusable(&error))
+}
+
+fn segment_ids(table: &BackedUpTable) -> Result<Vec<SegmentId>> {
+    table.segments.iter().map(|id| id.parse()).collect()
+}
+
+fn open(store: &Store, id: SegmentId) -> Result<Arc<Segment>> {
+    store.get(id)?.ok_or_else(|| Error::user("bad_backup", format!("the backup lacks segment {id}")))
+}

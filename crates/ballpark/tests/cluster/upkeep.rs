@@ -1,0 +1,184 @@
+//! Repair, rebalancing, compaction, sweeping and backups, judged by the files on disk and by exact answers.
+
+use std::fs;
+
+use anyhow::Result;
+use serde_json::{Value, json};
+
+use crate::files::{LAYOUT, TOTALS, each_is_on, eventually, files_in, files_of, hosts, rot, rows};
+use crate::harness::Harness;
+
+const HASTY: &str = "--coordinator-flag=--history-seconds=1 --coordinator-flag=--away-seconds=2";
+
+fn loaded(flags: &str) -> Result<Harness> {
+    let harness = Harness::start(flags)?;
+    harness.load("t", &rows(0..400_000), LAYOUT)?;
+    harness.load("t", &rows(400_000..401_000), "")?;
+    Ok(harness)
+}
+
+fn status(harness: &Harness) -> Result<Value> {
+    Ok(serde_json::from_str(&harness.client().get("/v1/status")?)?)
+}
+
+fn is_repaired(harness: &Harness) -> Result<bool> {
+    let status = status(harness)?;
+    Ok(status["upkeep"]["short_segments"] == 0 && status["tables"][0]["short_of_copies"] == 0)
+}
+
+#[test]
+fn wiped_and_rolled_back_disks_are_filled_again() -> Result<()> {
+    let harness = loaded("--workers 3")?;
+    let old = files_of(&harness, "worker-1")?;
+    harness.load("t", &rows(401_000..800_000), "")?;
+    harness.cluster.kill("worker-0")?;
+    harness.cluster.kill("worker-1")?;
+    harness.cluster.wipe("worker-0")?;
+    files_of(&harness, "worker-1")?
+        .iter()
+        .filter(|file| !old.contains(file))
+        .try_for_each(fs::remove_file)?;
+    harness.cluster.start("worker-0")?;
+    harness.cluster.start("worker-1")?;
+    harness.check(TOTALS)?;
+
+    eventually("all copies are back", || Ok(each_is_on(3, &harness, &[])? && is_repaired(&harness)?))?;
+    harness.cluster.kill("worker-2")?;
+    harness.cluster.kill("worker-1")?;
+    harness.check(TOTALS)
+}
+
+#[test]
+fn corrupt_copies_are_never_read_and_are_replaced() -> Result<()> {
+    let harness = loaded("--workers 3")?;
+    let files = [files_of(&harness, "worker-0")?, files_of(&harness, "worker-1")?].concat();
+    let sound = files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    files.iter().try_for_each(|file| rot(file))?;
+    harness.check(TOTALS)?;
+
+    // Which copies a query reads is up to it. The scrub finds the others.
+    let is_sound = |(file, sound)| fs::read(file).is_ok_and(|bytes| &bytes == sound);
+    eventually("the copies are sound", || Ok(files.iter().zip(&sound).all(is_sound)))
+}
+
+#[test]
+fn copies_leave_a_host_that_stays_away_even_if_the_leader_is_paused() -> Result<()> {
+    let harness = loaded(&format!("--workers 5 --coordinators 2 {HASTY}"))?;
+    harness.cluster.pause("coordinator-0")?;
+    harness.cluster.kill("worker-0")?;
+    eventually("the copies are made again", || each_is_on(3, &harness, &["worker-0"]))?;
+
+    harness.cluster.resume("coordinator-0")?;
+    harness.cluster.kill("worker-1")?;
+    harness.cluster.kill("worker-2")?;
+    harness.check(TOTALS)?;
+    ["worker-0", "worker-1", "worker-2"].iter().try_for_each(|name| harness.cluster.start(name))?;
+    eventually("the spare copies are gone", || Ok(each_is_on(3, &harness, &[])? && is_repaired(&harness)?))?;
+    harness.check(TOTALS)
+}
+
+#[test]
+fn a_new_worker_takes_its_share_and_a_retired_one_gives_it_up() -> Result<()> {
+    let harness = loaded(&format!("--workers 3 {HASTY}"))?;
+    harness.cluster.run(&["cluster", "add", "--dir", &harness.cluster.dir().display().to_string()])?;
+    eventually("the new worker has a quarter", || {
+        harness.check(TOTALS)?;
+        Ok(files_of(&harness, "worker-3")?.len() >= 24 && each_is_on(3, &harness, &[])?)
+    })?;
+
+    harness.cluster.run(&["retire", "worker-0"])?;
+    eventually("it has left", || {
+        harness.check(TOTALS)?;
+        Ok(!status(&harness)?["workers"].to_string().contains("worker-0"))
+    })?;
+    assert!(each_is_on(3, &harness, &["worker-0"])?);
+    harness.cluster.kill("worker-0")?;
+    harness.check(TOTALS)
+}
+
+#[test]
+fn many_small_loads_are_merged_and_folded_under_a_running_query() -> Result<()> {
+    let harness = Harness::start(&format!("--workers 3 {HASTY}"))?;
+    let segments =
+        || Ok::<_, anyhow::Error>(status(&harness)?["tables"][0]["segments"].as_u64().unwrap_or(0));
+    (0..3).try_for_each(|load| harness.load("t", &rows(load * 30_000..(load + 1) * 30_000), LAYOUT))?;
+    let question = harness.question("early", TOTALS)?;
+    let mut early = harness.client().query(json!({"sql": TOTALS, "max_step": 0.01}))?;
+    early.next().transpose()?;
+
+    harness.load("t", &rows(90_000..120_000), "")?;
+    eventually("the four are one", || Ok(segments()? == 1))?;
+    for load in 4..50 {
+        harness.load("t", &rows(load * 30_000..(load + 1) * 30_000), "")?;
+        harness.check(TOTALS)?;
+    }
+    question.must_be_exact(&early.finish()?)?;
+    eventually("few segments are left, and no other files", || {
+        let segments = segments()?;
+        Ok((32..=3 * 32 + 6).contains(&segments) && hosts(&harness, &[])?.len() as u64 == segments)
+    })?;
+    harness.check(TOTALS)
+}
+
+#[test]
+fn the_files_of_dropped_tables_and_of_lost_coordinators_are_swept() -> Result<()> {
+    let harness = loaded(&format!("--workers 3 --coordinators 2 {HASTY}"))?;
+    let kept = hosts(&harness, &[])?;
+    harness.load("dropped", &rows(0..300_000), "")?;
+    harness.client().answer("DROP TABLE dropped")?;
+
+    // With all its workers but one paused, a load writes files and cannot commit.
+    let file = harness.export("rows.parquet", &rows(0..300_000))?;
+    eventually("the dropped table's files are gone", || Ok(hosts(&harness, &[])? == kept))?;
+    harness.cluster.pause("worker-1")?;
+    harness.cluster.pause("worker-2")?;
+    let mut command = harness.cluster.command()?;
+    command.env("BALLPARK_URL", &harness.cluster.urls()?[0]).args(["load", "orphaned"]).arg(file);
+    let mut load = command.spawn()?;
+    let orphaned = eventually("the load writes a file", || Ok(hosts(&harness, &[])? != kept));
+    harness.cluster.kill("coordinator-0")?;
+    load.kill()?;
+    load.wait()?;
+    orphaned?;
+
+    harness.cluster.resume("worker-1")?;
+    harness.cluster.resume("worker-2")?;
+    eventually("the orphans are gone", || Ok(hosts(&harness, &[])? == kept))?;
+    harness.cluster.start("coordinator-0")?;
+    harness.check(TOTALS)
+}
+
+#[test]
+fn a_backup_outlives_its_cluster() -> Result<()> {
+    let folder = tempfile::tempdir()?;
+    let dir = folder.path().to_str().expect("a UTF-8 path");
+    let old = loaded("--workers 3")?;
+    old.load("dropped", &rows(0..10), "")?;
+    old.client().answer("CREATE TABLE empty (x DECIMAL(20, 3))")?;
+    old.cluster.run(&["backup", dir])?;
+
+    // The second backup mends the first, adds the new rows and forgets the dropped ones.
+    files_in(folder.path())?.iter().take(3).try_for_each(|file| rot(file))?;
+    old.client().answer("DROP TABLE dropped")?;
+    old.load("t", &rows(401_000..402_000), "")?;
+    old.cluster.kill("worker-0")?;
+    old.cluster.run(&["backup", dir])?;
+    assert_eq!(files_in(folder.path())?.len(), 34);
+    drop(old);
+
+    let new = Harness::start("--workers 2 --partitions 8")?;
+    new.duckdb
+        .execute(&format!("CREATE TABLE t AS {}; CREATE TABLE empty (x DECIMAL(20, 3))", rows(0..402_000)))?;
+    new.cluster.run(&["restore", dir])?;
+    new.check(TOTALS)?;
+    new.check("SELECT COUNT(x) FROM empty")?;
+    let restored = &status(&new)?["tables"][1];
+    assert_eq!((&restored["shard_key"], &restored["time_column"]), (&json!("k"), &json!("day")));
+    assert!(new.cluster.run(&["restore", dir]).unwrap_err().to_string().contains("already exists"));
+
+    new.client().answer("DROP TABLE t")?;
+    rot(&files_in(folder.path())?[0])?;
+    assert!(new.cluster.run(&["restore", dir, "t"]).is_err());
+    assert!(new.client().refusal(TOTALS)?.message.contains("no table"));
+    Ok(())
+}

@@ -1,0 +1,63 @@
+//! The cluster's side of a backup: a list of one snapshot's segments, and the file of each.
+
+use ballpark_catalog::{Definition, Table};
+use ballpark_error::{Error, Result};
+use ballpark_storage::SegmentId;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::copies::download;
+use crate::{Coordinator, Located};
+
+/// Every table, at one snapshot.
+#[derive(Serialize, Deserialize)]
+pub struct Backup {
+    pub format: u32,
+    pub snapshot: u64,
+    pub tables: Vec<BackedUpTable>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BackedUpTable {
+    #[serde(flatten)]
+    pub definition: Definition,
+    pub rows: u64,
+    /// Their ids, oldest rows first, so that loading them in this order makes narrow time bands again.
+    pub segments: Vec<String>,
+}
+
+impl Backup {
+    pub const FORMAT: u32 = 1;
+}
+
+impl BackedUpTable {
+    fn of(table: &Table) -> Self {
+        let mut segments: Vec<_> = table.segments.iter().map(|stored| &stored.info).collect();
+        segments.sort_by_key(|info| table.time_column.and_then(|column| info.columns[column].range));
+        let segments = segments.iter().map(|info| info.id.to_string()).collect();
+        Self { definition: table.definition(), rows: table.rows(), segments }
+    }
+}
+
+impl Coordinator {
+    pub async fn backup(&self) -> Result<Backup> {
+        let snapshot = self.catalog.latest().await?;
+        let tables = snapshot.tables.values().map(|table| BackedUpTable::of(table)).collect();
+        Ok(Backup { format: Backup::FORMAT, snapshot: snapshot.version, tables })
+    }
+
+    /// The file of a segment that the snapshot has, or that the latest one still does.
+    pub async fn segment_file(&self, snapshot: u64, id: SegmentId) -> Result<Bytes> {
+        let latest = self.catalog.latest().await?;
+        let located = match latest.segments().find(|stored| stored.info.id == id) {
+            Some(stored) => Located::of(stored, &latest),
+            None => {
+                let earlier = self.catalog.at(snapshot).await?;
+                let stored = earlier.segments().find(|stored| stored.info.id == id);
+                let unknown = || Error::user("not_found", format!("snapshot {snapshot} has no segment {id}"));
+                Located::of(stored.ok_or_else(unknown)?, &latest)
+            }
+        };
+        download(&self.peers, &located).await
+    }
+}
