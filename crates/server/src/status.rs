@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use ballpark_catalog::{Snapshot, Table};
-use ballpark_cluster::{Caller, Coordinator, RunningQuery};
+use ballpark_cluster::{Caller, Coordinator, RunningQuery, UpkeepStatus};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -21,6 +21,8 @@ pub struct Status {
     pub coordinators: Vec<NodeStatus>,
     pub workers: Vec<NodeStatus>,
     pub tables: Vec<TableStatus>,
+    /// What the leader of upkeep has seen on the disks. `None` while no leader answers.
+    pub upkeep: Option<UpkeepStatus>,
     /// Those that the caller may see, on every coordinator.
     pub queries: Vec<RunningQuery>,
 }
@@ -62,8 +64,11 @@ pub struct ColumnStatus {
 
 impl Status {
     pub(crate) async fn gather(coordinator: &Coordinator, caller: &Caller) -> Self {
-        let (latest, queries) =
-            tokio::join!(timeout(PATIENCE, coordinator.catalog.latest()), coordinator.running(caller));
+        let (latest, upkeep, queries) = tokio::join!(
+            timeout(PATIENCE, coordinator.catalog.latest()),
+            timeout(PATIENCE, coordinator.upkeep_status()),
+            coordinator.running(caller)
+        );
         let latest = latest.ok().and_then(Result::ok);
         let snapshot = latest.clone().unwrap_or_else(|| coordinator.catalog.known());
         let node = |name: &String, address: &String| NodeStatus {
@@ -96,6 +101,7 @@ impl Status {
             coordinators: snapshot.coordinators.iter().map(|(name, address)| node(name, address)).collect(),
             tables: snapshot.tables.values().map(|table| TableStatus::new(table, &up, copies)).collect(),
             workers,
+            upkeep: upkeep.ok().flatten(),
             queries,
         }
     }

@@ -1,5 +1,6 @@
 //! `ballpark status`: what is wrong first, then the nodes, the tables and the running queries.
 
+use ballpark_cluster::UpkeepStatus;
 use ballpark_server::{NodeStatus, Status};
 use console::{Alignment, style, truncate_str};
 use indicatif::HumanBytes;
@@ -75,11 +76,23 @@ fn summary(status: &Status) -> Vec<String> {
     if unreachable > 0 {
         lines.push(style(format!("{unreachable} segments have no copy that answers.")).red().to_string());
     }
-    lines.push(match tables.iter().map(|table| table.bytes_to_repair).sum() {
-        0 => style("Every segment has all its copies.").green().to_string(),
-        bytes => style(format!("Repair has {} left to copy.", HumanBytes(bytes))).yellow().to_string(),
-    });
+    lines.push(repair(status));
     lines
+}
+
+fn repair(Status { tables, upkeep, .. }: &Status) -> String {
+    let short = tables.iter().map(|table| table.short_of_copies as u64).sum::<u64>();
+    let warning = match upkeep {
+        None => "No coordinator leads repair just now.".into(),
+        Some(UpkeepStatus { bytes_to_copy: left @ 1.., bytes_copied, .. }) => {
+            format!("Repair has copied {}, and has {} left.", HumanBytes(*bytes_copied), HumanBytes(*left))
+        }
+        Some(upkeep) => match short.max(upkeep.short_segments) {
+            0 => return style("Every segment has all its copies.").green().to_string(),
+            short => format!("{short} segments are short of copies, and repair is waiting for a worker."),
+        },
+    };
+    style(warning).yellow().to_string()
 }
 
 /// The first `words` columns hold words, and the rest numbers.

@@ -3,6 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
+use ballpark_referee::Oracle;
 use serde_json::{Value, json};
 
 use crate::files::{LAYOUT, TOTALS, each_is_on, eventually, files_in, files_of, hosts, rot, rows};
@@ -121,30 +122,16 @@ fn many_small_loads_are_merged_and_folded_under_a_running_query() -> Result<()> 
 }
 
 #[test]
-fn the_files_of_dropped_tables_and_of_lost_coordinators_are_swept() -> Result<()> {
-    let harness = loaded(&format!("--workers 3 --coordinators 2 {HASTY}"))?;
+fn dropped_and_orphaned_files_are_swept() -> Result<()> {
+    let harness = loaded(&format!("--workers 3 {HASTY}"))?;
     let kept = hosts(&harness, &[])?;
     harness.load("dropped", &rows(0..300_000), "")?;
     harness.client().answer("DROP TABLE dropped")?;
 
-    // With all its workers but one paused, a load writes files and cannot commit.
-    let file = harness.export("rows.parquet", &rows(0..300_000))?;
-    eventually("the dropped table's files are gone", || Ok(hosts(&harness, &[])? == kept))?;
-    harness.cluster.pause("worker-1")?;
-    harness.cluster.pause("worker-2")?;
-    let mut command = harness.cluster.command()?;
-    command.env("BALLPARK_URL", &harness.cluster.urls()?[0]).args(["load", "orphaned"]).arg(file);
-    let mut load = command.spawn()?;
-    let orphaned = eventually("the load writes a file", || Ok(hosts(&harness, &[])? != kept));
-    harness.cluster.kill("coordinator-0")?;
-    load.kill()?;
-    load.wait()?;
-    orphaned?;
-
-    harness.cluster.resume("worker-1")?;
-    harness.cluster.resume("worker-2")?;
-    eventually("the orphans are gone", || Ok(hosts(&harness, &[])? == kept))?;
-    harness.cluster.start("coordinator-0")?;
+    // What a coordinator leaves if it is lost in mid-load: a file that the catalog never heard of.
+    let file = &files_of(&harness, "worker-0")?[0];
+    fs::write(file.with_file_name(format!("{:032x}.segment", 1)), "rows")?;
+    eventually("only the table's files are left", || Ok(hosts(&harness, &[])? == kept))?;
     harness.check(TOTALS)
 }
 

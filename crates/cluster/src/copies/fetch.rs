@@ -16,7 +16,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{Located, blocking, open_or_drop, with};
+use super::{Located, blocking, with};
 use crate::WorkerNode;
 
 const PIECE_BYTES: usize = 2 << 20;
@@ -49,9 +49,8 @@ async fn read_piece(node: Arc<WorkerNode>, ReadPiece { id, offset, distrust }: R
     if distrust {
         node.distrust(&[id]).await;
     }
-    node.on_disk(move |store| {
-        let segment =
-            open_or_drop(store, id)?.ok_or_else(|| Error::transient("missing", "it has no copy"))?;
+    node.on_disk(move |node| {
+        let segment = node.open_or_drop(id)?.ok_or_else(|| Error::transient("missing", "it has no copy"))?;
         let whole = segment.bytes();
         let rest = whole.get(offset..).unwrap_or_default();
         // Copied here, so that it is not a network thread that waits for the disk.

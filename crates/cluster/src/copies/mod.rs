@@ -22,13 +22,13 @@ use std::sync::{Arc, Weak};
 
 use ballpark_catalog::{Holder, Snapshot, Stored};
 use ballpark_error::{Error, Result};
-use ballpark_storage::{Segment, SegmentId, Store};
+use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::{Request, Router};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedMutexGuard, Semaphore};
+use tokio::sync::{Notify, OwnedMutexGuard, Semaphore};
 
 pub(crate) use self::custody::{Custody, Stamp};
 pub(crate) use self::fetch::download;
@@ -105,6 +105,7 @@ pub(crate) struct Copies {
     turns: Mutex<HashMap<SegmentId, Weak<tokio::sync::Mutex<()>>>>,
     readers: Semaphore,
     keepers: Semaphore,
+    rot_found: Notify,
 }
 
 impl Default for Copies {
@@ -114,6 +115,7 @@ impl Default for Copies {
             turns: Mutex::default(),
             readers: Semaphore::new(FETCHES_AT_ONCE),
             keepers: Semaphore::new(FETCHES_AT_ONCE),
+            rot_found: Notify::new(),
         }
     }
 }
@@ -159,23 +161,12 @@ impl WorkerNode {
             return Ok(segment);
         }
         let turn = self.copies.turn(id).await;
-        if let Some(segment) = self.on_disk(move |store| open_or_drop(store, id)).await? {
+        if let Some(segment) = self.on_disk(move |node| node.open_or_drop(id)).await? {
             return Ok(segment);
         }
         let _place = self.copies.readers.acquire().await;
         let bytes = download(&self.peers, located).await?;
-        self.in_turn(turn, move |store| store.cache(id, &bytes)).await
-    }
-
-    /// To be called after reading one of these segments gave the error `corrupt`. Drops the bad copies, so
-    /// that the next reader fetches good ones. Upkeep finds them missing, and restores them.
-    pub async fn distrust(self: &Arc<Self>, segments: &[SegmentId]) {
-        for &id in segments {
-            let turn = self.copies.turn(id).await;
-            if let Err(error) = self.in_turn(turn, move |store| verified_or_drop(store, id)).await {
-                tracing::warn!(segment = %id, %error, "could not check a copy");
-            }
-        }
+        self.in_turn(turn, move |node| node.store.cache(id, &bytes)).await
     }
 
     pub(crate) fn holder(&self) -> Holder {
@@ -186,7 +177,7 @@ impl WorkerNode {
     pub(crate) async fn keep_new(self: &Arc<Self>, id: SegmentId, bytes: Bytes) -> Result<()> {
         let turn = self.copies.turn(id).await;
         self.copies.custody.lock().promise(id);
-        self.in_turn(turn, move |store| store.put(id, &bytes)).await
+        self.in_turn(turn, move |node| node.store.put(id, &bytes)).await
     }
 
     async fn keep_all(self: &Arc<Self>, segments: Vec<Located>) -> Result<Holder> {
@@ -200,23 +191,23 @@ impl WorkerNode {
         {
             let _turn = self.copies.turn(id).await;
             self.copies.custody.lock().promise(id);
-            if self.on_disk(move |store| Ok(store.keeps(id))).await? {
+            if self.on_disk(move |node| Ok(node.store.keeps(id))).await? {
                 return Ok(());
             }
         }
         // The place is taken before the turn: a reader of this segment must not wait in the keepers' queue.
         let _place = self.copies.keepers.acquire().await;
         let turn = self.copies.turn(id).await;
-        let bytes = match self.on_disk(move |store| verified_or_drop(store, id)).await? {
+        let bytes = match self.on_disk(move |node| node.verified_or_drop(id)).await? {
             Some(cached) => cached.bytes().clone(),
             None => download(&self.peers, &located).await?,
         };
-        self.in_turn(turn, move |store| store.put(id, &bytes)).await
+        self.in_turn(turn, move |node| node.store.put(id, &bytes)).await
     }
 
     async fn take_inventory(self: &Arc<Self>) -> Result<Inventory> {
         let taken = self.copies.custody.lock().now();
-        let kept = self.on_disk(Store::list).await?;
+        let kept = self.on_disk(|node| node.store.list()).await?;
         Ok(Inventory { holder: self.holder(), taken, segments: kept.iter().map(|kept| kept.id).collect() })
     }
 
@@ -227,7 +218,7 @@ impl WorkerNode {
         for id in segments {
             let turn = self.copies.turn(id).await;
             if self.copies.custody.lock().release(id, unless_kept_since) {
-                self.in_turn(turn, move |store| store.remove(id)).await?;
+                self.in_turn(turn, move |node| node.store.remove(id)).await?;
             }
         }
         Ok(())
@@ -237,39 +228,20 @@ impl WorkerNode {
     async fn in_turn<T: Send + 'static>(
         self: &Arc<Self>,
         turn: OwnedMutexGuard<()>,
-        work: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+        work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.on_disk(move |store| {
+        self.on_disk(move |node| {
             let _turn = turn;
-            work(store)
+            work(node)
         })
         .await
     }
 
     async fn on_disk<T: Send + 'static>(
         self: &Arc<Self>,
-        work: impl FnOnce(&Store) -> Result<T> + Send + 'static,
+        work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let node = self.clone();
-        blocking(move || work(&node.store).map_err(|error| error.during(&node.name))).await
-    }
-}
-
-fn open_or_drop(store: &Store, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-    drop_if_corrupt(store, id, store.get(id))
-}
-
-fn verified_or_drop(store: &Store, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-    let Some(segment) = open_or_drop(store, id)? else { return Ok(None) };
-    drop_if_corrupt(store, id, segment.verify().map(|()| Some(segment)))
-}
-
-fn drop_if_corrupt<T>(store: &Store, id: SegmentId, read: Result<Option<T>>) -> Result<Option<T>> {
-    match read {
-        Err(error) if error.code == "corrupt" => {
-            tracing::error!(segment = %id, %error, "dropping a corrupt copy");
-            store.remove(id).map(|()| None)
-        }
-        other => other,
+        blocking(move || work(&node).map_err(|error| error.during(&node.name))).await
     }
 }

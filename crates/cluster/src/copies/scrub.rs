@@ -1,36 +1,81 @@
-//! Finding copies that have rotted while nobody read them.
+//! Finding copies that have rotted, and dropping them.
 //!
 //! Queries check what they read, but they prefer one copy and recent rows. The others are read here, slowly
-//! enough that neither the disk nor the page cache should notice.
+//! enough that neither the disk nor the page cache should notice. Rot seldom comes alone, though, so one bad
+//! copy, whoever finds it, has the whole disk checked in a hurry.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_storage::Store;
+use ballpark_error::Result;
+use ballpark_storage::{Segment, SegmentId};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
 use crate::WorkerNode;
 
 /// About 90 GB a day.
-const BYTES_PER_SECOND: f64 = (1 << 20) as f64;
-const LEAST_PAUSE: Duration = Duration::from_secs(1);
+const CALM_BYTES_PER_SECOND: u64 = 1 << 20;
+const HURRIED_BYTES_PER_SECOND: u64 = 64 << 20;
+/// What opening a file is reckoned to cost.
+const FILE_BYTES: u64 = 1 << 20;
 const BETWEEN_PASSES: Duration = Duration::from_secs(600);
 
 impl WorkerNode {
+    /// To be called after reading one of these segments gave the error `corrupt`. Drops the bad copies, so
+    /// that the next reader fetches good ones. Upkeep finds them missing, and restores them.
+    pub async fn distrust(self: &Arc<Self>, segments: &[SegmentId]) {
+        for &id in segments {
+            let turn = self.copies.turn(id).await;
+            if let Err(error) = self.in_turn(turn, move |node| node.verified_or_drop(id)).await {
+                tracing::warn!(segment = %id, %error, "could not check a copy");
+            }
+        }
+    }
+
     pub(crate) async fn scrub(self: &Arc<Self>) {
         loop {
-            let mut kept = self.on_disk(Store::list).await.unwrap_or_else(|error| {
-                tracing::warn!(%error, "could not list the copies to scrub");
-                Vec::new()
-            });
-            // A worker that restarts often still gets round to every copy.
-            kept.shuffle(&mut rand::rng());
-            for copy in kept {
-                sleep(Duration::from_secs_f64(copy.bytes as f64 / BYTES_PER_SECOND).max(LEAST_PAUSE)).await;
-                self.distrust(&[copy.id]).await;
+            let calmly = async {
+                sleep(BETWEEN_PASSES).await;
+                self.check_all(CALM_BYTES_PER_SECOND).await;
+            };
+            tokio::select! {
+                () = calmly => {}
+                () = self.copies.rot_found.notified() => self.check_all(HURRIED_BYTES_PER_SECOND).await,
             }
-            sleep(BETWEEN_PASSES).await;
+        }
+    }
+
+    async fn check_all(self: &Arc<Self>, bytes_per_second: u64) {
+        let mut kept = self.on_disk(|node| node.store.list()).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "could not list the copies to scrub");
+            Vec::new()
+        });
+        // A worker that restarts often still gets round to every copy.
+        kept.shuffle(&mut rand::rng());
+        for copy in kept {
+            self.distrust(&[copy.id]).await;
+            sleep(Duration::from_secs_f64((copy.bytes + FILE_BYTES) as f64 / bytes_per_second as f64)).await;
+        }
+    }
+
+    pub(super) fn open_or_drop(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
+        self.drop_if_corrupt(id, self.store.get(id))
+    }
+
+    pub(super) fn verified_or_drop(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
+        let Some(segment) = self.open_or_drop(id)? else { return Ok(None) };
+        self.drop_if_corrupt(id, segment.verify().map(|()| Some(segment)))
+    }
+
+    fn drop_if_corrupt<T>(&self, id: SegmentId, read: Result<Option<T>>) -> Result<Option<T>> {
+        match read {
+            Err(error) if error.code == "corrupt" => {
+                tracing::error!(segment = %id, %error, "dropping a corrupt copy");
+                self.copies.rot_found.notify_one();
+                self.store.remove(id).map(|()| None)
+            }
+            other => other,
         }
     }
 }

@@ -217,13 +217,24 @@ impl<F: Fleet> Steward<'_, F> {
         }
     }
 
+    /// A retiring worker stays until its files have been swept, which waits for their new copies to be seen
+    /// in place. Until then it may turn out to have the last one.
     async fn dismiss_retired(&self) -> Result<()> {
         let snapshot = self.fleet.catalog().known();
-        for worker in snapshot.workers.values().filter(|worker| worker.retiring) {
-            if !snapshot.segments().any(|stored| stored.holders.contains(&worker.name)) {
-                self.fleet.commit(Change::Remove { worker: worker.name.clone() }).await?;
-                tracing::info!(worker = worker.name, "a worker has retired, and can be stopped");
-            }
+        let is_drained = |worker: &&Worker| {
+            let survey = self.survey.lock();
+            let Some(seen) = survey.workers.get(&worker.name) else { return false };
+            let is_away = seen.is_away(self.fleet.now(), self.options.away_after);
+            snapshot.segments().all(|stored| {
+                let may_have =
+                    seen.listed > 0 || seen.taken.is_none() || seen.unlisted.contains_key(&stored.info.id);
+                !stored.holders.contains(&worker.name) && (is_away || !may_have)
+            })
+        };
+        let retiring = snapshot.workers.values().filter(|worker| worker.retiring);
+        for worker in retiring.filter(is_drained).collect::<Vec<_>>() {
+            self.fleet.commit(Change::Remove { worker: worker.name.clone() }).await?;
+            tracing::info!(worker = worker.name, "a worker has retired, and can be stopped");
         }
         Ok(())
     }

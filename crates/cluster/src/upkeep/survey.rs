@@ -32,6 +32,8 @@ pub(super) struct Sighting {
     silent_since: Option<Instant>,
     pub found_full: Option<Instant>,
     pub taken: Option<Stamp>,
+    /// How many copies the catalog listed at the last inventory.
+    pub listed: usize,
     /// The catalog lists these copies, and the worker does not have them.
     pub missing: BTreeSet<SegmentId>,
     /// The reverse.
@@ -67,7 +69,7 @@ impl Sighting {
         let mut found: BTreeSet<_> = inventory.segments.into_iter().collect();
         self.missing = listed.iter().copied().filter(|id| !found.remove(id)).collect();
         self.unlisted = found.into_iter().map(|id| (id, *self.unlisted.get(&id).unwrap_or(&seen))).collect();
-        self.taken = Some(inventory.taken);
+        (self.taken, self.listed) = (Some(inventory.taken), listed.len());
     }
 }
 
