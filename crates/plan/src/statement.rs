@@ -82,9 +82,8 @@ pub struct ExactPlan {
 }
 
 impl ExactPlan {
-    /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads. `None` where a recursive query reads
-    /// its own rows.
+    /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads, if it reads a stored table.
     pub fn input_of(scan: &TableScan) -> Option<usize> {
-        Reference::find(scan).map(|reference| reference.input)
+        Reference::of(scan).map(|reference| reference.input)
     }
 }

@@ -35,6 +35,9 @@ impl Typed {
     }
 
     fn adapt(&self, mut expr: Expr) -> Result<Expr> {
+        if let Some((Kernel::Labelled, [value, _])) = Kernel::called_by(&expr) {
+            return Ok(value.clone());
+        }
         if let Some((Kernel::Summand, [value])) = Kernel::called_by(&expr) {
             let is_flag = self.type_of(value) == DataType::Boolean;
             let value = if is_flag { cast(value.clone(), DataType::Int64) } else { value.clone() };

@@ -27,11 +27,21 @@ pub enum Kernel {
     Mean,
     /// The nearest whole double, halves to even.
     Nearest,
+    /// Its first argument. The second only shows in its name.
+    Labelled,
 }
 
 impl Kernel {
-    pub const ALL: [Self; 7] =
-        [Self::Add, Self::Subtract, Self::Multiply, Self::Quotient, Self::Summand, Self::Mean, Self::Nearest];
+    pub const ALL: [Self; 8] = [
+        Self::Add,
+        Self::Subtract,
+        Self::Multiply,
+        Self::Quotient,
+        Self::Summand,
+        Self::Mean,
+        Self::Nearest,
+        Self::Labelled,
+    ];
 
     pub fn of(self, args: Vec<Expr>) -> Expr {
         ScalarUDF::from(self).call(args)
@@ -70,6 +80,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Summand => "summand",
             Self::Mean => "mean_of",
             Self::Nearest => "nearest",
+            Self::Labelled => "labelled",
         }
     }
 
@@ -84,7 +95,7 @@ impl ScalarUDFImpl for Kernel {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match (self, &types[0]) {
-            (Self::Add | Self::Subtract | Self::Multiply, of) => of.clone(),
+            (Self::Add | Self::Subtract | Self::Multiply | Self::Labelled, of) => of.clone(),
             (Self::Quotient, _) => {
                 if types.contains(&EXACT_SUM) {
                     EXACT_SUM
@@ -108,6 +119,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Subtract => numeric::sub,
             Self::Multiply => numeric::mul,
             Self::Quotient => return Ok(quotient(&arrays()?, call.return_type())?.into()),
+            Self::Labelled => return Ok(call.args[0].clone()),
             Self::Summand => return call.args[0].cast_to(call.return_type(), None),
             Self::Mean => return Ok(mean(&arrays()?)?.into()),
             Self::Nearest => {

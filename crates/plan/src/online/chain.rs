@@ -2,7 +2,8 @@
 //!
 //! The largest table drives: it is the one that is sampled. The others are linked on one at a time, always the
 //! one that is likely to leave the fewest rows. A link is aligned if both sides are sharded by its key.
-//! Otherwise its right side is read whole, by each worker or by all of them together.
+//! Otherwise its right side is read whole, by each worker or by all of them together; or, if it is
+//! large, it is sampled too, and both sides are shuffled.
 
 use arrow::datatypes::DataType;
 use ballpark_storage::positions_agree;
@@ -21,6 +22,8 @@ const CACHED_ROWS: f64 = 8e6;
 const CACHED_BYTES: u64 = 256 << 20;
 /// So few that each worker may as well index them afresh for each query.
 const TRIFLING_ROWS: f64 = 30e3;
+/// With more than this, it is better to sample a side than to send all of it to every worker.
+const GATHERED_ROWS: f64 = 300e3;
 
 #[derive(Clone)]
 pub struct Chain {
@@ -35,6 +38,8 @@ pub struct Chain {
 #[derive(Clone)]
 pub struct Link {
     pub kind: JoinKind,
+    /// Of the rows that come to it.
+    pub left_fold: Option<Fold>,
     pub right: Chain,
     pub shape: Shape,
     /// Left, then right.
@@ -76,11 +81,12 @@ impl Chain {
         loop {
             let reads = |exprs: &[Expr]| exprs.iter().fold(0, |inputs, expr| inputs | scope.inputs_of(expr));
             let ready = attached.iter().position(|it| reads(&it.on) & !(joined | it.block.inputs()) == 0);
-            let candidates = tables.iter().map(|&input| (partners(input, joined, &predicates, scope), input));
+            let candidates =
+                tables.iter().map(|&input| (chain.cost(input, joined, &predicates, scope), input));
             let best = candidates.min_by(|a, b| a.0.total_cmp(&b.0));
             // An attached block leaves about as many rows as it finds, so it waits for links that leave fewer.
             let (kind, right, on) = match (best, ready) {
-                (Some((partners, input)), _) if ready.is_none() || partners < 1.5 => {
+                (Some((cost, input)), _) if ready.is_none() || cost < 1.5 => {
                     tables.retain(|&other| other != input);
                     let on =
                         predicates.extract_if(.., |it| scope.inputs_of(it) & !(joined | 1 << input) == 0);
@@ -125,6 +131,7 @@ impl Chain {
         let right_rows = expected_rows(right.driver, scope);
         let mut link = Link {
             kind,
+            left_fold: None,
             right,
             shape: Shape::Aligned,
             keys,
@@ -137,6 +144,44 @@ impl Chain {
             link.shape = Shape::Lookup(link.choose_source(inside, scope));
         }
         Ok(link)
+    }
+
+    /// How many rows of `input` each joined row is likely to meet, with penalties for joins that should wait.
+    fn cost(&self, input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> f64 {
+        let usable = predicates.iter().filter(|it| scope.inputs_of(it) & !(joined | 1 << input) == 0);
+        let keys: Vec<_> = usable.filter_map(|it| as_key(it, 1 << input, scope)).collect();
+        let (facts, rows) = (scope.facts(input), expected_rows(input, scope));
+        let values = keys.iter().map(|(_, key)| distinct(key, scope)).product::<f64>();
+        let partners = rows / values.min(facts.table_rows().max(1.0));
+        let is_cached = facts.table_rows() <= CACHED_ROWS && partners < 1.5;
+        if keys.is_empty() {
+            1e18 * (1.0 + partners)
+        } else if rows > GATHERED_ROWS
+            && !is_cached
+            && !facts.shard_key().is_some_and(|key| self.is_shard_key(key, scope))
+        {
+            // It may be shuffled, and no join after that can be aligned.
+            1e9 * (1.0 + partners)
+        } else {
+            partners
+        }
+    }
+
+    /// Samples the largest side that would otherwise be gathered, if it is large.
+    pub fn shuffle_largest(&mut self) {
+        let after_aligned = self.links.iter_mut().rev().take_while(|link| link.shape != Shape::Aligned);
+        let large = after_aligned.filter(|link| {
+            link.shape == Shape::Lookup(Source::Gathered)
+                && link.right_rows > GATHERED_ROWS
+                && !link.keys.is_empty()
+        });
+        if let Some(link) = large.max_by(|a, b| a.right_rows.total_cmp(&b.right_rows)) {
+            link.shape = Shape::Lookup(Source::Shuffled);
+        }
+    }
+
+    pub fn inputs(&self) -> Inputs {
+        self.links.iter().fold(1 << self.driver, |inputs, link| inputs | link.right.inputs())
     }
 
     pub fn is_shard_key(&self, expr: &Expr, scope: &Scope) -> bool {
@@ -172,8 +217,7 @@ impl Chain {
 
 impl Link {
     fn choose_source(&mut self, inside: Inputs, scope: &mut Scope) -> Source {
-        let tables =
-            || scope.inputs.iter().filter(|(input, _)| inside >> *input & 1 == 1).map(|(_, facts)| facts);
+        let tables = || scope.facts_of(inside);
         let rows: f64 = tables().map(|facts| facts.table_rows()).sum();
         let bytes: u64 =
             tables().flat_map(|facts| &facts.table.segments).map(|stored| stored.info.bytes).sum();
@@ -246,16 +290,4 @@ pub fn is_unique_in(input: usize, key: &Expr, scope: &Scope) -> bool {
     scope
         .stored(scope.uncast(key))
         .is_some_and(|(of, at)| of == input && scope.facts(of).is_nearly_unique(at))
-}
-
-/// How many rows of `input` each joined row is likely to meet.
-fn partners(input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> f64 {
-    let usable = predicates.iter().filter(|it| scope.inputs_of(it) & !(joined | 1 << input) == 0);
-    let keys: Vec<_> = usable.filter_map(|it| as_key(it, 1 << input, scope)).collect();
-    let (rows, all) = (expected_rows(input, scope), scope.facts(input).table_rows().max(1.0));
-    if keys.is_empty() {
-        // Even a single row waits, if there is a join with a key to be made.
-        return (rows + 1.0) * 1e12;
-    }
-    rows / keys.iter().map(|(_, key)| distinct(key, scope)).product::<f64>().min(all)
 }

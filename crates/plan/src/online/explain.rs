@@ -25,17 +25,25 @@ fn describe(chain: &Chain, verb: &str, scope: &Scope) -> Vec<String> {
         lines.push(format!("  keep a range of {}{source}", facts.columns[*column]));
     }
     lines.extend(facts.predicates.iter().map(|predicate| format!("  keep {}", predicate.human_display())));
-    if let Some(Fold { keys, sums, .. }) = &chain.fold {
-        let sums = if sums.is_empty() { "one row".into() } else { sums.iter().map(|sum| &sum.0).join(", ") };
-        lines.push(format!("  fold into {sums} by ({})", keys.iter().map(|key| &key.0).join(", ")));
-    }
+    lines.extend(chain.fold.iter().map(|fold| format!("  {}", folding(fold))));
     for link in &chain.links {
+        lines.extend(link.left_fold.iter().map(folding));
+        let verb = if matches!(link.shape, Shape::Aligned | Shape::Lookup(Source::Shuffled)) {
+            verb
+        } else {
+            "read"
+        };
         lines.push(heading(link));
-        let inside = describe(&link.right, "read", scope).into_iter().chain(advice(chain, link, scope));
+        let inside = describe(&link.right, verb, scope).into_iter().chain(advice(chain, link, scope));
         lines.extend(inside.map(|line| format!("  {line}")));
         lines.extend(link.filters.iter().map(|filter| format!("keep {}", filter.human_display())));
     }
     lines
+}
+
+fn folding(Fold { keys, sums, .. }: &Fold) -> String {
+    let sums = if sums.is_empty() { "one row".into() } else { sums.iter().map(|sum| &sum.0).join(", ") };
+    format!("fold into {sums} by ({})", keys.iter().map(|key| &key.0).join(", "))
 }
 
 fn heading(link: &Link) -> String {

@@ -148,10 +148,8 @@ impl Flattener<'_> {
     fn rows(&mut self, plan: &LogicalPlan) -> Planned<(Block, Vec<Expr>)> {
         match plan {
             LogicalPlan::TableScan(scan) => {
-                let Reference { input, table } = Reference::of(scan);
-                if self.scope.inputs.contains_key(input) {
-                    return obstacle(SUBQUERY);
-                }
+                let first_use = Reference::of(scan).filter(|it| !self.scope.inputs.contains_key(&it.input));
+                let Some(Reference { input, table }) = first_use else { return obstacle(SUBQUERY) };
                 let columns = self.scope.add_input(*input, &self.inputs[*input].alias, table);
                 Ok((Block { tables: vec![*input], ..Block::default() }, columns))
             }
@@ -233,8 +231,8 @@ fn reason_against(plan: &LogicalPlan) -> &'static str {
         LogicalPlan::Aggregate(_) => NESTED,
         LogicalPlan::Window(_) => "it uses a window function",
         LogicalPlan::Distinct(_) => "it uses DISTINCT or UNION, and no sample tells which values it missed",
-        LogicalPlan::Union(_) => "it uses UNION",
         LogicalPlan::RecursiveQuery(_) => "it is recursive",
+        LogicalPlan::Union(_) => "it uses UNION",
         LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => "it has a LIMIT inside a subquery",
         LogicalPlan::EmptyRelation(_) | LogicalPlan::Values(_) => "some of its rows come from no table",
         _ => SUBQUERY,

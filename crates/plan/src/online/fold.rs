@@ -1,6 +1,6 @@
 //! Aggregation below a join.
 //!
-//! Over the rows of one table that agree on everything the rest of the query asks of them, `Σ a·b = (Σ a)·b`.
+//! Over the rows of one side that agree on everything the rest of the query asks of them, `Σ a·b = (Σ a)·b`.
 //! So those rows can travel as one, carrying a sum for each product of their own factors, and a count for
 //! the terms in which they have none. Thirteen events of a quote then make one probe, and ten million quotes
 //! of a lane and day meet an event once.
@@ -14,40 +14,52 @@ use itertools::Itertools;
 
 use super::Planned;
 use super::algebra::{Factor, Terms};
-use super::chain::{Chain, Link, is_unique_in};
+use super::chain::{Chain, Link, Shape, is_unique_in};
 use super::measures::{Measure, Sums};
 use super::ranges::{distinct, selectivity};
-use super::scope::Scope;
-use crate::{EXACT_SUM, JoinKind, Reach};
+use super::scope::{Inputs, Scope};
+use crate::{EXACT_SUM, JoinKind, Reach, Source};
 
 /// Each key and sum comes after the column that holds it from then on.
 #[derive(Clone)]
 pub struct Fold {
+    side: Inputs,
     pub keys: Vec<(Expr, Expr)>,
     pub sums: Vec<(Expr, Terms)>,
     pub reach: Reach,
 }
 
-pub fn fold(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<()> {
-    if has_runs(chain, scope) {
-        let (mut trial, mut rewritten) = (chain.clone(), sums.clone());
-        let fold = Fold::of(chain.driver, Reach::Neighbours, &mut trial, Some(&mut rewritten), scope)?;
-        if fold.follows_shard_key(chain.driver, scope) {
-            trial.fold = Some(fold);
-            (*chain, *sums) = (trial, rewritten);
-        }
+/// Folds the driver's runs of one shard key, if it has joins to spare and its runs are long enough.
+pub fn driver(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<()> {
+    let facts = scope.facts(chain.driver);
+    let run = facts.table.shard_key.map_or(1.0, |key| facts.local_fan_out(key));
+    if chain.links.is_empty() || run * selectivity(chain.driver, scope) <= 2.0 {
+        return Ok(());
     }
+    let (mut trial, mut rewritten) = (chain.clone(), sums.clone());
+    let fold = Fold::of(1 << chain.driver, Reach::Neighbours, &mut trial.links, Some(&mut rewritten), scope)?;
+    // A column with more values than the shard key must change within its runs.
+    let columns = fold.keys.iter().flat_map(|(_, key)| key.column_refs());
+    let mut stored = columns.filter_map(|column| scope.stored(&Expr::Column(column.clone())));
+    if stored.all(|(input, at)| scope.facts(input).local_fan_out(at) >= 0.9 * run) {
+        trial.fold = Some(fold);
+        (*chain, *sums) = (trial, rewritten);
+    }
+    Ok(())
+}
+
+/// Folds each table that would bring several partners to a row.
+pub fn partners(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<()> {
     for at in 0..chain.links.len() {
         let Link { kind, right, fans_out, .. } = &chain.links[at];
         if !fans_out || *kind == JoinKind::Left || !right.links.is_empty() {
             continue;
         }
-        let input = right.driver;
         let (mut trial, mut rewritten) = (chain.clone(), sums.clone());
         // To a semi or anti join, it is all one how many partners a row has.
         let weighed = (*kind == JoinKind::Inner).then_some(&mut rewritten);
-        let fold = Fold::of(input, Reach::Hashed, &mut trial, weighed, scope)?;
-        if !fold.keys.iter().any(|(_, key)| is_unique_in(input, key, scope)) {
+        let fold = Fold::of(1 << right.driver, Reach::Hashed, &mut trial.links[at..], weighed, scope)?;
+        if fold.merges_rows_of(right.driver, scope) {
             let link = &mut trial.links[at];
             link.right_rows =
                 link.right_rows.min(fold.keys.iter().map(|(_, key)| distinct(key, scope)).product());
@@ -58,39 +70,48 @@ pub fn fold(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<()
     Ok(())
 }
 
-/// Whether the driver has joins to spare, and more than a couple of rows for each shard key.
-fn has_runs(chain: &Chain, scope: &Scope) -> bool {
-    let facts = scope.facts(chain.driver);
-    let rows_a_key = facts.table.shard_key.map_or(1.0, |key| facts.local_fan_out(key));
-    !chain.links.is_empty() && rows_a_key * selectivity(chain.driver, scope) > 2.0
+/// Folds all that is joined before a shuffle, so that a hot key crosses the network as one row.
+pub fn before_shuffle(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<()> {
+    let Some(at) = chain.links.iter().position(|link| link.shape == Shape::Lookup(Source::Shuffled)) else {
+        return Ok(());
+    };
+    let side = chain.links[..at].iter().fold(1 << chain.driver, |side, link| side | link.right.inputs());
+    let (mut trial, mut rewritten) = (chain.clone(), sums.clone());
+    let fold = Fold::of(side, Reach::Hashed, &mut trial.links[at..], Some(&mut rewritten), scope)?;
+    if fold.merges_rows_of(chain.driver, scope) {
+        trial.links[at].left_fold = Some(fold);
+        (*chain, *sums) = (trial, rewritten);
+    }
+    Ok(())
 }
 
 impl Fold {
-    /// Rewrites `chain` and `sums` to read the fold's columns in place of those of `input`.
+    /// Rewrites the links and sums above the fold to read its columns in place of those of `side`.
     fn of(
-        input: usize,
+        side: Inputs,
         reach: Reach,
-        chain: &mut Chain,
+        above: &mut [Link],
         sums: Option<&mut Sums>,
         scope: &mut Scope,
     ) -> Planned<Self> {
-        let mut fold = Self { keys: Vec::new(), sums: Vec::new(), reach };
-        for link in &mut chain.links {
+        let mut fold = Self { side, keys: Vec::new(), sums: Vec::new(), reach };
+        for link in above {
             let keys = link.keys.iter_mut().flat_map(|(left, right)| [left, right]);
             for expr in keys.chain(&mut link.conditions).chain(&mut link.filters) {
-                fold.key_by(input, expr, scope)?;
+                fold.key_by(expr, scope)?;
             }
         }
         let Some(sums) = sums else { return Ok(fold) };
-        for expr in sums.groups.iter_mut().chain(&mut sums.counted_key) {
-            fold.key_by(input, expr, scope)?;
+        let ranked = sums.distributions.iter_mut().map(|(value, _)| value);
+        for expr in sums.groups.iter_mut().chain(&mut sums.counted_key).chain(ranked) {
+            fold.key_by(expr, scope)?;
         }
         for measure in &mut sums.measures {
             match measure {
-                Measure::Min(value) | Measure::Max(value) => fold.key_by(input, value, scope)?,
+                Measure::Min(value) | Measure::Max(value) => fold.key_by(value, scope)?,
                 Measure::Sum(terms) | Measure::Keys(terms) => {
                     for (_, factors) in &mut terms.0 {
-                        fold.weigh(input, factors, scope)?;
+                        fold.weigh(factors, scope)?;
                     }
                 }
             }
@@ -98,17 +119,23 @@ impl Fold {
         Ok(fold)
     }
 
-    /// Makes a key of each largest part of `expr` that reads only `input`.
-    fn key_by(&mut self, input: usize, expr: &mut Expr, scope: &mut Scope) -> Planned<()> {
+    /// Below the join it would be computed for rows with no partner too, so it must not be able to fail.
+    fn can_compute(&self, expr: &Expr, scope: &Scope) -> bool {
+        let reads = scope.inputs_of(expr);
+        reads != 0 && reads & !self.side == 0 && !scope.may_fail(expr)
+    }
+
+    /// Makes a key of each largest part of `expr` that the fold can compute.
+    fn key_by(&mut self, expr: &mut Expr, scope: &mut Scope) -> Planned<()> {
         let rewritten = std::mem::take(expr).transform_down(|part| {
-            if !is_own(input, &part, scope) {
+            if !self.can_compute(&part, scope) {
                 return Ok(Transformed::no(part));
             }
             let known = self.keys.iter().find(|(_, key)| *key == part).map(|(column, _)| column.clone());
             let column = known.unwrap_or_else(|| {
                 let column = match part {
                     Expr::Column(_) => part.clone(),
-                    _ => scope.define(part.to_string(), scope.type_of(&part), 1 << input),
+                    _ => scope.define(part.to_string(), scope.type_of(&part), self.side),
                 };
                 self.keys.push((column.clone(), part));
                 column
@@ -119,39 +146,28 @@ impl Fold {
         Ok(())
     }
 
-    /// Replaces a term's factors of `input` by their sum.
-    fn weigh(&mut self, input: usize, factors: &mut Vec<Factor>, scope: &mut Scope) -> Planned<()> {
-        let own: Vec<_> = factors.extract_if(.., |factor| is_own(input, factor.expr(), scope)).collect();
+    /// Replaces the factors of a term that the fold can compute by their sum.
+    fn weigh(&mut self, factors: &mut Vec<Factor>, scope: &mut Scope) -> Planned<()> {
+        let own: Vec<_> = factors.extract_if(.., |factor| self.can_compute(factor.expr(), scope)).collect();
         for factor in factors.iter_mut() {
-            self.key_by(input, factor.expr_mut(), scope)?;
+            self.key_by(factor.expr_mut(), scope)?;
         }
+        let name = match own.as_slice() {
+            [] => format!("count({})", scope.facts_of(self.side).map(|facts| &facts.alias).join(", ")),
+            _ => format!("sum({})", own.iter().map(Factor::expr).join(" * ")),
+        };
+        let is_float = own.iter().any(|factor| scope.type_of(factor.expr()).is_floating());
         let terms = Terms::product(own);
         let known = self.sums.iter().find(|(_, sum)| *sum == terms).map(|(column, _)| column.clone());
         factors.push(Factor::Value(known.unwrap_or_else(|| {
-            let own = &terms.0[0].1;
-            let name = match own.as_slice() {
-                [] => format!("count({})", scope.facts(input).alias),
-                _ => format!("sum({})", own.iter().map(Factor::expr).join(" * ")),
-            };
-            let is_float = own.iter().any(|factor| scope.type_of(factor.expr()).is_floating());
-            let column = scope.define(name, if is_float { DataType::Float64 } else { EXACT_SUM }, 1 << input);
+            let column = scope.define(name, if is_float { DataType::Float64 } else { EXACT_SUM }, self.side);
             self.sums.push((column.clone(), terms));
             column
         })));
         Ok(())
     }
 
-    /// A column with more values than the shard key must change among the rows of one key.
-    fn follows_shard_key(&self, input: usize, scope: &Scope) -> bool {
-        let facts = scope.facts(input);
-        let least = facts.table.shard_key.map_or(f64::MAX, |key| 0.9 * facts.local_fan_out(key));
-        let columns = self.keys.iter().flat_map(|(_, key)| key.column_refs());
-        let mut stored = columns.filter_map(|column| scope.stored(&Expr::Column(column.clone())));
-        stored.all(|(_, at)| facts.local_fan_out(at) >= least)
+    fn merges_rows_of(&self, input: usize, scope: &Scope) -> bool {
+        !self.keys.iter().any(|(_, key)| is_unique_in(input, key, scope))
     }
-}
-
-/// Below the join it would be computed for rows with no partner too, so it must not be able to fail.
-fn is_own(input: usize, expr: &Expr, scope: &Scope) -> bool {
-    scope.inputs_of(expr) == 1 << input && !scope.may_fail(expr)
 }

@@ -11,7 +11,9 @@ use super::fold::Fold;
 use super::measures::{self, Sums};
 use super::scope::Scope;
 use super::{Planned, obstacle};
-use crate::{Filter, Input, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Scalar, Step, Term};
+use crate::{
+    Filter, Input, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Scalar, Source, Step, Term,
+};
 
 /// The most rows that a lookup may be expected to bring to every worker.
 const MOST_GATHERED: f64 = 50e6;
@@ -83,20 +85,26 @@ impl Lowering<'_> {
     fn links(&mut self, chain: &Chain, links: &[Link], wanted: &[Expr]) -> Planned<Laid> {
         let Some((link, earlier)) = links.split_last() else {
             return match &chain.fold {
-                Some(fold) => self.fold(chain.driver, fold),
+                Some(fold) => self.fold(fold, self.scan(chain.driver, &read_by(fold))?),
                 None => self.scan(chain.driver, wanted),
             };
         };
         let yielded = columns_of(wanted.iter().chain(&link.filters));
         let (left_keys, right_keys): (Vec<_>, Vec<_>) = link.keys.iter().cloned().unzip();
         let read = |keys| columns_of(yielded.iter().chain(&link.conditions).chain(keys));
-        let (left, left_layout) = self.links(chain, earlier, &read(&left_keys))?;
+        let (left, left_layout) = match &link.left_fold {
+            Some(fold) => {
+                let rows = self.links(chain, earlier, &read_by(fold))?;
+                self.fold(fold, rows)?
+            }
+            None => self.links(chain, earlier, &read(&left_keys))?,
+        };
         let (rows, right_layout) = self.chain(&link.right, &read(&right_keys))?;
 
         let keys = self.bind_all(&right_keys, &right_layout)?;
         let right = match link.shape {
             Shape::Aligned => Right::Aligned { rows, keys },
-            Shape::Lookup(_) if link.right_rows > MOST_GATHERED => {
+            Shape::Lookup(Source::Gathered) if link.right_rows > MOST_GATHERED => {
                 return obstacle("it joins two very large tables on a key that they are not sharded by");
             }
             Shape::Lookup(source) => {
@@ -147,12 +155,9 @@ impl Lowering<'_> {
         }
     }
 
-    fn fold(&self, input: usize, fold: &Fold) -> Planned<Laid> {
-        let read =
-            fold.keys.iter().map(|(_, key)| key).chain(fold.sums.iter().flat_map(|(_, sum)| factors(sum)));
-        let (scan, layout) = self.scan(input, &columns_of(read))?;
+    fn fold(&self, fold: &Fold, (rows, layout): Laid) -> Planned<Laid> {
         let step = Step::Fold {
-            input: Box::new(scan),
+            input: Box::new(rows),
             keys: fold.keys.iter().map(|(_, key)| self.scope.bind(key, &layout)).try_collect()?,
             sums: fold.sums.iter().map(|(_, sum)| self.polynomial(sum, &layout)).try_collect()?,
             reach: fold.reach,
@@ -178,6 +183,10 @@ impl Lowering<'_> {
     fn bind_all(&self, exprs: &[Expr], layout: &[Expr]) -> Planned<Vec<Scalar>> {
         exprs.iter().map(|expr| self.scope.bind(expr, layout)).collect()
     }
+}
+
+fn read_by(fold: &Fold) -> Vec<Expr> {
+    columns_of(fold.keys.iter().map(|(_, key)| key).chain(fold.sums.iter().flat_map(|(_, sum)| factors(sum))))
 }
 
 fn factors(terms: &Terms) -> impl Iterator<Item = &Expr> {

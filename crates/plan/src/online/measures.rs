@@ -9,10 +9,13 @@ use datafusion::logical_expr::{Expr, cast, lit, when};
 
 use super::algebra::{Expander, Expansion, Terms};
 use super::chain::Chain;
+use super::ranges::distinct;
 use super::scope::{Scope, scale_of};
 use super::{Obstacle, Planned, obstacle};
 use crate::JoinKind;
 use crate::finish::Aggregate;
+
+const MANY_GROUPS: f64 = 100e3;
 
 /// What is summed over the joined rows, and by what.
 #[derive(Clone)]
@@ -21,6 +24,9 @@ pub struct Sums {
     pub measures: Vec<Measure>,
     /// The column whose distinct values are counted, if a measure does that.
     pub counted_key: Option<Expr>,
+    /// Values whose percentiles are wanted, each with the measure that counts its rows.
+    pub distributions: Vec<(Expr, usize)>,
+    expected_groups: f64,
 }
 
 #[derive(Clone, PartialEq)]
@@ -46,14 +52,24 @@ impl Sums {
         {
             return obstacle(format!("it groups by a value of type {of}"));
         }
-        let mut sums =
-            Self { groups: groups.into(), measures: vec![Measure::Sum(Terms::one())], counted_key: None };
+        let mut sums = Self {
+            groups: groups.into(),
+            measures: vec![Measure::Sum(Terms::one())],
+            counted_key: None,
+            distributions: Vec::new(),
+            expected_groups: groups.iter().map(|key| distinct(key, scope)).product(),
+        };
         let aggregates = calls.iter().map(|call| sums.add(call, chain, &expander)).collect::<Planned<_>>()?;
         let has_extreme = sums.measures.iter().any(|it| matches!(it, Measure::Min(_) | Measure::Max(_)));
         if has_extreme && sums.counted_key.is_some() {
             return obstacle("it has COUNT(DISTINCT) beside MIN or MAX");
         }
         Ok((sums, aggregates))
+    }
+
+    /// A shuffle keeps no key's rows together, weighs no single row, and takes kilobytes for each group.
+    pub fn can_be_shuffled(&self) -> bool {
+        self.counted_key.is_none() && self.distributions.is_empty() && self.expected_groups <= MANY_GROUPS
     }
 
     fn number(&mut self, measure: Measure) -> usize {

@@ -33,7 +33,8 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 
-use crate::{ExactPlan, Finish, Input, OnlinePlan};
+use crate::sql::Reference;
+use crate::{Finish, Input, OnlinePlan};
 use chain::Chain;
 pub use flatten::Outline;
 use measures::Sums;
@@ -66,7 +67,12 @@ pub fn plan(logical: &LogicalPlan, inputs: &[Input], schema: SchemaRef) -> Plann
     ranges::narrow(&mut query.block, &mut scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
     let (mut sums, aggregates) = Sums::of(&query.groups, &query.aggregates, &chain, &scope)?;
-    fold::fold(&mut chain, &mut sums, &mut scope)?;
+    fold::driver(&mut chain, &mut sums, &mut scope)?;
+    fold::partners(&mut chain, &mut sums, &mut scope)?;
+    if sums.can_be_shuffled() {
+        chain.shuffle_largest();
+        fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
+    }
     Ok(OnlinePlan {
         finish: Finish::new(&query.outline, aggregates, &scope, schema.clone())?,
         recipe: lower::recipe(&chain, &sums, inputs, &scope)?,
@@ -82,13 +88,15 @@ pub fn prune(logical: &LogicalPlan, inputs: usize) -> Result<Vec<Vec<Arc<Stored>
     let mut segments: Vec<Vec<Arc<Stored>>> = vec![Vec::new(); inputs];
     logical.apply_with_subqueries(|node| {
         if let LogicalPlan::TableScan(scan) = node
-            && let Some(input) = ExactPlan::input_of(scan)
+            && let Some(Reference { input, table }) = Reference::of(scan)
         {
             // The optimiser may have copied a scan, and given each copy its own predicates.
-            let kept = &mut segments[input];
+            let kept = &mut segments[*input];
             let seen: HashSet<_> = kept.iter().map(|stored| stored.info.id).collect();
             kept.extend(
-                ranges::segments_of(scan)?.into_iter().filter(|stored| !seen.contains(&stored.info.id)),
+                ranges::segments_of(table, &scan.filters)?
+                    .into_iter()
+                    .filter(|stored| !seen.contains(&stored.info.id)),
             );
         }
         Ok(TreeNodeRecursion::Continue)

@@ -6,16 +6,15 @@
 
 use std::sync::Arc;
 
-use ballpark_catalog::Stored;
+use ballpark_catalog::{Stored, Table};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, TableScan};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 use super::facts::{EVERYTHING, Range, intersect};
 use super::flatten::{Block, equality};
 use super::monotone::{Monotone, stored_integer};
 use super::scope::Scope;
-use crate::sql::Reference;
 
 /// Moves every predicate on one table from the block to that table's facts.
 pub fn narrow(block: &mut Block, scope: &mut Scope) {
@@ -23,11 +22,10 @@ pub fn narrow(block: &mut Block, scope: &mut Scope) {
     propagate(block, scope);
 }
 
-pub fn segments_of(scan: &TableScan) -> datafusion::error::Result<Vec<Arc<Stored>>> {
-    let table = &Reference::of(scan).table;
+pub fn segments_of(table: &Arc<Table>, filters: &[Expr]) -> datafusion::error::Result<Vec<Arc<Stored>>> {
     let mut scope = Scope::default();
     let columns = scope.add_input(0, &table.name, table);
-    for predicate in scan.filters.iter().flat_map(split_conjunction) {
+    for predicate in filters.iter().flat_map(split_conjunction) {
         let renamed = predicate.clone().transform(|node| match node {
             Expr::Column(column) => {
                 Ok(Transformed::yes(columns[table.schema.index_of(&column.name)?].clone()))

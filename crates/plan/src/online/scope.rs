@@ -84,6 +84,10 @@ impl Scope {
         &self.inputs[&input]
     }
 
+    pub fn facts_of(&self, inputs: Inputs) -> impl Iterator<Item = &Facts> {
+        self.inputs.iter().filter(move |(input, _)| inputs >> *input & 1 == 1).map(|(_, facts)| facts)
+    }
+
     pub fn facts_mut(&mut self, input: usize) -> &mut Facts {
         self.inputs.get_mut(&input).expect("an input of this query")
     }

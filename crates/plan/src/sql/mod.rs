@@ -7,6 +7,7 @@ mod definitions;
 mod errors;
 mod parse;
 mod query;
+mod shorthand;
 
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};

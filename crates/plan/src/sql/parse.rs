@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect, PostgreSqlDial
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
-use super::errors;
+use super::{errors, shorthand};
 
 /// Words and operators. Values and commas are not counted, so IN lists may be long.
 const MOST_TOKENS: usize = 5_000;
@@ -64,6 +64,14 @@ impl VisitorMut for Prepare {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.depth -= 1;
+        shorthand::label_cast(expr);
+        shorthand::spell_out(expr);
+        if let Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } = expr {
+            return ControlFlow::Break(Error::user(
+                "unsupported",
+                "beside DuckDB's own syntax, write ^ as POWER(a, b)",
+            ));
+        }
         // `0.1` is a decimal, but `1e-1` is a double.
         if let Expr::Value(literal) = expr
             && let Value::Number(digits, _) = &literal.value

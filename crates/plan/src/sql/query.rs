@@ -27,7 +27,7 @@ use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
 use super::errors;
-use crate::dialect::{self, Dialect};
+use crate::dialect::{self, Dialect, Kernel};
 use crate::{ExactPlan, Input, Statement, online};
 
 /// One use of a table in a query.
@@ -38,12 +38,8 @@ pub struct Reference {
 }
 
 impl Reference {
-    pub fn of(scan: &TableScan) -> &Self {
-        Self::find(scan).expect("a scan of a table")
-    }
-
-    /// `None` where a recursive query reads its own rows.
-    pub fn find(scan: &TableScan) -> Option<&Self> {
+    /// `None` for the rows that a recursive CTE feeds back to itself.
+    pub fn of(scan: &TableScan) -> Option<&Self> {
         (scan.source.as_ref() as &dyn Any).downcast_ref()
     }
 }
@@ -103,8 +99,10 @@ fn number_inputs(plan: LogicalPlan) -> Planned<(LogicalPlan, Vec<Input>)> {
         let above = alias.take();
         match node {
             LogicalPlan::SubqueryAlias(ref named) => alias = Some(named.alias.table().to_owned()),
-            LogicalPlan::TableScan(mut scan) if Reference::find(&scan).is_some() => {
-                let table = Reference::of(&scan).table.clone();
+            LogicalPlan::TableScan(mut scan) => {
+                let Some(table) = Reference::of(&scan).map(|it| it.table.clone()) else {
+                    return Ok(Transformed::no(LogicalPlan::TableScan(scan)));
+                };
                 let wanted = above.unwrap_or_else(|| table.name.clone());
                 let mut candidates =
                     (1..).map(|n| if n == 1 { wanted.clone() } else { format!("{wanted}_{n}") });
@@ -158,6 +156,8 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
 
     let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Dialect)];
     planners.extend(SessionStateDefaults::default_expr_planners());
+    let mut scalars = SessionStateDefaults::default_scalar_functions();
+    scalars.push(Arc::new(Kernel::Labelled.into()));
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     // These would be estimates marked exact.
     aggregates.retain(|function| !function.name().starts_with("approx_"));
@@ -167,7 +167,7 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     Library {
         options: Arc::new(options),
         planners,
-        scalars: by_name(SessionStateDefaults::default_scalar_functions(), |f| (f.name(), f.aliases())),
+        scalars: by_name(scalars, |f| (f.name(), f.aliases())),
         aggregates: by_name(aggregates, |f| (f.name(), f.aliases())),
         windows: by_name(SessionStateDefaults::default_window_functions(), |f| (f.name(), f.aliases())),
         analyzer: Analyzer::new(),
