@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use ballpark_error::{Error, Result};
@@ -39,6 +40,9 @@ pub struct Catalog {
     known: watch::Sender<Arc<Snapshot>>,
     /// This coordinator's commits take turns, so that they race only with other coordinators'.
     turn: tokio::sync::Mutex<()>,
+    /// Set for good if the log is ever found shorter than it was. Whatever it grows into after that does
+    /// not follow from the history held here.
+    diverged: AtomicBool,
 }
 
 impl Catalog {
@@ -67,7 +71,13 @@ impl Catalog {
     /// A catalog on any log, of which it has read nothing yet.
     pub fn over(log: Box<dyn Log>) -> Self {
         let history = Mutex::new(History::starting_at(Arc::default(), Lasting::default()));
-        Self { log, history, known: watch::Sender::default(), turn: tokio::sync::Mutex::default() }
+        Self {
+            log,
+            history,
+            known: watch::Sender::default(),
+            turn: tokio::sync::Mutex::default(),
+            diverged: false.into(),
+        }
     }
 
     /// A snapshot with every change that anyone committed before this call. Never a stale one.
@@ -77,10 +87,11 @@ impl Catalog {
             let after = self.known().version;
             let tail = self.log.read(after).await?;
             if tail.end < after {
-                let message = format!(
-                    "the catalog has gone back from version {after} to {}; see the runbook",
-                    tail.end
-                );
+                self.diverged.store(true, Ordering::Relaxed);
+            }
+            if self.diverged.load(Ordering::Relaxed) {
+                let message = "the catalog has lost changes that this coordinator saw; put back its \
+                               newest data if you can, and then restart every coordinator";
                 return Err(Error::transient("catalog_rolled_back", message));
             }
             let snapshot = self.absorb(&tail)?;

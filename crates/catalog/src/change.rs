@@ -51,7 +51,7 @@ pub enum Change {
     Sweep {
         horizon: u64,
     },
-    /// Workers that have started. One that comes with another disk, or on another host, holds nothing.
+    /// Workers that have started. One that comes with another disk holds nothing.
     Join(Vec<Worker>),
     /// The worker stops being anyone's home, and keeps serving what it holds.
     Retire {
@@ -65,6 +65,10 @@ pub enum Change {
     Coordinator {
         name: String,
         address: String,
+    },
+    /// A coordinator will not be started again.
+    CoordinatorGone {
+        name: String,
     },
 }
 
@@ -133,6 +137,7 @@ impl Snapshot {
             Change::Coordinator { name, address } => {
                 Arc::make_mut(&mut self.coordinators).insert(name.clone(), address.clone());
             }
+            Change::CoordinatorGone { name } => drop(Arc::make_mut(&mut self.coordinators).remove(name)),
         }
     }
 
@@ -183,7 +188,7 @@ impl Snapshot {
         let mut emptied = HashSet::new();
         for worker in joining {
             let before = workers.get(&worker.name);
-            if before.is_some_and(|before| before.disk != worker.disk || before.host != worker.host) {
+            if before.is_some_and(|before| before.disk != worker.disk) {
                 emptied.insert(&worker.name);
             }
             let retiring = before.is_some_and(|before| before.retiring);

@@ -43,7 +43,8 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         | Change::CreateTable(_)
         | Change::Sweep { .. }
         | Change::Join(_)
-        | Change::Coordinator { .. } => Ok(()),
+        | Change::Coordinator { .. }
+        | Change::CoordinatorGone { .. } => Ok(()),
     }
 }
 

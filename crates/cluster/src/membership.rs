@@ -75,8 +75,14 @@ impl Coordinator {
     }
 
     /// Starts moving the worker's copies elsewhere. It leaves the catalog once it holds none.
-    pub async fn retire(&self, worker: &str) -> Result<()> {
-        self.catalog.commit(Change::Retire { worker: worker.into() }).await.map(drop)
+    /// A coordinator, which holds nothing, is forgotten at once.
+    pub async fn retire(&self, node: &str) -> Result<()> {
+        let change = if self.catalog.latest().await?.coordinators.contains_key(node) {
+            Change::CoordinatorGone { name: node.into() }
+        } else {
+            Change::Retire { worker: node.into() }
+        };
+        self.catalog.commit(change).await.map(drop)
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
 use super::manifest::{Manifest, Node, Role};
-use crate::node::{answers_with_quorum, catalog_access};
+use crate::node::{answers_with_quorum, catalog_access, cores};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// How long a node has to finish its requests before it is killed.
@@ -44,6 +44,10 @@ pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     // In a group of its own, Ctrl-C in the terminal does not reach it.
     command.args(cluster.arguments(node)).process_group(0);
+    if cluster.nodes.len() > cores() {
+        // Huge pages would nearly treble what each of a great many idle workers holds.
+        command.env("MIMALLOC_ALLOW_THP", "0");
+    }
     Ok(command.stdin(lock).stdout(Stdio::piped()).stderr(log).spawn()?)
 }
 

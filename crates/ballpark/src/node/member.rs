@@ -199,20 +199,11 @@ impl MemberCommand {
             let running =
                 self.members.iter().zip(&all).filter(|(_, standing)| **standing == Standing::Running);
             let running: Vec<_> = running.map(|(member, _)| member.address()).collect();
-            let running = if running.len() > all.len() / 2 { running } else { Vec::new() };
-            let answers = join_all(running.iter().map(|member| answers_with_quorum(&access, member))).await;
-            if let Some(guide) = answers.iter().position(|&answers| answers) {
-                let rejoining =
-                    timeout(PATIENCE * 8, self.rejoin(me, &access, &running[guide], standing)).await;
-                match rejoining
-                    .unwrap_or_else(|elapsed| Err(Error::transient("catalog_unavailable", elapsed)))
-                {
-                    Ok(members) => {
-                        // etcd asks any member who the others are, so all must have heard.
-                        join_all(running.iter().map(|member| answers_with_quorum(&access, member))).await;
-                        return Ok(Some(members));
-                    }
-                    Err(error) => tracing::warn!(%error, "could not rejoin yet"),
+            if running.len() > all.len() / 2 {
+                match timeout(PATIENCE * 8, self.rejoin(me, &access, &running, standing)).await {
+                    Ok(Ok(members)) => return Ok(Some(members)),
+                    Ok(Err(error)) => tracing::warn!(%error, "could not rejoin yet"),
+                    Err(_) => tracing::warn!("could not rejoin yet: the others did not answer"),
                 }
             }
             sleep(Duration::from_millis(50)).await;
@@ -224,11 +215,15 @@ impl MemberCommand {
         &self,
         me: usize,
         access: &EtcdAccess,
-        guide: &str,
+        running: &[String],
         standing: &Mutex<Standing>,
     ) -> Result<Vec<Member>> {
         let failure = |error| Error::transient("catalog_unavailable", error);
-        let mut guide = access.client(guide).await?;
+        let read_through_all = || join_all(running.iter().map(|member| answers_with_quorum(access, member)));
+        let guide = read_through_all().await.iter().position(|&answered| answered);
+        let guide =
+            guide.ok_or_else(|| Error::transient("catalog_unavailable", "the others have no quorum"))?;
+        let mut guide = access.client(&running[guide]).await?;
         let url = self.members[me].peer_url();
         for old in guide.member_list().await.map_err(failure)?.members() {
             if old.name() == self.node.name || old.peer_urls().contains(&url) {
@@ -240,6 +235,8 @@ impl MemberCommand {
             fs::remove_dir_all(self.etcd_dir())?;
         }
         let added = guide.member_add([url], None).await.map_err(failure)?;
+        // A new etcd asks any member who the others are, so all must have caught up with the addition.
+        read_through_all().await;
         tracing::info!("joining the catalog under a new identity");
         let is_in = |member: &&Member| {
             added.member_list().iter().any(|known| known.peer_urls().contains(&member.peer_url()))

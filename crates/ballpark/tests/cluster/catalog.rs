@@ -4,12 +4,15 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use ballpark::node::catalog_access;
+use ballpark::node::{answers_with_quorum, catalog_access};
 use ballpark_catalog::{Backend, Catalog, Change, EtcdAccess, Settings};
 use ballpark_referee::Oracle;
+use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use crate::harness::Harness;
@@ -167,6 +170,85 @@ fn records_too_large_for_etcd_survive_races_and_checkpoints_and_leave_no_chunks(
         let left: Vec<_> = left.kvs().iter().map(|found| found.key_str()).collect::<Result<_, _>>()?;
         assert_eq!(left, ["ballpark/checkpoint", "ballpark/end", "ballpark/oldest"]);
         Ok(())
+    })
+}
+
+/// Strikes one member at a time, in each way in turn.
+fn torment(harness: &Harness, faults: usize) -> Result<()> {
+    let cluster = &harness.cluster;
+    for fault in 0..faults {
+        let (member, way) = (MEMBERS[fault % 3], fault / 3 % 4);
+        if way % 2 == 0 {
+            cluster.pause(member)?
+        } else {
+            cluster.kill(member)?
+        }
+        thread::sleep(Duration::from_millis(1500));
+        match way {
+            1 => cluster.start(member)?,
+            3 => cluster.wipe(member).and_then(|()| cluster.start(member))?,
+            _ => cluster.resume(member)?,
+        }
+        // The next fault must be the only one.
+        let access = access(harness)?;
+        block_on(async {
+            let serves = async { while !answers_with_quorum(&access, &access.members[fault % 3]).await {} };
+            tokio::time::timeout(Duration::from_secs(60), serves).await.context("a member did not come back")
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_read_is_stale_and_no_commit_lost_or_doubled_while_members_fail() -> Result<()> {
+    let harness = Harness::start("--workers 1 --catalog etcd")?;
+    let access = access(&harness)?;
+    let (acknowledged, over) = (AtomicU64::new(0), AtomicBool::new(false));
+    let open = async |first: usize| {
+        let mut access = access.clone();
+        access.members.rotate_left(first);
+        Catalog::open(&Backend::Etcd(access), Settings { partitions: 32, copies: 3 }).await
+    };
+    let write = async |writer: usize| -> Result<u64> {
+        let (catalog, mut commits) = (open(writer).await?, 0);
+        while !over.load(SeqCst) {
+            let (name, address) = (writer.to_string(), commits.to_string());
+            let made =
+                catalog.commit(Change::Coordinator { name: name.clone(), address: address.clone() }).await?;
+            assert_eq!(made.coordinators[&name], address);
+            acknowledged.fetch_max(made.version, SeqCst);
+            commits += 1;
+        }
+        Ok(commits)
+    };
+    let read = async |reader: usize| -> Result<Vec<Duration>> {
+        let (catalog, mut waits) = (open(reader).await?, Vec::new());
+        while !over.load(SeqCst) {
+            let (due, sent) = (acknowledged.load(SeqCst), Instant::now());
+            assert!(catalog.latest().await?.version >= due, "a stale read");
+            waits.push(sent.elapsed());
+        }
+        Ok(waits)
+    };
+    let clients = async {
+        let before = open(0).await?.known().version;
+        let (commits, waits) =
+            tokio::try_join!(try_join_all((0..2).map(write)), try_join_all((0..3).map(read)))?;
+        let (commits, mut waits) = (commits.iter().sum::<u64>(), waits.concat());
+        assert_eq!(open(0).await?.known().version, before + commits);
+        waits.sort();
+        let (reads, median, worst) = (waits.len(), waits[waits.len() / 2], waits[waits.len() - 1]);
+        println!("{commits} commits and {reads} reads; a read took {median:.1?}, and at worst {worst:.1?}");
+        Ok(())
+    };
+    let faults = std::env::var("CATALOG_FAULTS").map_or(Ok(12), |faults| faults.parse())?;
+    thread::scope(|scope| {
+        let tormentor = scope.spawn(|| {
+            let outcome = torment(&harness, faults);
+            over.store(true, SeqCst);
+            outcome
+        });
+        block_on(clients).and(tormentor.join().expect("a fault panicked"))
     })
 }
 

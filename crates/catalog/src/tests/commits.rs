@@ -218,3 +218,16 @@ async fn a_damaged_record_or_one_from_another_release_is_a_clear_error() {
         assert_eq!(open(&dir).await.err().unwrap().code, code);
     }
 }
+
+#[tokio::test]
+async fn a_coordinator_that_saw_the_log_go_back_never_follows_it_again() {
+    let (dir, catalog) = cluster().await;
+    catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap();
+    let file = rusqlite::Connection::open(dir.path().join("log")).unwrap();
+    file.execute("DELETE FROM entries WHERE version = 3", []).unwrap();
+    let restarted = open(&dir).await.unwrap();
+    for _ in 0..3 {
+        assert_eq!(catalog.latest().await.unwrap_err().code, "catalog_rolled_back");
+        restarted.commit(load(&restarted, None, &segment(2, &[0, 2]))).await.unwrap();
+    }
+}
