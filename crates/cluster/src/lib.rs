@@ -10,6 +10,7 @@ mod pool;
 mod query;
 mod scatter;
 mod task;
+mod trial;
 mod upkeep;
 mod worker;
 

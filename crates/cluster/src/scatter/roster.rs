@@ -72,7 +72,7 @@ impl Roster {
 
     /// How many times longer than its peers the worker is expected to take. At least 1.
     pub fn slowness(&self, worker: &Address, now: Time) -> f64 {
-        self.get(worker).lag(now).exp()
+        (self.get(worker).lag(now) * crate::trial::setting("memory", 1.0)).exp()
     }
 
     pub fn set_threads(&mut self, worker: &Address, threads: usize) {

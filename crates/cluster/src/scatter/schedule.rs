@@ -257,7 +257,7 @@ impl Schedule {
 
     /// A stranded item travels alone, since it may be what makes its tasks fail.
     fn can_share(&self, item: usize, attempt: &Attempt) -> bool {
-        attempt.cost + self.items[item].cost <= TASK_COST
+        attempt.cost + self.items[item].cost <= TASK_COST.mul_f64(crate::trial::setting("task", 1.0))
             && !self.items[item].stranded
             && !self.items[attempt.items[0]].stranded
     }
