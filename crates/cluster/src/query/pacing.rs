@@ -22,9 +22,10 @@ const TRIFLE: u64 = 1 << 20;
 /// Aim this far inside the target, since falling just short costs a whole round.
 const MARGIN: f64 = 0.95;
 
-/// A forecast that reaches further than this is not trusted: early errors are noisy, and widened for thin
-/// evidence. The round goes half way, and the next one aims again.
-const TRUSTED_GROWTH: f64 = 8.0;
+/// An early error is itself a noisy estimate, and the worst of twenty is biased upward. If the forecast
+/// might overshoot by more than this share, the round goes only as far as is surely needed, and aims again.
+const TOLERABLE_WASTE: f64 = 0.3;
+
 const MOST_GROWTH: f64 = 32.0;
 const LEAST_GROWTH: f64 = 1.1;
 /// While there is no interval to go by.
@@ -54,9 +55,14 @@ impl Pacing {
             _ if self.rows <= TRIFLE => all,
             _ if done == 0 => f64::from(LEAST_PAIRS) / f64::from(self.sampling.partitions),
             Some(error) if error.is_finite() => {
-                let needed = 1.0 / (1.0 / all + (1.0 / read - 1.0 / all) * (MARGIN * target / error).powi(2));
-                let is_trusted = needed <= TRUSTED_GROWTH * read || needed > (1.0 - REMNANT) * all;
-                let aim = if is_trusted { needed } else { needed / 2.0 };
+                let needed = |error: f64| {
+                    1.0 / (1.0 / all + (1.0 / read - 1.0 / all) * (MARGIN * target / error).powi(2))
+                };
+                // Two standard errors of a deviation that was measured on so many pairs.
+                let doubt = (2.0 / (read * f64::from(self.sampling.partitions))).sqrt().min(0.5);
+                let (likely, surely) = (needed(error), needed(error * (1.0 - doubt)));
+                let is_tolerable = likely - surely <= (TOLERABLE_WASTE * likely).max(2.0 * read);
+                let aim = if is_tolerable { likely } else { surely };
                 aim.clamp(LEAST_GROWTH * read, MOST_GROWTH * read)
             }
             _ => BLIND_GROWTH * read,

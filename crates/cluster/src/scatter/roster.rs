@@ -19,9 +19,17 @@ const FADING: Duration = Duration::from_secs(8);
 /// One observation cannot make a worker look slower than this, or it would be shunned for too long.
 const SLOWEST: f64 = 50.0;
 
+/// On an overloaded cluster many tasks look late, and hedging them all would overload it more. So hedges
+/// are rationed: a burst, and then one for every twenty tasks and a few each second.
+const HEDGE_BURST: f64 = 48.0;
+const HEDGES_PER_TASK: f64 = 0.05;
+const HEDGES_PER_SECOND: f64 = 4.0;
+
 #[derive(Default)]
 pub struct Roster {
     workers: BTreeMap<Address, Record>,
+    /// How much of the burst of hedges had been used, and when.
+    hedged: (f64, Time),
 }
 
 #[derive(Clone, Copy)]
@@ -81,6 +89,16 @@ impl Roster {
 
     pub fn task_began(&mut self, worker: &Address) {
         self.entry(worker).tasks += 1;
+        self.hedged.0 = (self.hedged.0 - HEDGES_PER_TASK).max(0.0);
+    }
+
+    /// Takes one hedge from the ration, if there is one.
+    pub fn may_hedge(&mut self, now: Time) -> bool {
+        let (used, at) = self.hedged;
+        let used = (used - HEDGES_PER_SECOND * now.saturating_sub(at).as_secs_f64()).max(0.0);
+        let allowed = used + 1.0 <= HEDGE_BURST * crate::trial::setting("ration", 1.0);
+        self.hedged = (used + f64::from(allowed), now.max(at));
+        allowed
     }
 
     pub fn task_ended(&mut self, worker: &Address) {

@@ -8,7 +8,7 @@
 //!   them. Each reply costs a merge, so items are packed until a task is worth [`TASK_COST`].
 //! - A worker gets only as many attempts as it has threads, and one more. The other items stay here, and
 //!   go to whichever holder is free first.
-//! - An attempt that is late is *hedged*: its items are also sent to other holders.
+//! - An attempt that is late is *hedged*: its items are also sent to other holders, within a ration.
 //! - A reply cannot be taken apart. So accepting one withdraws every attempt that shares an item with it,
 //!   and their other items are placed again. Only a live attempt's reply is accepted, and therefore no item
 //!   is ever counted twice, however late or often replies come.
@@ -222,14 +222,24 @@ impl Schedule {
     ) {
         let Item { attempts, failures, stranded, .. } = &mut self.items[item];
         *stranded |= attempts.is_empty() && holders.iter().all(|holder| failures.contains_key(holder));
-        let candidates = self.candidates(item, holders, now, roster);
+        // An attempt on a worker that has fallen silent is as good as failed, and replacing it is no gamble.
+        let is_gamble = attempts.iter().any(|attempt| holders.contains(&self.live[attempt].worker));
+        let mut candidates = self.candidates(item, holders, now, roster);
+        if is_gamble && self.stretches.is_empty() {
+            // With no reply yet, lateness may only mean that all are busy.
+            candidates.retain(|holder| roster.load(holder) < 1.0);
+        }
 
         let open = self
             .live
             .range(first_new..)
             .find(|(_, attempt)| candidates.contains(&attempt.worker) && self.can_share(item, attempt));
-        let Some(id) = open.map(|(&id, _)| id).or_else(|| self.begin(&candidates, now, roster)) else {
-            return;
+        let id = match open {
+            Some((&id, _)) => id,
+            None => match self.soonest(&candidates, now, roster) {
+                Some(worker) if !is_gamble || roster.may_hedge(now) => self.begin(worker, now, roster),
+                _ => return,
+            },
         };
         let attempt = self.live.get_mut(&id).expect("it was just found or begun");
         attempt.items.push(item);
@@ -243,10 +253,6 @@ impl Schedule {
             failures.get(holder).is_none_or(|failure| failure.at + failure.pause <= now)
                 && attempts.iter().all(|attempt| self.live[attempt].worker != *holder)
         });
-        // With no reply yet, lateness may only mean that all are busy, and hedging would double the load.
-        if !attempts.is_empty() && self.stretches.is_empty() {
-            holders.retain(|holder| roster.load(holder) < 1.0);
-        }
         if holders.iter().any(|holder| !failures.contains_key(holder)) {
             holders.retain(|holder| !failures.contains_key(holder));
         }
@@ -262,18 +268,24 @@ impl Schedule {
             && !self.items[attempt.items[0]].stranded
     }
 
-    /// Begins an empty attempt on the candidate with room that should be done soonest.
-    fn begin(&mut self, candidates: &[Address], now: Time, roster: &mut Roster) -> Option<AttemptId> {
-        let held = |worker: &Address| self.live.values().filter(|attempt| attempt.worker == *worker).count();
-        let wait = |worker: &Address| roster.slowness(worker, now) * (1.0 + roster.load(worker));
-        let with_room = candidates.iter().filter(|worker| held(worker) <= roster.threads(worker));
-        let worker = with_room.min_by(|a, b| wait(a).total_cmp(&wait(b)))?.clone();
+    /// How many of this schedule's attempts a worker has.
+    fn held(&self, worker: &Address) -> usize {
+        self.live.values().filter(|attempt| attempt.worker == *worker).count()
+    }
 
-        let turn = 1 + (held(&worker) / roster.threads(&worker)) as u32;
+    /// The candidate with room for another attempt that should be done with it soonest.
+    fn soonest(&self, candidates: &[Address], now: Time, roster: &Roster) -> Option<Address> {
+        let wait = |worker: &Address| roster.slowness(worker, now) * (1.0 + roster.load(worker));
+        let with_room = candidates.iter().filter(|worker| self.held(worker) <= roster.threads(worker));
+        with_room.min_by(|a, b| wait(a).total_cmp(&wait(b))).cloned()
+    }
+
+    fn begin(&mut self, worker: Address, now: Time, roster: &mut Roster) -> AttemptId {
+        let turn = 1 + (self.held(&worker) / roster.threads(&worker)) as u32;
         roster.task_began(&worker);
         let id = self.launched;
         self.launched += 1;
         self.live.insert(id, Attempt { worker, items: Vec::new(), cost: Duration::ZERO, sent: now, turn });
-        Some(id)
+        id
     }
 }
