@@ -12,6 +12,12 @@ function section(title, headings, rows) {
   return [element('h2', {}, title), rows.length ? table : 'None.'];
 }
 
+function repair(upkeep) {
+  if (!upkeep) return 'No coordinator leads repair.';
+  if (!upkeep.bytes_to_copy) return 'Repair waits for a worker to come back, or for a host with room.';
+  return `Repair has copied ${size(upkeep.bytes_copied)}, with ${size(upkeep.bytes_to_copy)} to go.`;
+}
+
 export function drawCluster({ workers, coordinators, tables, queries, ...status }) {
   const total = (field) => tables.reduce((sum, table) => sum + table[field], 0);
   const up = workers.filter((worker) => worker.up).length;
@@ -19,7 +25,7 @@ export function drawCluster({ workers, coordinators, tables, queries, ...status 
     element('p', {}, `${up} of ${count(workers.length, 'worker')} up · ${status.partitions} partitions · copies wanted: ${status.copies} · snapshot ${status.snapshot}`),
     status.catalog_answers ? '' : toned(false, 'The catalog does not answer: no load or new query can start.', 'p'),
     total('unreachable') ? toned(false, `No copy answers for ${count(total('unreachable'), 'segment')}.`, 'p') : '',
-    total('short_of_copies') ? toned(false, `Repair has ${size(total('bytes_to_repair'))} left to copy.`, 'p') : toned(true, 'Every segment has all its copies.', 'p'),
+    total('short_of_copies') ? toned(false, `Short of copies: ${count(total('short_of_copies'), 'segment')}. ${repair(status.upkeep)}`, 'p') : toned(true, 'Every segment has all its copies.', 'p'),
   ];
   const query = ({ query_id: id, owner, state, sql, elapsed, inputs }) => [
     id, owner, state, element('span', { title: sql }, sql), seconds(elapsed.secs * 1000 + elapsed.nanos / 1e6),

@@ -1,7 +1,7 @@
 // The SQL editor, which completes the names of the cluster's tables and columns.
 
 import { byId } from './dom.js';
-import { basicSetup, Compartment, EditorView, keymap, PostgreSQL, Prec, sql } from './vendor/libraries.js';
+import { basicSetup, closeCompletion, Compartment, EditorView, keymap, PostgreSQL, Prec, sql } from './vendor/libraries.js';
 
 export class Editor {
   language = new Compartment();
@@ -26,6 +26,11 @@ export class Editor {
   set text(insert) {
     this.view.dispatch({ changes: { from: 0, to: this.view.state.doc.length, insert }, selection: { anchor: 0 } });
     this.view.focus();
+  }
+
+  /** Whether there were completions on offer. */
+  dismissCompletions() {
+    return closeCompletion(this.view);
   }
 
   insert(text) {

@@ -1,10 +1,11 @@
 //! The command line.
 
+use std::io::{IsTerminal, stdout};
 use std::process::ExitCode;
 
 use ballpark::local::ClusterCommand;
 use ballpark::node::{CoordinatorCommand, CredentialsCommand, MemberCommand, WorkerCommand};
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 use clap::Parser;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
@@ -36,6 +37,10 @@ fn main() -> ExitCode {
     allow_many_files();
     match run(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
+        // As for any program that Ctrl-C ends. The table has said so already.
+        Err(error) if error.downcast_ref::<Error>().is_some_and(|error| error.code == "cancelled") && stdout().is_terminal() => {
+            ExitCode::from(130)
+        }
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE

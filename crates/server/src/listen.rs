@@ -1,8 +1,9 @@
 //! One port for every client. The first byte tells them apart: PostgreSQL opens with a small big-endian
 //! length, so with a zero, and nothing else does. The rest is HTTP, and Flight SQL is a route of that.
 //!
-//! Anyone can connect, so everything here is bounded: the number of connections, the time to say something,
-//! and the time for which a client may vanish, or stop reading, before its query is dropped.
+//! Anyone can connect, so there are bounds on the number of connections, on the time to say something, and on
+//! the time for which a client may vanish, or stop reading, before its query is dropped. A stranger who sets
+//! out to fill every connection is a matter for a firewall.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -33,6 +34,9 @@ const MAX_CONNECTIONS: usize = 10_000;
 pub const GREETING: Duration = Duration::from_secs(30);
 /// A client that acknowledges nothing, or reads nothing, for this long has disconnected.
 const DEAF: Duration = Duration::from_secs(30);
+/// Closing a socket on unread data resets it, which can destroy a reply on its way: the refusal of a load
+/// that is still being sent, say. So what the client sends is read for this long after the last reply.
+const LINGER: Duration = Duration::from_secs(2);
 /// How long requests may run on after shutdown is asked for. Ballpark's own clients then resume elsewhere.
 const DRAIN: Duration = Duration::from_secs(5);
 
@@ -117,11 +121,16 @@ impl Server {
 
         let mut first = [0xff];
         timeout(GREETING, socket.peek(&mut first)).await??;
-        match &self.tls {
-            tls if first == [0] => self.postgres.serve(socket, tls.clone(), &self.shutdown).await,
-            Some(tls) => self.http(timeout(GREETING, tls.accept(socket)).await??).await,
-            None => self.http(socket).await,
+        if first == [0] {
+            return self.postgres.serve(socket, self.tls.clone(), &self.shutdown).await;
         }
+        let lingering = options.try_clone()?;
+        match &self.tls {
+            Some(tls) => self.http(timeout(GREETING, tls.accept(socket)).await??).await?,
+            None => self.http(socket).await?,
+        }
+        let (mut unread, mut nowhere) = (TcpStream::from_std(lingering.into())?, tokio::io::sink());
+        timeout(LINGER, tokio::io::copy(&mut unread, &mut nowhere)).await?.map(drop)
     }
 
     async fn http(

@@ -48,9 +48,8 @@ pub struct TableStatus {
     /// Of one copy.
     pub bytes: u64,
     pub segments: usize,
-    /// Segments that repair has yet to bring up to the wanted copies, and their bytes.
+    /// Segments that repair has yet to bring up to the wanted copies.
     pub short_of_copies: usize,
-    pub bytes_to_repair: u64,
     /// Those among them with no copy that answers.
     pub unreachable: usize,
 }
@@ -128,13 +127,11 @@ impl TableStatus {
             bytes: table.segments.iter().map(|stored| stored.info.bytes).sum(),
             segments: table.segments.len(),
             short_of_copies: 0,
-            bytes_to_repair: 0,
             unreachable: 0,
         };
         for stored in &table.segments {
             let copies = stored.holders.iter().filter(|holder| up.contains(holder.as_str())).count();
             status.short_of_copies += usize::from(copies < wanted);
-            status.bytes_to_repair += wanted.saturating_sub(copies) as u64 * stored.info.bytes;
             status.unreachable += usize::from(copies == 0);
         }
         status

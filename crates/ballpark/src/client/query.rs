@@ -1,6 +1,6 @@
 //! `ballpark query`: a live table for a person, and plain text for a pipe.
 
-use std::io::{IsTerminal, Write, stdout};
+use std::io::{ErrorKind, IsTerminal, Write, stdout};
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
@@ -57,7 +57,11 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
         let mut drawn_at: Option<Instant> = None;
         while let Some(update) = updates.try_next().await? {
             if format == Format::Ndjson {
-                stdout().write_all(&update.line)?;
+                match stdout().write_all(&update.line) {
+                    // The reader, `head` for one, has all that it wants.
+                    Err(error) if error.kind() == ErrorKind::BrokenPipe => std::process::exit(0),
+                    written => written?,
+                }
             }
             if let Some(screen) = &mut screen
                 && (update.state == State::Waiting || drawn_at.is_none_or(|at| at.elapsed() >= FRAME))

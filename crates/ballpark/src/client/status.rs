@@ -22,7 +22,11 @@ pub fn describe(status: &Status) -> String {
             _ => style("up").green(),
         };
         let (name, host, address) = (printable(&node.name), printable(&node.host), printable(&node.address));
-        [name, host, address, state.to_string(), thousands(node.segments), HumanBytes(node.bytes).to_string()]
+        let [segments, bytes] = match node.segments {
+            0 => Default::default(),
+            segments => [thousands(segments), HumanBytes(node.bytes).to_string()],
+        };
+        [name, host, address, state.to_string(), segments, bytes]
     });
     let tables = status.tables.iter().map(|table| {
         let key = printable(table.shard_key.as_deref().unwrap_or("none"));

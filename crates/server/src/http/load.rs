@@ -7,7 +7,6 @@
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::{Buffer, MutableBuffer};
@@ -20,14 +19,13 @@ use axum::Json;
 use axum::body::{Body, BodyDataStream};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
-use ballpark_cluster::{LoadRequest, Loaded};
+use ballpark_cluster::{LoadRequest, Loaded, Role};
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::Fuse;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::{Authenticated, Refusal, STALL};
@@ -35,9 +33,6 @@ use crate::gateway::Gateway;
 
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const CONTINUATION: [u8; 4] = [0xff; 4];
-/// Closing a socket on unread data resets it, which can destroy a reply on its way. So a load that ends early
-/// first reads on for a moment, which is enough for most bodies; a longer one's client is told on its retry.
-const LINGER: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,29 +44,23 @@ pub struct Options {
 
 pub async fn load(
     State(gateway): State<Arc<Gateway>>,
-    caller: Result<Authenticated, Refusal>,
+    Authenticated(caller): Authenticated,
     Path(table): Path<String>,
     options: Result<Query<Options>, QueryRejection>,
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
-    let reader = Arc::new(Mutex::new(Reader::new(body)));
-    let loading = async {
-        let Authenticated(caller) = caller?;
-        let Query(Options { shard_key, time_column, load_id }) =
-            options.map_err(|error| Error::user("bad_request", error.body_text()))?;
-        caller.require(ballpark_cluster::Role::Loader, "load")?;
-        let schema = reader.lock().await.schema().await?;
-        let batches =
-            futures::stream::try_unfold((reader.clone(), schema.clone()), async |(reader, schema)| {
-                let batch = reader.lock().await.batch(&schema).await?;
-                Ok(batch.map(|batch| (batch, (reader, schema))))
-            });
-        let request = LoadRequest { table, shard_key, time_column, load_id, schema };
-        Ok::<_, Refusal>(gateway.load(request, batches.boxed(), &caller).await?)
+    caller.require(Role::Loader, "load")?;
+    let Query(Options { shard_key, time_column, load_id }) =
+        options.map_err(|error| Error::user("bad_request", error.body_text()))?;
+    let mut reader = Reader::new(body);
+    let schema = reader.schema().await?;
+    let request = LoadRequest { table, shard_key, time_column, load_id, schema: schema.clone() };
+    let batches = async_stream::try_stream! {
+        while let Some(batch) = reader.batch(&schema).await? {
+            yield batch;
+        }
     };
-    let outcome = loading.await;
-    let _ = timeout(LINGER, async { reader.lock().await.discard().await }).await;
-    let Loaded { rows, snapshot, repeated } = outcome?;
+    let Loaded { rows, snapshot, repeated } = gateway.load(request, batches.boxed(), &caller).await?;
     Ok(Json(json!({ "rows": rows, "snapshot": snapshot, "repeated": repeated })))
 }
 
@@ -163,10 +152,6 @@ impl Reader {
             }
         }
         Ok(true)
-    }
-
-    async fn discard(&mut self) {
-        while let Some(Ok(_)) = self.body.next().await {}
     }
 }
 

@@ -14,6 +14,7 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Int64Type};
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
 use datafusion::prelude::{SessionConfig, SessionContext};
@@ -25,6 +26,10 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pgwire::api::Type;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use super::values::pg_type;
 use super::wire::SERVER_VERSION;
@@ -34,10 +39,11 @@ use crate::text;
 const MAX_TOKENS: usize = 2000;
 const MAX_MEMORY: usize = 64 << 20;
 const MAX_ROWS: usize = 1_000_000;
-const MAX_TIME: Duration = Duration::from_secs(2);
+const MAX_TIME: Duration = Duration::from_secs(5);
 /// Lower object ids are PostgreSQL's own.
 const FIRST_OID: i64 = 16_384;
 
+static TURNS: Semaphore = Semaphore::const_new(2);
 static VIEWS: LazyLock<Vec<&str>> = LazyLock::new(|| text::statements(include_str!("pg_catalog.sql")));
 
 pub fn is_asked_by(sql: &str) -> bool {
@@ -54,19 +60,25 @@ pub fn is_asked_by(sql: &str) -> bool {
     })
 }
 
-pub async fn answer(sql: &str, snapshot: &Snapshot) -> Result<RecordBatch> {
+pub async fn answer(sql: &str, snapshot: Arc<Snapshot>) -> Result<RecordBatch> {
     let too_large = || Error::user("too_large", "this is too much to ask of the PostgreSQL catalog");
     if text::tokens(sql).is_none_or(|tokens| tokens.len() > MAX_TOKENS) {
         return Err(too_large());
     }
     let mut query = parse(sql)?;
     let _ = VisitMut::visit(&mut query, &mut MakePlain);
-    let asking = async {
-        let frame = context(snapshot).await?.sql(&query.to_string()).await?.limit(0, Some(MAX_ROWS))?;
+    let asking = async move {
+        let frame = context(&snapshot).await?.sql(&query.to_string()).await?.limit(0, Some(MAX_ROWS))?;
         let schema = frame.schema().inner().clone();
         Ok(concat_batches(&schema, &frame.collect().await?)?)
     };
-    tokio::time::timeout(MAX_TIME, asking).await.map_err(|_| too_large())?
+    // A join can compute for long without yielding, so it is kept off the threads that serve clients.
+    let aside = async {
+        let (turn, runtime) = (TURNS.acquire().await.map_err(Error::bug)?, Handle::current());
+        let running = spawn_blocking(move || (runtime.block_on(timeout(MAX_TIME, asking)), turn).0);
+        running.await.map_err(Error::bug)?.map_err(|_| too_large())?
+    };
+    timeout(2 * MAX_TIME, aside).await.map_err(|_| too_large())?
 }
 
 /// Only a query is let through: DataFusion's other statements read and write files.
@@ -82,8 +94,8 @@ fn parse(sql: &str) -> Result<Query> {
 async fn context(snapshot: &Snapshot) -> Result<SessionContext> {
     let config =
         SessionConfig::new().with_target_partitions(1).set_str("datafusion.sql_parser.dialect", "postgresql");
-    let disk = datafusion::execution::disk_manager::DiskManagerBuilder::default()
-        .with_mode(datafusion::execution::disk_manager::DiskManagerMode::Disabled);
+    let disk = DiskManagerBuilder::default()
+        .with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(MAX_MEMORY, 1.0).with_disk_manager_builder(disk);
     let context = SessionContext::new_with_config_rt(config, runtime.build_arc()?);
     // Nothing may make much out of little.
@@ -175,7 +187,8 @@ fn constant(function: &str) -> Option<Value> {
         "current_schema" => text("public"),
         "pg_encoding_to_char" => text("UTF8"),
         "version" => text(&format!("PostgreSQL {SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"))),
-        "pg_get_expr" | "obj_description" | "col_description" => Value::Null,
+        "array_to_string" => text(""),
+        "pg_get_expr" | "obj_description" | "col_description" | "pg_size_pretty" => Value::Null,
         _ => return None,
     })
 }

@@ -6,7 +6,7 @@ SELECT * FROM (VALUES (11, 'pg_catalog', 10), (2200, 'public', 10)) AS n (oid, n
 
 CREATE VIEW pg_database AS
 SELECT 1 AS oid, 'ballpark' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate, 'C' AS datctype,
-       true AS datallowconn, false AS datistemplate;
+       CAST(NULL AS TEXT) AS daticulocale, 'c' AS datlocprovider, true AS datallowconn, false AS datistemplate;
 
 CREATE VIEW pg_class AS
 SELECT oid, name AS relname, 2200 AS relnamespace, 'r' AS relkind, 10 AS relowner, 0 AS relam,
@@ -19,7 +19,8 @@ FROM ballpark_tables;
 CREATE VIEW pg_attribute AS
 SELECT table_oid AS attrelid, name AS attname, place AS attnum, type_oid AS atttypid,
        type_modifier AS atttypmod, -1 AS attlen, 0 AS attcollation, false AS attnotnull, false AS atthasdef,
-       false AS attisdropped, '' AS attidentity, '' AS attgenerated
+       false AS attisdropped, '' AS attidentity, '' AS attgenerated, 'p' AS attstorage,
+       '' AS attcompression, -1 AS attstattarget
 FROM ballpark_columns;
 
 CREATE VIEW pg_type AS

@@ -150,7 +150,7 @@ impl Session {
     }
 
     async fn ask_catalog(&self, sql: &str) -> Result<RecordBatch> {
-        pg_catalog::answer(sql, &*self.gateway.coordinator.catalog.latest().await?).await
+        pg_catalog::answer(sql, self.gateway.coordinator.catalog.latest().await?).await
     }
 
     /// Returns a notice if the setting is one that Ballpark ignores.

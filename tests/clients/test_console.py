@@ -1,0 +1,124 @@
+import csv
+import shutil
+
+import pytest
+from conftest import BY_REGION, HOSTILE, eventually, require_estimate
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def page(browser, cluster):
+    """Every test also requires that no script fails, no dialog opens, and nothing comes from elsewhere."""
+    with browser.new_context(viewport={"width": 1280, "height": 800}) as context:
+        page, troubles = context.new_page(), []
+        page.on("pageerror", troubles.append)
+        page.on("dialog", troubles.append)
+        page.on("request", lambda request: cluster.urls[0] in request.url or troubles.append(request))
+        page.goto(f"{cluster.urls[0]}/#token={cluster.token}")
+        expect(page.locator("#tables")).to_contain_text("sales")
+        yield page
+        assert not troubles
+
+
+def run(page, sql):
+    page.get_by_label("SQL").fill(sql)
+    page.keyboard.press("Control+Enter")
+
+
+def expect_state(page, word):
+    expect(page.locator("#state")).to_have_text(word)
+
+
+def test_signing_in(page, cluster):
+    assert cluster.token not in page.url
+    page.get_by_text("Sign out").click()
+    for token in ["wrong", cluster.tokens["reader"]]:
+        page.get_by_label("Your token").fill(token)
+        page.keyboard.press("Enter")
+        expect(page.locator("#refusal")).to_contain_text("wrong")
+    expect(page.locator("#tables")).to_contain_text("sales")
+
+
+def test_an_estimate_has_bars_a_plot_and_bounds_in_its_export(page, reference):
+    page.get_by_label("Stop at").select_option("0.01")
+    page.get_by_label("Small steps").check()
+    run(page, BY_REGION)
+    expect_state(page, "Estimate")
+    expect(page.locator(".interval")).to_have_count(3)
+    expect(page.locator("#caption")).to_have_text("mean where region = north")
+    page.get_by_role("grid").press("ArrowDown")
+    expect(page.locator("#caption")).to_have_text("mean where region = south")
+    with page.expect_download() as download:
+        page.get_by_text("Export CSV").click()
+    assert download.value.suggested_filename == "ballpark-estimate.csv"
+    names, *rows = csv.reader(download.value.path().read_text().splitlines())
+    assert names == ["region", "mean", "mean_low", "mean_high"]
+    require_estimate([(region, *map(float, numbers)) for region, *numbers in rows], reference)
+
+
+def test_twenty_thousand_groups_are_a_screenful_of_elements(page):
+    page.locator("#max-rows").select_option("20000")
+    run(page, "SELECT shop, SUM(amount) AS total FROM sales GROUP BY shop ORDER BY shop")
+    expect_state(page, "Exact")
+    expect(page.locator("#detail")).to_contain_text("20,000 rows")
+    page.get_by_role("grid").press("End")
+    expect(page.get_by_role("gridcell", name="19999", exact=True)).to_be_in_viewport()
+    assert page.get_by_role("row").count() < 40
+
+
+def test_data_and_errors_are_only_text(page):
+    run(page, 'SELECT label AS "<b>bold</b>" FROM kinds ORDER BY id')
+    expect(page.get_by_role("columnheader")).to_have_text("<b>bold</b>")
+    assert page.get_by_role("gridcell").all_text_contents() == [HOSTILE, "", "NULL"]
+    run(page, 'SELECT "<img src=x onerror=alert(1)>" FROM kinds')
+    expect_state(page, "Failed")
+    expect(page.locator("#notice")).to_contain_text("<img")
+    expect(page.locator("#results")).to_be_hidden()
+
+
+def test_waiting_is_shown_and_escape_cancels(page, cluster):
+    with cluster.expecting_a_cancel():
+        run(page, BY_REGION)
+        expect_state(page, "Waiting for a machine")
+        page.keyboard.press("Escape")
+        expect_state(page, "Cancelled")
+
+
+def test_the_cluster_page_cancels(page, cluster):
+    with cluster.expecting_a_cancel():
+        run(page, BY_REGION)
+        eventually(cluster.queries)
+        page.get_by_role("button", name="Cluster").click()
+        expect(page.locator("#cluster-page")).to_contain_text("0 of 3 workers up")
+        page.locator("#cluster-page").get_by_text("Cancel").click()
+
+
+def test_completion_examples_history_and_links(page):
+    page.get_by_label("SQL").press_sequentially("SELECT amou")
+    page.get_by_role("option", name="amount").click()
+    expect(page.get_by_label("SQL")).to_have_text("SELECT amount")
+
+    page.get_by_role("button", name="Average amount by region").first.click()
+    page.get_by_role("button", name="Run").click()
+    expect_state(page, "Exact")
+    page.get_by_text("Copy link").click()
+    assert "token" not in page.url
+    page.reload()
+    expect(page.get_by_label("SQL")).to_contain_text("AVG(")
+    expect(page.locator("#history")).to_contain_text("AVG(")
+    expect_state(page, "Ready")
+
+
+def test_digits_follow_the_bounds(page):
+    write = "async ([value, low, high]) => (await import('./digits.js')).estimate({ value, low, high }).join(' ')"
+    assert page.evaluate(write, [74.9312, 74.1203, 75.7421]) == "74.9 ± 0.9"
+    assert page.evaluate(write, [-1234567, -1246000, -1223134]) == "-1,235,000 ± 12,000"
+    assert page.evaluate(write, [31.456, None, None]) == "~31 ± ?"

@@ -1,0 +1,62 @@
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+from adbc_driver_flightsql import dbapi
+from conftest import BY_REGION, KINDS, eventually, require_estimate
+
+
+@contextmanager
+def connect(cluster, token=None, **headers):
+    options = {f"adbc.flight.sql.rpc.call_header.ballpark-{name}": value for name, value in headers.items()}
+    options["adbc.flight.sql.authorization_header"] = f"Bearer {token or cluster.token}"
+    with dbapi.connect(f"grpc://127.0.0.1:{cluster.port}", options, autocommit=True) as db, db.cursor() as cursor:
+        yield cursor
+
+
+def test_exact_answers_and_every_type(cluster, reference, means):
+    with connect(cluster) as cursor:
+        assert cursor.execute(BY_REGION).fetchall() == means
+        assert cursor.execute(KINDS).fetchall() == reference(KINDS)
+        assert cursor.execute("SELECT id FROM kinds WHERE id < 0").fetch_arrow_table().column_names == ["id"]
+        assert cursor.execute("SELECT id, amount FROM sales WHERE id < 500000").fetch_arrow_table().num_rows == 500000
+
+
+def test_parameters(cluster, reference):
+    names = [name for name, *_ in reference("DESCRIBE kinds")]
+    sql = "SELECT id FROM kinds WHERE " + " AND ".join(f"{name} = ${at}" for at, name in enumerate(names, 1))
+    with connect(cluster) as cursor:
+        for row in reference(KINDS)[:2]:
+            assert cursor.execute(sql, row).fetchall() == [(row[0],)]
+
+
+def test_a_header_asks_for_an_estimate(cluster, reference):
+    with connect(cluster, until="1%") as cursor:
+        require_estimate(cursor.execute(BY_REGION).fetchall(), reference)
+
+
+def test_tables_can_be_made_and_browsed(cluster):
+    with connect(cluster) as cursor:
+        cursor.executescript("CREATE TABLE flown (n INTEGER, word VARCHAR)")
+        (catalog,) = cursor.connection.adbc_get_objects(table_name_filter="flown").read_all().to_pylist()
+        (table,) = catalog["catalog_db_schemas"][0]["db_schema_tables"]
+        assert [column["column_name"] for column in table["table_columns"]] == ["n", "word"]
+        assert cursor.connection.adbc_get_info()["vendor_name"] == "Ballpark"
+
+
+def test_refusals(cluster):
+    with pytest.raises(dbapi.Error, match="UNAUTHENTICATED"), connect(cluster, "wrong") as cursor:
+        cursor.execute("SELECT 1")
+    with connect(cluster, cluster.tokens["reader"]) as cursor:
+        with pytest.raises(dbapi.Error, match="did you mean sales"):
+            cursor.execute("SELECT * FROM sale")
+        with pytest.raises(dbapi.Error, match="may not drop"):
+            cursor.executescript("DROP TABLE kinds")
+
+
+def test_cancel(cluster):
+    with ThreadPoolExecutor() as pool, connect(cluster) as cursor, cluster.expecting_a_cancel():
+        running = pool.submit(lambda: cursor.execute(BY_REGION).fetchall())
+        eventually(cluster.queries)
+        cursor.adbc_cancel()
+        assert running.exception()

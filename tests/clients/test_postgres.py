@@ -1,0 +1,133 @@
+import os
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+from conftest import BY_REGION, KINDS, eventually, require_estimate
+
+
+def address(cluster, token=None):
+    return f"postgres://analyst:{token or cluster.token}@127.0.0.1:{cluster.port}/ballpark"
+
+
+def psql(cluster, *commands):
+    arguments = ["psql", "-XAt", "-v", "ON_ERROR_STOP=1", address(cluster), *(f"--command={one}" for one in commands)]
+    return subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+
+@pytest.fixture
+def db(cluster):
+    with psycopg.connect(address(cluster)) as connection:
+        yield connection
+
+
+@pytest.mark.parametrize("command, line", [
+    (r"\dt", "public|sales|table|ballpark"),
+    (r"\dt+ ki*", "public|kinds|table|ballpark|permanent"),
+    (r"\d", "public|kinds|table|ballpark"),
+    (r"\d sales", "amount|numeric(12,2)|||"),
+    (r"\d+ kinds", "moment|timestamp without time zone|"),
+    (r"\l", "ballpark|ballpark|UTF8"),
+    ("SELECT 'a;b'; SELECT COUNT(*) FROM sales", "a;b\n2000000"),
+    ("SELECT data_type FROM information_schema.columns WHERE column_name = 'ratio'", "double precision"),
+])
+def test_psql(cluster, command, line):
+    running = psql(cluster, command)
+    assert line in running.communicate()[0] and running.returncode == 0
+
+
+def test_ctrl_c_in_psql_cancels(cluster):
+    with cluster.expecting_a_cancel():
+        running = psql(cluster, BY_REGION, "SELECT 'unreached'")
+        eventually(cluster.queries)
+        running.send_signal(signal.SIGINT)
+        assert "the query was cancelled" in running.communicate()[0]
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_every_type_arrives_unchanged(db, reference, binary):
+    assert db.execute(KINDS, binary=binary).fetchall() == reference(KINDS)
+
+
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+def test_every_type_can_be_a_parameter(db, reference, placeholder):
+    names = [name for name, *_ in reference("DESCRIBE kinds")]
+    sql = "SELECT id FROM kinds WHERE " + " AND ".join(f"{name} = {placeholder}" for name in names)
+    for row in reference(KINDS)[:2]:
+        assert db.execute(sql, row, prepare=True).fetchall() == [(row[0],)]
+    db.rollback()
+
+
+def test_exact_unless_told_to_stop(db, reference, means):
+    assert db.execute(BY_REGION).fetchall() == means
+    notices = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    db.execute("SET ballpark.until = '1%'")
+    cursor = db.execute(BY_REGION, binary=True)
+    assert [column.name for column in cursor.description] == ["region", "mean", "mean_low", "mean_high"]
+    require_estimate(cursor.fetchall(), reference)
+    assert "is an estimate" in notices.pop()
+
+    assert db.execute("SELECT COUNT(*) FROM kinds").fetchall() == [(3, 3, 3)]
+    assert notices == ["this result is exact"]
+    db.execute("RESET ballpark.until")
+    assert db.execute(BY_REGION).fetchall() == means
+
+
+def test_errors_leave_the_connection_usable(db, tmp_path):
+    for sql, error in [
+        ("SELECT * FROM sails", psycopg.errors.UndefinedTable),
+        ("SELEKT", psycopg.errors.SyntaxError),
+        ("SET ballpark.until = 'soon'", psycopg.DataError),
+        (f"COPY (SELECT * FROM pg_catalog.pg_class) TO '{tmp_path}/escaped.csv'", psycopg.NotSupportedError),
+        (f"SELECT version() FROM '{__file__}'", psycopg.Error),
+    ]:
+        with pytest.raises(error):
+            db.execute(sql, binary=True)
+        assert db.execute("SELECT 1").fetchall() == [(1,)]
+    assert not os.listdir(tmp_path)
+
+
+def test_a_token_is_needed_and_its_revocation_reaches_an_open_connection(cluster):
+    with pytest.raises(psycopg.OperationalError, match="token"):
+        psycopg.connect(address(cluster, "wrong"))
+    file = cluster.folder / "credentials/tokens"
+    before = file.read_text()
+    with psycopg.connect(address(cluster, cluster.run("token", "guest", "--file", file).strip()), autocommit=True) as db:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            db.execute("DROP TABLE kinds")
+        file.write_text(before)
+        with pytest.raises(psycopg.errors.InvalidPassword):
+            db.execute("SELECT 1")
+
+
+def test_a_driver_cancels(cluster, db):
+    with ThreadPoolExecutor() as pool, cluster.expecting_a_cancel():
+        running = pool.submit(db.execute, BY_REGION, binary=True)
+        eventually(cluster.queries)
+        db.cancel_safe()
+        assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
+
+
+def test_a_disconnect_behind_pipelined_messages_cancels(cluster):
+    with cluster.expecting_a_cancel():
+        db = psycopg.connect(address(cluster))
+        db.pgconn.send_query_params(BY_REGION.encode(), None)
+        db.pgconn.flush()
+        eventually(cluster.queries)
+        db.close()
+
+
+def test_jdbc(cluster):
+    program = ["java", "-cp", "/usr/share/java/postgresql.jar", Path(__file__).with_name("Jdbc.java")]
+    done = subprocess.run([*program, str(cluster.port), cluster.token], capture_output=True, text=True)
+    assert done.stdout.splitlines() == [
+        "tables: sales",
+        "columns: id int8, shop int4, region text, amount numeric",
+        *["row: 9007199254740993 -12345.60 2026-04-01 2026-04-01 08:30:00.25 true"] * 8,
+        "fetched: 20000",
+        "estimate: mean mean_low mean_high, with a warning",
+    ], done.stderr

@@ -1,0 +1,100 @@
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import ballpark
+import nbclient
+import nbformat
+import pandas as pd
+import polars as pl
+import pytest
+from conftest import BY_REGION, HOSTILE, KINDS, ROOT, eventually, require_estimate
+
+
+@pytest.fixture
+def client(cluster):
+    return ballpark.Client(cluster.urls, cluster.token)
+
+
+def test_updates_converge_to_the_exact_answer(client, means):
+    *estimates, last = client.query(BY_REGION, max_step=0.1)
+    assert isinstance(estimates[-1].rows[0][1], ballpark.Estimate)
+    assert (last.state, last.inputs, last.rows) == ("exact", {"sales": 1}, means)
+
+
+def test_until_gives_bounds_as_columns(client, reference):
+    answer = client.query(BY_REGION, max_step=0.1).until(0.01)
+    assert list(answer.to_pandas()) == answer.to_polars().columns == ["region", "mean", "mean_low", "mean_high"]
+    require_estimate(answer.to_polars().rows(), reference)
+
+
+def test_every_type_survives_a_round_trip(client, reference):
+    answer = client.query(KINDS).exact()
+    assert answer.rows == reference(KINDS)
+    assert HOSTILE[:4] not in answer._repr_html_()
+    client.load("copied", answer.to_polars())
+    assert client.query(KINDS.replace("kinds", "copied")).exact().rows == reference(KINDS)
+
+
+def test_loads_are_appended_once(client):
+    frame = pd.DataFrame({"n": range(300_000), "word": pd.Categorical(["a", "b", None] * 100_000)}).iloc[::-1]
+    assert [client.load("frames", frame, shard_key="n", load_id="one").repeated for _ in range(2)] == [False, True]
+    with pytest.raises(ballpark.Error, match="other"):
+        client.load("frames", pl.DataFrame({"other": range(3_000_000)}))
+    assert client.query("SELECT COUNT(*), COUNT(word) FROM frames").exact().rows == [(300_000, 200_000)]
+
+
+def test_leaving_the_loop_cancels(cluster, client):
+    query = client.query(BY_REGION)
+    with cluster.expecting_a_cancel():
+        for _ in query:
+            assert cluster.queries()
+            break
+
+
+def test_a_query_outlives_its_coordinator(cluster, client, means):
+    with ExitStack() as later:
+        with cluster.paused("worker"):
+            updates = iter(client.query(BY_REGION, max_step=0.05))
+            first = next(updates)
+            later.enter_context(cluster.paused(cluster.coordinator_of(first.query_id)))
+        rest = list(updates)
+    fractions = [update.inputs["sales"] for update in [first, *rest]]
+    assert fractions == sorted(fractions) and rest[-1].rows == means and rest[-1].query_id == first.query_id
+    eventually(lambda: not cluster.queries())
+
+
+@pytest.mark.parametrize("cell, text", [
+    ((74.9312, 74.1203, 75.7421), "74.9 ± 0.9"),
+    ((-1234567, -1246000, -1223134), "-1,235,000 ± 12,000"),
+    ((31.456, None, None), "~31 ± ?"),
+    ((7.25, 7.25, None), "≥ 7.25"),
+])
+def test_digits_follow_the_bounds(cell, text):
+    assert str(ballpark.Estimate(*cell)) == text
+
+
+@pytest.fixture
+def notebook(cluster, monkeypatch):
+    for name, value in {**cluster.environment, "PYTHONPATH": str(ROOT / "python")}.items():
+        monkeypatch.setenv(name, value)
+    return nbformat.read(ROOT / "python/example.ipynb", as_version=4)
+
+
+def test_the_example_notebook(notebook):
+    nbclient.execute(notebook)
+    shown = [output.data["text/html"] for cell in notebook.cells for output in cell.get("outputs", []) if "data" in output]
+    assert "<b>exact</b>" in shown[1] and "contract" in shown[1] and "Ada" in shown[-1]
+
+
+def test_interrupting_the_kernel_cancels(cluster, notebook):
+    source = f"import ballpark\nballpark.Client().query({BY_REGION!r})"
+    runner = nbclient.NotebookClient(notebook)
+    with runner.setup_kernel(), cluster.expecting_a_cancel():
+        runner.kc.execute(source)
+        eventually(cluster.queries)
+        nbclient.util.run_sync(runner.km.interrupt_kernel)()
+
+
+def test_the_types_check(tmp_path):
+    subprocess.run([sys.executable, "-m", "mypy", "--cache-dir", tmp_path, "ballpark"], cwd=ROOT / "python", check=True)

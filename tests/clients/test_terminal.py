@@ -1,0 +1,104 @@
+import csv
+import json
+import re
+import subprocess
+from contextlib import ExitStack
+
+import pexpect
+import pyte
+import pytest
+from conftest import BINARY, BY_REGION, KINDS, eventually, require_estimate
+
+
+class Terminal:
+    """The binary on a terminal of 80 columns and 24 lines, whose screen can be read."""
+
+    def __init__(self, cluster, home, *arguments):
+        environment = {**cluster.environment, "HOME": str(home), "TERM": "xterm"}
+        self.program = pexpect.spawn(str(BINARY), list(arguments), env=environment, dimensions=(24, 80))
+        self.screen = pyte.Screen(80, 24)
+        self.screen.write_process_input = self.program.send
+        self.stream = pyte.ByteStream(self.screen)
+
+    def shows(self, pattern):
+        def matches():
+            try:
+                self.stream.feed(self.program.read_nonblocking(1 << 20, timeout=0))
+            except (pexpect.TIMEOUT, pexpect.EOF):
+                pass
+            text = "\n".join(line.rstrip() for line in self.screen.display).rstrip()
+            return re.search(pattern, text) and text
+
+        return eventually(matches)
+
+
+def test_each_frame_replaces_the_last(cluster, tmp_path):
+    terminal = Terminal(cluster, tmp_path, "query", BY_REGION, "--until", "0.2%", "--max-step", "0.01")
+    screen = terminal.shows(r"estimate · largest groups within ±0\.[012]\d%")
+    assert screen.count("region") == 1 and re.search(r"north +(99|100)\.\d\d ± 0\.[12]\d", screen)
+    assert re.search(r"sales ━+─+ +\d+\.\d%", screen)
+
+
+def test_data_cannot_steer_the_terminal(cluster, tmp_path):
+    assert r"\u{1b}[2J" in Terminal(cluster, tmp_path, "query", "SELECT label FROM kinds").shows("exact · 3 rows")
+
+
+def test_the_shell_cancels_and_remembers(cluster, tmp_path):
+    shell = Terminal(cluster, tmp_path, "query")
+    with cluster.expecting_a_cancel():
+        shell.shows("ballpark>$")
+        shell.program.send("SELECT COUNT(*) + 1\r")
+        shell.shows("->$")
+        shell.program.send("FROM sales WHERE amount > 0;\r")
+        shell.shows("waiting · no copy")
+        shell.program.sendintr()
+        shell.shows("cancelled.*\nballpark>$")
+    shell.program.sendeof()
+
+    again = Terminal(cluster, tmp_path, "query")
+    again.shows("ballpark>$")
+    again.program.send("\x1b[A\r")
+    again.shows(r"2000001[\s\S]*exact")
+
+
+def test_pipes_get_plain_text(cluster, reference):
+    states = [json.loads(line)["state"] for line in cluster.run("query", BY_REGION).splitlines()]
+    assert states[0] == "running" and states[-1] == "exact"
+    text = cluster.run("query", BY_REGION, "--format", "csv", "--until", "1%", "--max-step", "0.1")
+    names, *rows = csv.reader(text.splitlines())
+    assert names == ["region", "mean", "mean_low", "mean_high"]
+    require_estimate([(region, *map(float, numbers)) for region, *numbers in rows], reference)
+    assert cluster.run("query", "--format", "csv", input="SELECT 1 AS a; SELECT\n';' AS b") == "a\n1\nb\n;\n"
+    assert "did you mean" in cluster.run("query", KINDS.replace("*", "lable"), check=False).lower()
+
+
+def test_several_files_are_one_load(cluster, tmp_path):
+    good, bad = tmp_path / "good.csv", tmp_path / "bad.csv"
+    good.write_text("code,price\n007,1.10\n")
+    bad.write_text("code,price\n008,2.20\n009,cheap\n")
+    cluster.run("query", "CREATE TABLE codes (code VARCHAR, price DECIMAL(6, 2))")
+    assert re.search(r"bad\.csv.*(row|line) \d", cluster.run("load", "codes", good, bad, check=False))
+    cluster.run("load", "codes", good, good)
+    assert cluster.run("query", "SELECT * FROM codes", "--format", "csv") == "code,price\n007,1.10\n007,1.10\n"
+
+
+def test_a_query_outlives_its_coordinator(cluster, means):
+    with ExitStack() as later:
+        with cluster.paused("worker"):
+            program = subprocess.Popen([BINARY, "query", BY_REGION], env=cluster.environment, stdout=subprocess.PIPE)
+            first = json.loads(program.stdout.readline())
+            later.enter_context(cluster.paused(cluster.coordinator_of(first["query_id"])))
+        last = json.loads(program.stdout.readlines()[-1])
+    assert last["query_id"] == first["query_id"] and list(map(tuple, last["rows"])) == means
+    eventually(lambda: not cluster.queries())
+
+
+@pytest.mark.parametrize("lost", ["coordinator-0", "coordinator-1"])
+def test_a_load_lands_once_though_a_coordinator_falls_silent(cluster, lost):
+    table, file = lost.replace("-", "_"), cluster.folder.parent / "sales.parquet"
+    with ExitStack() as later:
+        with cluster.paused("worker"):
+            program = subprocess.Popen([BINARY, "load", table, file], env=cluster.environment)
+            later.enter_context(cluster.paused(lost))
+        assert program.wait() == 0
+    assert cluster.run("query", f"SELECT COUNT(*) AS n FROM {table}", "--format", "csv") == "n\n2000000\n"
