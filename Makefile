@@ -23,6 +23,7 @@ lint: tools
 
 test: lint
 	cargo test $(CARGO_FLAGS) --no-fail-fast -- --test-threads $(TEST_THREADS)
+	.tools/venv/bin/python -m pytest --quiet tests/clients
 
 demo: build
 	@scripts/demo

@@ -20,12 +20,13 @@ function repair(upkeep) {
 
 export function drawCluster({ workers, coordinators, tables, queries, ...status }) {
   const total = (field) => tables.reduce((sum, table) => sum + table[field], 0);
+  const short = Math.max(total('short_of_copies'), status.upkeep?.short_segments ?? 0);
   const up = workers.filter((worker) => worker.up).length;
   const summary = [
     element('p', {}, `${up} of ${count(workers.length, 'worker')} up · ${status.partitions} partitions · copies wanted: ${status.copies} · snapshot ${status.snapshot}`),
     status.catalog_answers ? '' : toned(false, 'The catalog does not answer: no load or new query can start.', 'p'),
     total('unreachable') ? toned(false, `No copy answers for ${count(total('unreachable'), 'segment')}.`, 'p') : '',
-    total('short_of_copies') ? toned(false, `Short of copies: ${count(total('short_of_copies'), 'segment')}. ${repair(status.upkeep)}`, 'p') : toned(true, 'Every segment has all its copies.', 'p'),
+    short ? toned(false, `Short of copies: ${count(short, 'segment')}. ${repair(status.upkeep)}`, 'p') : toned(true, 'Every segment has all its copies.', 'p'),
   ];
   const query = ({ query_id: id, owner, state, sql, elapsed, inputs }) => [
     id, owner, state, element('span', { title: sql }, sql), seconds(elapsed.secs * 1000 + elapsed.nanos / 1e6),

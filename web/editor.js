@@ -1,16 +1,15 @@
 // The SQL editor, which completes the names of the cluster's tables and columns.
 
 import { byId } from './dom.js';
-import { basicSetup, closeCompletion, Compartment, EditorView, keymap, PostgreSQL, Prec, sql } from './vendor/libraries.js';
+import { basicSetup, closeCompletion, Compartment, EditorView, PostgreSQL, sql } from './vendor/libraries.js';
 
 export class Editor {
   language = new Compartment();
 
-  constructor(onRun) {
+  constructor() {
     this.view = new EditorView({
       parent: byId('editor'),
       extensions: [
-        Prec.highest(keymap.of([{ key: 'Mod-Enter', run: () => Boolean(onRun()) || true }])),
         basicSetup,
         EditorView.lineWrapping,
         EditorView.contentAttributes.of({ 'aria-label': 'SQL' }),

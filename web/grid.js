@@ -81,19 +81,19 @@ function layout(column, cells, isMeasure) {
   if (!isMeasure) {
     return {
       width: `calc(${valueWidth + 1}ch + 24px)`,
-      heading: element('div', { ...heading, className: kind }, column.name),
+      heading: element('div', { ...heading, className: kind }, element('b', {}, column.name)),
       cells: cells.map((cell, at) => element('div', { className: cell === null ? `${kind} null` : kind, title: written[at][0] }, written[at][0])),
     };
   }
   const style = `--value: ${valueWidth + 1}ch; --spread: ${spreadWidth}ch`;
   const bars = errorBars(cells);
   return {
-    width: `minmax(calc(${valueWidth + spreadWidth}ch + 140px), 1fr)`,
-    heading: element('div', { ...heading, className: 'measure number', style }, element('span', {}, column.name)),
+    width: `minmax(calc(${valueWidth + spreadWidth}ch + 110px), 1fr)`,
+    heading: element('div', { ...heading, className: 'measure number', style }, element('b', {}, column.name)),
     cells: cells.map((cell, at) => {
       const thin = isEstimate(cell) && cell.low === null && cell.high === null;
       const parts = [element('span', {}, written[at][0]), element('span', { className: 'spread' }, written[at][1])];
-      return element('div', { className: `measure number${thin ? ' thin' : ''}`, style }, ...parts, thin ? 'too little data' : bars[at]);
+      return element('div', { className: `measure number${thin ? ' thin' : ''}`, style }, ...parts, thin ? 'no bounds' : bars[at]);
     }),
   };
 }

@@ -12,7 +12,7 @@ import { drawSidebar, remember } from './sidebar.js';
 import { Trail } from './trail.js';
 import { announce, drawVerdict } from './verdict.js';
 
-const editor = new Editor(run);
+const editor = new Editor();
 const grid = new Grid(redraw);
 const plot = new Plot();
 let running = null;
@@ -32,6 +32,7 @@ function redraw() {
 async function run() {
   const sql = editor.text.trim();
   if (!sql) return;
+  editor.dismissCompletions();
   running?.abort();
   const [mine, began] = [running = new AbortController(), performance.now()];
   const query = {
@@ -119,10 +120,13 @@ byId('show-cluster').onclick = () => showPage('cluster');
 byId('sign-out').onclick = () => { api.setToken(''); location.reload(); };
 byId('sign-in').onclose = () => { api.setToken(byId('token').value.trim()); refresh().then(() => editor.view.focus()); };
 addEventListener('keydown', (event) => {
-  if (event.defaultPrevented) return;
-  if (event.key === 'Escape') running?.abort();
-  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) run();
-});
+  if (event.key === 'Escape' && !editor.dismissCompletions()) running?.abort();
+  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
+    event.preventDefault();
+    event.stopPropagation();
+    run();
+  }
+}, { capture: true });
 addEventListener('hashchange', openLink);
 
 openLink();

@@ -17,7 +17,7 @@ export function announce(look, word, detail, notice, inputs = {}) {
 export function drawVerdict(trail) {
   const update = trail.last;
   const [look, word, ...details] = judge(update, trail.msToExact());
-  announce(look, word, [...details, seconds(trail.moments.at(-1).ms)].filter(Boolean).join(' · '), update.notice, update.inputs);
+  announce(look, word, [`after ${seconds(trail.moments.at(-1).ms)}`, ...details].filter(Boolean).join(' · '), update.notice, update.inputs);
 }
 
 function judge({ state, rows, columns, groups, unreachable, relative_error: error }, msToExact) {

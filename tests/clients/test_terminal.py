@@ -5,8 +5,8 @@ import subprocess
 from contextlib import ExitStack
 
 import pexpect
+import psutil
 import pyte
-import pytest
 from conftest import BINARY, BY_REGION, KINDS, eventually, require_estimate
 
 
@@ -93,12 +93,15 @@ def test_a_query_outlives_its_coordinator(cluster, means):
     eventually(lambda: not cluster.queries())
 
 
-@pytest.mark.parametrize("lost", ["coordinator-0", "coordinator-1"])
-def test_a_load_lands_once_though_a_coordinator_falls_silent(cluster, lost):
-    table, file = lost.replace("-", "_"), cluster.folder.parent / "sales.parquet"
+def test_a_load_lands_once_though_its_coordinator_falls_silent(cluster):
+    def uploading_to():
+        """The one to which it has two connections: the load's, and that of the checks on its health."""
+        urls = [f"http://127.0.0.1:{link.raddr.port}" for link in program.net_connections() if link.raddr]
+        return [f"coordinator-{at}" for at, url in enumerate(cluster.urls) if urls.count(url) > 1]
+
     with ExitStack() as later:
         with cluster.paused("worker"):
-            program = subprocess.Popen([BINARY, "load", table, file], env=cluster.environment)
-            later.enter_context(cluster.paused(lost))
+            program = psutil.Popen([BINARY, "load", "again", cluster.folder.parent / "sales.parquet"], env=cluster.environment)
+            later.enter_context(cluster.paused(eventually(uploading_to)[0]))
         assert program.wait() == 0
-    assert cluster.run("query", f"SELECT COUNT(*) AS n FROM {table}", "--format", "csv") == "n\n2000000\n"
+    assert cluster.run("query", "SELECT COUNT(*) AS n FROM again", "--format", "csv") == "n\n2000000\n"

@@ -27,15 +27,15 @@ pub struct Metrics {
 impl Metrics {
     pub fn new(coordinator: &Coordinator) -> Self {
         let mut metrics = Self {
-            registry: Registry::default(),
+            registry: Registry::with_prefix("ballpark"),
             refusals: Family::default(),
             loaded_rows: Counter::default(),
             load_seconds: Histogram::new(exponential_buckets(0.01, 4.0, 10)),
             workers: Family::default(),
             segments: Family::default(),
         };
-        coordinator.register_query_metrics(&mut metrics.registry);
-        let registry = metrics.registry.sub_registry_with_prefix("ballpark");
+        let registry = &mut metrics.registry;
+        coordinator.register_query_metrics(registry);
         registry.register("refusals", "Requests refused, by error code", metrics.refusals.clone());
         registry.register("loaded_rows", "Rows in acknowledged loads", metrics.loaded_rows.clone());
         registry.register(
