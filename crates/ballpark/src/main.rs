@@ -38,7 +38,10 @@ fn main() -> ExitCode {
     match run(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         // As for any program that Ctrl-C ends. The table has said so already.
-        Err(error) if error.downcast_ref::<Error>().is_some_and(|error| error.code == "cancelled") && stdout().is_terminal() => {
+        Err(error)
+            if error.downcast_ref::<Error>().is_some_and(|error| error.code == "cancelled")
+                && stdout().is_terminal() =>
+        {
             ExitCode::from(130)
         }
         Err(error) => {

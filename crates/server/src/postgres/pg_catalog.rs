@@ -94,8 +94,7 @@ fn parse(sql: &str) -> Result<Query> {
 async fn context(snapshot: &Snapshot) -> Result<SessionContext> {
     let config =
         SessionConfig::new().with_target_partitions(1).set_str("datafusion.sql_parser.dialect", "postgresql");
-    let disk = DiskManagerBuilder::default()
-        .with_mode(DiskManagerMode::Disabled);
+    let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(MAX_MEMORY, 1.0).with_disk_manager_builder(disk);
     let context = SessionContext::new_with_config_rt(config, runtime.build_arc()?);
     // Nothing may make much out of little.
