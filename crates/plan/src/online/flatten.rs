@@ -56,6 +56,24 @@ impl Block {
         let own = self.tables.iter().map(|input| 1 << input);
         own.chain(self.attached.iter().map(|attached| attached.block.inputs())).fold(0, |a, b| a | b)
     }
+
+    /// Makes an inner join of each left join whose unmatched rows a predicate would drop anyway. Otherwise,
+    /// in `a LEFT JOIN b .. JOIN c ON c.k = b.k`, c could not reach a by way of b, and would meet all of it.
+    fn tighten(&mut self, scope: &Scope) {
+        let is_needed = |attached: &Attached, predicates: &[Expr]| {
+            let mut compared = predicates.iter().filter_map(equality).flat_map(|(a, b)| [a, b]);
+            attached.kind == JoinKind::Left
+                && compared
+                    .any(|side| is_strict(side) && scope.inputs_of(side) & attached.block.inputs() != 0)
+        };
+        while let Some(at) = self.attached.iter().position(|it| is_needed(it, &self.predicates)) {
+            let Attached { block, on, .. } = self.attached.remove(at);
+            self.tables.extend(block.tables);
+            self.attached.splice(at..at, block.attached);
+            self.predicates.extend(block.predicates.into_iter().chain(on));
+        }
+        self.attached.iter_mut().for_each(|attached| attached.block.tighten(scope));
+    }
 }
 
 pub fn equality(predicate: &Expr) -> Option<(&Expr, &Expr)> {
@@ -69,7 +87,8 @@ pub fn flatten(plan: &LogicalPlan, inputs: &[Input], scope: &mut Scope) -> Plann
     if inputs.len() > Inputs::BITS as usize {
         return obstacle("it reads too many tables");
     }
-    let query = Flattener { inputs, scope }.groups(plan)?;
+    let mut query = Flattener { inputs, scope }.groups(plan)?;
+    query.block.tighten(scope);
     if scope.inputs.len() < inputs.len() {
         return obstacle("its answer does not depend on one of its tables");
     }
