@@ -24,12 +24,14 @@ pub struct Harness {
 }
 
 impl Harness {
-    /// `flags` go to `ballpark cluster up`: `--workers 3 --coordinators 2`, say.
+    /// `flags` go to `ballpark cluster up`: `--workers 3 --coordinators 2`, say. `BALLPARK_BINARY` names
+    /// another build to test, such as a copy that compiling will not replace during a long run.
     pub fn start(flags: &str) -> Result<Self> {
         let dir = TempDir::with_prefix("ballpark-")?;
         let duckdb = DuckDb::in_memory()?;
         duckdb.execute("SET threads = 4")?;
-        let cluster = Cluster::up(Path::new(BINARY), &dir.path().join("cluster"), flags)?;
+        let binary = std::env::var("BALLPARK_BINARY").unwrap_or(BINARY.into());
+        let cluster = Cluster::up(Path::new(&binary), &dir.path().join("cluster"), flags)?;
         Ok(Self { cluster, duckdb, files: AtomicUsize::new(0), dir })
     }
 

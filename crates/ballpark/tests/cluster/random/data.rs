@@ -11,10 +11,10 @@ use crate::harness::Harness;
 pub const TABLES: [&str; 3] = ["big", "mid", "tiny"];
 
 pub fn load(harness: &Harness, dice: &Dice) -> Result<()> {
-    // The largest sizes are enough for a load to be partitioned.
+    // The largest sizes are enough for a load to be partitioned, and for a join to be shuffled.
     let sizes = [
-        dice.pick(&[2000, 30_000, 300_000, 300_000]),
-        dice.pick(&[300, 5000, 40_000, 280_000]),
+        dice.pick(&[2000, 30_000, 270_000, 360_000]),
+        dice.pick(&[300, 5000, 40_000, 320_000]),
         dice.pick(&[1, 40, 400]),
     ];
     for (table, rows) in TABLES.into_iter().zip(sizes) {
