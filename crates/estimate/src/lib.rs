@@ -3,12 +3,14 @@
 //! [`Sampling`] names what is read. [`Moments`] adds up what was found, or [`Margins`] does where both sides
 //! of a join are sampled. [`interval`] decides how much may be claimed from it.
 
+mod histogram;
 pub mod interval;
 mod margins;
 mod moments;
 mod raw;
 mod sampling;
 
+pub use histogram::{Histograms, Percentile, flip};
 pub use interval::Unlisted;
 pub use margins::{Margins, Mark, Rectangle};
 pub use moments::{Moments, PairedSample, Pairs};
@@ -25,4 +27,17 @@ pub trait Estimator {
     /// The half-width of an interval for `Σ gradient[m] · total(m)`, which by the delta method serves any
     /// smooth function with that gradient. `None` where the evidence is too thin to state one.
     fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<f64>;
+
+    /// The value below which a share `p` of a group's rows lie, in one of the query's distributions. The measure `count` counts
+    /// those rows. `None` if there are none, or if the sample keeps no distributions.
+    fn percentile(
+        &self,
+        _group: usize,
+        _distribution: usize,
+        _count: usize,
+        _p: f64,
+        _confidence: f64,
+    ) -> Option<Percentile> {
+        None
+    }
 }

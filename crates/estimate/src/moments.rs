@@ -14,7 +14,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::interval::{self, Evidence, contributions};
-use crate::{Estimator, Sampling, Unlisted, raw};
+use crate::{Estimator, Histograms, Percentile, Sampling, Unlisted, raw};
 
 /// For each group, what the pairs read so far add up to. Measure 0 counts joined rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,6 +134,7 @@ impl Pairs {
 /// The estimator of a query with one sampled input.
 pub struct PairedSample<'a> {
     pub moments: &'a Moments,
+    pub distributions: &'a [Histograms],
     /// For each measure, each group's total over every row read, sampled or not.
     pub read: &'a [Vec<f64>],
     pub sampling: Sampling,
@@ -198,6 +199,21 @@ impl Estimator for PairedSample<'_> {
         let variance = self.spread(group, gradient) * (1.0 - fraction) / (fraction * fraction);
         interval::half_width(variance, self.evidence(group, gradient), confidence)
     }
+
+    fn percentile(
+        &self,
+        group: usize,
+        distribution: usize,
+        count: usize,
+        p: f64,
+        confidence: f64,
+    ) -> Option<Percentile> {
+        let gradient: Vec<f64> =
+            (0..self.moments.measures).map(|measure| f64::from(measure == count)).collect();
+        let count_error =
+            self.half_width(group, &gradient, confidence).map(|it| it / self.total(group, count));
+        self.distributions[distribution].percentile(group, p, self.fraction(), count_error, confidence)
+    }
 }
 
 #[cfg(test)]
@@ -241,7 +257,14 @@ mod tests {
             let sampling = Sampling { seed, partitions: 32, grain: 32 };
             let (moments, read) = read(&slices, sampling, pairs_done);
             let unlisted = Unlisted::default();
-            let sample = PairedSample { moments: &moments, read: &read, sampling, pairs_done, unlisted };
+            let sample = PairedSample {
+                moments: &moments,
+                distributions: &[],
+                read: &read,
+                sampling,
+                pairs_done,
+                unlisted,
+            };
             let (count, mean) = (sample.total(0, 0), sample.total(0, 1) / sample.total(0, 0));
             if let Some(width) = sample.half_width(0, &[-mean / count, 1.0 / count], 0.95) {
                 stated += 1.0;
@@ -263,7 +286,8 @@ mod tests {
         }
         let sampling = Sampling { seed: 0, partitions: 2, grain: 8 };
         let (read, unlisted) = (&[vec![221.0]], Unlisted::default());
-        let sample = PairedSample { moments: &moments, read, sampling, pairs_done: 1, unlisted };
+        let sample =
+            PairedSample { moments: &moments, distributions: &[], read, sampling, pairs_done: 1, unlisted };
         assert_eq!(sample.total(0, 0), 884.0);
         assert_eq!(sample.spread(0, &[1.0]), 25.0);
     }

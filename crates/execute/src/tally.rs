@@ -1,6 +1,8 @@
 //! Adds one task's joined rows into totals, keeping each slice's own sums just long enough to learn how much
 //! slices differ.
 
+use arrow::array::AsArray;
+use arrow::datatypes::Float64Type;
 use ballpark_error::Result;
 use ballpark_estimate::Pairs;
 use ballpark_estimate::interval::contributions;
@@ -39,7 +41,7 @@ impl<'a> Tally<'a> {
         })
     }
 
-    pub fn add(&mut self, frame: &Frame) -> Result<()> {
+    pub fn add(&mut self, frame: &Frame, is_certain: bool) -> Result<()> {
         let ids = self.totals.intern(&frame.keys(&self.recipe.groups)?, frame.rows())?;
         self.keys.resize(self.totals.groups(), 0);
         // Written without a branch, since whether a group is new to the slice is hard to predict.
@@ -62,6 +64,15 @@ impl<'a> Tally<'a> {
                     self.totals.add(at, &frame.key(of)?, &ids)?;
                 }
                 (Measure::Sum(_), None) => unreachable!("every sum has a place"),
+            }
+        }
+        for (of, histograms) in self.recipe.distributions.iter().zip(&mut self.totals.distributions) {
+            let (values, rows) = (frame.evaluate(&of.value)?, frame.numbers(&of.rows)?);
+            let values = values.as_primitive::<Float64Type>();
+            for ((&group, value), &rows) in ids.iter().zip(values).zip(rows.floats().iter()) {
+                if let Some(value) = value.filter(|_| rows > 0.0) {
+                    histograms.add(group, value, rows, is_certain);
+                }
             }
         }
         Ok(())

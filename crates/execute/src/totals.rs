@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Unlisted};
+use ballpark_estimate::{Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Unlisted};
 use ballpark_plan::{Answer, Groups, Measure, OnlinePlan, Recipe, Side};
 use bytes::Bytes;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
@@ -48,12 +48,14 @@ pub struct Partial {
     /// The groups' keys, then their measures.
     columns: Bytes,
     spread: Spread,
+    distributions: Vec<Histograms>,
 }
 
 pub struct Totals {
     keys: Keys,
     measures: Vec<Total>,
     spread: Spread,
+    pub(crate) distributions: Vec<Histograms>,
     counts: Vec<Counts>,
 }
 
@@ -79,6 +81,7 @@ impl Totals {
                 None => Spread::OneSide(Moments::new(recipe.measures.len())),
                 Some(_) => Spread::TwoSides(Margins::new(recipe.measures.len())),
             },
+            distributions: vec![Histograms::default(); recipe.distributions.len()],
             counts: vec![Counts::default(); recipe.inputs.len()],
         })
     }
@@ -101,6 +104,9 @@ impl Totals {
             }
             _ => return Err(foreign()),
         }
+        for (ours, theirs) in self.distributions.iter_mut().zip(&partial.distributions) {
+            ours.merge(theirs, &ids);
+        }
         self.count(&partial.counts);
         Ok(())
     }
@@ -110,7 +116,12 @@ impl Totals {
         for total in &self.measures {
             columns.push(total.values(self.groups())?);
         }
-        Ok(Partial { columns: pack(&columns, self.groups())?, counts: self.counts, spread: self.spread })
+        Ok(Partial {
+            columns: pack(&columns, self.groups())?,
+            counts: self.counts,
+            spread: self.spread,
+            distributions: self.distributions,
+        })
     }
 
     pub fn groups(&self) -> usize {
@@ -122,7 +133,8 @@ impl Totals {
             Spread::OneSide(moments) => moments.bytes(),
             Spread::TwoSides(margins) => margins.bytes(),
         };
-        self.keys.bytes() + spread + 16 * self.measures.len() * self.groups()
+        let distributions: usize = self.distributions.iter().map(Histograms::bytes).sum();
+        self.keys.bytes() + distributions + spread + 16 * self.measures.len() * self.groups()
     }
 
     /// For each input.
@@ -149,7 +161,14 @@ impl Totals {
         };
         let read = &self.measures.iter().map(floats).collect::<Vec<_>>();
         let Spread::OneSide(moments) = &self.spread else { return Err(Error::bug("two sides were sampled")) };
-        let sample = PairedSample { moments, read, sampling, pairs_done, unlisted: unlisted(plan) };
+        let sample = PairedSample {
+            moments,
+            distributions: &self.distributions,
+            read,
+            sampling,
+            pairs_done,
+            unlisted: unlisted(plan),
+        };
         plan.finish.estimate(&groups, &sample, confidence, max_rows)
     }
 
@@ -206,6 +225,7 @@ impl Totals {
             Spread::OneSide(moments) => moments.grow(self.keys.len()),
             Spread::TwoSides(margins) => margins.grow(self.keys.len()),
         }
+        self.distributions.iter_mut().for_each(|histograms| histograms.grow(self.keys.len()));
         for total in &mut self.measures {
             if let Total::Sum(sums) = total {
                 sums.grow(self.keys.len());

@@ -23,6 +23,16 @@ pub struct Recipe {
     pub groups: Vec<Scalar>,
     /// The first counts joined rows. A group exists once a row of `rows` has reached it.
     pub measures: Vec<Measure>,
+    pub distributions: Vec<Distribution>,
+}
+
+/// A value whose percentiles are wanted, for which each group keeps a histogram.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Distribution {
+    /// A `Float64`.
+    pub value: Scalar,
+    /// How many times a row counts, since folded rows stand for many.
+    pub rows: Polynomial,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float64Type, Int64Type};
+use ballpark_estimate::flip;
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, Signature, Volatility};
@@ -96,11 +97,6 @@ struct Tally {
     data_type: DataType,
     /// By an integer that sorts as the value does.
     counts: HashMap<i128, u64>,
-}
-
-/// Turns a double's bits into an integer of the same order, and back.
-fn flip(bits: i64) -> i64 {
-    bits ^ ((bits >> 63) & i64::MAX)
 }
 
 impl Tally {

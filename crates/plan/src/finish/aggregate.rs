@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, UInt32Array};
-use arrow::compute::take;
+use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Decimal128Type, i256};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Estimator;
@@ -40,11 +40,20 @@ pub enum Aggregate {
         of_sample: bool,
         root: bool,
     },
+    Percentile {
+        distribution: usize,
+        count: usize,
+        p: f64,
+    },
 }
 
 impl Aggregate {
     pub fn needs_second_pass(&self) -> Option<&'static str> {
-        matches!(self, Self::Variance { scale: None, .. }).then_some("sums of squared floats lose digits")
+        match self {
+            Self::Variance { scale: None, .. } => Some("sums of squared floats lose digits"),
+            Self::Percentile { .. } => Some("a histogram gives only the first digits of a percentile"),
+            _ => None,
+        }
     }
 
     pub fn exact(&self, of: &DataType, groups: &Groups, rows: &UInt32Array) -> Result<ArrayRef> {
@@ -68,7 +77,7 @@ impl Aggregate {
                 arrow::compute::nullif(&sums, &is_empty)?
             }
             Self::Min { measure, .. } | Self::Max { measure, .. } => totals(measure)?,
-            Self::Variance { scale: None, .. } => {
+            Self::Variance { scale: None, .. } | Self::Percentile { .. } => {
                 return Err(Error::bug("this answer needs its second pass"));
             }
             Self::Variance { count, sum, squares, scale: Some(scale), of_sample, root } => {
@@ -112,12 +121,18 @@ impl Aggregate {
                 sums
             }
             Self::Min { .. } | Self::Max { .. } => return self.exact(of, groups, rows),
+            Self::Percentile { distribution, count, p } => {
+                let of_group =
+                    |&group: &u32| estimator.percentile(group as usize, distribution, count, p, 0.5);
+                rows.values().iter().map(|group| of_group(group).map(|it| it.value)).collect()
+            }
             Self::Variance { count, sum, squares, scale, of_sample, root } => each(&|total| {
                 let spread = total(count) * total(squares) - total(sum).powi(2);
                 variance(spread.max(0.0), total(count), scale.unwrap_or(0), of_sample, root)
             }),
         };
-        widen(&(Arc::new(values) as ArrayRef), of)
+        // An estimate may not fit the type, where the answer will.
+        Ok(cast(&values, of)?)
     }
 }
 

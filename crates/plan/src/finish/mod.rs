@@ -5,6 +5,7 @@
 //! returned, and for the largest, which decide whether the answer is usable.
 
 mod aggregate;
+mod delta;
 mod formula;
 
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use itertools::Itertools;
 use crate::online::{Outline, Planned, Scope, obstacle};
 use crate::{Scalar, widen};
 pub(crate) use aggregate::Aggregate;
-use formula::{Cell, Evidence, Formula};
+use delta::{Cell, Evidence};
+use formula::Formula;
 
 /// How many of the largest groups must be precise for an answer to be usable.
 const LARGEST: usize = 20;
@@ -176,7 +178,7 @@ impl Finish {
                     let evidence = Evidence { estimator, confidence, measures: groups.measures.len(), given };
                     rows.iter()
                         .enumerate()
-                        .map(|(row, &group)| formula.cell(&evidence, row, group as usize))
+                        .map(|(row, &group)| evidence.cell(formula, row, group as usize))
                         .collect()
                 }
                 Output::Rough(scalar) => view

@@ -12,7 +12,8 @@ use super::measures::{self, Sums};
 use super::scope::Scope;
 use super::{Planned, obstacle};
 use crate::{
-    Filter, Input, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Scalar, Source, Step, Term,
+    Distribution, Filter, Input, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Scalar, Source,
+    Step, Term,
 };
 
 /// The most rows that a lookup may be expected to bring to every worker.
@@ -27,6 +28,7 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
         measures::Measure::Sum(terms) | measures::Measure::Keys(terms) => factors(terms).collect(),
         measures::Measure::Min(value) | measures::Measure::Max(value) => vec![value],
     });
+    let read = read.chain(sums.distributions.iter().map(|(value, _)| value));
     let (rows, layout) =
         lowering.chain(chain, &columns_of(read.chain(&sums.groups).chain(&sums.counted_key)))?;
     let groups = lowering.bind_all(&sums.groups, &layout)?;
@@ -40,7 +42,13 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
             measures::Measure::Max(value) => Measure::Max(scope.bind(value, &layout)?),
         });
     }
-    let recipe = Recipe { inputs: inputs.into(), lookups: lowering.lookups, rows, groups, measures };
+    let mut distributions = Vec::new();
+    for (value, count) in &sums.distributions {
+        let Measure::Sum(rows) = measures[*count].clone() else { unreachable!("a count is a sum") };
+        distributions.push(Distribution { value: scope.bind(value, &layout)?, rows });
+    }
+    let recipe =
+        Recipe { inputs: inputs.into(), lookups: lowering.lookups, rows, groups, measures, distributions };
     match &sums.counted_key {
         Some(key) => by_key(recipe, scope.bind(key, &layout)?, sums),
         None => Ok(recipe),

@@ -4,6 +4,7 @@
 //! with no NULLs divides by the count of rows that every query has.
 
 use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, cast, lit, when};
 
@@ -61,8 +62,11 @@ impl Sums {
         };
         let aggregates = calls.iter().map(|call| sums.add(call, chain, &expander)).collect::<Planned<_>>()?;
         let has_extreme = sums.measures.iter().any(|it| matches!(it, Measure::Min(_) | Measure::Max(_)));
-        if has_extreme && sums.counted_key.is_some() {
-            return obstacle("it has COUNT(DISTINCT) beside MIN or MAX");
+        if sums.counted_key.is_some() && (has_extreme || !sums.distributions.is_empty()) {
+            return obstacle("it has COUNT(DISTINCT) beside MIN, MAX or a percentile");
+        }
+        if !sums.distributions.is_empty() && sums.expected_groups > MANY_GROUPS {
+            return obstacle("it wants percentiles of too many groups to keep a histogram of each");
         }
         Ok((sums, aggregates))
     }
@@ -72,38 +76,42 @@ impl Sums {
         self.counted_key.is_none() && self.distributions.is_empty() && self.expected_groups <= MANY_GROUPS
     }
 
-    fn number(&mut self, measure: Measure) -> usize {
-        self.measures.iter().position(|known| *known == measure).unwrap_or_else(|| {
-            self.measures.push(measure);
-            self.measures.len() - 1
-        })
-    }
-
     fn sum(&mut self, terms: Option<Terms>) -> Planned<usize> {
-        Ok(self.number(Measure::Sum(terms.ok_or_else(too_long)?)))
+        Ok(number(&mut self.measures, Measure::Sum(terms.ok_or_else(too_long)?)))
     }
 
     fn add(&mut self, call: &AggregateFunction, chain: &Chain, expander: &Expander) -> Planned<Aggregate> {
         let (name, scope) = (call.func.name(), expander.scope);
         let unknown = || obstacle(format!("{} cannot be estimated from a sample", name.to_uppercase()));
-        let [argument] = call.params.args.as_slice() else { return unknown() };
+        let [argument, rest @ ..] = call.params.args.as_slice() else { return unknown() };
         let filter = call.params.filter.as_deref();
         let passed = filter.map_or_else(Terms::one, |filter| expander.test(filter));
         let data_type = scope.type_of(argument);
         let scale = scale_of(&data_type);
 
         match (name, call.params.distinct) {
+            ("quantile_cont" | "quantile_disc", false) if data_type.is_numeric() => {
+                let [Expr::Literal(ScalarValue::Float64(Some(p)), _)] = rest else { return unknown() };
+                let count = self.sum(expander.expand(argument).present.times(&passed))?;
+                let wanted = (cast(argument.clone(), DataType::Float64), count);
+                let distribution = number(&mut self.distributions, wanted);
+                Ok(Aggregate::Percentile {
+                    distribution,
+                    count,
+                    p: if p.is_sign_negative() { 1.0 + p } else { *p },
+                })
+            }
+            ("quantile_cont" | "quantile_disc", _) => {
+                obstacle("it takes a percentile of times, or of distinct values")
+            }
+            _ if !rest.is_empty() => unknown(),
             ("count", true) if chain.is_shard_key(argument, scope) => {
-                self.counted_key = chain
-                    .shard_keys
-                    .first()
-                    .map(|_| scope.uncast(argument).clone())
-                    .filter(|key| self.counted_key.as_ref().is_none_or(|known| known == key));
-                if self.counted_key.is_none() {
+                let key = scope.uncast(argument);
+                if self.counted_key.get_or_insert_with(|| key.clone()) != key {
                     return obstacle("it counts the distinct values of two columns");
                 }
                 let present = expander.presence(argument).times(&passed).ok_or_else(too_long)?;
-                Ok(Aggregate::Count(self.number(Measure::Keys(present))))
+                Ok(Aggregate::Count(number(&mut self.measures, Measure::Keys(present))))
             }
             ("min" | "max", _) if scale.is_some() || data_type.is_floating() => {
                 let value = match filter {
@@ -113,11 +121,11 @@ impl Sums {
                 let span = scope.span(argument);
                 Ok(match name {
                     "min" => Aggregate::Min {
-                        measure: self.number(Measure::Min(value)),
+                        measure: number(&mut self.measures, Measure::Min(value)),
                         floor: span.map(|it| it.0),
                     },
                     _ => Aggregate::Max {
-                        measure: self.number(Measure::Max(value)),
+                        measure: number(&mut self.measures, Measure::Max(value)),
                         ceiling: span.map(|it| it.1),
                     },
                 })
@@ -149,6 +157,14 @@ impl Sums {
             _ => unknown(),
         }
     }
+}
+
+/// Where `item` is in `list`, which gains it if it is new.
+fn number<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter().position(|known| *known == item).unwrap_or_else(|| {
+        list.push(item);
+        list.len() - 1
+    })
 }
 
 fn too_long() -> Obstacle {

@@ -65,7 +65,12 @@ impl Scope {
         self.add(name, data_type, made_from, None)
     }
 
-    fn add(
+    /// Frees the name of a computed column that turned out not to be needed.
+pub fn forget(&mut self, column: &Expr) {
+column.try_as_col().and_then(|column| self.columns.remove(&column.name));
+}
+
+fn add(
         &mut self,
         mut name: String,
         of: DataType,

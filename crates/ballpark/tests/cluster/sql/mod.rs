@@ -1,0 +1,65 @@
+//! SQL cases as data files, one statement a line.
+//!
+//! A comment says what is expected of the statements below it. After `-- online` or `-- exact`, each must take
+//! that path and give DuckDB's answer. After `-- error`, each must be refused as the user's mistake. Words after
+//! a colon must appear in the statement's EXPLAIN, or in its error.
+
+mod intervals;
+
+use anyhow::{Context, Result, bail, ensure};
+use ballpark_referee::Oracle;
+
+use crate::harness::Harness;
+
+const FILES: [&str; 6] = [
+    include_str!("aggregates.sql"),
+    include_str!("joins.sql"),
+    include_str!("mistakes.sql"),
+    include_str!("numbers.sql"),
+    include_str!("percentiles.sql"),
+    include_str!("ranges.sql"),
+];
+
+fn start() -> Result<Harness> {
+    let harness = Harness::start("--workers 2")?;
+    for paragraph in include_str!("tables.sql").split("\n\n").skip(1) {
+        let (heading, select) = paragraph.split_once('\n').context("a heading and a query")?;
+        let heading = heading.trim_start_matches("-- ");
+        let (table, flags) = heading.split_once(' ').unwrap_or((heading, ""));
+        harness.load(table, select, flags)?;
+    }
+    Ok(harness)
+}
+
+fn check(harness: &Harness, sql: &str, expected: &str, words: &str) -> Result<()> {
+    let said = if expected == "error" {
+        let Err(error) = harness.client().answer(sql) else { bail!("it was answered") };
+        format!("{error:#}")
+    } else {
+        harness.check(sql)?;
+        let plan = harness.client().answer(&format!("EXPLAIN {sql}"))?;
+        let plan = plan.rows.iter().filter_map(|row| row[0].as_str()).collect::<Vec<_>>().join("\n");
+        ensure!(plan.starts_with("exact only") == (expected == "exact"), "it is not {expected}: {plan}");
+        plan
+    };
+    ensure!(said.contains(words) && !said.contains("internal"), "wanted \"{words}\", got: {said}");
+    Ok(())
+}
+
+#[test]
+fn every_case_does_what_its_comment_says() -> Result<()> {
+    let harness = start()?;
+    let (mut expected, mut words, mut failures) = ("", "", Vec::new());
+    for line in FILES.iter().flat_map(|file| file.lines()).filter(|line| !line.is_empty()) {
+        match line.strip_prefix("-- ").map(|comment| comment.split_once(": ").unwrap_or((comment, ""))) {
+            Some(heading @ ("online" | "exact" | "error", _)) => (expected, words) = heading,
+            Some(_) => {}
+            None => {
+                let checked = check(&harness, line.trim_end_matches(';'), expected, words);
+                failures.extend(checked.err().map(|error| format!("{line}\n    {error:#}")));
+            }
+        }
+    }
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
