@@ -11,6 +11,7 @@ mod loading;
 mod operating;
 mod random;
 mod rounds;
+mod sql;
 mod stopping;
 mod tables;
 mod tpch;

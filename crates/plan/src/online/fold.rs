@@ -44,7 +44,9 @@ pub fn driver(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<
     if stored.all(|(input, at)| scope.facts(input).local_fan_out(at) >= 0.9 * run) {
         trial.fold = Some(fold);
         (*chain, *sums) = (trial, rewritten);
-    } else { fold.discard(scope); }
+    } else {
+        fold.discard(scope);
+    }
     Ok(())
 }
 
@@ -65,7 +67,9 @@ pub fn partners(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planne
                 link.right_rows.min(fold.keys.iter().map(|(_, key)| distinct(key, scope)).product());
             link.right.fold = Some(fold);
             (*chain, *sums) = (trial, rewritten);
-        } else { fold.discard(scope); }
+        } else {
+            fold.discard(scope);
+        }
     }
     Ok(())
 }
@@ -81,7 +85,9 @@ pub fn before_shuffle(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> 
     if fold.merges_rows_of(chain.driver, scope) {
         trial.links[at].left_fold = Some(fold);
         (*chain, *sums) = (trial, rewritten);
-    } else { fold.discard(scope); }
+    } else {
+        fold.discard(scope);
+    }
     Ok(())
 }
 
@@ -167,12 +173,12 @@ impl Fold {
         Ok(())
     }
 
-fn discard(self, scope: &mut Scope) {
-let computed = self.keys.iter().filter(|(column, key)| column != key).map(|(column, _)| column);
-computed.chain(self.sums.iter().map(|(column, _)| column)).for_each(|column| scope.forget(column));
-}
+    fn discard(self, scope: &mut Scope) {
+        let computed = self.keys.iter().filter(|(column, key)| column != key).map(|(column, _)| column);
+        computed.chain(self.sums.iter().map(|(column, _)| column)).for_each(|column| scope.forget(column));
+    }
 
-fn merges_rows_of(&self, input: usize, scope: &Scope) -> bool {
+    fn merges_rows_of(&self, input: usize, scope: &Scope) -> bool {
         !self.keys.iter().any(|(_, key)| is_unique_in(input, key, scope))
     }
 }

@@ -66,11 +66,11 @@ impl Scope {
     }
 
     /// Frees the name of a computed column that turned out not to be needed.
-pub fn forget(&mut self, column: &Expr) {
-column.try_as_col().and_then(|column| self.columns.remove(&column.name));
-}
+    pub fn forget(&mut self, column: &Expr) {
+        column.try_as_col().and_then(|column| self.columns.remove(&column.name));
+    }
 
-fn add(
+    fn add(
         &mut self,
         mut name: String,
         of: DataType,
