@@ -101,6 +101,7 @@ impl Request for Task {
 }
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every reply is the large one")]
 enum Reply {
     Done(Done),
     Lacks { lookup: usize },
