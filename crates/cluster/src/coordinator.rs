@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{exact, load, membership, query, upkeep};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
-const FOLLOW_EVERY: Duration = Duration::from_millis(250);
+const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 
 pub struct CoordinatorOptions {
     pub name: String,

@@ -128,8 +128,12 @@ impl Etcd {
     }
 
     /// Runs reads as of one instant, and returns what each found.
+    ///
+    /// The write in the branch that is never taken makes etcd order the reads in Raft's log. Its shortcut
+    /// for reads can be stale, or crash, after a member was paused (etcd's issues 20418 and 14891).
     async fn get<const N: usize>(&self, reads: [TxnOp; N]) -> Result<[Vec<KeyValue>; N]> {
-        let mut replies = self.send(Txn::new().and_then(reads)).await?.op_responses().into_iter();
+        let transaction = Txn::new().and_then(reads).or_else([TxnOp::delete("ballpark/nothing", None)]);
+        let mut replies = self.send(transaction).await?.op_responses().into_iter();
         Ok(std::array::from_fn(|_| match replies.next() {
             Some(TxnOpResponse::Get(mut reply)) => reply.take_kvs(),
             _ => Vec::new(),
