@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use super::pages::{Pages, Writer};
 use super::{Selection, corrupt};
 
-pub(super) const PAGE_VALUES: usize = 256;
-const BLOCK_VALUES: usize = BitPacker8x::BLOCK_LEN;
+/// One block of the packer: 256 values.
+pub(super) const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Numbers {
@@ -226,9 +226,10 @@ impl Cursor<'_> {
             return Err(malformed());
         }
         let (validity, packed) = rest.split_at(validity_bytes);
-        let packed = unpack_plane(packed, bits.min(32), &mut self.low);
+        let low_bytes = BitPacker8x::new().decompress(packed, &mut self.low, bits.min(32));
         if bits > 32 {
-            unpack_plane(packed, bits - 32, self.high.get_or_insert_with(|| Box::new([0; PAGE_VALUES])));
+            let high = self.high.get_or_insert_with(|| Box::new([0; PAGE_VALUES]));
+            BitPacker8x::new().decompress(&packed[low_bytes..], high.as_mut(), bits - 32);
         } else {
             self.high = None;
         }
@@ -287,24 +288,14 @@ fn write_page(file: &mut Vec<u8>, values: &[i64], nulls: Option<NullBuffer>, ste
     if nulls.is_some() {
         file.extend(validity);
     }
-    pack_plane(file, bits.min(32), &distances.map(|distance| distance as u32));
+    pack(file, bits.min(32), &distances.map(|distance| distance as u32));
     if bits > 32 {
-        pack_plane(file, bits - 32, &distances.map(|distance| (distance >> 32) as u32));
+        pack(file, bits - 32, &distances.map(|distance| (distance >> 32) as u32));
     }
 }
 
-fn pack_plane(file: &mut Vec<u8>, bits: u8, plane: &[u32; PAGE_VALUES]) {
-    for block in plane.chunks(BLOCK_VALUES) {
-        let start = file.len();
-        file.resize(start + BitPacker8x::compressed_block_size(bits), 0);
-        BitPacker8x::new().compress(block, &mut file[start..], bits);
-    }
-}
-
-/// Returns what follows the plane.
-fn unpack_plane<'a>(mut packed: &'a [u8], bits: u8, plane: &mut [u32; PAGE_VALUES]) -> &'a [u8] {
-    for block in plane.chunks_mut(BLOCK_VALUES) {
-        packed = &packed[BitPacker8x::new().decompress(packed, block, bits)..];
-    }
-    packed
+fn pack(file: &mut Vec<u8>, bits: u8, values: &[u32; PAGE_VALUES]) {
+    let start = file.len();
+    file.resize(start + BitPacker8x::compressed_block_size(bits), 0);
+    BitPacker8x::new().compress(values, &mut file[start..], bits);
 }

@@ -1,9 +1,7 @@
 //! What it costs to build segments and to read slices of them, with no cluster in the way.
 //!
-//! `cargo run --release --workspace --example slices` takes 4 of the 64 partitions of 400 million events,
+//! `cargo run --release --example slices` takes 4 of the 64 partitions of 400 million events,
 //! and reads every slice of their later half, in random order. Times are the CPU time of one thread.
-
-mod parquet_rival;
 
 use std::hint::black_box;
 use std::ops::Range;
@@ -64,9 +62,6 @@ fn main() -> Result<()> {
         let mean = |of: fn(&Slice) -> usize| slices.iter().map(of).sum::<usize>() / slices.len();
         println!("\nslices of {} rows in {} ranges", mean(rows_in), mean(Vec::len));
         read(&slices, &schema)?;
-        if std::env::args().any(|argument| argument == "parquet") {
-            parquet_rival::compare(&partitions.concat(), &slices, &schema)?;
-        }
     }
     Ok(())
 }

@@ -1,0 +1,32 @@
+# What a segment names as hot or extreme
+
+Sampling relies on two lists in each segment's footer. Too short a list gives dishonest intervals, and too long
+a one is read by every query. These rules were chosen by reasoning, and each is held by a test in
+`crates/storage/tests/storage/set_aside.rs`. Only the figures below were measured.
+
+## Extreme rows
+
+A value is extreme when it lies over 10 winsorised standard deviations (1% each side) from the centre.
+
+- On 6 million reference events, which have 43 revenues over 30,000, three builds listed 45 to 48 rows of
+  revenue and none of any other column, the Zipf-distributed ids included. None was left unlisted.
+- The first version took the scale from all of a segment's rows. But the hottest key holds 0.5% of a table,
+  which is a quarter of its own partition out of 64. If it is also expensive, it sets the scale and hides
+  every other extreme. Hot keys now have no say in the scale, and their own rows are judged by their own.
+- A load of three rows has no scale, and may be nothing but extremes. It borrows that of the largest earlier
+  segment. The cost: a column that only grows, such as a row id, can look extreme in a small load.
+- A list holds 0.1% of the rows, from 8 to 512. Beyond that only the farthest half of that many are listed,
+  and the rest are counted in `unlisted_extremes`.
+
+## Hot keys
+
+A key is hot with more rows than 20 times the median key's, and more than 32, counted over its whole load and
+the earlier segments that the builder is given.
+
+The median is taken afresh at every load, from a window of positions across the old and new rows. Keeping each
+load's median in its footer would be cheaper, but is wrong when every key grows at once, as with a thousand
+devices that each report daily: all of them would soon be hot. NULL keys are left out, since each counts as a
+key of one row and a modest share of them would pull the median to 1.
+
+On those 6 million events, a segment has 188 hot keys on average. The data has 1,000 standing quotes, but at
+that size most of them are too small to qualify.
