@@ -5,6 +5,7 @@
 //! question's truth is found beforehand, so "usable" is the referee's verdict and never the engine's own.
 
 use std::fmt;
+use std::iter::repeat_n;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use ballpark_referee::{Client, Coverage, Oracle, Question, State, Updates};
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
 
@@ -45,11 +46,13 @@ pub struct Workload {
 }
 
 impl Workload {
-    /// Draws the questions by the mix's weights, and has `oracle` answer them.
+    /// Draws the questions, each hundred in the mix's proportions, and has `oracle` answer them.
     pub fn prepare(&self, oracle: &dyn Oracle) -> Result<Vec<Question>> {
         let mut random = StdRng::seed_from_u64(self.seed);
-        let draw = |_| MIX.choose_weighted(&mut random, |query| query.weight)?.draw(&mut random).ask(oracle);
-        (0..self.questions).map(draw).collect()
+        let mut hundred: Vec<_> = MIX.iter().flat_map(|query| repeat_n(query, query.weight)).collect();
+        hundred.shuffle(&mut random);
+        let queries = hundred.into_iter().cycle().take(self.questions as usize);
+        queries.map(|query| query.draw(&mut random).ask(oracle)).collect()
     }
 
     /// Returns once the last query, background ones included, has ended.

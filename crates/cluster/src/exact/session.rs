@@ -61,6 +61,8 @@ impl Setting {
             .with_distributed_option_extension(distributed)
             .with_distributed_user_codec(ScanCodec)
             .with_distributed_channel_resolver(peers.stage_channels(attempt));
+        // DataFusion's two planners disagree on whether some CASE can be NULL, and would fail the query for it.
+        config.options_mut().execution.skip_physical_aggregate_schema_check = true;
         // These filters are filled in through shared memory, from the rows that one task has seen.
         let optimizer = &mut config.options_mut().optimizer;
         optimizer.enable_dynamic_filter_pushdown = false;

@@ -65,7 +65,6 @@ impl Metrics {
 impl Coordinator {
     pub fn register_query_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
         let Metrics { to_usable, to_exact, queries, rounds, rows_read, bytes_moved } = &self.queries.metrics;
-        let registry = registry.sub_registry_with_prefix("ballpark");
         let crew = &self.queries.dispatcher.crew;
         registry.register(
             "time_to_usable_seconds",
