@@ -11,7 +11,7 @@ mod formula;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array};
-use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices, take};
+use arrow::compute::{SortColumn, SortOptions, cast, lexsort_to_indices, take};
 use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
 use ballpark_error::Result;
 use ballpark_estimate::Estimator;
@@ -143,7 +143,13 @@ impl Finish {
     pub fn exact(&self, groups: &Groups) -> Result<Answer> {
         let groups = self.at_least_one(groups);
         let view = View { finish: self, groups: &groups, estimator: None };
-        let rows = self.ordered(&view, self.passing(&view)?, self.fetch)?;
+        let mut rows = self.passing(&view)?;
+        if self.order.is_empty() {
+            // As in the estimates, so that a table that is being watched does not jump at the end.
+            let sizes = cast(&groups.measures[0], &DataType::Float64)?;
+            rows = largest(&rows, |group| sizes.as_primitive::<Float64Type>().value(group), usize::MAX);
+        }
+        let rows = self.ordered(&view, rows, self.fetch)?;
         let columns = self.outputs.iter().zip(self.schema.fields()).map(|(output, field)| {
             let (Output::Certain(scalar) | Output::Smooth(scalar, _) | Output::Rough(scalar)) = output;
             widen(&view.evaluate(scalar, &rows)?, field.data_type())
@@ -206,16 +212,17 @@ impl Finish {
         max_rows: usize,
     ) -> Result<(Vec<u32>, Vec<u32>, usize)> {
         let mut rows = self.passing(view)?;
+        let size = |group| estimator.total(group, 0);
         let is_cut = self.fetch.is_some() || self.skip > 0;
         if is_cut && self.order.is_empty() {
             let wanted = self.skip.saturating_add(self.fetch.unwrap_or(usize::MAX));
-            rows = largest(&rows, estimator, wanted).into_iter().skip(self.skip).collect();
+            rows = largest(&rows, size, wanted).into_iter().skip(self.skip).collect();
         } else if is_cut {
             rows = self.ordered(view, rows, self.fetch)?;
         }
         let count = rows.len();
         let mut by_size =
-            largest(&rows, estimator, if self.order.is_empty() { max_rows.max(LARGEST) } else { LARGEST });
+            largest(&rows, size, if self.order.is_empty() { max_rows.max(LARGEST) } else { LARGEST });
         let mut shown = match (self.order.is_empty(), is_cut) {
             (true, _) => by_size.clone(),
             (false, true) => rows,
@@ -258,8 +265,8 @@ impl Finish {
 }
 
 /// Those with the most joined rows, the largest first.
-fn largest(rows: &[u32], estimator: &dyn Estimator, most: usize) -> Vec<u32> {
-    let mut sized: Vec<_> = rows.iter().map(|&group| (estimator.total(group as usize, 0), group)).collect();
+fn largest(rows: &[u32], size: impl Fn(usize) -> f64, most: usize) -> Vec<u32> {
+    let mut sized: Vec<_> = rows.iter().map(|&group| (size(group as usize), group)).collect();
     let larger = |a: &(f64, u32), b: &(f64, u32)| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1));
     if most < sized.len() {
         sized.select_nth_unstable_by(most, larger);
