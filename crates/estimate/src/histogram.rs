@@ -3,27 +3,29 @@
 //! The median lies below `t` if at least half of all rows do, so an interval for that *share* gives one for
 //! the median: with the share known to ±2%, the median lies between the sample's 48th and 52nd percentiles.
 //!
-//! Rows of one key are alike, so the share is far less sure than their number suggests, and keeping each
-//! slice's own histogram to measure that would cost too much. A bound serves instead. At worst each key lies
-//! wholly on one side of `t`. A key of `n` rows then moves the count below the `p`th percentile by at most
-//! `max(p, 1 - p) · n`, where it moves the count of all rows by `n`, and that count's interval is known. To this
-//! is added the plain binomial error, for hot keys, whose rows are dealt too evenly to show in the count.
-//!
-//! The bound is close for medians, and about three times too wide at the 90th percentile.
+//! Rows of one key are alike, so the share's variance must come from the differences `a - b` between paired
+//! slices, like any other. But `t` is not known until the end, and a histogram for each pair would cost too
+//! much. So pairs are tied into 16 *bundles*, and each bucket keeps the sum of its differences in each. Those
+//! are independent and have random signs, so the square of their sum is on average the sum of their squares.
+//! The price is a variance with at most 16 degrees of freedom.
 
 use std::collections::HashMap;
 
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
-use statrs::distribution::{ContinuousCDF, Normal};
 
+use crate::interval::{self, Evidence};
+
+const BUNDLES: usize = 16;
 /// A bucket is the doubles that share their sign, exponent and first 8 bits: at most 0.4% wide.
 const DROPPED_BITS: u32 = 52 - 8;
 /// Beyond this many buckets in all, small groups get wider ones.
-const MOST_BUCKETS: usize = 1 << 20;
-const FEWEST_BUCKETS_EACH: usize = 16;
-/// A bound needs this many sampled rows beyond it.
-const LEAST_TAIL: f64 = 10.0;
+const MOST_BUCKETS: usize = 1 << 19;
+const FEWEST_BUCKETS_EACH: usize = 8;
+/// The largest groups decide when an answer is usable, and keep their narrow buckets.
+const SPARED_GROUPS: usize = 40;
+/// A bound needs this many independent contributions beyond it.
+const LEAST_TAIL: f64 = 5.0;
 
 /// One for each group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,19 +37,23 @@ pub struct Histograms {
 struct Histogram {
     /// How many times neighbouring buckets have been merged.
     halvings: u32,
-    buckets: HashMap<i32, Weight, FixedState>,
-    /// Of the sampled rows' weights.
-    squares: f64,
+    buckets: HashMap<i32, Bucket, FixedState>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Weight {
-    sampled: f64,
-    /// Of rows that are read in full.
-    certain: f64,
+struct Bucket {
+    sampled: f32,
+    /// Rows that are read in full.
+    certain: f32,
+    differences: Differences,
 }
 
-/// A bound is absent where the sample has too few rows beyond it.
+/// One for each bundle. Most of a task's are zero, and only the others travel.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "Vec<(u8, f32)>", into = "Vec<(u8, f32)>")]
+struct Differences([f32; BUNDLES]);
+
+/// A bound is absent where the sample has too little beyond it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Percentile {
     pub value: f64,
@@ -56,89 +62,91 @@ pub struct Percentile {
 }
 
 impl Histograms {
-    pub fn groups(&self) -> usize {
-        self.groups.len()
-    }
-
     pub fn grow(&mut self, groups: usize) {
         self.groups.resize_with(groups, Histogram::default);
     }
 
-    /// Counts a value `rows` times.
-    pub fn add(&mut self, group: u32, value: f64, rows: f64, is_certain: bool) {
+    /// Counts a value `rows` times. It comes from the `drawn`th slice of a partition, or else is read in full.
+    pub fn add(&mut self, group: u32, value: f64, rows: f32, partition: u32, drawn: Option<u32>) {
         let histogram = &mut self.groups[group as usize];
-        let bucket = (flip(value.to_bits() as i64) >> DROPPED_BITS) as i32;
-        let weight = histogram.buckets.entry(bucket >> histogram.halvings).or_default();
-        if is_certain {
-            weight.certain += rows;
-        } else {
-            weight.sampled += rows;
-            histogram.squares += rows * rows;
-        }
+        let narrowest = (flip(value.to_bits() as i64) >> DROPPED_BITS) as i32;
+        let bucket = histogram.buckets.entry(narrowest >> histogram.halvings).or_default();
+        let Some(drawn) = drawn else { return bucket.certain += rows };
+        bucket.sampled += rows;
+        bucket.differences.0[(partition + drawn / 2) as usize % BUNDLES] +=
+            if drawn % 2 == 0 { rows } else { -rows };
     }
 
     /// Adds the other's group `i` to our group `into[i]`.
     pub fn merge(&mut self, other: &Self, into: &[u32]) {
         other.groups.iter().zip(into).for_each(|(theirs, &group)| self.groups[group as usize].absorb(theirs));
-        if self.buckets() > MOST_BUCKETS {
-            self.shrink(MOST_BUCKETS / 2);
+        let sizes = || self.groups.iter().map(|histogram| histogram.buckets.len());
+        if sizes().map(|size| size.saturating_sub(FEWEST_BUCKETS_EACH)).sum::<usize>() > MOST_BUCKETS {
+            self.shrink(MOST_BUCKETS / 2, SPARED_GROUPS);
         }
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.groups) + self.buckets() * 2 * size_of::<(i32, Weight)>()
-    }
-
-    fn buckets(&self) -> usize {
-        self.groups.iter().map(|histogram| histogram.buckets.len()).sum()
+        let room: usize = self.groups.iter().map(|histogram| histogram.buckets.capacity()).sum();
+        size_of_val(&*self.groups) + room * size_of::<(i32, Bucket)>()
     }
 
     /// A group's error falls as the root of its size, so that is its share of the buckets.
-    fn shrink(&mut self, buckets: usize) {
-        let root = |it: &Histogram| it.buckets.values().map(|it| it.sampled + it.certain).sum::<f64>().sqrt();
-        let roots: Vec<f64> = self.groups.iter().map(root).collect();
-        let each = buckets as f64 / roots.iter().sum::<f64>();
-        for (histogram, root) in self.groups.iter_mut().zip(roots) {
-            while histogram.buckets.len() > FEWEST_BUCKETS_EACH.max((root * each) as usize) {
+    fn shrink(&mut self, buckets: usize, spared: usize) {
+        let root = |it: &Histogram| it.buckets.values().map(|it| it.sampled + it.certain).sum::<f32>().sqrt();
+        let mut groups: Vec<_> =
+            self.groups.iter_mut().map(|histogram| (root(histogram), histogram)).collect();
+        groups.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let each = buckets as f32 / groups.iter().map(|(root, _)| root).sum::<f32>();
+        for (rank, (root, histogram)) in groups.into_iter().enumerate() {
+            let share = if rank < spared { buckets / spared } else { (root * each) as usize };
+            while histogram.buckets.len() > share.max(FEWEST_BUCKETS_EACH) {
                 histogram.widen(histogram.halvings + 1);
             }
         }
     }
 
-    /// The value below which a share `p` of a group's rows lie, when `fraction` of the data has been sampled.
-    /// `count_error` is the relative half-width, at the same confidence, of the number of those rows.
+    /// The value below which a share `p` of a group's rows lie. `evidence` is that for the count of those rows.
     pub fn percentile(
         &self,
         group: usize,
         p: f64,
-        fraction: f64,
-        count_error: Option<f64>,
+        evidence: Evidence,
         confidence: f64,
     ) -> Option<Percentile> {
-        let histogram = &self.groups[group];
-        let scaled = |(&bucket, it): (&i32, &Weight)| (bucket, it.certain + it.sampled / fraction);
-        let mut through: Vec<(i32, f64)> = histogram.buckets.iter().map(scaled).collect();
-        through.sort_unstable_by_key(|&(bucket, _)| bucket);
-        let mut rows = 0.0;
-        for (_, weight) in &mut through {
-            rows += *weight;
-            *weight = rows;
+        let (histogram, fraction) = (&self.groups[group], evidence.fraction);
+        let mut buckets: Vec<_> =
+            histogram.buckets.iter().map(|(&number, bucket)| (number, bucket)).collect();
+        buckets.sort_unstable_by_key(|&(number, _)| number);
+        // The estimated rows before each bucket, and then in all.
+        let mut before = vec![0.0];
+        for (at, (_, bucket)) in buckets.iter().enumerate() {
+            before.push(before[at] + f64::from(bucket.certain) + f64::from(bucket.sampled) / fraction);
         }
-        let last = through.len().checked_sub(1)?;
-        let holding = |share: f64| through.partition_point(|&(_, below)| below < share * rows).min(last);
+        let (last, rows) = (buckets.len().checked_sub(1)?, before[buckets.len()]);
+        let holding = |share: f64| before[1..].partition_point(|&through| through < share * rows).min(last);
 
         let at = holding(p);
-        let before = at.checked_sub(1).map_or(0.0, |at| through[at].1);
-        let (from, to) = histogram.edges(through[at].0);
-        let value = from + (to - from) * (p * rows - before) / (through[at].1 - before);
+        let (from, to) = histogram.edges(buckets[at].0);
+        let value = from + (to - from) * (p * rows - before[at]) / (before[at + 1] - before[at]);
 
-        let z = Normal::standard().inverse_cdf(0.5 + confidence / 2.0);
-        let one_row = histogram.squares / (fraction * rows).powi(2);
-        let binomial = z * (p * (1.0 - p) * (1.0 - fraction) * one_row).sqrt();
-        let reach = count_error.map(|error| (p.max(1.0 - p) * error).hypot(binomial));
+        let differences = |end: usize| {
+            buckets[..end].iter().fold(Bucket::default(), |sum, (_, it)| sum.plus(it)).differences.0
+        };
+        let all = differences(buckets.len());
+        let spread = |end: usize| -> f64 {
+            let each = differences(end).into_iter().zip(all);
+            each.map(|(below, all)| (f64::from(below) - before[end] / rows * f64::from(all)).powi(2)).sum()
+        };
+        // With many ties the bucket's two edges are far apart in share, and the answer may cross either.
+        let variance = spread(at).max(spread(at + 1)) * (1.0 - fraction) / (fraction * rows).powi(2);
+        let freedom = (evidence.freedom.recip() + (BUNDLES as f64).recip()).recip();
+        let seen = evidence.seen * 2.0 * p.min(1.0 - p);
+        let reach = interval::half_width(variance, Evidence { freedom, seen, fraction }, confidence);
+
         let edges = |share: f64| {
-            (share.min(1.0 - share) > LEAST_TAIL * one_row)
-                .then(|| histogram.edges(through[holding(share)].0))
+            let is_inside = share.min(1.0 - share) * evidence.seen > LEAST_TAIL;
+            is_inside.then(|| histogram.edges(buckets[holding(share)].0))
         };
         let low = reach.and_then(|reach| edges(p - reach)).map(|edges| edges.0).filter(|it| it.is_finite());
         let high = reach.and_then(|reach| edges(p + reach)).map(|edges| edges.1).filter(|it| it.is_finite());
@@ -149,10 +157,9 @@ impl Histograms {
 impl Histogram {
     fn absorb(&mut self, other: &Self) {
         self.widen(other.halvings);
-        self.squares += other.squares;
-        for (bucket, theirs) in &other.buckets {
-            let ours = self.buckets.entry(bucket >> (self.halvings - other.halvings)).or_default();
-            (ours.sampled, ours.certain) = (ours.sampled + theirs.sampled, ours.certain + theirs.certain);
+        for (number, theirs) in &other.buckets {
+            let ours = self.buckets.entry(number >> (self.halvings - other.halvings)).or_default();
+            *ours = ours.plus(theirs);
         }
     }
 
@@ -164,11 +171,37 @@ impl Histogram {
     }
 
     /// The least and greatest value of a bucket.
-    fn edges(&self, bucket: i32) -> (f64, f64) {
+    fn edges(&self, number: i32) -> (f64, f64) {
         let shift = DROPPED_BITS + self.halvings;
-        let first = i64::from(bucket) << shift;
+        let first = i64::from(number) << shift;
         let value = |ordered: i64| f64::from_bits(flip(ordered) as u64);
         (value(first), value(first | ((1 << shift) - 1)))
+    }
+}
+
+impl Bucket {
+    fn plus(&self, other: &Self) -> Self {
+        Self {
+            sampled: self.sampled + other.sampled,
+            certain: self.certain + other.certain,
+            differences: Differences(std::array::from_fn(|at| {
+                self.differences.0[at] + other.differences.0[at]
+            })),
+        }
+    }
+}
+
+impl From<Differences> for Vec<(u8, f32)> {
+    fn from(all: Differences) -> Self {
+        (0..).zip(all.0).filter(|&(_, difference)| difference != 0.0).collect()
+    }
+}
+
+impl From<Vec<(u8, f32)>> for Differences {
+    fn from(some: Vec<(u8, f32)>) -> Self {
+        let mut all = Self::default();
+        some.into_iter().for_each(|(bundle, difference)| all.0[usize::from(bundle) % BUNDLES] = difference);
+        all
     }
 }
 
@@ -179,50 +212,61 @@ pub fn flip(bits: i64) -> i64 {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
 
-    /// One group with the values -2,999 to 7,000.
-    fn ten_thousand() -> Histograms {
-        let mut histograms = Histograms::default();
+    const KEYS: usize = 4_000;
+    const EVIDENCE: Evidence = Evidence { freedom: 128.0, seen: KEYS as f64, fraction: 0.01 };
+
+    /// A sample of keys with 10 equal rows each, from values spread evenly between -300 and 700.
+    fn sample(seed: u64) -> Histograms {
+        let (mut random, mut histograms) = (ChaCha8Rng::seed_from_u64(seed), Histograms::default());
         histograms.grow(1);
-        (-2_999..=7_000).for_each(|value| histograms.add(0, value.into(), 1.0, false));
+        for _ in 0..KEYS {
+            let (partition, drawn) = (random.random_range(0..32), Some(random.random_range(0..8)));
+            let value = random.random_range(-300.0..700.0);
+            (0..10).for_each(|_| histograms.add(0, value, 1.0, partition, drawn));
+        }
         histograms
     }
 
-    fn bounds(histograms: &Histograms, p: f64, count_error: Option<f64>) -> (Option<f64>, Option<f64>) {
-        let Percentile { low, high, .. } = histograms.percentile(0, p, 0.1, count_error, 0.95).unwrap();
-        (low.map(f64::round), high.map(f64::round))
+    fn bounds(histograms: &Histograms, p: f64) -> Option<(f64, f64)> {
+        histograms.percentile(0, p, EVIDENCE, 0.95).and_then(|it| it.low.zip(it.high))
     }
 
     #[test]
-    fn an_interval_of_shares_becomes_one_of_values() {
-        // The share is known to √(2² + 0.93²) = 2.2%, which is 221 values. Buckets here are 4 and 8 wide.
-        assert_eq!(bounds(&ten_thousand(), 0.5, Some(0.04)), (Some(1_780.0), Some(2_224.0)));
-        assert_eq!(bounds(&ten_thousand(), 0.1, Some(0.0)), (Some(-2_056.0), Some(-1_944.0)));
+    fn percentiles_of_clustered_rows_are_covered_but_not_always() {
+        let samples: Vec<_> = (0..500).map(sample).collect();
+        for (p, truth) in [(0.05, -250.0), (0.3, 0.0), (0.5, 200.0), (0.9, 600.0)] {
+            let covers =
+                |it: &&Histograms| bounds(it, p).is_some_and(|(low, high)| low <= truth && truth <= high);
+            let covered = samples.iter().filter(covers).count();
+            assert!((475..500).contains(&covered), "{covered} of 500 at {p}");
+        }
     }
 
     #[test]
-    fn no_bound_is_stated_beyond_the_sample() {
-        assert_eq!(bounds(&ten_thousand(), 0.5, None), (None, None));
-        assert_eq!(bounds(&ten_thousand(), 0.99, Some(0.04)).1, None);
-        assert_eq!(bounds(&ten_thousand(), 1.0, Some(0.0)), (None, None));
+    fn no_bound_is_stated_at_the_edge_of_the_sample() {
+        assert_eq!(bounds(&sample(0), 0.999), None);
+        assert_eq!(bounds(&sample(0), 1.0), None);
     }
 
     #[test]
     fn certain_rows_stand_only_for_themselves() {
-        let mut histograms = ten_thousand();
-        histograms.add(0, 1e9, 20_000.0, true);
-        let median = histograms.percentile(0, 0.5, 0.1, None, 0.95).unwrap().value;
-        assert!((median - 3_000.0).abs() < 2.0, "{median}");
+        let mut histograms = sample(0);
+        histograms.add(0, 1e9, 800_000.0, 0, None);
+        let (low, high) = bounds(&histograms, 0.5).unwrap();
+        assert!(low <= 300.0 && (300.0..350.0).contains(&high), "{low} {high}");
     }
 
     #[test]
-    fn wider_buckets_only_widen_an_interval() {
-        let (mut coarse, mut merged) = (ten_thousand(), ten_thousand());
-        coarse.shrink(100);
+    fn a_coarse_histogram_merges_with_a_fine_one() {
+        let (mut coarse, mut merged) = (sample(0), sample(1));
+        coarse.shrink(100, 0);
         merged.merge(&coarse, &[0]);
-        assert!(merged.buckets() <= 100);
-        let (low, high) = bounds(&merged, 0.5, Some(0.04));
-        assert!(low.unwrap() <= 1_780.0 && high.unwrap() >= 2_224.0);
+        let (low, high) = bounds(&merged, 0.5).unwrap();
+        assert!(merged.groups[0].buckets.len() < 120 && low <= 200.0 && 200.0 <= high);
     }
 }

@@ -210,9 +210,7 @@ impl Estimator for PairedSample<'_> {
     ) -> Option<Percentile> {
         let gradient: Vec<f64> =
             (0..self.moments.measures).map(|measure| f64::from(measure == count)).collect();
-        let count_error =
-            self.half_width(group, &gradient, confidence).map(|it| it / self.total(group, count));
-        self.distributions[distribution].percentile(group, p, self.fraction(), count_error, confidence)
+        self.distributions[distribution].percentile(group, p, self.evidence(group, &gradient), confidence)
     }
 }
 

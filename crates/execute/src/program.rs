@@ -63,7 +63,7 @@ impl Program {
         let mut tally = Tally::new(&self.recipe)?;
         for part in parts {
             self.each_slice(step, sampling, part, segments, |slice, drawn| {
-                runner.run(step, slice, &mut |frame| tally.add(&frame, drawn.is_none()))?;
+                runner.run(step, slice, &mut |frame| tally.add(&frame, part.partition, drawn))?;
                 tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
             })?;
         }

@@ -41,7 +41,8 @@ impl<'a> Tally<'a> {
         })
     }
 
-    pub fn add(&mut self, frame: &Frame, is_certain: bool) -> Result<()> {
+    /// Adds rows of the `drawn`th slice of a partition, or with `None`, rows that are read in full.
+    pub fn add(&mut self, frame: &Frame, partition: u32, drawn: Option<u32>) -> Result<()> {
         let ids = self.totals.intern(&frame.keys(&self.recipe.groups)?, frame.rows())?;
         self.keys.resize(self.totals.groups(), 0);
         // Written without a branch, since whether a group is new to the slice is hard to predict.
@@ -71,7 +72,7 @@ impl<'a> Tally<'a> {
             let values = values.as_primitive::<Float64Type>();
             for ((&group, value), &rows) in ids.iter().zip(values).zip(rows.floats().iter()) {
                 if let Some(value) = value.filter(|_| rows > 0.0) {
-                    histograms.add(group, value, rows, is_certain);
+                    histograms.add(group, value, rows as f32, partition, drawn);
                 }
             }
         }
