@@ -79,6 +79,9 @@ impl Bench {
             theirs.seconds,
             theirs.cpu_seconds
         );
+        // So that the memory which loading freed but kept is not charged to the queries.
+        rig.cluster.down()?;
+        rig.cluster.up_again()?;
         let per_copy = ours.cpu_seconds / f64::from(*copies) / theirs.cpu_seconds;
         let mut summary = vec![format!("{size} load: {per_copy:.2}x DuckDB's CPU for each copy")];
 

@@ -1,12 +1,12 @@
 //! The single-machine reference: DuckDB, in a Python subprocess, which spares every build its C++.
 
-use std::env;
 use std::ffi::OsStr;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::{env, fmt};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
@@ -20,6 +20,18 @@ pub struct Cost {
     pub seconds: f64,
     pub cpu_seconds: f64,
 }
+
+/// DuckDB's own refusal of a statement.
+#[derive(Debug)]
+pub struct DuckDbError(String);
+
+impl fmt::Display for DuckDbError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "DuckDB: {}", self.0)
+    }
+}
+
+impl std::error::Error for DuckDbError {}
 
 pub struct DuckDb {
     process: Child,
@@ -52,7 +64,7 @@ impl DuckDb {
         let mut line = String::new();
         output.read_line(&mut line)?;
         let reply: Result<(Table, Cost), String> = serde_json::from_str(&line).context(MISSING)?;
-        reply.map_err(|message| anyhow!("DuckDB: {message}"))
+        reply.map_err(|message| DuckDbError(message).into())
     }
 
     pub fn execute(&self, sql: &str) -> Result<()> {

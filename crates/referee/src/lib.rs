@@ -16,7 +16,7 @@ mod update;
 pub use client::{Client, Refusal, Updates};
 pub use cluster::{Cluster, Node};
 pub use coverage::{Coverage, Verdict};
-pub use duckdb::{Cost, DuckDb};
+pub use duckdb::{Cost, DuckDb, DuckDbError};
 pub use question::Question;
 pub use table::{Column, Oracle, Row, Table};
 pub use update::{Interval, State, Update};

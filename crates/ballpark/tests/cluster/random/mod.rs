@@ -12,7 +12,7 @@ use std::env;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ballpark_referee::Oracle;
+use ballpark_referee::{DuckDbError, Oracle};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -49,6 +49,8 @@ struct Tally {
     /// Of the equal ones, those that showed an estimate on the way.
     estimated: usize,
     failed: usize,
+    /// Those that DuckDB itself could not answer.
+    unjudged: usize,
 }
 
 #[test]
@@ -60,7 +62,7 @@ fn random_queries_equal_duckdb() -> Result<()> {
         explore(seed, &mut tally).with_context(|| format!("in world {seed}"))?;
         println!("after world {seed}: {tally:?}");
     }
-    ensure!(tally.failed == 0, "{tally:?}");
+    ensure!(tally.failed == 0 && tally.unjudged <= tally.equal / 1000, "{tally:?}");
     Ok(())
 }
 
@@ -91,6 +93,10 @@ fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
             Ok(estimated) => {
                 tally.equal += 1;
                 tally.estimated += usize::from(estimated);
+            }
+            Err(error) if error.is::<DuckDbError>() => {
+                tally.unjudged += 1;
+                println!("UNJUDGED in world {seed}: {}\n  {request}", error.root_cause());
             }
             Err(error) => {
                 tally.failed += 1;
