@@ -38,7 +38,8 @@ pub enum Command {
     },
     /// Cancel a running query
     Cancel { query_id: String },
-    /// Move a worker's copies elsewhere. It can be stopped once `status` no longer lists it
+    /// Move a worker's copies elsewhere. It can be stopped once `status` no longer lists it.
+    /// A coordinator that has been stopped for good is forgotten at once
     Retire { worker: String },
     /// Copy every table, as of one snapshot, to a folder. Doing it again fetches only what is new
     Backup { dir: PathBuf },

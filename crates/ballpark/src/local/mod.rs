@@ -67,9 +67,9 @@ pub struct OneNode {
 pub struct Up {
     #[command(flatten)]
     folder: Folder,
-    /// How many workers [default: 3]
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
-    workers: Option<u32>,
+    /// How many workers
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    workers: u32,
     /// How many simulated hosts to deal the workers over [default: one each]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     hosts: Option<u32>,
@@ -147,7 +147,7 @@ impl Up {
     }
 
     fn describe(&self) -> Result<Manifest> {
-        let workers = self.workers.unwrap_or(3);
+        let workers = self.workers;
         let partitions = self.partitions.unwrap_or((2 * workers).next_power_of_two().clamp(32, 256));
         if !partitions.is_power_of_two() {
             return Err(Error::user("bad_settings", "--partitions must be a power of two"));

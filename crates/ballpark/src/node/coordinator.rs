@@ -41,7 +41,7 @@ pub struct CoordinatorCommand {
     /// The embedded catalog: a single copy, for one machine [default without --etcd: in the data folder]
     #[arg(long, env = "BALLPARK_CATALOG_FILE")]
     catalog_file: Option<PathBuf>,
-    /// A power of two, at least twice the workers that you expect. Only a new cluster reads it
+    /// A power of two, about twice the workers that you expect. Only a new cluster reads it
     #[arg(long, env = "BALLPARK_PARTITIONS", default_value_t = 64)]
     partitions: u32,
     /// How many hosts keep each segment. Only a new cluster reads it

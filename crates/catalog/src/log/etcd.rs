@@ -113,7 +113,10 @@ impl Etcd {
                         return Ok(reply);
                     }
                     Err(error) => {
-                        trouble = error.to_string();
+                        trouble = match error {
+                            etcd_client::Error::GRpcStatus(status) => status.message().into(),
+                            other => other.to_string(),
+                        };
                         if sent < self.members.len() {
                             next_at = Instant::now();
                         }
