@@ -90,7 +90,8 @@ class Client:
         failures = 0
         while True:
             try:
-                with self._coordinators.post(path, _arrow_stream(rows), LOAD_SILENCE, slow=True) as reply:
+                url = self._coordinators.choose()
+                with self._coordinators.post(url, path, _arrow_stream(rows), LOAD_SILENCE, slow=True) as reply:
                     return Loaded(**json.load(reply))
             except Error as error:
                 failures += 1
@@ -154,7 +155,8 @@ class Query:
             patience = SILENCE * 2 ** min(laps, 4) if repeatable else OUTAGE
             try:
                 body = json.dumps({**request, "resume": resume}).encode()
-                with self._coordinators.post("/v1/query", body, patience) as reply:
+                url = self._coordinators.choose() if repeatable else self._coordinators.choose_alive(SILENCE)
+                with self._coordinators.post(url, "/v1/query", body, patience) as reply:
                     for line in reply:
                         fields = json.loads(line)
                         if "error" in fields:

@@ -42,10 +42,21 @@ class Coordinators:
         forgiven = time.monotonic() - PASS_OVER_SECONDS
         return min(self._failed_at, key=lambda url: (max(self._failed_at[url], forgiven), random.random()))
 
+    def choose_alive(self, patience: float) -> str:
+        """For a request that gets only one attempt."""
+        for _ in range(len(self) - 1):
+            try:
+                self._require_alive(url := self.choose(), patience)
+                return url
+            except (OSError, HTTPException):
+                self._failed_at[url] = time.monotonic()
+        return self.choose()
+
     @contextmanager
-    def post(self, path: str, body: bytes | Iterable[bytes], patience: float, slow: bool = False) -> Iterator[HTTPResponse]:
+    def post(
+        self, url: str, path: str, body: bytes | Iterable[bytes], patience: float, slow: bool = False
+    ) -> Iterator[HTTPResponse]:
         """Fails after `patience` seconds of silence. A `slow` reply is awaited while its sender is alive."""
-        url = self.choose()
         connection = self._connect(url, patience)
         try:
             # A refusal may come before the body has all been sent, and says more than a broken pipe does.

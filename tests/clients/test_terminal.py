@@ -4,6 +4,7 @@ import re
 import subprocess
 from contextlib import ExitStack
 
+import ballpark
 import pexpect
 import psutil
 import pyte
@@ -105,3 +106,16 @@ def test_a_load_lands_once_though_its_coordinator_falls_silent(cluster):
             later.enter_context(cluster.paused(eventually(uploading_to)[0]))
         assert program.wait() == 0
     assert cluster.run("query", "SELECT COUNT(*) AS n FROM again", "--format", "csv") == "n\n2000000\n"
+
+
+def test_tables_are_made_though_most_urls_lead_nowhere(cluster):
+    urls = [f"http://127.0.0.{host}:{cluster.port}" for host in range(1, 41)]
+    cluster.run("query", "CREATE TABLE made (n INTEGER)", BALLPARK_URL=",".join(urls))
+    ballpark.Client(urls, cluster.token).query("/* once */ DROP TABLE made").exact()
+
+
+def test_a_reply_that_comes_before_the_upload_ends_is_heard(cluster):
+    files = [cluster.folder.parent / "sales.parquet"] * 50
+    assert "nowhere" in cluster.run("load", "early", *files, "--shard-key", "nowhere", check=False)
+    cluster.run("load", "early", files[0], "--load-id", "one")
+    assert "already" in cluster.run("load", "early", *files, "--load-id", "one")

@@ -94,7 +94,7 @@ impl Client {
         Box::pin(try_stream! {
             let (mut heard_at, mut failures) = (None, 0);
             loop {
-                let coordinator = client.choose();
+                let coordinator = if repeatable { client.choose() } else { client.choose_alive().await };
                 // Patience grows while nobody answers, so that a busy cluster is not asked over and over.
                 let laps = failures / client.coordinators.len();
                 let patience = if repeatable { SILENCE * (1 << laps.min(4)) } else { OUTAGE };
@@ -212,6 +212,18 @@ impl Client {
     pub(super) fn choose(&self) -> &Coordinator {
         let ranked = self.coordinators.iter().min_by_key(|one| (one.recent_failure(), rand::random::<u32>()));
         ranked.expect("a client has a coordinator")
+    }
+
+    /// For a request that gets only one attempt.
+    async fn choose_alive(&self) -> &Coordinator {
+        for _ in 1..self.coordinators.len() {
+            let coordinator = self.choose();
+            if self.is_alive(coordinator, SILENCE).await {
+                return coordinator;
+            }
+            coordinator.note_failure();
+        }
+        self.choose()
     }
 
     /// How many attempts are made before concluding that the cluster is not there at all.

@@ -5,6 +5,7 @@
 //! client takes it, so the line is never whole in memory.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, StringViewArray};
 use arrow::compute::cast;
@@ -27,7 +28,7 @@ const MAX_SAFE_INTEGER: u128 = 1 << 53;
 pub fn lines(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Bytes> {
     async_stream::stream! {
         while let Some(update) = updates.next().await {
-            let columns = match columns(&update.answer) {
+            let columns = match columns(&update.answer).await {
                 Ok(columns) => columns,
                 Err(error) => {
                     let head = head(&Update { state: State::Failed, error: Some(error), ..update });
@@ -108,9 +109,14 @@ enum Column {
     Strings(StringViewArray),
 }
 
-fn columns(answer: &Answer) -> Result<Vec<Column>> {
-    let arrays = answer.rows.columns().iter().enumerate();
-    arrays.map(|(at, array)| Column::new(array, answer.bounds.get(at).and_then(Option::as_ref))).collect()
+/// Converting a large answer takes long enough to hold up other clients, so it has a thread of its own.
+async fn columns(answer: &Arc<Answer>) -> Result<Vec<Column>> {
+    let (is_small, answer) = (answer.rows.num_rows() <= ROWS_IN_A_PIECE, answer.clone());
+    let convert = move || {
+        let arrays = answer.rows.columns().iter().enumerate();
+        arrays.map(|(at, array)| Column::new(array, answer.bounds.get(at).and_then(Option::as_ref))).collect()
+    };
+    if is_small { convert() } else { tokio::task::spawn_blocking(convert).await.map_err(Error::bug)? }
 }
 
 impl Column {
@@ -171,8 +177,6 @@ fn write(value: &(impl Serialize + ?Sized), out: &mut Vec<u8>) {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::{
         Date32Array, Int64Array, NullArray, StringArray, TimestampMicrosecondArray, UInt64Array,
     };
