@@ -55,7 +55,9 @@ async function* attempt(query, signal, patience) {
     return reading.finally(() => clearTimeout(timer));
   };
   const asking = request('POST', 'query', options);
-  const reader = (await (query.resume ? listen(asking) : asking)).body.pipeThrough(new TextDecoderStream()).getReader();
+  const reader = (await (query.resume ? listen(asking) : asking)).body
+    .pipeThrough(new TextDecoderStream())
+    .getReader();
   let partial = '';
   for (;;) {
     const { value, done } = await listen(reader.read());

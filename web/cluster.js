@@ -23,19 +23,37 @@ export function drawCluster({ workers, coordinators, tables, queries, ...status 
   const short = Math.max(total('short_of_copies'), status.upkeep?.short_segments ?? 0);
   const up = workers.filter((worker) => worker.up).length;
   const summary = [
-    element('p', {}, `${up} of ${count(workers.length, 'worker')} up · ${status.partitions} partitions · copies wanted: ${status.copies} · snapshot ${status.snapshot}`),
-    status.catalog_answers ? '' : toned(false, 'The catalog does not answer: no load or new query can start.', 'p'),
-    total('unreachable') ? toned(false, `No copy answers for ${count(total('unreachable'), 'segment')}.`, 'p') : '',
-    short ? toned(false, `Short of copies: ${count(short, 'segment')}. ${repair(status.upkeep)}`, 'p') : toned(true, 'Every segment has all its copies.', 'p'),
+    element(
+      'p',
+      {},
+      `${up} of ${count(workers.length, 'worker')} up · ${status.partitions} partitions · copies wanted: ${status.copies} · snapshot ${status.snapshot}`,
+    ),
+    status.catalog_answers
+      ? ''
+      : toned(false, 'The catalog does not answer: no load or new query can start.', 'p'),
+    total('unreachable')
+      ? toned(false, `No copy answers for ${count(total('unreachable'), 'segment')}.`, 'p')
+      : '',
+    short
+      ? toned(false, `Short of copies: ${count(short, 'segment')}. ${repair(status.upkeep)}`, 'p')
+      : toned(true, 'Every segment has all its copies.', 'p'),
   ];
   const query = ({ query_id: id, owner, state, sql, elapsed, inputs }) => [
-    id, owner, state, element('span', { title: sql }, sql), seconds(elapsed.secs * 1000 + elapsed.nanos / 1e6),
+    id,
+    owner,
+    state,
+    element('span', { title: sql }, sql),
+    seconds(elapsed.secs * 1000 + elapsed.nanos / 1e6),
     percent(Math.min(1, ...inputs.map(([, fraction]) => fraction))),
     // A query that has just ended needs no cancelling.
     element('button', { id: `cancel-${id}`, onclick: () => cancel(id).catch(() => {}) }, 'Cancel'),
   ];
   const table = (one) => [
-    one.name, one.shard_key ?? 'none', one.rows.toLocaleString('en-US'), size(one.bytes), one.segments,
+    one.name,
+    one.shard_key ?? 'none',
+    one.rows.toLocaleString('en-US'),
+    size(one.bytes),
+    one.segments,
     toned(!one.short_of_copies, one.short_of_copies),
   ];
   const state = (node) => toned(node.up, node.up ? (node.retiring ? 'retiring' : 'up') : 'down');
@@ -43,15 +61,34 @@ export function drawCluster({ workers, coordinators, tables, queries, ...status 
   const focused = document.activeElement.id;
   byId('cluster-page').replaceChildren(
     ...summary,
-    ...section('Running queries', ['Query', 'Owner', 'State', 'SQL', 'Elapsed', 'Read', ''], queries.map(query)),
-    ...section('Tables', ['Table', 'Shard key', 'Rows', 'Size', 'Segments', 'Short of copies'], tables.map(table)),
-    ...section('Coordinators', ['Name', 'Address', 'State'], coordinators.map((node) => [node.name, node.address, state(node)])),
-    ...section('Workers', ['Name', 'Host', 'Address', 'State', 'Segments', 'Size'], workers.toSorted((a, b) => a.up - b.up)
-      .map((node) => [node.name, node.host, node.address, state(node), node.segments, size(node.bytes)])),
+    ...section(
+      'Running queries',
+      ['Query', 'Owner', 'State', 'SQL', 'Elapsed', 'Read', ''],
+      queries.map(query),
+    ),
+    ...section(
+      'Tables',
+      ['Table', 'Shard key', 'Rows', 'Size', 'Segments', 'Short of copies'],
+      tables.map(table),
+    ),
+    ...section(
+      'Coordinators',
+      ['Name', 'Address', 'State'],
+      coordinators.map((node) => [node.name, node.address, state(node)]),
+    ),
+    ...section(
+      'Workers',
+      ['Name', 'Host', 'Address', 'State', 'Segments', 'Size'],
+      workers
+        .toSorted((a, b) => a.up - b.up)
+        .map((node) => [node.name, node.host, node.address, state(node), node.segments, size(node.bytes)]),
+    ),
   );
   byId(focused)?.focus();
 }
 
 export function drawUnreachable(error) {
-  byId('cluster-page').replaceChildren(toned(false, `This coordinator does not answer: ${error.message}`, 'p'));
+  byId('cluster-page').replaceChildren(
+    toned(false, `This coordinator does not answer: ${error.message}`, 'p'),
+  );
 }

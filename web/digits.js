@@ -10,11 +10,18 @@ const place = (value, digits) => (value ? Math.floor(Math.log10(Math.abs(value))
 function atPlace(value, power) {
   const decimals = Math.min(Math.max(-power, 0), 100);
   const rounded = Math.round(value / 10 ** power) * 10 ** power + 0;
-  return rounded.toLocaleString('en-US', { minimumFractionDigits: decimals, maximumFractionDigits: decimals });
+  return rounded.toLocaleString('en-US', {
+    minimumFractionDigits: decimals,
+    maximumFractionDigits: decimals,
+  });
 }
 
 /** A double that is known exactly, to the ten digits that exact answers agree on. */
-export const plain = (value) => value.toLocaleString('en-US', Math.abs(value) < 1e10 ? { maximumSignificantDigits: 10 } : { maximumFractionDigits: 0 });
+export const plain = (value) =>
+  value.toLocaleString(
+    'en-US',
+    Math.abs(value) < 1e10 ? { maximumSignificantDigits: 10 } : { maximumFractionDigits: 0 },
+  );
 
 /** The value, and what follows it. */
 export function estimate({ value, low, high }) {
@@ -36,4 +43,8 @@ export const compact = (number) => number.toLocaleString('en-US', { notation: 'c
 export const seconds = (ms) => `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
 /** Rounded down, so that only a whole input reads 100%. */
 export const percent = (fraction) => `${(Math.floor(fraction * 1000) / 10).toFixed(1)}%`;
-export const size = (bytes) => `${bytes.toLocaleString('en-US', { notation: 'compact' }).replace('B', 'G').replace(/([\d.]+)/, '$1 ')}B`;
+export const size = (bytes) =>
+  `${bytes
+    .toLocaleString('en-US', { notation: 'compact' })
+    .replace('B', 'G')
+    .replace(/([\d.]+)/, '$1 ')}B`;

@@ -23,7 +23,10 @@ export class Editor {
   }
 
   set text(insert) {
-    this.view.dispatch({ changes: { from: 0, to: this.view.state.doc.length, insert }, selection: { anchor: 0 } });
+    this.view.dispatch({
+      changes: { from: 0, to: this.view.state.doc.length, insert },
+      selection: { anchor: 0 },
+    });
     this.view.focus();
   }
 
@@ -38,14 +41,20 @@ export class Editor {
   }
 
   learn(tables) {
-    const schema = Object.fromEntries(tables.map(({ name, columns }) => [name, columns.map((column) => column.name)]));
+    const schema = Object.fromEntries(
+      tables.map(({ name, columns }) => [name, columns.map((column) => column.name)]),
+    );
     const { language, support } = sql({ dialect: PostgreSQL, schema, upperCaseKeywords: true });
     // The library offers a column only after its table's name or alias.
     const bare = [...new Set(Object.values(schema).flat())].map((label) => ({ label, type: 'property' }));
     const autocomplete = (context) => {
       const word = context.matchBefore(/[\w.]+/);
-      return word && !word.text.includes('.') && !/^\d/.test(word.text) ? { from: word.from, options: bare } : null;
+      return word && !word.text.includes('.') && !/^\d/.test(word.text)
+        ? { from: word.from, options: bare }
+        : null;
     };
-    this.view.dispatch({ effects: this.language.reconfigure([language, support, language.data.of({ autocomplete })]) });
+    this.view.dispatch({
+      effects: this.language.reconfigure([language, support, language.data.of({ autocomplete })]),
+    });
   }
 }

@@ -24,23 +24,42 @@ export class Grid {
     const { columns, rows } = trail.last;
     const total = Math.min(rows.length, MAX_ROWS);
     const first = Math.max(0, Math.min(Math.floor(this.view.scrollTop / ROW_HEIGHT), total - 1));
-    const shown = rows.slice(first, Math.min(total, first + Math.ceil(this.view.clientHeight / ROW_HEIGHT) + 1));
-    const layouts = columns.map((column, at) => layout(column, shown.map((row) => row[at]), trail.measures.has(at)));
+    const shown = rows.slice(
+      first,
+      Math.min(total, first + Math.ceil(this.view.clientHeight / ROW_HEIGHT) + 1),
+    );
+    const layouts = columns.map((column, at) =>
+      layout(
+        column,
+        shown.map((row) => row[at]),
+        trail.measures.has(at),
+      ),
+    );
     const [followedRow, followedColumn] = [trail.followedRow(), trail.followedColumn()];
 
     this.view.style.setProperty('--columns', layouts.map(({ width }) => width).join(' '));
     this.view.ariaRowCount = total + 1;
     this.view.classList.toggle('exact', trail.last.state === 'exact');
     byId('grid-head').replaceChildren(...layouts.map(({ heading }) => heading));
-    Object.assign(this.body.style, { height: `${total * ROW_HEIGHT}px`, paddingTop: `${first * ROW_HEIGHT}px` });
-    this.body.replaceChildren(...shown.map((_, at) => {
-      const cells = layouts.map(({ cells }, column) => {
-        const selected = first + at === followedRow && column === followedColumn;
-        const onpointerdown = () => this.follow(first + at, column);
-        return Object.assign(cells[at], { role: 'gridcell', ariaSelected: selected, id: selected ? 'followed' : '', onpointerdown });
-      });
-      return element('div', { role: 'row', ariaRowIndex: first + at + 2 }, ...cells);
-    }));
+    Object.assign(this.body.style, {
+      height: `${total * ROW_HEIGHT}px`,
+      paddingTop: `${first * ROW_HEIGHT}px`,
+    });
+    this.body.replaceChildren(
+      ...shown.map((_, at) => {
+        const cells = layouts.map(({ cells }, column) => {
+          const selected = first + at === followedRow && column === followedColumn;
+          const onpointerdown = () => this.follow(first + at, column);
+          return Object.assign(cells[at], {
+            role: 'gridcell',
+            ariaSelected: selected,
+            id: selected ? 'followed' : '',
+            onpointerdown,
+          });
+        });
+        return element('div', { role: 'row', ariaRowIndex: first + at + 2 }, ...cells);
+      }),
+    );
     this.view.setAttribute('aria-activedescendant', 'followed');
   }
 
@@ -53,14 +72,23 @@ export class Grid {
     const { rows, columns } = this.trail.last;
     const page = Math.floor(this.view.clientHeight / ROW_HEIGHT) - 1;
     const step = {
-      ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1],
-      PageUp: [-page, 0], PageDown: [page, 0], Home: [-Infinity, 0], End: [Infinity, 0],
+      ArrowUp: [-1, 0],
+      ArrowDown: [1, 0],
+      ArrowLeft: [0, -1],
+      ArrowRight: [0, 1],
+      PageUp: [-page, 0],
+      PageDown: [page, 0],
+      Home: [-Infinity, 0],
+      End: [Infinity, 0],
     }[event.key];
     if (!step || !rows.length) return;
     event.preventDefault();
     const within = (value, length) => Math.max(0, Math.min(value, length - 1));
     const row = within(this.trail.followedRow() + step[0], Math.min(rows.length, MAX_ROWS));
-    this.view.scrollTop = Math.min(row * ROW_HEIGHT, Math.max(this.view.scrollTop, (row + 1 - page) * ROW_HEIGHT));
+    this.view.scrollTop = Math.min(
+      row * ROW_HEIGHT,
+      Math.max(this.view.scrollTop, (row + 1 - page) * ROW_HEIGHT),
+    );
     this.follow(row, within(this.trail.followedColumn() + step[1], columns.length));
   }
 }
@@ -82,18 +110,36 @@ function layout(column, cells, isMeasure) {
     return {
       width: `calc(${valueWidth + 1}ch + 24px)`,
       heading: element('div', { ...heading, className: kind }, element('b', {}, column.name)),
-      cells: cells.map((cell, at) => element('div', { className: cell === null ? `${kind} null` : kind, title: written[at][0] }, written[at][0])),
+      cells: cells.map((cell, at) =>
+        element(
+          'div',
+          { className: cell === null ? `${kind} null` : kind, title: written[at][0] },
+          written[at][0],
+        ),
+      ),
     };
   }
   const style = `--value: ${valueWidth + 1}ch; --spread: ${spreadWidth}ch`;
   const bars = errorBars(cells);
   return {
     width: `minmax(calc(${valueWidth + spreadWidth}ch + 110px), 1fr)`,
-    heading: element('div', { ...heading, className: 'measure number', style }, element('b', {}, column.name)),
+    heading: element(
+      'div',
+      { ...heading, className: 'measure number', style },
+      element('b', {}, column.name),
+    ),
     cells: cells.map((cell, at) => {
       const thin = isEstimate(cell) && cell.low === null && cell.high === null;
-      const parts = [element('span', {}, written[at][0]), element('span', { className: 'spread' }, written[at][1])];
-      return element('div', { className: `measure number${thin ? ' thin' : ''}`, style }, ...parts, thin ? 'no bounds' : bars[at]);
+      const parts = [
+        element('span', {}, written[at][0]),
+        element('span', { className: 'spread' }, written[at][1]),
+      ];
+      return element(
+        'div',
+        { className: `measure number${thin ? ' thin' : ''}`, style },
+        ...parts,
+        thin ? 'no bounds' : bars[at],
+      );
     }),
   };
 }
@@ -110,7 +156,8 @@ function errorBars(cells) {
     const track = element('span', { className: 'track' });
     if (!span) return track;
     const [low, value, high] = span.map((end) => (range ? (100 * (end - least)) / range : 50));
-    if (high > low) track.append(element('i', { className: 'interval', style: `left: ${low}%; width: ${high - low}%` }));
+    if (high > low)
+      track.append(element('i', { className: 'interval', style: `left: ${low}%; width: ${high - low}%` }));
     track.append(element('i', { className: 'point', style: `left: ${value}%` }));
     return track;
   });

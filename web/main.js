@@ -34,7 +34,7 @@ async function run() {
   if (!sql) return;
   editor.dismissCompletions();
   running?.abort();
-  const [mine, began] = [running = new AbortController(), performance.now()];
+  const [mine, began] = [(running = new AbortController()), performance.now()];
   const query = {
     sql,
     until: Number(byId('until').value) || undefined,
@@ -95,9 +95,14 @@ function showPage(name) {
 /** A link carries the query, never the token, and opening it runs nothing. */
 async function share() {
   history.replaceState(null, '', `#${new URLSearchParams({ sql: editor.text, until: byId('until').value })}`);
-  const copied = await navigator.clipboard?.writeText(location.href).then(() => true, () => false);
+  const copied = await navigator.clipboard?.writeText(location.href).then(
+    () => true,
+    () => false,
+  );
   byId('toast').textContent = copied ? 'Link copied.' : 'The link is in the address bar.';
-  setTimeout(() => { byId('toast').textContent = ''; }, 3000);
+  setTimeout(() => {
+    byId('toast').textContent = '';
+  }, 3000);
 }
 
 function openLink() {
@@ -117,16 +122,26 @@ byId('export').onclick = () => download(trail.last);
 byId('share').onclick = share;
 byId('show-query').onclick = () => showPage('query');
 byId('show-cluster').onclick = () => showPage('cluster');
-byId('sign-out').onclick = () => { api.setToken(''); location.reload(); };
-byId('sign-in').onclose = () => { api.setToken(byId('token').value.trim()); refresh().then(() => editor.view.focus()); };
-addEventListener('keydown', (event) => {
-  if (event.key === 'Escape' && !editor.dismissCompletions()) running?.abort();
-  if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
-    event.preventDefault();
-    event.stopPropagation();
-    run();
-  }
-}, { capture: true });
+byId('sign-out').onclick = () => {
+  api.setToken('');
+  location.reload();
+};
+byId('sign-in').onclose = () => {
+  api.setToken(byId('token').value.trim());
+  refresh().then(() => editor.view.focus());
+};
+addEventListener(
+  'keydown',
+  (event) => {
+    if (event.key === 'Escape' && !editor.dismissCompletions()) running?.abort();
+    if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
+      event.preventDefault();
+      event.stopPropagation();
+      run();
+    }
+  },
+  { capture: true },
+);
 addEventListener('hashchange', openLink);
 
 openLink();

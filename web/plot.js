@@ -12,17 +12,32 @@ export class Plot {
     const axis = { stroke: colour('--soft'), grid: { stroke: colour('--wash') }, ticks: { show: false } };
     const line = (stroke, width, dash) => ({ stroke, width, dash, points: { show: false } });
     const labelWidth = (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((label) => label.length));
-    this.chart = new uPlot({
-      width: 400,
-      height: 300,
-      legend: { show: false },
-      cursor: { show: false },
-      scales: { x: { time: false } },
-      axes: [{ ...axis, values: (_, ticks) => ticks.map((tick) => `${tick} s`) }, { ...axis, size: labelWidth }],
-      series: [{}, line(`${estimate}66`, 1), line(`${estimate}66`, 1), line(estimate, 2), line(colour('--exact'), 2, [6, 4])],
-      bands: [{ series: [1, 2], fill: `${estimate}22` }],
-    }, [[], [], [], [], []], box);
-    new ResizeObserver(() => this.chart.setSize({ width: box.clientWidth, height: box.clientHeight })).observe(box);
+    this.chart = new uPlot(
+      {
+        width: 400,
+        height: 300,
+        legend: { show: false },
+        cursor: { show: false },
+        scales: { x: { time: false } },
+        axes: [
+          { ...axis, values: (_, ticks) => ticks.map((tick) => `${tick} s`) },
+          { ...axis, size: labelWidth },
+        ],
+        series: [
+          {},
+          line(`${estimate}66`, 1),
+          line(`${estimate}66`, 1),
+          line(estimate, 2),
+          line(colour('--exact'), 2, [6, 4]),
+        ],
+        bands: [{ series: [1, 2], fill: `${estimate}22` }],
+      },
+      [[], [], [], [], []],
+      box,
+    );
+    new ResizeObserver(() =>
+      this.chart.setSize({ width: box.clientWidth, height: box.clientHeight }),
+    ).observe(box);
   }
 
   draw(trail) {
@@ -30,12 +45,18 @@ export class Plot {
     const row = rows[trail.followedRow()];
     byId('figure').hidden = !trail.measures.size;
     if (!row || !trail.measures.size) return;
-    const column = trail.measures.has(trail.followedColumn()) ? trail.followedColumn() : Math.min(...trail.measures);
-    const keys = columns.flatMap(({ name }, at) => (trail.measures.has(at) ? [] : [`${name} = ${row[at] ?? 'NULL'}`]));
+    const column = trail.measures.has(trail.followedColumn())
+      ? trail.followedColumn()
+      : Math.min(...trail.measures);
+    const keys = columns.flatMap(({ name }, at) =>
+      trail.measures.has(at) ? [] : [`${name} = ${row[at] ?? 'NULL'}`],
+    );
     byId('caption').textContent = `${columns[column].name}${keys.length ? ` where ${keys.join(', ')}` : ''}`;
 
     // An estimate without bounds may be wild, and would only stretch the scale.
-    const course = trail.course(row, column).filter(({ cell }) => isBounded(cell) || (cell !== null && !isEstimate(cell)));
+    const course = trail
+      .course(row, column)
+      .filter(({ cell }) => isBounded(cell) || (cell !== null && !isEstimate(cell)));
     const part = (name) => course.map(({ cell }) => (isEstimate(cell) ? cell[name] : Number(cell)));
     const exact = course.map(() => (state === 'exact' ? Number(row[column]) : null));
     this.chart.setData([course.map(({ ms }) => ms / 1000), part('high'), part('low'), part('value'), exact]);

@@ -22,7 +22,8 @@ export class Trail {
     update.rows[0]?.forEach((cell, at) => isEstimate(cell) && this.measures.add(at));
     this.last = update;
     const rows = new Map(update.rows.slice(0, ROWS_KEPT).map((row) => [this.keyOf(row), row]));
-    if (this.followed && !rows.has(this.followed.key)) rows.set(this.followed.key, update.rows[this.followedRow()]);
+    if (this.followed && !rows.has(this.followed.key))
+      rows.set(this.followed.key, update.rows[this.followedRow()]);
     this.moments.push({ ms, rows, read: Math.min(1, ...Object.values(update.inputs)) });
     if (this.moments.length > MOMENTS) this.moments = this.moments.filter((_, at) => at % 2 === 0);
   }
@@ -44,12 +45,16 @@ export class Trail {
   /** One cell at each moment that had it. */
   course(row, column) {
     const key = this.keyOf(row);
-    return this.moments.flatMap(({ ms, rows }) => (rows.get(key) ? [{ ms, cell: rows.get(key)[column] }] : []));
+    return this.moments.flatMap(({ ms, rows }) =>
+      rows.get(key) ? [{ ms, cell: rows.get(key)[column] }] : [],
+    );
   }
 
   /** At the pace of the later half of the query so far, or null while that is unknown. */
   msToExact() {
     const [earlier, now] = [this.moments[(this.moments.length - 1) >> 1], this.moments.at(-1)];
-    return now.read > earlier.read ? ((1 - now.read) * (now.ms - earlier.ms)) / (now.read - earlier.read) : null;
+    return now.read > earlier.read
+      ? ((1 - now.read) * (now.ms - earlier.ms)) / (now.read - earlier.read)
+      : null;
   }
 }

@@ -10,29 +10,57 @@ export function announce(look, word, detail, notice, inputs = {}) {
   if (byId('state').textContent !== word) byId('state').textContent = word;
   byId('detail').textContent = detail;
   Object.assign(byId('notice'), { hidden: !notice, textContent: notice ?? '' });
-  byId('inputs').replaceChildren(...Object.entries(inputs).map(([alias, value]) => (
-    element('label', {}, alias, element('progress', { value }), percent(value)))));
+  byId('inputs').replaceChildren(
+    ...Object.entries(inputs).map(([alias, value]) =>
+      element('label', {}, alias, element('progress', { value }), percent(value)),
+    ),
+  );
 }
 
 export function drawVerdict(trail) {
   const update = trail.last;
   const [look, word, ...details] = judge(update, trail.msToExact());
-  announce(look, word, [`after ${seconds(trail.moments.at(-1).ms)}`, ...details].filter(Boolean).join(' · '), update.notice, update.inputs);
+  announce(
+    look,
+    word,
+    [`after ${seconds(trail.moments.at(-1).ms)}`, ...details].filter(Boolean).join(' · '),
+    update.notice,
+    update.inputs,
+  );
 }
 
-function judge({ state, rows, columns, groups, unreachable, relative_error: error }, msToExact) {
-  const bounds = error === null ? 'no bounds on the largest groups' : `largest groups within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%, at 95% confidence`;
+function judge({ state, rows, groups, unreachable, relative_error: error }, msToExact) {
+  const bounds =
+    error === null
+      ? 'no bounds on the largest groups'
+      : `largest groups within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%, at 95% confidence`;
   const shown = groups > rows.length && `${rows.length.toLocaleString('en-US')} of ${count(groups, 'group')}`;
   const left = msToExact !== null && `exact in about ${Math.ceil(msToExact / 1000)} s`;
   switch (state) {
     case 'exact':
-      if (!columns.length) return ['exact', 'Done'];
-      return ['exact', 'Exact', count(rows.length, 'row'), rows.length > MAX_ROWS && `export to see past ${count(MAX_ROWS, 'row')}`];
+      return [
+        'exact',
+        'Exact',
+        count(rows.length, 'row'),
+        rows.length > MAX_ROWS && `export to see past ${count(MAX_ROWS, 'row')}`,
+      ];
     case 'waiting':
-      return ['waiting', 'Waiting for a machine', `no copy of ${count(unreachable.length, 'partition')} answers, so the bounds are held`];
+      return [
+        'waiting',
+        'Waiting for a machine',
+        `no copy of ${count(unreachable.length, 'partition')} answers, so the bounds are held`,
+      ];
     case 'running':
-      return error === null ? ['thin', 'Not enough data yet', shown, left] : ['estimate', 'Estimating', bounds, shown, left];
+      return error === null
+        ? ['thin', 'Not enough data yet', shown, left]
+        : ['estimate', 'Estimating', bounds, shown, left];
     default:
-      return [error === null ? 'thin' : 'estimate', state === 'stopped' ? 'Estimate' : 'Cancelled', 'not exact', bounds, shown];
+      return [
+        error === null ? 'thin' : 'estimate',
+        state === 'stopped' ? 'Estimate' : 'Cancelled',
+        'not exact',
+        bounds,
+        shown,
+      ];
   }
 }

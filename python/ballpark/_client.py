@@ -46,7 +46,9 @@ class Loaded:
 class Client:
     """A cluster. The arguments default to BALLPARK_URL, BALLPARK_TOKEN and BALLPARK_CA."""
 
-    def __init__(self, url: str | Sequence[str] | None = None, token: str | None = None, *, ca: str | None = None) -> None:
+    def __init__(
+        self, url: str | Sequence[str] | None = None, token: str | None = None, *, ca: str | None = None
+    ) -> None:
         url = url or os.environ.get("BALLPARK_URL", "")
         urls = [one.strip() for one in (url.split(",") if isinstance(url, str) else url)]
         token = token or os.environ.get("BALLPARK_TOKEN", "")
@@ -66,7 +68,13 @@ class Client:
         `max_rows` is how many groups an estimate carries: by default 1,000 when iterating, and all of them
         for `until`. `max_step` is the largest share of an input to read between two updates.
         """
-        fields = {"sql": sql, "confidence": confidence, "seed": seed, "max_rows": max_rows, "max_step": max_step}
+        fields = {
+            "sql": sql,
+            "confidence": confidence,
+            "seed": seed,
+            "max_rows": max_rows,
+            "max_step": max_step,
+        }
         return Query(self._coordinators, {name: value for name, value in fields.items() if value is not None})
 
     def load(
@@ -85,13 +93,21 @@ class Client:
         pandas = sys.modules.get("pandas")
         is_pandas = pandas is not None and isinstance(data, pandas.DataFrame)
         rows = pa.Table.from_pandas(data, preserve_index=False) if is_pandas else pa.table(data)
-        options = {"shard_key": shard_key, "time_column": time_column, "load_id": load_id or str(uuid.uuid4())}
-        path = f"/v1/tables/{quote(table, safe='')}/load?" + urlencode({k: v for k, v in options.items() if v})
+        options = {
+            "shard_key": shard_key,
+            "time_column": time_column,
+            "load_id": load_id or str(uuid.uuid4()),
+        }
+        path = f"/v1/tables/{quote(table, safe='')}/load?" + urlencode(
+            {k: v for k, v in options.items() if v}
+        )
         failures = 0
         while True:
             try:
                 url = self._coordinators.choose()
-                with self._coordinators.post(url, path, _arrow_stream(rows), LOAD_SILENCE, slow=True) as reply:
+                with self._coordinators.post(
+                    url, path, _arrow_stream(rows), LOAD_SILENCE, slow=True
+                ) as reply:
                     return Loaded(**json.load(reply))
             except Error as error:
                 failures += 1
@@ -168,7 +184,11 @@ class Query:
                     raise ConnectionError("it closed the connection")
             except Error as error:
                 failures += 1
-                hopeless = time.monotonic() > give_up_at if give_up_at else failures >= LAPS * len(self._coordinators)
+                hopeless = (
+                    time.monotonic() > give_up_at
+                    if give_up_at
+                    else failures >= LAPS * len(self._coordinators)
+                )
                 if hopeless or not (error.transient and repeatable):
                     raise
                 time.sleep(0.2 if laps else 0)
@@ -178,7 +198,10 @@ def _arrow_stream(rows: pa.Table) -> Iterator[bytes]:
     """The end marker comes only after the last batch, and a coordinator commits nothing without it."""
     sink = io.BytesIO()
     # A slice of a string view would carry all the strings of its column with it.
-    plain = [field.with_type(pa.large_string()) if field.type == pa.string_view() else field for field in rows.schema]
+    plain = [
+        field.with_type(pa.large_string()) if field.type == pa.string_view() else field
+        for field in rows.schema
+    ]
     rows = rows.cast(pa.schema(plain))
     writer = pa.ipc.new_stream(sink, rows.schema)
     for batch in rows.to_batches(max_chunksize=max(1, BATCH_BYTES * len(rows) // max(1, rows.nbytes))):

@@ -91,4 +91,6 @@ class Coordinators:
         parts = urlsplit(url)
         if parts.scheme == "http":
             return HTTPConnection(parts.netloc, timeout=patience)
-        return HTTPSConnection(parts.netloc, timeout=patience, context=ssl.create_default_context(cafile=self._ca))
+        return HTTPSConnection(
+            parts.netloc, timeout=patience, context=ssl.create_default_context(cafile=self._ca)
+        )

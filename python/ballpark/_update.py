@@ -87,10 +87,16 @@ class Update:
     @cached_property
     def rows(self) -> list[tuple[Any, ...]]:
         """Each cell is a plain value, or an Estimate."""
-        return list(zip(*(
-            [Estimate(**cell) for cell in cells] if _is_estimated(cells) else _array(column, cells).to_pylist()
-            for column, cells in self._cells()
-        )))
+        return list(
+            zip(
+                *(
+                    [Estimate(**cell) for cell in cells]
+                    if _is_estimated(cells)
+                    else _array(column, cells).to_pylist()
+                    for column, cells in self._cells()
+                )
+            )
+        )
 
     def to_arrow(self) -> pa.Table:
         """Each estimated column `x` is followed by `x_low` and `x_high`. An exact answer has no such columns."""
@@ -98,7 +104,10 @@ class Update:
         for column, cells in self._cells():
             if _is_estimated(cells):
                 names += [column.name, f"{column.name}_low", f"{column.name}_high"]
-                arrays += [pa.array([cell[part] for cell in cells], pa.float64()) for part in ("value", "low", "high")]
+                arrays += [
+                    pa.array([cell[part] for cell in cells], pa.float64())
+                    for part in ("value", "low", "high")
+                ]
             else:
                 names.append(column.name)
                 arrays.append(_array(column, cells))
@@ -120,7 +129,9 @@ class Update:
             return "<tr>" + "".join(f"<{tag}>{escape(str(cell))}</{tag}>" for cell in cells) + "</tr>"
 
         first = Update({**self._fields, "rows": self._fields["rows"][:ROWS_SHOWN]}, self.confidence).rows
-        table = line("th", (column.name for column in self.columns)) + "".join(line("td", row) for row in first)
+        table = line("th", (column.name for column in self.columns)) + "".join(
+            line("td", row) for row in first
+        )
         more = f"<p>… and {self.groups - len(first):,} more</p>" if self.groups > len(first) else ""
         bars = " &emsp; ".join(
             f"{escape(alias)} <progress value='{read}'></progress> {math.floor(read * 1000) / 10}%"
@@ -154,7 +165,9 @@ def _is_estimated(cells: list[Any]) -> bool:
 def _array(column: Column, cells: list[Any]) -> pa.Array:
     """Any type can arrive as text, since JSON has no exact form for dates, decimals or large integers."""
     decimal = re.fullmatch(r"DECIMAL\((\d+), ?(\d+)\)", column.type)
-    kind = pa.decimal128(*map(int, decimal.groups())) if decimal else ARROW_TYPES.get(column.type, pa.string())
+    kind = (
+        pa.decimal128(*map(int, decimal.groups())) if decimal else ARROW_TYPES.get(column.type, pa.string())
+    )
     return pa.array([None if cell is None else str(cell) for cell in cells], pa.string()).cast(kind)
 
 

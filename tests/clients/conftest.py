@@ -49,7 +49,9 @@ class Cluster:
         self.folder = folder
 
     def manage(self, verb, *arguments):
-        subprocess.run([BINARY, "cluster", verb, "--dir", self.folder, *arguments], check=True, capture_output=True)
+        subprocess.run(
+            [BINARY, "cluster", verb, "--dir", self.folder, *arguments], check=True, capture_output=True
+        )
         described = json.loads((self.folder / "cluster.json").read_text())
         self.urls, self.tokens, self.nodes = described["urls"], described["tokens"], described["nodes"]
         self.token, self.port = described["token"], urlsplit(self.urls[0]).port
@@ -57,12 +59,16 @@ class Cluster:
 
     def run(self, *arguments, check=True, input=None, **variables):
         environment = {**self.environment, **variables}
-        done = subprocess.run([BINARY, *arguments], env=environment, capture_output=True, text=True, input=input)
+        done = subprocess.run(
+            [BINARY, *arguments], env=environment, capture_output=True, text=True, input=input
+        )
         assert (done.returncode == 0) == check, done.stderr
         return done.stdout if check else done.stderr
 
     def get(self, path):
-        request = urllib.request.Request(self.urls[0] + path, headers={"Authorization": f"Bearer {self.token}"})
+        request = urllib.request.Request(
+            self.urls[0] + path, headers={"Authorization": f"Bearer {self.token}"}
+        )
         with urllib.request.urlopen(request) as reply:
             return reply.read().decode()
 

@@ -1,5 +1,7 @@
 import csv
+import os
 import shutil
+import signal
 
 import pytest
 from conftest import BY_REGION, HOSTILE, eventually, require_estimate
@@ -118,7 +120,20 @@ def test_completion_examples_history_and_links(page):
 
 
 def test_digits_follow_the_bounds(page):
-    write = "async ([value, low, high]) => (await import('./digits.js')).estimate({ value, low, high }).join(' ')"
+    write = (
+        "async ([value, low, high]) => (await import('./digits.js')).estimate({ value, low, high }).join(' ')"
+    )
     assert page.evaluate(write, [74.9312, 74.1203, 75.7421]) == "74.9 ± 0.9"
     assert page.evaluate(write, [-1234567, -1246000, -1223134]) == "-1,235,000 ± 12,000"
     assert page.evaluate(write, [31.456, None, None]) == "~31 ± ?"
+
+
+def test_a_query_carries_on_once_its_coordinator_is_back(page, cluster):
+    with cluster.paused("worker"):
+        run(page, BY_REGION)
+        expect_state(page, "Waiting for a machine")
+        os.kill(
+            next(node["pid"] for node in cluster.nodes if node["name"] == "coordinator-0"), signal.SIGKILL
+        )
+    cluster.manage("start", "coordinator-0")
+    expect_state(page, "Exact")

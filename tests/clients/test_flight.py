@@ -10,7 +10,10 @@ from conftest import BY_REGION, KINDS, eventually, require_estimate
 def connect(cluster, token=None, **headers):
     options = {f"adbc.flight.sql.rpc.call_header.ballpark-{name}": value for name, value in headers.items()}
     options["adbc.flight.sql.authorization_header"] = f"Bearer {token or cluster.token}"
-    with dbapi.connect(f"grpc://127.0.0.1:{cluster.port}", options, autocommit=True) as db, db.cursor() as cursor:
+    with (
+        dbapi.connect(f"grpc://127.0.0.1:{cluster.port}", options, autocommit=True) as db,
+        db.cursor() as cursor,
+    ):
         yield cursor
 
 
@@ -19,7 +22,10 @@ def test_exact_answers_and_every_type(cluster, reference, means):
         assert cursor.execute(BY_REGION).fetchall() == means
         assert cursor.execute(KINDS).fetchall() == reference(KINDS)
         assert cursor.execute("SELECT id FROM kinds WHERE id < 0").fetch_arrow_table().column_names == ["id"]
-        assert cursor.execute("SELECT id, amount FROM sales WHERE id < 500000").fetch_arrow_table().num_rows == 500000
+        assert (
+            cursor.execute("SELECT id, amount FROM sales WHERE id < 500000").fetch_arrow_table().num_rows
+            == 500000
+        )
 
 
 def test_parameters(cluster, reference):

@@ -26,20 +26,37 @@ def arrow_stream():
     return sink.getvalue()
 
 
-@pytest.mark.parametrize("body", [
-    "", "[", "{}", '{"sql": 7}', '{"sql": "SELEKT"}', '{"sql": "SELECT 1", "confidence": 1.5}',
-    '{"sql": "SELECT 1", "max_rows": -1}', '{"sql": "SELECT COUNT(*) FROM sales", "resume": "forged"}',
-    pytest.param(json.dumps({"sql": "SELECT 1" + " " * 1_100_000}), id="long"),
-])
+@pytest.mark.parametrize(
+    "body",
+    [
+        "",
+        "[",
+        "{}",
+        '{"sql": 7}',
+        '{"sql": "SELEKT"}',
+        '{"sql": "SELECT 1", "confidence": 1.5}',
+        '{"sql": "SELECT 1", "max_rows": -1}',
+        '{"sql": "SELECT COUNT(*) FROM sales", "resume": "forged"}',
+        pytest.param(json.dumps({"sql": "SELECT 1" + " " * 1_100_000}), id="long"),
+    ],
+)
 def test_bad_requests_are_refused_in_json(cluster, body):
     status, reply = ask(cluster, "POST", "/v1/query", body)
     assert status // 100 == 4 and reply["error"]["code"] and reply["error"]["message"]
 
 
-@pytest.mark.parametrize("route", [
-    "POST /v1/query", "DELETE /v1/query/q-1", "POST /v1/tables/t/load", "GET /v1/tables/sales/schema",
-    "GET /v1/status", "GET /metrics", "DELETE /v1/workers/worker-0",
-])
+@pytest.mark.parametrize(
+    "route",
+    [
+        "POST /v1/query",
+        "DELETE /v1/query/q-1",
+        "POST /v1/tables/t/load",
+        "GET /v1/tables/sales/schema",
+        "GET /v1/status",
+        "GET /metrics",
+        "DELETE /v1/workers/worker-0",
+    ],
+)
 def test_strangers_stay_out(cluster, route):
     assert ask(cluster, *route.split(), token="wrong")[0] == 401
 
@@ -54,7 +71,9 @@ def test_roles(cluster):
 
 def test_a_load_that_is_cut_short_leaves_no_trace(cluster):
     every_batch = arrow_stream()[:-8]
-    assert ask(cluster, "POST", "/v1/tables/cut/load?load_id=a", every_batch)[1]["error"]["code"] == "truncated"
+    assert (
+        ask(cluster, "POST", "/v1/tables/cut/load?load_id=a", every_batch)[1]["error"]["code"] == "truncated"
+    )
     with socket.create_connection(("127.0.0.1", cluster.port)) as dying:
         head = f"POST /v1/tables/cut/load?load_id=a HTTP/1.1\r\nAuthorization: Bearer {cluster.token}\r\n"
         dying.sendall(f"{head}Content-Length: {len(arrow_stream())}\r\n\r\n".encode() + every_batch)
@@ -87,7 +106,10 @@ def test_health_metrics_and_status(cluster):
 
 def test_with_a_certificate_every_way_in_needs_tls(tmp_path):
     keys, cluster = tmp_path / "credentials", Cluster(tmp_path)
-    flags = [f"--coordinator-flag=--tls-certificate={keys}/node.pem", f"--coordinator-flag=--tls-key={keys}/node.key"]
+    flags = [
+        f"--coordinator-flag=--tls-certificate={keys}/node.pem",
+        f"--coordinator-flag=--tls-key={keys}/node.key",
+    ]
     cluster.manage("up", "--workers", "1", "--copies", "1", *flags)
     try:
         ca, address, token = str(keys / "authority.pem"), f"localhost:{cluster.port}", cluster.token

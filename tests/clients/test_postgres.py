@@ -14,7 +14,14 @@ def address(cluster, token=None):
 
 
 def psql(cluster, *commands):
-    arguments = ["psql", "-XAt", "-v", "ON_ERROR_STOP=1", address(cluster), *(f"--command={one}" for one in commands)]
+    arguments = [
+        "psql",
+        "-XAt",
+        "-v",
+        "ON_ERROR_STOP=1",
+        address(cluster),
+        *(f"--command={one}" for one in commands),
+    ]
     return subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
 
@@ -24,16 +31,19 @@ def db(cluster):
         yield connection
 
 
-@pytest.mark.parametrize("command, line", [
-    (r"\dt", "public|sales|table|ballpark"),
-    (r"\dt+ ki*", "public|kinds|table|ballpark|permanent"),
-    (r"\d", "public|kinds|table|ballpark"),
-    (r"\d sales", "amount|numeric(12,2)|||"),
-    (r"\d+ kinds", "moment|timestamp without time zone|"),
-    (r"\l", "ballpark|ballpark|UTF8"),
-    ("SELECT 'a;b'; SELECT COUNT(*) FROM sales", "a;b\n2000000"),
-    ("SELECT data_type FROM information_schema.columns WHERE column_name = 'ratio'", "double precision"),
-])
+@pytest.mark.parametrize(
+    "command, line",
+    [
+        (r"\dt", "public|sales|table|ballpark"),
+        (r"\dt+ ki*", "public|kinds|table|ballpark|permanent"),
+        (r"\d", "public|kinds|table|ballpark"),
+        (r"\d sales", "amount|numeric(12,2)|||"),
+        (r"\d+ kinds", "moment|timestamp without time zone|"),
+        (r"\l", "ballpark|ballpark|UTF8"),
+        ("SELECT 'a;b'; SELECT COUNT(*) FROM sales", "a;b\n2000000"),
+        ("SELECT data_type FROM information_schema.columns WHERE column_name = 'ratio'", "double precision"),
+    ],
+)
 def test_psql(cluster, command, line):
     running = psql(cluster, command)
     assert line in running.communicate()[0] and running.returncode == 0
@@ -77,6 +87,12 @@ def test_exact_unless_told_to_stop(db, reference, means):
     assert db.execute(BY_REGION).fetchall() == means
 
 
+def test_statements_without_rows(db):
+    for sql, tag in [("CREATE TABLE wired (n INTEGER)", "CREATE TABLE"), ("DROP TABLE wired", "DROP TABLE")]:
+        cursor = db.execute(sql, binary=True)
+        assert (cursor.description, cursor.statusmessage) == (None, tag)
+
+
 def test_errors_leave_the_connection_usable(db, tmp_path):
     for sql, error in [
         ("SELECT * FROM sails", psycopg.errors.UndefinedTable),
@@ -96,7 +112,9 @@ def test_a_token_is_needed_and_its_revocation_reaches_an_open_connection(cluster
         psycopg.connect(address(cluster, "wrong"))
     file = cluster.folder / "credentials/tokens"
     before = file.read_text()
-    with psycopg.connect(address(cluster, cluster.run("token", "guest", "--file", file).strip()), autocommit=True) as db:
+    with psycopg.connect(
+        address(cluster, cluster.run("token", "guest", "--file", file).strip()), autocommit=True
+    ) as db:
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             db.execute("DROP TABLE kinds")
         file.write_text(before)

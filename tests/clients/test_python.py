@@ -24,7 +24,9 @@ def test_updates_converge_to_the_exact_answer(client, means):
 
 def test_until_gives_bounds_as_columns(client, reference):
     answer = client.query(BY_REGION, max_step=0.1).until(0.01)
-    assert list(answer.to_pandas()) == answer.to_polars().columns == ["region", "mean", "mean_low", "mean_high"]
+    assert (
+        list(answer.to_pandas()) == answer.to_polars().columns == ["region", "mean", "mean_low", "mean_high"]
+    )
     require_estimate(answer.to_polars().rows(), reference)
 
 
@@ -38,7 +40,10 @@ def test_every_type_survives_a_round_trip(client, reference):
 
 def test_loads_are_appended_once(client):
     frame = pd.DataFrame({"n": range(300_000), "word": pd.Categorical(["a", "b", None] * 100_000)}).iloc[::-1]
-    assert [client.load("frames", frame, shard_key="n", load_id="one").repeated for _ in range(2)] == [False, True]
+    assert [client.load("frames", frame, shard_key="n", load_id="one").repeated for _ in range(2)] == [
+        False,
+        True,
+    ]
     with pytest.raises(ballpark.Error, match="other"):
         client.load("frames", pl.DataFrame({"other": range(3_000_000)}))
     assert client.query("SELECT COUNT(*), COUNT(word) FROM frames").exact().rows == [(300_000, 200_000)]
@@ -64,12 +69,15 @@ def test_a_query_outlives_its_coordinator(cluster, client, means):
     eventually(lambda: not cluster.queries())
 
 
-@pytest.mark.parametrize("cell, text", [
-    ((74.9312, 74.1203, 75.7421), "74.9 ± 0.9"),
-    ((-1234567, -1246000, -1223134), "-1,235,000 ± 12,000"),
-    ((31.456, None, None), "~31 ± ?"),
-    ((7.25, 7.25, None), "≥ 7.25"),
-])
+@pytest.mark.parametrize(
+    "cell, text",
+    [
+        ((74.9312, 74.1203, 75.7421), "74.9 ± 0.9"),
+        ((-1234567, -1246000, -1223134), "-1,235,000 ± 12,000"),
+        ((31.456, None, None), "~31 ± ?"),
+        ((7.25, 7.25, None), "≥ 7.25"),
+    ],
+)
 def test_digits_follow_the_bounds(cell, text):
     assert str(ballpark.Estimate(*cell)) == text
 
@@ -83,7 +91,12 @@ def notebook(cluster, monkeypatch):
 
 def test_the_example_notebook(notebook):
     nbclient.execute(notebook)
-    shown = [output.data["text/html"] for cell in notebook.cells for output in cell.get("outputs", []) if "data" in output]
+    shown = [
+        output.data["text/html"]
+        for cell in notebook.cells
+        for output in cell.get("outputs", [])
+        if "data" in output
+    ]
     assert "<b>exact</b>" in shown[1] and "contract" in shown[1] and "Ada" in shown[-1]
 
 
@@ -97,4 +110,6 @@ def test_interrupting_the_kernel_cancels(cluster, notebook):
 
 
 def test_the_types_check(tmp_path):
-    subprocess.run([sys.executable, "-m", "mypy", "--cache-dir", tmp_path, "ballpark"], cwd=ROOT / "python", check=True)
+    subprocess.run(
+        [sys.executable, "-m", "mypy", "--cache-dir", tmp_path, "ballpark"], cwd=ROOT / "python", check=True
+    )

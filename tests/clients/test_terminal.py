@@ -41,7 +41,9 @@ def test_each_frame_replaces_the_last(cluster, tmp_path):
 
 
 def test_data_cannot_steer_the_terminal(cluster, tmp_path):
-    assert r"\u{1b}[2J" in Terminal(cluster, tmp_path, "query", "SELECT label FROM kinds").shows("exact · 3 rows")
+    assert r"\u{1b}[2J" in Terminal(cluster, tmp_path, "query", "SELECT label FROM kinds").shows(
+        "exact · 3 rows"
+    )
 
 
 def test_the_shell_cancels_and_remembers(cluster, tmp_path):
@@ -80,13 +82,17 @@ def test_several_files_are_one_load(cluster, tmp_path):
     cluster.run("query", "CREATE TABLE codes (code VARCHAR, price DECIMAL(6, 2))")
     assert re.search(r"bad\.csv.*(row|line) \d", cluster.run("load", "codes", good, bad, check=False))
     cluster.run("load", "codes", good, good)
-    assert cluster.run("query", "SELECT * FROM codes", "--format", "csv") == "code,price\n007,1.10\n007,1.10\n"
+    assert (
+        cluster.run("query", "SELECT * FROM codes", "--format", "csv") == "code,price\n007,1.10\n007,1.10\n"
+    )
 
 
 def test_a_query_outlives_its_coordinator(cluster, means):
     with ExitStack() as later:
         with cluster.paused("worker"):
-            program = subprocess.Popen([BINARY, "query", BY_REGION], env=cluster.environment, stdout=subprocess.PIPE)
+            program = subprocess.Popen(
+                [BINARY, "query", BY_REGION], env=cluster.environment, stdout=subprocess.PIPE
+            )
             first = json.loads(program.stdout.readline())
             later.enter_context(cluster.paused(cluster.coordinator_of(first["query_id"])))
         last = json.loads(program.stdout.readlines()[-1])
@@ -102,7 +108,9 @@ def test_a_load_lands_once_though_its_coordinator_falls_silent(cluster):
 
     with ExitStack() as later:
         with cluster.paused("worker"):
-            program = psutil.Popen([BINARY, "load", "again", cluster.folder.parent / "sales.parquet"], env=cluster.environment)
+            program = psutil.Popen(
+                [BINARY, "load", "again", cluster.folder.parent / "sales.parquet"], env=cluster.environment
+            )
             later.enter_context(cluster.paused(eventually(uploading_to)[0]))
         assert program.wait() == 0
     assert cluster.run("query", "SELECT COUNT(*) AS n FROM again", "--format", "csv") == "n\n2000000\n"

@@ -19,5 +19,5 @@ mod whole;
 pub use ballpark_cluster::Role;
 pub use listen::{Tls, serve};
 pub use status::{ColumnStatus, NodeStatus, Status, TableStatus};
-pub use text::{parse_share, statements, verb};
+pub use text::{changes_tables, parse_share, statements};
 pub use tokens::{Tokens, parse_role};

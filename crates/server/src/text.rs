@@ -18,6 +18,11 @@ pub fn statements(script: &str) -> Vec<&str> {
     statements.filter_map(|tokens| Some(&script[tokens.first()?.1.start..tokens.last()?.1.end])).collect()
 }
 
+/// Such a statement has an effect and no rows, and must not be sent twice.
+pub fn changes_tables(sql: &str) -> bool {
+    matches!(verb(sql).as_str(), "CREATE" | "DROP")
+}
+
 /// A statement's first word, in capitals.
 pub fn verb(sql: &str) -> String {
     tokens(sql).and_then(|tokens| Some(tokens.first()?.0.to_string().to_uppercase())).unwrap_or_default()

@@ -15,6 +15,7 @@ use ballpark_plan::Statement;
 use futures::StreamExt;
 
 use crate::gateway::{Gateway, check_length};
+use crate::text::changes_tables;
 
 #[derive(Clone, Copy)]
 pub struct Precision {
@@ -61,6 +62,9 @@ impl Gateway {
             }
         };
 
+        if changes_tables(sql) {
+            return Ok(Whole { rows: RecordBatch::new_empty(Schema::empty().into()), notice });
+        }
         let mut arrays: Vec<ArrayRef> = Vec::new();
         for (at, values) in last.answer.rows.columns().iter().enumerate() {
             arrays.push(values.clone());

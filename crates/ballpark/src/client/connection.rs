@@ -90,7 +90,8 @@ impl Client {
     /// query. A `failed` update arrives as its error.
     pub fn query(&self, mut query: Query) -> BoxStream<'static, Result<Update>> {
         let client = self.clone();
-        let repeatable = !changes_tables(&query.sql);
+        // A change may have taken effect though its reply was lost.
+        let repeatable = !ballpark_server::changes_tables(&query.sql);
         Box::pin(try_stream! {
             let (mut heard_at, mut failures) = (None, 0);
             loop {
@@ -267,9 +268,4 @@ fn parse(line: Vec<u8>) -> Result<Update> {
         Some(failure) => Err(failure.into()),
         None => Ok(Update { line, ..update }),
     }
-}
-
-/// Such a statement may have taken effect though its reply was lost, so it is never sent twice.
-fn changes_tables(sql: &str) -> bool {
-    matches!(ballpark_server::verb(sql).as_str(), "CREATE" | "DROP")
 }
