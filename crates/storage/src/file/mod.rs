@@ -54,7 +54,7 @@ pub fn read_file(path: impl AsRef<Path>, schema: Option<SchemaRef>) -> Result<Fi
         let is_parquet = file.fill_buf().map_err(bad_file)?.starts_with(b"PAR1")
             || path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("parquet"));
         let (schema, source) = if is_parquet {
-            let parquet = ParquetFile::open(file.into_inner(), file_bytes, schema)?;
+            let parquet = ParquetFile::open(path, file_bytes, schema)?;
             (parquet.table.clone(), Source::Parquet(parquet))
         } else {
             let csv = CsvFile::open(file, schema)?;
