@@ -4,6 +4,9 @@
 //! removed. A *cached* one was fetched to be read. It lies in a file with no name, so it vanishes when it is
 //! evicted or the process ends, and can never be mistaken for a copy.
 //!
+//! A kept segment that fails its checks is *quarantined*, never destroyed: the fault may lie in memory or in
+//! this program, and every other copy may be failing in the same way.
+//!
 //! Every call may block on the disk.
 
 use std::fs::{self, File};
@@ -27,6 +30,7 @@ const LEAST_CACHED_KIB: u64 = 256;
 
 pub struct Store {
     kept_dir: PathBuf,
+    quarantine_dir: PathBuf,
     scratch_dir: PathBuf,
     disk: String,
     open: Cache<SegmentId, Arc<Segment>>,
@@ -49,9 +53,11 @@ impl Store {
     pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
         let dir = std::path::absolute(dir)?;
         let (kept_dir, scratch_dir) = (dir.join("segments"), dir.join("unfinished"));
+        let quarantine_dir = dir.join("quarantine");
         let existing = dir.ancestors().position(Path::exists).unwrap_or(0);
         unless_missing(fs::remove_dir_all(&scratch_dir))?;
         fs::create_dir_all(&kept_dir)?;
+        fs::create_dir_all(&quarantine_dir)?;
         fs::create_dir_all(&scratch_dir)?;
 
         let disk_file = dir.join("disk-id");
@@ -74,7 +80,15 @@ impl Store {
             .weigher(|_, segment: &Arc<Segment>| (segment.info().bytes >> 10).max(LEAST_CACHED_KIB) as u32)
             .build();
         let open = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(MAX_OPEN_SEGMENTS);
-        Ok(Self { kept_dir, scratch_dir, disk, open: open.build(), cached, names: RwLock::new(()) })
+        Ok(Self {
+            kept_dir,
+            quarantine_dir,
+            scratch_dir,
+            disk,
+            open: open.build(),
+            cached,
+            names: RwLock::new(()),
+        })
     }
 
     /// Drawn when the folder was first used, so a worker that returns with an empty disk has a new one.
@@ -93,6 +107,22 @@ impl Store {
             self.open.invalidate(&id);
         }
         self.cached.invalidate(&id);
+        File::open(&self.kept_dir)?.sync_all()?;
+        unless_missing(fs::remove_file(self.quarantined_path(id))).map(drop)
+    }
+
+    /// Stops reading, listing and caching the segment. Its file stays until `put` or `remove`.
+    pub fn quarantine(&self, id: SegmentId) -> Result<()> {
+        let _names = self.names.write();
+        self.open.invalidate(&id);
+        self.cached.invalidate(&id);
+        unless_missing(fs::rename(self.path(id), self.quarantined_path(id))).map(drop)
+    }
+
+    /// Keeps a quarantined segment again, if it now passes its checks.
+    pub fn release(&self, id: SegmentId) -> Result<()> {
+        named(id, Segment::open(self.quarantined_path(id)))?.verify()?;
+        fs::rename(self.quarantined_path(id), self.path(id))?;
         Ok(File::open(&self.kept_dir)?.sync_all()?)
     }
 
@@ -137,24 +167,20 @@ impl Store {
     }
 
     pub fn list(&self) -> Result<Vec<Kept>> {
-        let mut kept = Vec::new();
-        for entry in fs::read_dir(&self.kept_dir)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            let id = name.to_str().and_then(|name| name.strip_suffix(".segment")?.parse().ok());
-            if let (Some(id), Some(file)) = (id, unless_missing(entry.metadata())?) {
-                kept.push(Kept { id, bytes: file.len(), written: file.modified()? });
-            }
-        }
-        Ok(kept)
+        list(&self.kept_dir)
     }
 
-    /// Drops the kept and the cached copy, if there are any. Whoever is reading one can finish.
+    pub fn list_quarantined(&self) -> Result<Vec<Kept>> {
+        list(&self.quarantine_dir)
+    }
+
+    /// Drops the kept, cached or quarantined copy, if there is one. Whoever is reading one can finish.
     pub fn remove(&self, id: SegmentId) -> Result<()> {
         let _names = self.names.write();
         self.open.invalidate(&id);
         self.cached.invalidate(&id);
         unless_missing(fs::remove_file(self.path(id)))?;
+        unless_missing(fs::remove_file(self.quarantined_path(id)))?;
         // The disk gets its space back only once the mapping is dropped, which the caches would put off.
         self.open.run_pending_tasks();
         self.cached.run_pending_tasks();
@@ -164,6 +190,23 @@ impl Store {
     fn path(&self, id: SegmentId) -> PathBuf {
         self.kept_dir.join(format!("{id}.segment"))
     }
+
+    fn quarantined_path(&self, id: SegmentId) -> PathBuf {
+        self.quarantine_dir.join(format!("{id}.segment"))
+    }
+}
+
+fn list(dir: &Path) -> Result<Vec<Kept>> {
+    let mut kept = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let id = name.to_str().and_then(|name| name.strip_suffix(".segment")?.parse().ok());
+        if let (Some(id), Some(file)) = (id, unless_missing(entry.metadata())?) {
+            kept.push(Kept { id, bytes: file.len(), written: file.modified()? });
+        }
+    }
+    Ok(kept)
 }
 
 /// Refuses a sound file under the wrong name, which no checksum would notice.

@@ -23,12 +23,12 @@ pub fn rows(range: std::ops::Range<u64>) -> String {
     )
 }
 
-pub fn files_in(dir: &Path) -> Result<Vec<PathBuf>> {
-    fs::read_dir(dir.join("segments"))?.map(|entry| Ok(entry?.path())).collect()
+pub fn files_in(dir: &Path, folder: &str) -> Result<Vec<PathBuf>> {
+    fs::read_dir(dir.join(folder))?.map(|entry| Ok(entry?.path())).collect()
 }
 
 pub fn files_of(harness: &Harness, worker: &str) -> Result<Vec<PathBuf>> {
-    files_in(&harness.cluster.node(worker)?.data_dir)
+    files_in(&harness.cluster.node(worker)?.data_dir, "segments")
 }
 
 /// For each segment, the hosts that have it, leaving out some workers.
@@ -36,7 +36,7 @@ pub fn hosts(harness: &Harness, except: &[&str]) -> Result<BTreeMap<String, BTre
     let mut hosts = BTreeMap::<_, BTreeSet<_>>::new();
     for node in harness.cluster.nodes()? {
         if node.role == "worker" && !except.contains(&node.name.as_str()) {
-            for file in files_in(&node.data_dir)? {
+            for file in files_in(&node.data_dir, "segments")? {
                 let name = file.file_name().unwrap_or_default().display().to_string();
                 hosts.entry(name).or_default().insert(node.host.clone());
             }

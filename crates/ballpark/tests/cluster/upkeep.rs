@@ -63,6 +63,30 @@ fn corrupt_copies_are_never_read_and_are_replaced() -> Result<()> {
 }
 
 #[test]
+fn copies_that_all_look_corrupt_are_not_destroyed() -> Result<()> {
+    let harness = Harness::start(&format!("--workers 2 {HASTY}"))?;
+    harness.load("t", &rows(0..100_000), LAYOUT)?;
+    let files = [files_of(&harness, "worker-0")?, files_of(&harness, "worker-1")?].concat();
+    let sound = fs::read(&files[0])?;
+    files.iter().try_for_each(|file| rot(file))?;
+    let query = harness.client().query(json!({"sql": TOTALS}))?;
+    eventually("no copy is left in use", || Ok(status(&harness)?["upkeep"]["unreachable_segments"] == 1))?;
+    drop(query);
+
+    // A whole sweep passes, and then the fault turns out not to have been the disks'.
+    harness.load("dropped", &rows(0..10), "")?;
+    harness.client().answer("DROP TABLE dropped")?;
+    eventually("the dropped table is swept", || Ok(hosts(&harness, &[])?.is_empty()))?;
+    harness.cluster.down()?;
+    let quarantined = files_in(&harness.cluster.node("worker-0")?.data_dir, "quarantine")?;
+    assert_eq!(quarantined.len(), 1);
+    fs::write(&quarantined[0], sound)?;
+    harness.cluster.up_again()?;
+    eventually("both copies are back", || each_is_on(2, &harness, &[]))?;
+    harness.check(TOTALS)
+}
+
+#[test]
 fn copies_leave_a_host_that_stays_away_even_if_the_leader_is_paused() -> Result<()> {
     let harness = loaded(&format!("--workers 5 --coordinators 2 {HASTY}"))?;
     harness.cluster.pause("coordinator-0")?;
@@ -145,12 +169,12 @@ fn a_backup_outlives_its_cluster() -> Result<()> {
     old.cluster.run(&["backup", dir])?;
 
     // The second backup mends the first, adds the new rows and forgets the dropped ones.
-    files_in(folder.path())?.iter().take(3).try_for_each(|file| rot(file))?;
+    files_in(folder.path(), "segments")?.iter().take(3).try_for_each(|file| rot(file))?;
     old.client().answer("DROP TABLE dropped")?;
     old.load("t", &rows(401_000..402_000), "")?;
     old.cluster.kill("worker-0")?;
     old.cluster.run(&["backup", dir])?;
-    assert_eq!(files_in(folder.path())?.len(), 34);
+    assert_eq!(files_in(folder.path(), "segments")?.len(), 34);
     drop(old);
 
     let new = Harness::start("--workers 2 --partitions 8")?;
@@ -164,7 +188,7 @@ fn a_backup_outlives_its_cluster() -> Result<()> {
     assert!(new.cluster.run(&["restore", dir]).unwrap_err().to_string().contains("already exists"));
 
     new.client().answer("DROP TABLE t")?;
-    rot(&files_in(folder.path())?[0])?;
+    rot(&files_in(folder.path(), "segments")?[0])?;
     assert!(new.cluster.run(&["restore", dir, "t"]).is_err());
     assert!(new.client().refusal(TOTALS)?.message.contains("no table"));
     Ok(())

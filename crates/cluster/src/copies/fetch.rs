@@ -4,7 +4,7 @@
 //! first. A holder that stalls half way costs one hedging delay, and nothing that was read is read again.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 use ballpark_storage::{Segment, SegmentId};
@@ -20,13 +20,15 @@ use super::{Located, blocking, with};
 use crate::WorkerNode;
 
 const PIECE_BYTES: usize = 2 << 20;
-const HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// A holder that is slow but alive is most likely busy, and asking twice would make all of them busier.
+const HEDGE_AFTER: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 struct ReadPiece {
     id: SegmentId,
     offset: usize,
-    /// Check the whole copy first, and drop it if it is bad.
+    /// Check the whole copy first, and quarantine it if it is bad.
     distrust: bool,
 }
 
@@ -49,8 +51,12 @@ async fn read_piece(node: Arc<WorkerNode>, ReadPiece { id, offset, distrust }: R
     if distrust {
         node.distrust(&[id]).await;
     }
+    if node.store.opened(id).is_none() {
+        // It may be on its way here: see `crowd`.
+        _ = timeout(HEDGE_AFTER, node.copies.turn(id)).await;
+    }
     node.on_disk(move |node| {
-        let segment = node.open_or_drop(id)?.ok_or_else(|| Error::transient("missing", "it has no copy"))?;
+        let segment = node.open_copy(id)?.ok_or_else(|| Error::transient("missing", "it has no copy"))?;
         let whole = segment.bytes();
         let rest = whole.get(offset..).unwrap_or_default();
         // Copied here, so that it is not a network thread that waits for the disk.
@@ -59,15 +65,23 @@ async fn read_piece(node: Arc<WorkerNode>, ReadPiece { id, offset, distrust }: R
     .await
 }
 
-/// The segment's file, with every byte checked.
-pub(crate) async fn download(peers: &Peers, located: &Located) -> Result<Bytes> {
+/// The holders in the order in which to ask them.
+pub(super) fn ranked<'a>(peers: &Peers, located: &'a Located) -> Vec<&'a str> {
     let mut holders: Vec<&str> = located.holders.iter().map(String::as_str).collect();
     holders.shuffle(&mut rand::rng());
     holders.sort_by_key(|holder| peers.is_silent(holder));
+    holders
+}
 
+/// The segment's file, with every byte checked.
+pub(crate) async fn download(peers: &Peers, located: &Located) -> Result<Bytes> {
+    download_from(peers, located.id, ranked(peers, located)).await
+}
+
+pub(super) async fn download_from(peers: &Peers, id: SegmentId, mut holders: Vec<&str>) -> Result<Bytes> {
     // Nothing says which holder sent the bad piece, so the second attempt has each one check its own copy.
-    match attempt(peers, located.id, &mut holders, false).await {
-        Err(error) if error.code == "corrupt" => attempt(peers, located.id, &mut holders, true).await,
+    match attempt(peers, id, &mut holders, false).await {
+        Err(error) if error.code == "corrupt" => attempt(peers, id, &mut holders, true).await,
         outcome => outcome,
     }
 }
@@ -75,7 +89,8 @@ pub(crate) async fn download(peers: &Peers, located: &Located) -> Result<Bytes> 
 async fn attempt(peers: &Peers, id: SegmentId, holders: &mut [&str], distrust: bool) -> Result<Bytes> {
     let mut whole = BytesMut::new();
     loop {
-        let piece = first_reply(peers, holders, &ReadPiece { id, offset: whole.len(), distrust }).await?;
+        let piece = first_reply(peers, holders, &ReadPiece { id, offset: whole.len(), distrust }).await;
+        let piece = piece.map_err(|error| error.during(format_args!("segment {id}")))?;
         whole.reserve(piece.of.saturating_sub(whole.len()));
         whole.extend_from_slice(&piece.bytes);
         if piece.bytes.is_empty() || whole.len() >= piece.of {
@@ -85,27 +100,35 @@ async fn attempt(peers: &Peers, id: SegmentId, holders: &mut [&str], distrust: b
     }
 }
 
-/// Asks one more holder whenever one fails or the delay passes. The winner moves to the front.
-async fn first_reply(peers: &Peers, holders: &mut [&str], request: &ReadPiece) -> Result<Piece> {
-    let mut unasked = 0..holders.len();
+/// Asks one more holder whenever the last one asked fails, falls silent or takes too long. The winner moves
+/// to the front.
+pub(super) async fn first_reply<R: Request>(
+    peers: &Peers,
+    holders: &mut [&str],
+    request: &R,
+) -> Result<R::Reply> {
     let mut asked = FuturesUnordered::new();
     let mut troubles = Vec::new();
-    loop {
-        if let Some(index) = unasked.next() {
-            let holder = holders[index];
-            asked.push(async move { (index, peers.call(holder, request).await) });
-        }
-        match timeout(HEDGE_AFTER, asked.next()).await {
-            Ok(Some((index, Ok(piece)))) => {
-                holders.swap(0, index);
-                return Ok(piece);
+    for index in 0..holders.len() {
+        let (holder, began, is_last) = (holders[index], Instant::now(), index + 1 == holders.len());
+        asked.push(async move { (index, peers.call(holder, request).await) });
+        loop {
+            match timeout(LOOK_EVERY, asked.next()).await {
+                Ok(Some((winner, Ok(reply)))) => {
+                    holders.swap(0, winner);
+                    return Ok(reply);
+                }
+                Ok(Some((loser, Err(error)))) => {
+                    troubles.push(error.message);
+                    if loser == index && !is_last {
+                        break;
+                    }
+                }
+                Ok(None) => break,
+                Err(_) if !is_last && (peers.is_silent(holder) || began.elapsed() > HEDGE_AFTER) => break,
+                Err(_) => {}
             }
-            Ok(Some((_, Err(error)))) => troubles.push(error.message),
-            Ok(None) => {
-                let message = format!("no holder could send segment {}: {}", request.id, troubles.join("; "));
-                return Err(Error::transient("no_copy", message));
-            }
-            Err(_slow) => {}
         }
     }
+    Err(Error::transient("no_copy", format!("no holder could send it: {}", troubles.join("; "))))
 }

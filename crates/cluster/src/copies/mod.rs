@@ -8,10 +8,12 @@
 //! fetches it. Loading, repair and rebalancing all say just that.
 //!
 //! - `fetch`: getting a segment's bytes from whichever holder answers.
+//! - `crowd`: sparing the holders when hundreds of workers want one segment at once.
 //! - `custody`: when a file may be removed.
 //! - `scrub`: finding copies that have rotted.
 //! - `fleet`: the cluster as the protocols that place copies see it.
 
+mod crowd;
 mod custody;
 mod fetch;
 mod fleet;
@@ -22,13 +24,14 @@ use std::sync::{Arc, Weak};
 
 use ballpark_catalog::{Holder, Snapshot, Stored};
 use ballpark_error::{Error, Result};
-use ballpark_storage::{Segment, SegmentId};
+use ballpark_storage::{Kept, Segment, SegmentId};
 use ballpark_transport::{Request, Router};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, OwnedMutexGuard, Semaphore};
+use tokio::sync::{Notify, OwnedMutexGuard, Semaphore, oneshot};
+use tokio::task::JoinSet;
 
 pub(crate) use self::custody::{Custody, Stamp};
 pub(crate) use self::fetch::download;
@@ -79,6 +82,7 @@ pub(crate) struct Inventory {
     pub holder: Holder,
     pub taken: Stamp,
     pub segments: Vec<SegmentId>,
+    pub quarantined: Vec<SegmentId>,
 }
 
 impl Request for TakeInventory {
@@ -103,8 +107,10 @@ pub(crate) struct Copies {
     custody: Mutex<Custody>,
     /// Whoever fetches, writes or removes a segment holds its turn, so it is fetched once for all who wait.
     turns: Mutex<HashMap<SegmentId, Weak<tokio::sync::Mutex<()>>>>,
-    readers: Semaphore,
+    readers: Arc<Semaphore>,
     keepers: Semaphore,
+    fetches: Mutex<JoinSet<()>>,
+    crowds: crowd::Crowds,
     rot_found: Notify,
 }
 
@@ -113,14 +119,22 @@ impl Default for Copies {
         Self {
             custody: Mutex::new(Custody::new(rand::random())),
             turns: Mutex::default(),
-            readers: Semaphore::new(FETCHES_AT_ONCE),
+            readers: Arc::new(Semaphore::new(FETCHES_AT_ONCE)),
             keepers: Semaphore::new(FETCHES_AT_ONCE),
+            fetches: Mutex::default(),
+            crowds: crowd::Crowds::default(),
             rot_found: Notify::new(),
         }
     }
 }
 
 impl Copies {
+    fn adopt(&self, fetch: impl Future<Output = ()> + Send + 'static) {
+        let mut fetches = self.fetches.lock();
+        while fetches.try_join_next().is_some() {}
+        fetches.spawn(fetch);
+    }
+
     async fn turn(&self, id: SegmentId) -> OwnedMutexGuard<()> {
         let turn = {
             let mut turns = self.turns.lock();
@@ -134,7 +148,7 @@ impl Copies {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    fetch::routes(router, node)
+    crowd::routes(fetch::routes(router, node), node)
         .call(with(node, |node, Keep(segments)| async move { node.keep_all(segments).await }))
         .call(with(node, |node, TakeInventory| async move { node.take_inventory().await }))
         .call(with(node, |node, request: Remove| async move { node.remove(request).await }))
@@ -161,12 +175,22 @@ impl WorkerNode {
             return Ok(segment);
         }
         let turn = self.copies.turn(id).await;
-        if let Some(segment) = self.on_disk(move |node| node.open_or_drop(id)).await? {
+        if let Some(segment) = self.on_disk(move |node| node.open_copy(id)).await? {
             return Ok(segment);
         }
-        let _place = self.copies.readers.acquire().await;
-        let bytes = download(&self.peers, located).await?;
-        self.in_turn(turn, move |node| node.store.cache(id, &bytes)).await
+        let place = self.copies.readers.clone().acquire_owned().await;
+        // A fetch that has begun outlives the task that wanted it. Otherwise, when fetches are slow, hedging
+        // would cancel each one half way, and the next task would begin it again.
+        let (node, located, (done, outcome)) = (self.clone(), located.clone(), oneshot::channel());
+        self.copies.adopt(async move {
+            let _place = place;
+            let fetched = match node.download_with_crowd(located).await {
+                Ok(bytes) => node.in_turn(turn, move |node| node.store.cache(id, &bytes)).await,
+                Err(error) => Err(error),
+            };
+            _ = done.send(fetched);
+        });
+        outcome.await.map_err(Error::bug)?
     }
 
     pub(crate) fn holder(&self) -> Holder {
@@ -198,7 +222,7 @@ impl WorkerNode {
         // The place is taken before the turn: a reader of this segment must not wait in the keepers' queue.
         let _place = self.copies.keepers.acquire().await;
         let turn = self.copies.turn(id).await;
-        let bytes = match self.on_disk(move |node| node.verified_or_drop(id)).await? {
+        let bytes = match self.on_disk(move |node| node.verified_copy(id)).await? {
             Some(cached) => cached.bytes().clone(),
             None => download(&self.peers, &located).await?,
         };
@@ -207,8 +231,12 @@ impl WorkerNode {
 
     async fn take_inventory(self: &Arc<Self>) -> Result<Inventory> {
         let taken = self.copies.custody.lock().now();
-        let kept = self.on_disk(|node| node.store.list()).await?;
-        Ok(Inventory { holder: self.holder(), taken, segments: kept.iter().map(|kept| kept.id).collect() })
+        self.on_disk(move |node| {
+            let ids = |files: Vec<Kept>| files.iter().map(|file| file.id).collect();
+            let (segments, quarantined) = (ids(node.store.list()?), ids(node.store.list_quarantined()?));
+            Ok(Inventory { holder: node.holder(), taken, segments, quarantined })
+        })
+        .await
     }
 
     pub(crate) async fn remove(

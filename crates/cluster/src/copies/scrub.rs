@@ -1,8 +1,11 @@
-//! Finding copies that have rotted, and dropping them.
+//! Finding copies that have rotted, and taking them out of use.
 //!
 //! Queries check what they read, but they prefer one copy and recent rows. The others are read here, slowly
 //! enough that neither the disk nor the page cache should notice. Rot seldom comes alone, though, so one bad
 //! copy, whoever finds it, has the whole disk checked in a hurry.
+//!
+//! A bad copy goes into quarantine. Only a good copy, or the sweep, gets rid of it, and each pass and each
+//! start of the worker gives it another chance.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,18 +25,19 @@ const FILE_BYTES: u64 = 1 << 20;
 const BETWEEN_PASSES: Duration = Duration::from_secs(600);
 
 impl WorkerNode {
-    /// To be called after reading one of these segments gave the error `corrupt`. Drops the bad copies, so
+    /// To be called after reading one of these segments gave the error `corrupt`. Quarantines the bad copies, so
     /// that the next reader fetches good ones. Upkeep finds them missing, and restores them.
     pub async fn distrust(self: &Arc<Self>, segments: &[SegmentId]) {
         for &id in segments {
             let turn = self.copies.turn(id).await;
-            if let Err(error) = self.in_turn(turn, move |node| node.verified_or_drop(id)).await {
+            if let Err(error) = self.in_turn(turn, move |node| node.verified_copy(id)).await {
                 tracing::warn!(segment = %id, %error, "could not check a copy");
             }
         }
     }
 
     pub(crate) async fn scrub(self: &Arc<Self>) {
+        self.retry_quarantined().await;
         loop {
             let calmly = async {
                 sleep(BETWEEN_PASSES).await;
@@ -42,6 +46,16 @@ impl WorkerNode {
             tokio::select! {
                 () = calmly => {}
                 () = self.copies.rot_found.notified() => self.check_all(HURRIED_BYTES_PER_SECOND).await,
+            }
+            self.retry_quarantined().await;
+        }
+    }
+
+    async fn retry_quarantined(self: &Arc<Self>) {
+        for copy in self.on_disk(|node| node.store.list_quarantined()).await.unwrap_or_default() {
+            let turn = self.copies.turn(copy.id).await;
+            if self.in_turn(turn, move |node| node.store.release(copy.id)).await.is_ok() {
+                tracing::warn!(segment = %copy.id, "a quarantined copy is sound after all");
             }
         }
     }
@@ -59,21 +73,21 @@ impl WorkerNode {
         }
     }
 
-    pub(super) fn open_or_drop(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-        self.drop_if_corrupt(id, self.store.get(id))
+    pub(super) fn open_copy(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
+        self.quarantine_if_corrupt(id, self.store.get(id))
     }
 
-    pub(super) fn verified_or_drop(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-        let Some(segment) = self.open_or_drop(id)? else { return Ok(None) };
-        self.drop_if_corrupt(id, segment.verify().map(|()| Some(segment)))
+    pub(super) fn verified_copy(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
+        let Some(segment) = self.open_copy(id)? else { return Ok(None) };
+        self.quarantine_if_corrupt(id, segment.verify().map(|()| Some(segment)))
     }
 
-    fn drop_if_corrupt<T>(&self, id: SegmentId, read: Result<Option<T>>) -> Result<Option<T>> {
+    fn quarantine_if_corrupt<T>(&self, id: SegmentId, read: Result<Option<T>>) -> Result<Option<T>> {
         match read {
             Err(error) if error.code == "corrupt" => {
-                tracing::error!(segment = %id, %error, "dropping a corrupt copy");
+                tracing::error!(segment = %id, %error, "quarantining a corrupt copy");
                 self.copies.rot_found.notify_one();
-                self.store.remove(id).map(|()| None)
+                self.store.quarantine(id).map(|()| None)
             }
             other => other,
         }

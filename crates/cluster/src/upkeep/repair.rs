@@ -83,7 +83,7 @@ impl<'a> View<'a> {
     }
 
     fn sources(&self, stored: &'a Stored) -> Vec<String> {
-        let has = |seen: &Sighting| !seen.is_silent() && seen.unlisted.contains_key(&stored.info.id);
+        let has = |seen: &Sighting| seen.has_spare(stored.info.id);
         let others =
             self.survey.workers.iter().filter(|(name, seen)| has(seen) && !stored.holders.contains(name));
         self.standing(stored).chain(others.map(|(name, _)| name)).cloned().collect()

@@ -1,6 +1,6 @@
 //! What the workers really have, as against what the catalog says.
 //!
-//! The two differ after a disk is rolled back, a corrupt copy is dropped, a load is broken off or a segment
+//! The two differ after a disk is rolled back, a corrupt copy is quarantined, a load is broken off or a segment
 //! is replaced. Only the differences are remembered. A worker that has just started is asked at once, and the
 //! rest in turn, at a rate that does not grow with the cluster.
 
@@ -36,8 +36,9 @@ pub(super) struct Sighting {
     pub listed: usize,
     /// The catalog lists these copies, and the worker does not have them.
     pub missing: BTreeSet<SegmentId>,
-    /// The reverse.
+    /// The reverse, sound or not.
     pub unlisted: BTreeMap<SegmentId, FirstSeen>,
+    quarantined: BTreeSet<SegmentId>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +60,11 @@ impl Sighting {
         self.found_full.is_some_and(|found| now - found < FULL_FOR)
     }
 
+    /// Whether it has a usable copy that the catalog does not know of.
+    pub fn has_spare(&self, id: SegmentId) -> bool {
+        !self.is_silent() && self.unlisted.contains_key(&id) && !self.quarantined.contains(&id)
+    }
+
     fn is_due(&self, worker: &Worker, now: Instant, period: Duration) -> bool {
         self.is_silent()
             || self.answered.is_none_or(|(at, joined)| joined != worker.joined || now - at >= period)
@@ -68,6 +74,8 @@ impl Sighting {
     fn compare(&mut self, inventory: Inventory, listed: &[SegmentId], seen: FirstSeen) {
         let mut found: BTreeSet<_> = inventory.segments.into_iter().collect();
         self.missing = listed.iter().copied().filter(|id| !found.remove(id)).collect();
+        self.quarantined = inventory.quarantined.into_iter().collect();
+        found.extend(self.quarantined.difference(&self.missing));
         self.unlisted = found.into_iter().map(|id| (id, *self.unlisted.get(&id).unwrap_or(&seen))).collect();
         (self.taken, self.listed) = (Some(inventory.taken), listed.len());
     }

@@ -201,6 +201,7 @@ impl World {
             holder: worker.holder(),
             taken: custody.now(),
             segments: files.iter().copied().collect(),
+            quarantined: Vec::new(),
         })
     }
 
