@@ -4,10 +4,13 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions::string::expr_fn::replace;
+use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
-use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit};
+use datafusion::logical_expr::utils::{disjunction, merge_schema};
+use datafusion::logical_expr::{
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit, when,
+};
 
 use super::{Kernel, TIMESTAMP};
 use crate::EXACT_SUM;
@@ -66,7 +69,22 @@ impl Typed {
             Expr::Between(between) => {
                 self.unify(vec![&mut between.expr, &mut between.low, &mut between.high])
             }
-            Expr::InList(among) => self.unify(among.list.iter_mut().chain([&mut *among.expr]).collect()),
+            Expr::InList(among) => {
+                self.unify(among.list.iter_mut().chain([&mut *among.expr]).collect());
+                let is_plain = |item: &Expr| {
+                    !item.any_column_refs() && !item.as_literal().is_some_and(ScalarValue::is_null)
+                };
+                if !among.list.iter().all(is_plain) {
+                    return Ok(spelled_out(among));
+                }
+            }
+            Expr::BinaryExpr(BinaryExpr { left, right, .. }) => {
+                if let (Expr::InList(first), Expr::InList(second)) = (&**left, &**right)
+                    && first.expr == second.expr
+                {
+                    **right = when(second.expr.clone().is_not_null(), (**right).clone()).end()?;
+                }
+            }
             Expr::Case(case) => {
                 let (tests, values): (Vec<_>, Vec<_>) =
                     case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
@@ -143,6 +161,14 @@ impl Typed {
             }
         }
     }
+}
+
+/// DataFusion merges two lists about one value as if they were sets of known values, and the value were never
+/// NULL. So a list that holds a NULL or a column is written as comparisons, and a neighbour is put out of reach.
+fn spelled_out(among: &InList) -> Expr {
+    let any = disjunction(among.list.iter().map(|item| (*among.expr).clone().eq(item.clone())));
+    let any = any.unwrap_or(lit(false));
+    if among.negated { !any } else { any }
 }
 
 fn convert(expr: &mut Expr, to: &DataType) {

@@ -104,10 +104,13 @@ impl Tally {
         let float = |ordered: i128| f64::from_bits(flip(ordered as i64) as u64);
         match self.data_type {
             DataType::Decimal128(precision, scale) => {
-                // DuckDB truncates the whole of a narrow decimal, and only the step of a wide one.
-                let step = (high - low) as f64 * weight;
-                let narrow = precision <= 18 && low != high;
-                let exact = if narrow { (low as f64 + step) as i128 } else { low + step as i128 };
+                // DuckDB truncates the whole of a narrow decimal, rounded once, and only the step of a wide one.
+                let gap = (high - low) as f64;
+                let exact = if precision <= 18 && low != high {
+                    gap.mul_add(weight, low as f64) as i128
+                } else {
+                    low + (gap * weight) as i128
+                };
                 Ok(ScalarValue::Decimal128(Some(exact), precision, scale))
             }
             DataType::Float32 | DataType::Float64 => {

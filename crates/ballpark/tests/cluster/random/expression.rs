@@ -59,7 +59,7 @@ impl Scope<'_> {
     pub fn test(&self) -> String {
         let (dice, versus) = (self.dice, self.comparison());
         let not = dice.pick(&["", "", "NOT "]);
-        match dice.below(16) {
+        match dice.below(17) {
             0 | 1 => format!("{} {versus} {}", self.column(&["day", "moment"]), self.date()),
             2 => format!(
                 "{} {not}BETWEEN {} AND {}",
@@ -93,6 +93,15 @@ impl Scope<'_> {
             11 => format!("{} {versus} {}", self.column(&["moment", "day"]), self.column(&["moment", "day"])),
             12 => format!("EXTRACT(month FROM {}) {versus} 3", self.column(&["day", "moment"])),
             13 => format!("{} >= {} - INTERVAL '40 days'", self.column(&["moment"]), self.date()),
+            14 => {
+                let (value, other) = (self.column(&["j", "n"]), self.column(&["j", "n"]));
+                let among = || {
+                    let list =
+                        dice.pick(&["0, 1, 2, 3", "4, 5", "1, NULL", &format!("1, {other}")]).to_owned();
+                    format!("{value} {}IN ({list})", dice.pick(&["", "NOT "]))
+                };
+                format!("{not}({} {} {})", among(), dice.pick(&["AND", "OR"]), among())
+            }
             _ => format!("{not}({} {} {})", self.test(), dice.pick(&["AND", "OR", "OR"]), self.test()),
         }
     }

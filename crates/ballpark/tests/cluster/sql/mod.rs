@@ -11,8 +11,9 @@ use ballpark_referee::Oracle;
 
 use crate::harness::Harness;
 
-const FILES: [&str; 6] = [
+const FILES: [&str; 7] = [
     include_str!("aggregates.sql"),
+    include_str!("found.sql"),
     include_str!("joins.sql"),
     include_str!("mistakes.sql"),
     include_str!("numbers.sql"),

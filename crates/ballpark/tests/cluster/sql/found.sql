@@ -1,0 +1,17 @@
+-- The smallest form of each bug that the random queries found.
+
+-- online
+SELECT SUM(CASE WHEN returned THEN quantity ELSE price END) FROM lines;
+SELECT mode, mode AS again, COUNT(*), SUM(price) FROM lines GROUP BY 1, 2;
+SELECT COUNT(*) FROM lines WHERE quantity IN (0, 2, 7) AND quantity NOT IN (0, 2, NULL);
+SELECT COUNT(*) FROM lines WHERE quantity IN (1, 2, 3, product_id) AND quantity IN (5, 6, 7, 8);
+SELECT COUNT(*) FROM lines WHERE quantity NOT IN (1, 2, 3, 4) OR quantity NOT IN (5, 6, 7, 8);
+SELECT COUNT(*) FROM lines WHERE NOT (quantity IN (1, 2, 3, 4) AND quantity IN (5, 6, 7, 8));
+SELECT order_id, percentile_cont(0.9) WITHIN GROUP (ORDER BY price) FROM lines GROUP BY 1;
+SELECT order_id, percentile_cont(0.9) WITHIN GROUP (ORDER BY price::DECIMAL(20, 3)) FROM lines GROUP BY 1;
+
+-- online: sample visits v
+SELECT COUNT(*) FROM lines l LEFT JOIN orders o ON o.id = l.order_id JOIN visits v ON v.line_id = o.id;
+
+-- exact
+SELECT COUNT(DISTINCT mode), AVG(CASE WHEN price > weight THEN price ELSE 0 END) FROM lines;
