@@ -70,6 +70,7 @@ fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
     let dice = Dice(StdRng::seed_from_u64(seed).into());
     let (workers, partitions) = (dice.pick(&[2, 3, 4]), dice.pick(&[8, 32]));
     let harness = Harness::start(&format!("--workers {workers} --copies 2 --partitions {partitions}"))?;
+    // With this optimiser DuckDB 2.0.1 is itself wrong about once in 20,000 of these queries.
     harness.duckdb.execute("SET threads = 1; SET disabled_optimizers = 'statistics_propagation'")?;
     data::load(&harness, &dice)?;
     let queries = match env::var("SQL") {
