@@ -28,6 +28,8 @@ pub struct CoordinatorOptions {
     pub settings: Settings,
     pub history: Duration,
     pub upkeep: upkeep::UpkeepOptions,
+    /// The bytes that all queries' totals may take. By default, an eighth of the machine.
+    pub query_memory: Option<usize>,
 }
 
 pub struct Coordinator {
@@ -51,7 +53,8 @@ pub struct Coordinator {
 impl Coordinator {
     /// Opens the catalog, and tells the other coordinators where this one is.
     pub async fn open(options: &CoordinatorOptions, credentials: &Credentials) -> Result<Arc<Self>> {
-        let CoordinatorOptions { name, address, dir, backend, settings, history, upkeep } = options;
+        let CoordinatorOptions { name, address, dir, backend, settings, history, upkeep, query_memory } =
+            options;
         std::fs::create_dir_all(dir)?;
         let catalog = Catalog::open(backend, *settings).await?;
         catalog.commit(Change::Coordinator { name: name.clone(), address: address.clone() }).await?;
@@ -60,7 +63,7 @@ impl Coordinator {
             name: name.clone(),
             address: address.clone(),
             dir: dir.clone(),
-            queries: query::Queries::new(&peers),
+            queries: query::Queries::new(&peers, *query_memory),
             peers,
             secret: catalog.secret(),
             history: *history,
@@ -83,11 +86,12 @@ impl Coordinator {
         router = membership::routes(router, self);
         router = load::coordinator_routes(router, self);
         router = upkeep::routes(router, self);
-        router = query::routes(router, self);
+        router = query::coordinator_routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             () = self.follow_catalog() => Ok(()),
             () = self.bound_history() => Ok(()),
+            () = self.repeat_cancels() => Ok(()),
             () = self.keep_up() => Ok(()),
         }
     }

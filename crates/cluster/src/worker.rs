@@ -12,7 +12,7 @@ use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use crate::{copies, exact, load, task};
+use crate::{copies, exact, load, query, task};
 
 pub struct WorkerOptions {
     pub name: String,
@@ -69,6 +69,7 @@ impl WorkerNode {
         router = copies::routes(router, self);
         router = load::worker_routes(router, self);
         router = task::routes(router, self);
+        router = query::worker_routes(router, &self.peers);
         router = exact::routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,

@@ -56,6 +56,9 @@ pub struct CoordinatorCommand {
     /// The most MiB a second that repair and rebalancing send to one worker
     #[arg(long, env = "BALLPARK_REPAIR_RATE", default_value_t = 200, value_parser = 1..=1 << 20)]
     repair_rate: i64,
+    /// The most MiB that the groups of all running queries may take [default: an eighth of the machine]
+    #[arg(long, env = "BALLPARK_QUERY_MEMORY")]
+    query_memory: Option<u32>,
 }
 
 impl CoordinatorCommand {
@@ -103,6 +106,7 @@ impl CoordinatorCommand {
             backend,
             settings: Settings { partitions: self.partitions, copies: self.copies },
             history: Duration::from_secs(self.history_seconds.unsigned_abs()),
+            query_memory: self.query_memory.map(|mebibytes| (mebibytes as usize) << 20),
             upkeep: UpkeepOptions {
                 away_after: Duration::from_secs(self.away_seconds.into()),
                 bytes_per_second: self.repair_rate.unsigned_abs() << 20,

@@ -1,6 +1,9 @@
 //! What rounds promise: updates depend on the seed and never on who did the work, an outage holds them
 //! still, and a query can move to another coordinator.
 
+use std::thread::sleep;
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use ballpark_referee::{Client, Interval, Oracle, Refusal, State, Update, Updates};
 use serde_json::{Value, json};
@@ -20,6 +23,12 @@ fn start(flags: &str) -> Result<Harness> {
 
 fn read_until(updates: &mut Updates, wanted: impl Fn(&Update) -> bool) -> Result<Update> {
     updates.find(|update| update.as_ref().map_or(true, &wanted)).context("the stream ended too soon")?
+}
+
+/// Zero for a counter that has not counted yet.
+fn metric(harness: &Harness, name: &str) -> Result<u64> {
+    let (metrics, prefix) = (harness.client().get("/metrics")?, format!("ballpark_{name} "));
+    Ok(metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap_or("0").parse()?)
 }
 
 /// Sums of floats depend on the order in which replies came, in their last digits.
@@ -124,6 +133,44 @@ fn only_its_owner_or_an_admin_cancels_a_query() -> Result<()> {
 }
 
 #[test]
+fn a_coordinator_that_was_paused_hears_of_a_cancel_when_it_wakes() -> Result<()> {
+    let harness = start("--workers 2 --coordinators 2")?;
+    let (urls, token) = (harness.cluster.urls()?, harness.cluster.token()?);
+    let through = |n: usize| Client::new(vec![urls[n].clone()], &token);
+    ["worker-0", "worker-1"].iter().try_for_each(|worker| harness.cluster.pause(worker))?;
+    let mut updates = through(0)?.within(Duration::from_secs(60)).query(json!({"sql": SQL}))?;
+    let id = updates.next().context("no first line")??.query_id;
+    harness.cluster.pause("coordinator-0")?;
+    assert_eq!(through(1)?.cancel(&id).unwrap_err().downcast::<Refusal>()?.code, "unreachable");
+    harness.cluster.resume("coordinator-0")?;
+    assert_eq!(updates.finish()?.state, State::Cancelled);
+    Ok(())
+}
+
+#[test]
+fn a_client_that_does_not_read_holds_up_nothing_and_misses_only_old_updates() -> Result<()> {
+    let harness = start("--workers 2")?;
+    let sql = "SELECT k % 5000 AS g, AVG(v), SUM(v) FROM facts GROUP BY 1";
+    let updates = harness.client().query(json!({"sql": sql, "max_step": 0.005, "max_rows": 5000}))?;
+    while metric(&harness, r#"queries_total{end="exact"}"#)? == 0 {
+        assert_eq!(metric(&harness, "queries_running")?, 1);
+        sleep(Duration::from_millis(100));
+    }
+    let updates: Vec<Update> = updates.collect::<Result<_>>()?;
+    assert!((updates.len() as u64) < metric(&harness, "rounds_total")? / 2, "{} were kept", updates.len());
+    harness.question("groups", sql)?.must_be_exact(&updates[updates.len() - 1])
+}
+
+#[test]
+fn a_giant_group_by_fails_alone() -> Result<()> {
+    let harness = start("--workers 2 --coordinator-flag=--query-memory=32")?;
+    for _ in 0..3 {
+        assert_eq!(harness.client().refusal("SELECT k, SUM(v) FROM facts GROUP BY k")?.code, "too_large");
+    }
+    harness.check("SELECT k % 20000, SUM(v) FROM facts GROUP BY 1")
+}
+
+#[test]
 fn explain_analyze_counts_what_was_read() -> Result<()> {
     let harness = start("--workers 2")?;
     let report = harness.client().answer("EXPLAIN ANALYZE SELECT SUM(v) FROM facts f WHERE k % 4 = 0")?;
@@ -137,11 +184,10 @@ fn a_merge_tree_survives_the_loss_of_any_node() -> Result<()> {
     let harness = start("--workers 40")?;
     let request = json!({"sql": SQL, "seed": 5, "max_step": 0.1, "until": 0.005});
     let calm = harness.client().query(request.clone())?.finish()?;
-    let metrics = harness.client().get("/metrics")?;
-    let count = |name: &str| -> Option<f64> {
-        metrics.lines().find_map(|line| line.strip_prefix(&format!("ballpark_{name}_total "))?.parse().ok())
-    };
-    assert!(count("tasks").context("no tasks")? <= 32.0 * count("rounds").context("no rounds")?);
+    let first_tries = metric(&harness, "tasks_total")?
+        - metric(&harness, "tasks_hedged_total")?
+        - metric(&harness, "tasks_failed_total")?;
+    assert!((1..=16 * metric(&harness, "rounds_total")?).contains(&first_tries), "{first_tries} tasks");
 
     // In turn, so that the merging nodes are among them.
     for n in 0..40 {

@@ -5,6 +5,7 @@
 //! Dropping that task drops every request it has out, and so stops the work on every worker.
 
 mod analysis;
+mod cancel;
 mod metrics;
 mod online;
 mod pacing;
@@ -25,31 +26,38 @@ use futures::stream::BoxStream;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
+use self::cancel::Undelivered;
+pub(crate) use self::cancel::{coordinator_routes, worker_routes};
 use self::metrics::Metrics;
 use self::publisher::Publisher;
 use self::registry::Registry;
-pub(crate) use self::registry::routes;
 use self::resume::Bookmark;
 use self::run::Run;
 pub use self::update::{QueryRequest, RunningQuery, State, Update};
 use crate::pool::Priority;
-use crate::task::Dispatcher;
+use crate::task::{Dispatcher, Memory};
 use crate::{Caller, Coordinator};
 
 /// What the queries of one coordinator share.
 pub(crate) struct Queries {
     dispatcher: Dispatcher,
     registry: Arc<Registry>,
+    undelivered: Undelivered,
     metrics: Metrics,
 }
 
 impl Queries {
-    pub fn new(peers: &Peers) -> Self {
+    pub fn new(peers: &Peers, memory: Option<usize>) -> Self {
         // Half the cores, so that merging can never starve the threads that answer clients.
         let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2).max(2);
         Self {
-            dispatcher: Dispatcher::new(peers, threads),
+            dispatcher: Dispatcher::new(
+                peers,
+                threads,
+                memory.map_or_else(Memory::of_this_machine, Memory::new),
+            ),
             registry: Arc::default(),
+            undelivered: Undelivered::default(),
             metrics: Metrics::default(),
         }
     }

@@ -1,31 +1,19 @@
-//! The queries in progress: admitting them, listing them and cancelling them, through any coordinator.
-//!
-//! Each coordinator knows only its own. A cancel or a listing is put to all of them, since a query that
-//! was resumed has moved, and may for a moment be in two places.
+//! The queries in progress on this coordinator, and how many it admits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ballpark_error::{Error, Result};
-use ballpark_transport::{Request, Router};
-use futures::StreamExt;
-use futures::future::ready;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::publisher::Feed;
 use super::{RunningQuery, Update};
-use crate::{Caller, Coordinator};
+use crate::Caller;
 
 /// Ten times the analysts that Ballpark is built for. Beyond it, waiting would help nobody.
 const MAX_QUERIES: usize = 2000;
-
-/// How long to wait for the other coordinators.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Registry(Mutex<Places>);
@@ -75,14 +63,14 @@ impl Registry {
     }
 
     /// Whether there was such a query. Another's is not to be told from none.
-    fn cancel(&self, Cancel { query_id, caller }: &Cancel) -> bool {
+    pub fn cancel(&self, query_id: &str, caller: &Caller) -> bool {
         let places = self.0.lock();
         let entries = places.taken.values().flatten();
-        let named = entries.filter(|entry| entry.query_id == *query_id && caller.oversees(&entry.owner));
+        let named = entries.filter(|entry| entry.query_id == query_id && caller.oversees(&entry.owner));
         named.map(|entry| entry.cancellation.cancel()).count() > 0
     }
 
-    fn list(&self, List { caller }: &List) -> Vec<RunningQuery> {
+    pub fn list(&self, caller: &Caller) -> Vec<RunningQuery> {
         let places = self.0.lock();
         let entries = places.taken.values().flatten();
         let visible =
@@ -128,66 +116,16 @@ impl Drop for Admitted {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct Cancel {
-    query_id: String,
-    caller: Caller,
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-impl Request for Cancel {
-    const METHOD: &'static str = "cancel";
-    type Reply = bool;
-}
-
-#[derive(Serialize, Deserialize)]
-struct List {
-    caller: Caller,
-}
-
-impl Request for List {
-    const METHOD: &'static str = "running";
-    type Reply = Vec<RunningQuery>;
-}
-
-pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    let (to_cancel, to_list) = (coordinator.queries.registry.clone(), coordinator.queries.registry.clone());
-    router
-        .call(move |cancel: Cancel| ready(Ok(to_cancel.cancel(&cancel))))
-        .call(move |list: List| ready(Ok(to_list.list(&list))))
-}
-
-impl Coordinator {
-    /// Stops a query of the caller's, or anyone's for an admin, wherever it runs.
-    pub async fn cancel(&self, query_id: &str, caller: &Caller) -> Result<()> {
-        let cancel = Cancel { query_id: query_id.into(), caller: caller.clone() };
-        let here = self.queries.registry.cancel(&cancel);
-        let elsewhere = self.ask_the_others(&cancel).await;
-        if here || elsewhere.contains(&Some(true)) {
-            Ok(())
-        } else if elsewhere.contains(&None) {
-            let advice = "close its connection, or cancel it through the coordinator that it was sent to";
-            let message = format!("{query_id} may be on a coordinator that cannot be reached; {advice}");
-            Err(Error::transient("unreachable", message))
-        } else {
-            Err(Error::user("unknown_query", format!("you have no running query {query_id}")))
-        }
-    }
-
-    /// The caller's queries, or everyone's for an admin, on the coordinators that answer. Oldest first.
-    pub async fn running(&self, caller: &Caller) -> Vec<RunningQuery> {
-        let list = List { caller: caller.clone() };
-        let mut running = self.queries.registry.list(&list);
-        running.extend(self.ask_the_others(&list).await.into_iter().flatten().flatten());
-        running.sort_by_key(|query| std::cmp::Reverse(query.elapsed));
-        running
-    }
-
-    async fn ask_the_others<R: Request>(&self, request: &R) -> Vec<Option<R::Reply>> {
-        let known = self.catalog.known();
-        let asking = FuturesUnordered::new();
-        for address in known.coordinators.values().filter(|address| **address != self.address) {
-            asking.push(async { timeout(PATIENCE, self.peers.call(address, request)).await.ok()?.ok() });
-        }
-        asking.collect().await
+    #[test]
+    fn a_full_coordinator_refuses_until_a_query_ends() {
+        let registry = Arc::new(Registry::default());
+        let mut admitted: Vec<_> = (0..MAX_QUERIES).map(|_| registry.admit().unwrap()).collect();
+        assert!(registry.admit().is_err_and(|error| error.code == "overloaded"));
+        admitted.pop();
+        assert!(registry.admit().is_ok());
     }
 }

@@ -40,9 +40,9 @@ pub struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(peers: &Peers, threads: usize) -> Self {
+    pub fn new(peers: &Peers, threads: usize, memory: Memory) -> Self {
         let pool = Arc::new(Pool::new(threads));
-        Self { peers: peers.clone(), crew: Arc::default(), pool, memory: Arc::new(Memory::of_this_machine()) }
+        Self { peers: peers.clone(), crew: Arc::default(), pool, memory: Arc::new(memory) }
     }
 }
 

@@ -22,10 +22,15 @@ pub struct Memory {
 }
 
 impl Memory {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, used: AtomicUsize::new(0) }
+    }
+
     /// An eighth of it, since finishing and sending an answer take a few times what its totals do.
     pub fn of_this_machine() -> Self {
         let total = nix::sys::sysinfo::sysinfo().map_or(4 << 30, |machine| machine.ram_total());
-        Self { limit: total as usize / 8, used: AtomicUsize::new(0) }
+        let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
+        Self::new(total.min(container.trim().parse().unwrap_or(u64::MAX)) as usize / 8)
     }
 
     pub fn limit(&self) -> usize {
@@ -170,7 +175,7 @@ mod tests {
 
     #[test]
     fn large_queries_fail_when_memory_runs_out_and_give_it_back() {
-        let memory = Arc::new(Memory { limit: 10_240, used: AtomicUsize::new(0) });
+        let memory = Arc::new(Memory::new(10_240));
         let [mut a, mut b, mut c, mut small] =
             [(); 4].map(|()| Reservation { memory: memory.clone(), bytes: 0 });
         assert_eq!(a.resize(6000).unwrap_err().code, "too_large");

@@ -20,7 +20,8 @@ use super::exchange::{self, Collector, Exchange};
 use super::lookups::Indexes;
 use super::shelf::Room;
 use super::{
-    Dispatcher, Done, Effort, Fanout, Harvest, Job, Output, Progress, Reply, Supplies, Supply, Task, Traffic,
+    Dispatcher, Done, Effort, Fanout, Harvest, Job, Memory, Output, Progress, Reply, Supplies, Supply, Task,
+    Traffic,
 };
 use crate::WorkerNode;
 use crate::copies::with;
@@ -46,7 +47,7 @@ pub(super) struct Run {
 
 impl Tasks {
     pub fn new(peers: &Peers, threads: usize, dir: &Path) -> Self {
-        let dispatcher = Dispatcher::new(peers, threads);
+        let dispatcher = Dispatcher::new(peers, threads, Memory::of_this_machine());
         let room = (dispatcher.memory.limit() >> 10) as u64;
         // In KiB. An index takes about twice what its pieces do.
         let weigh =

@@ -1,0 +1,161 @@
+//! Cancelling and listing queries through any coordinator.
+//!
+//! Each coordinator knows only its own queries, so the request is put to all of them: a query that was
+//! resumed has moved, and may for a moment be in two places. A cancel must get there even when that is
+//! hard. A coordinator that does not answer at once is also asked by way of some workers, since one that
+//! can still make workers work can be reached by them. If that fails too, it may be paused, and is told as
+//! soon as it wakes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Peers, Request, Router};
+use futures::FutureExt;
+use futures::future::{join_all, ready, select_ok};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::RunningQuery;
+use crate::{Caller, Coordinator};
+
+/// How long a client waits for the other coordinators.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+const RELAY_AFTER: Duration = Duration::from_millis(200);
+const RELAYS: usize = 3;
+
+const REPEAT_EVERY: Duration = Duration::from_millis(250);
+const REPEAT_FOR: Duration = Duration::from_secs(600);
+const MAX_UNDELIVERED: usize = 4096;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Cancel {
+    query_id: String,
+    caller: Caller,
+}
+
+impl Request for Cancel {
+    const METHOD: &'static str = "cancel";
+    /// Whether there was such a query.
+    type Reply = bool;
+}
+
+/// Asks a worker to pass a cancel on to the coordinator at an address.
+#[derive(Clone, Serialize, Deserialize)]
+struct Relay {
+    to: String,
+    cancel: Cancel,
+}
+
+impl Request for Relay {
+    const METHOD: &'static str = "relay_cancel";
+    type Reply = bool;
+}
+
+#[derive(Serialize, Deserialize)]
+struct List(Caller);
+
+impl Request for List {
+    const METHOD: &'static str = "running";
+    type Reply = Vec<RunningQuery>;
+}
+
+/// Cancels that found no query and did not reach every coordinator, each with the time it was sent.
+#[derive(Default)]
+pub(super) struct Undelivered(Mutex<VecDeque<(Relay, Instant)>>);
+
+impl Undelivered {
+    fn add(&self, cancels: impl IntoIterator<Item = (Relay, Instant)>) {
+        let mut queue = self.0.lock();
+        queue.extend(cancels.into_iter().filter(|(_, sent)| sent.elapsed() < REPEAT_FOR));
+        let excess = queue.len().saturating_sub(MAX_UNDELIVERED);
+        queue.drain(..excess);
+    }
+}
+
+pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    let (to_cancel, to_list) = (coordinator.queries.registry.clone(), coordinator.queries.registry.clone());
+    router
+        .call(move |Cancel { query_id, caller }| ready(Ok(to_cancel.cancel(&query_id, &caller))))
+        .call(move |List(caller)| ready(Ok(to_list.list(&caller))))
+}
+
+pub(crate) fn worker_routes(router: Router, peers: &Peers) -> Router {
+    let peers = peers.clone();
+    router.call(move |Relay { to, cancel }| {
+        let peers = peers.clone();
+        async move { peers.call(&to, &cancel).await }
+    })
+}
+
+impl Coordinator {
+    /// Stops a query of the caller's, or anyone's for an admin, wherever it runs.
+    pub async fn cancel(&self, query_id: &str, caller: &Caller) -> Result<()> {
+        let here = self.queries.registry.cancel(query_id, caller);
+        let cancel = Cancel { query_id: query_id.into(), caller: caller.clone() };
+        let others = self.others().into_iter().map(|to| Relay { to, cancel: cancel.clone() }).collect_vec();
+        let answers = join_all(others.iter().map(|other| self.deliver(other))).await;
+        if here || answers.contains(&Some(true)) {
+            return Ok(());
+        }
+        if !answers.contains(&None) {
+            return Err(Error::user("unknown_query", format!("you have no running query {query_id}")));
+        }
+        let unanswered = others.into_iter().zip(answers).filter(|(_, answer)| answer.is_none());
+        self.queries.undelivered.add(unanswered.map(|(other, _)| (other, Instant::now())));
+        let message =
+            format!("{query_id} may be on a coordinator that does not answer; it is told when it does");
+        Err(Error::transient("unreachable", message))
+    }
+
+    /// The caller's queries, or everyone's for an admin, on the coordinators that answer. Oldest first.
+    pub async fn running(&self, caller: &Caller) -> Vec<RunningQuery> {
+        let (others, list) = (self.others(), List(caller.clone()));
+        let answers = join_all(others.iter().map(|other| timeout(PATIENCE, self.peers.call(other, &list))));
+        let mut running = answers.await.into_iter().flatten().flatten().concat();
+        running.extend(self.queries.registry.list(caller));
+        running.sort_by_key(|query| std::cmp::Reverse(query.elapsed));
+        running
+    }
+
+    /// Runs for as long as the coordinator does.
+    pub(crate) async fn repeat_cancels(&self) {
+        loop {
+            sleep(REPEAT_EVERY).await;
+            let cancels = std::mem::take(&mut *self.queries.undelivered.0.lock());
+            let by_coordinator = cancels.into_iter().into_group_map_by(|(relay, _)| relay.to.clone());
+            join_all(by_coordinator.into_values().map(|cancels| self.repeat(cancels))).await;
+        }
+    }
+
+    /// One at a time, so that a coordinator that is still away costs one attempt and not thousands.
+    async fn repeat(&self, mut cancels: Vec<(Relay, Instant)>) {
+        while let Some((relay, _)) = cancels.last()
+            && self.deliver(relay).await.is_some()
+        {
+            cancels.pop();
+        }
+        self.queries.undelivered.add(cancels);
+    }
+
+    /// Whether that coordinator had the query, if it could be asked.
+    async fn deliver(&self, relay: &Relay) -> Option<bool> {
+        let known = self.catalog.known();
+        let workers = known.workers.values().filter(|worker| !self.peers.is_silent(&worker.address));
+        let workers = workers.choose_multiple(&mut rand::rng(), RELAYS);
+        let relayed = workers
+            .into_iter()
+            .map(|worker| sleep(RELAY_AFTER).then(|()| self.peers.call(&worker.address, relay)).boxed());
+        let direct = self.peers.call(&relay.to, &relay.cancel).boxed();
+        Some(timeout(PATIENCE, select_ok(relayed.chain([direct]))).await.ok()?.ok()?.0)
+    }
+
+    fn others(&self) -> Vec<String> {
+        self.catalog.known().coordinators.values().filter(|other| **other != self.address).cloned().collect()
+    }
+}
