@@ -10,7 +10,6 @@ mod pool;
 mod query;
 mod scatter;
 mod task;
-mod trial;
 mod upkeep;
 mod worker;
 

@@ -90,11 +90,7 @@ impl Coordinator {
                 (snapshot.clone(), Bookmark::new(&request, caller, snapshot.version))
             }
         };
-        let urgent = match crate::trial::setting("order", 0.0) as u8 {
-            0 => Priority::Urgent { since },
-            1 => Priority::Background,
-            _ => Priority::Urgent { since: 1 },
-        };
+        let urgent = Priority::Urgent { since };
         let (sql, planned_on) = (request.sql.clone(), snapshot.clone());
         let statement =
             self.queries.dispatcher.pool.run(urgent, move || ballpark_plan::plan(&sql, &planned_on));

@@ -153,7 +153,7 @@ impl<'a> Online<'a> {
                 && !std::mem::replace(&mut was_within, true)
                 && self.run.request.max_step.is_none()
             {
-                tokio::time::sleep(GRACE.mul_f64(crate::trial::setting("grace", 1.0))).await;
+                tokio::time::sleep(GRACE).await;
             }
         }
     }

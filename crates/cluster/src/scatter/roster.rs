@@ -80,7 +80,7 @@ impl Roster {
 
     /// How many times longer than its peers the worker is expected to take. At least 1.
     pub fn slowness(&self, worker: &Address, now: Time) -> f64 {
-        (self.get(worker).lag(now) * crate::trial::setting("memory", 1.0)).exp()
+        self.get(worker).lag(now).exp()
     }
 
     pub fn set_threads(&mut self, worker: &Address, threads: usize) {
@@ -96,7 +96,7 @@ impl Roster {
     pub fn may_hedge(&mut self, now: Time) -> bool {
         let (used, at) = self.hedged;
         let used = (used - HEDGES_PER_SECOND * now.saturating_sub(at).as_secs_f64()).max(0.0);
-        let allowed = used + 1.0 <= HEDGE_BURST * crate::trial::setting("ration", 1.0);
+        let allowed = used + 1.0 <= HEDGE_BURST;
         self.hedged = (used + f64::from(allowed), now.max(at));
         allowed
     }
@@ -117,5 +117,21 @@ impl Roster {
         let record = self.entry(worker);
         record.lag = (record.lag(now) + slowness.max(1.0).ln()).min(SLOWEST.ln());
         record.observed = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedges_run_out_and_are_earned_back_by_tasks_and_by_time() {
+        let mut roster = Roster::default();
+        let spend = |roster: &mut Roster, now| (0..1000).filter(|_| roster.may_hedge(now)).count();
+        assert_eq!(spend(&mut roster, Time::ZERO), 48);
+        (0..110).for_each(|_| roster.task_began(&"a".into()));
+        assert_eq!(spend(&mut roster, Time::ZERO), 5);
+        assert_eq!(spend(&mut roster, Time::from_secs(2)), 8);
+        assert_eq!(spend(&mut roster, Time::from_secs(3600)), 48);
     }
 }

@@ -14,7 +14,7 @@
 //!   is ever counted twice, however late or often replies come.
 //! - An item that no holder can be asked for is *stranded*. It is tried for ever, and never skipped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::roster::{Address, Roster, Time};
@@ -30,6 +30,9 @@ const SLACK: Duration = Duration::from_millis(20);
 
 /// Until a first reply shows how long tasks really take, costs are guesses and the wait is longer.
 const BLIND_SLACK: Duration = Duration::from_millis(150);
+
+/// The wait is far longer while most workers have not replied: see [`Schedule::has_stragglers`].
+const COMMON_SLACK: Duration = Duration::from_secs(10);
 
 /// A holder this many times slower than another of the same item is used only to hedge.
 const SHUNNED: f64 = 2.5;
@@ -124,10 +127,11 @@ impl Schedule {
     pub fn advance(&mut self, now: Time, roster: &mut Roster, holders: Holders) -> Vec<Launch> {
         let first_new = self.launched;
         let (mut idle, mut late) = (Vec::new(), Vec::new());
+        let slack = if self.has_stragglers() { Duration::ZERO } else { COMMON_SLACK };
         for (index, item) in self.items.iter().enumerate().filter(|(_, item)| !item.done) {
             if item.attempts.is_empty() {
                 idle.push(index);
-            } else if item.attempts.iter().all(|attempt| self.due(&self.live[attempt]) <= now) {
+            } else if item.attempts.iter().all(|attempt| self.due(&self.live[attempt]) + slack <= now) {
                 late.push(index);
             }
         }
@@ -206,6 +210,14 @@ impl Schedule {
         self.stretches.get(self.stretches.len() / 2).map_or(1.0, |median| median.max(0.01))
     }
 
+    /// Whether those that have not replied are the exception. If most have not, the cause is common to them,
+    /// such as cold caches that all fill from one holder, and bringing in more workers makes it worse.
+    fn has_stragglers(&self) -> bool {
+        let replied: BTreeSet<_> = self.finishers.iter().map(|(worker, _)| worker).collect();
+        let awaited: BTreeSet<_> = self.live.values().map(|attempt| &attempt.worker).collect();
+        awaited.difference(&replied).count() <= replied.len().max(1)
+    }
+
     fn due(&self, attempt: &Attempt) -> Time {
         let slack = if self.stretches.is_empty() { BLIND_SLACK } else { SLACK };
         attempt.sent + attempt.expected().mul_f64(self.patience * self.usual_stretch()) + slack
@@ -263,7 +275,7 @@ impl Schedule {
 
     /// A stranded item travels alone, since it may be what makes its tasks fail.
     fn can_share(&self, item: usize, attempt: &Attempt) -> bool {
-        attempt.cost + self.items[item].cost <= TASK_COST.mul_f64(crate::trial::setting("task", 1.0))
+        attempt.cost + self.items[item].cost <= TASK_COST
             && !self.items[item].stranded
             && !self.items[attempt.items[0]].stranded
     }

@@ -236,3 +236,12 @@ fn a_worker_that_was_slow_is_used_again_in_time() {
     world.now += Duration::from_secs(30);
     assert!(used(world.round(&[ms(20); 32])));
 }
+
+#[test]
+fn little_is_hedged_when_most_workers_are_late_together() {
+    let mut world = World::calm(16, 1, 16, 3);
+    world.workers.iter_mut().skip(2).for_each(|worker| worker.slowness = 30);
+    let round = world.round(&[ms(60); 16]);
+    let hedges = round.launches.iter().filter(|launch| launch.is_hedge).count();
+    assert!(hedges <= 8, "{hedges} of 16 tasks were hedged");
+}

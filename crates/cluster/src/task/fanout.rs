@@ -157,7 +157,7 @@ impl Work for Assignment {
     }
 
     fn patience(&self) -> f64 {
-        if self.delegate { BRANCH_PATIENCE } else { crate::trial::setting("patience", PATIENCE) }
+        if self.delegate { BRANCH_PATIENCE } else { PATIENCE }
     }
 
     /// A branch goes to the holders of its first partition that has any, so that the same few nodes
