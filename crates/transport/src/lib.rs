@@ -10,6 +10,8 @@
 //! Neither has a time limit, since an honest request may take long. Instead the asker checks that the
 //! node is alive while it waits (`link`), and gives up on a node that has fallen silent.
 //!
+//! The same links carry the stages of plans that datafusion-distributed makes and runs (`stages`).
+//!
 //! Nothing here retries. Only the caller knows which other node could answer.
 
 mod credentials;
@@ -19,7 +21,6 @@ mod peers;
 mod router;
 mod server;
 mod stages;
-mod task;
 mod wire;
 
 pub use credentials::Credentials;

@@ -13,7 +13,7 @@ use uuid::Uuid;
 use crate::lease::Renew;
 use crate::link::{Link, Traffic, unary};
 use crate::stages::StageChannels;
-use crate::{Credentials, Request, task, wire};
+use crate::{Credentials, Request, wire};
 
 /// Connections open when they are first needed, and clones share them. Addresses are `HOST:PORT`.
 #[derive(Clone)]
@@ -41,22 +41,16 @@ impl Peers {
     /// this future is dropped, the request may have been carried out wholly, in part or not at all.
     pub async fn call<R: Request>(&self, address: &str, request: &R) -> Result<R::Reply> {
         let link = self.link(address)?;
-        let reply =
-            link.await_reply(None, unary(link.channel(), R::METHOD, None, wire::encode(request)?)).await?;
-        wire::decode(&reply)?
+        let sent = unary(link.channel(), R::METHOD, None, wire::encode(request)?);
+        wire::decode(&link.await_reply(None, sent).await?)?
     }
 
     /// Runs a task under a lease, which is renewed while this future lives. Dropping it cancels the task.
     pub async fn run<R: Request>(&self, address: &str, task: &R) -> Result<R::Reply> {
         let link = self.link(address)?;
-        let id = Uuid::new_v4();
-        // For comparing the two ways of sending a task, in one build.
-        if std::env::var_os("BALLPARK_PLAIN_TASKS").is_some() {
-            let sent = unary(link.channel(), R::METHOD, Some(id), wire::encode(task)?);
-            return wire::decode(&link.await_reply(Some(id), sent).await?)?;
-        }
-        let sent = task::send(link.channel(), id, R::METHOD, wire::encode(task)?);
-        wire::decode(&link.await_reply(Some(id), sent).await?)?
+        let lease = Some(Uuid::new_v4());
+        let sent = unary(link.channel(), R::METHOD, lease, wire::encode(task)?);
+        wire::decode(&link.await_reply(lease, sent).await?)?
     }
 
     /// How the stages of one attempt at a distributed plan reach each other.

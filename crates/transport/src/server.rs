@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use ballpark_error::Result;
 use bytes::Bytes;
-use datafusion_distributed::Worker;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -16,12 +15,13 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tonic::Status;
 use tonic::body::Body;
-use tower::{BoxError, ServiceExt};
+use tower::BoxError;
 use uuid::Uuid;
 
 use crate::wire::{self, Frames};
-use crate::{Router, stages, task};
+use crate::{Router, stages};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Frees the connections of nodes that vanished without closing them.
@@ -32,7 +32,6 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 struct Server {
     router: Arc<Router>,
-    worker: Worker,
     tls: TlsAcceptor,
     closing: CancellationToken,
 }
@@ -43,8 +42,7 @@ pub(crate) async fn serve(
     tls: TlsAcceptor,
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
-    let worker = task::worker(router.clone());
-    let server = Arc::new(Server { router, worker, tls, closing: CancellationToken::new() });
+    let server = Arc::new(Server { router, tls, closing: CancellationToken::new() });
     let mut connections = JoinSet::new();
     let mut shutdown = pin!(shutdown);
     loop {
@@ -104,7 +102,7 @@ impl Server {
             return Ok(stages::answer((self.router.stage_host)(attempt), request).await);
         }
         let Some(method) = request.uri().path().strip_prefix(wire::CALL_PATH).map(String::from) else {
-            return self.worker.clone().into_worker_server().oneshot(request).await;
+            return Ok(Status::unimplemented("this port serves Ballpark's nodes, not its clients").into_http());
         };
         let (router, method) = (&self.router, &method);
         let handler = tower::service_fn(|request: tonic::Request<Bytes>| async move {

@@ -114,3 +114,17 @@ impl Decoder for Frames {
         Ok(Some(frame.copy_to_bytes(frame.remaining())))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_version_is_refused_with_both_numbers() {
+        let speaking = |version| HeaderMap::from_iter([(PROTOCOL_HEADER, version)]);
+        assert!(protocol_mismatch(&speaking(PROTOCOL)).is_none());
+        assert!(protocol_mismatch(&HeaderMap::new()).is_some());
+        let refusal = protocol_mismatch(&speaking(HeaderValue::from_static("999"))).unwrap();
+        assert!(refusal.message().contains("999") && refusal.message().contains(PROTOCOL.to_str().unwrap()));
+    }
+}
