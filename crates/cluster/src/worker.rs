@@ -23,6 +23,8 @@ pub struct WorkerOptions {
     pub dir: PathBuf,
     /// How many threads may compute at once.
     pub threads: usize,
+    /// The bytes that one exact-only query may hold here before it spills. By default, so many for each thread.
+    pub exact_memory: Option<usize>,
 }
 
 pub struct WorkerNode {
@@ -41,7 +43,7 @@ pub struct WorkerNode {
 
 impl WorkerNode {
     pub fn open(options: WorkerOptions, credentials: &Credentials) -> Result<Arc<Self>> {
-        let WorkerOptions { name, host, address, dir, threads } = options;
+        let WorkerOptions { name, host, address, dir, threads, exact_memory } = options;
         let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
             store: Store::open(&dir)?,
@@ -49,7 +51,7 @@ impl WorkerNode {
             peers,
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),
-            exact: exact::Hosted::new(&dir),
+            exact: exact::Hosted::new(&dir, threads, exact_memory),
             name,
             host,
             address,

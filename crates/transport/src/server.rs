@@ -102,7 +102,9 @@ impl Server {
             return Ok(stages::answer((self.router.stage_host)(attempt), request).await);
         }
         let Some(method) = request.uri().path().strip_prefix(wire::CALL_PATH).map(String::from) else {
-            return Ok(Status::unimplemented("this port serves Ballpark's nodes, not its clients").into_http());
+            return Ok(
+                Status::unimplemented("this port serves Ballpark's nodes, not its clients").into_http()
+            );
         };
         let (router, method) = (&self.router, &method);
         let handler = tower::service_fn(|request: tonic::Request<Bytes>| async move {

@@ -86,6 +86,9 @@ pub struct Up {
     /// One more flag for every coordinator, such as --history-seconds=60. May be repeated
     #[arg(long, allow_hyphen_values = true)]
     coordinator_flag: Vec<String>,
+    /// The same for every worker
+    #[arg(long, allow_hyphen_values = true)]
+    worker_flag: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -166,7 +169,8 @@ impl Up {
             cluster.nodes[added].flags.clone_from(&self.coordinator_flag);
         }
         for worker in 0..workers {
-            cluster.add(Role::Worker, self.hosts.map(|hosts| format!("host-{}", worker % hosts)));
+            let added = cluster.add(Role::Worker, self.hosts.map(|hosts| format!("host-{}", worker % hosts)));
+            cluster.nodes[added].flags.clone_from(&self.worker_flag);
         }
         Ok(cluster)
     }

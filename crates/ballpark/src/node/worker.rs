@@ -22,6 +22,9 @@ pub struct WorkerCommand {
     /// How many threads may compute at once
     #[arg(long, env = "BALLPARK_THREADS", default_value_t = cores())]
     threads: usize,
+    /// MiB that each of up to four exact-only queries may hold before it spills [default: 512 a thread]
+    #[arg(long, env = "BALLPARK_EXACT_MEMORY")]
+    exact_memory: Option<usize>,
 }
 
 impl WorkerCommand {
@@ -31,13 +34,19 @@ impl WorkerCommand {
     }
 
     pub async fn run(self) -> Result<()> {
-        let Self { node, addresses, host, join, threads } = self;
+        let Self { node, addresses, host, join, threads, exact_memory } = self;
         start_logging(&node.name);
         let _folder = occupy(&node.data_dir)?;
         let credentials = Credentials::load(&node.credentials)?;
         let (listener, address) = addresses.bind(7702)?;
-        let options =
-            WorkerOptions { name: node.name, host, address, dir: node.data_dir, threads: threads.max(1) };
+        let options = WorkerOptions {
+            name: node.name,
+            host,
+            address,
+            dir: node.data_dir,
+            threads: threads.max(1),
+            exact_memory: exact_memory.map(|mib| mib << 20),
+        };
         let worker = WorkerNode::open(options, &credentials)?;
 
         let shutdown = CancellationToken::new();

@@ -82,6 +82,22 @@ fn every_kind_of_select_equals_duckdb() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn what_outgrows_its_memory_spills_or_fails_clearly() -> Result<()> {
+    let harness = cluster("--workers 2 --worker-flag=--exact-memory=160", 6_000_000)?;
+    for sql in [
+        "SELECT COUNT(*), MAX(n) FROM (SELECT name || id AS a, COUNT(*) AS n FROM big GROUP BY a) AS t",
+        "SELECT SUM(r) FROM (SELECT RANK() OVER (PARTITION BY k ORDER BY name, id) AS r FROM big) AS t",
+        "SELECT DISTINCT a.k FROM big a JOIN big b ON a.name || a.id = b.name || b.id",
+    ] {
+        must_be_exact_only(&harness, sql)?;
+    }
+    let cannot_spill = "SELECT DISTINCT a.name || a.id || b.name || b.id FROM big a CROSS JOIN big b";
+    assert_eq!(harness.client().refusal(cannot_spill)?.code, "out_of_memory");
+    assert_eq!(harness.client().refusal("SELECT * FROM big")?.code, "too_large");
+    must_be_exact_only(&harness, "SELECT DISTINCT k FROM big")
+}
+
 /// Every worker reads, sends and receives for as long as this runs.
 const SLOW: &str =
     "SELECT big.k, COUNT(DISTINCT price) FROM big JOIN small ON (id + small.k) % 199 = 0 GROUP BY big.k";

@@ -8,6 +8,7 @@ mod exact_only;
 mod files;
 mod harness;
 mod loading;
+mod node_protocol;
 mod operating;
 mod random;
 mod rounds;

@@ -1,6 +1,5 @@
 //! One try at an exact query, from the coordinator's side. It gives the whole answer or an error.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +25,7 @@ use super::host::{Host, Report};
 use super::interrupt::with_stoppable_condition;
 use super::pieces::{Pieces, Tally};
 use super::read::{Reader, compacted};
-use super::sandbox::{OUT_OF_MEMORY, Sandbox};
+use super::sandbox::{Allowance, OUT_OF_MEMORY, Sandbox};
 use super::scan::Source;
 use super::session::{Joins, Planner, Setting};
 
@@ -44,9 +43,9 @@ pub struct Attempt<'a> {
 }
 
 impl Attempt<'_> {
-    pub async fn run(&self, joins: Joins, threads: usize, spill: &Path) -> Result<RecordBatch> {
+    pub async fn run(&self, joins: Joins, allowance: Allowance) -> Result<RecordBatch> {
         let id = Uuid::new_v4();
-        let sandbox = Sandbox::open(threads, spill)?;
+        let sandbox = Sandbox::open(allowance)?;
         let reader = Reader::new(self.peers, None);
         let planner = Setting::new(id, self.peers, &reader, &sandbox).into_planner(self.members, joins)?;
 
@@ -182,7 +181,7 @@ fn explained(error: Error) -> Error {
     if error.code != "too_large" {
         return error;
     }
-    let advice = "filter its inputs, or give the workers more threads, each of which brings memory";
+    let advice = "filter its inputs, or raise the workers' --exact-memory";
     Error::user(OUT_OF_MEMORY, format!("the query needs more memory than it may have; {advice} ({error})"))
 }
 

@@ -1,7 +1,7 @@
 //! A worker's part in exact attempts: it keeps a sandbox open for each, for as long as the lease lasts.
 
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::read::{Read, Reader};
-use super::sandbox::{Sandbox, spill_folder};
+use super::sandbox::{Allowance, Sandbox};
 use super::session::Setting;
 use crate::WorkerNode;
 
@@ -46,7 +46,7 @@ impl Request for Report {
 
 pub struct Hosted {
     attempts: Mutex<HashMap<Uuid, Open>>,
-    spill: PathBuf,
+    allowance: Allowance,
 }
 
 struct Open {
@@ -56,8 +56,8 @@ struct Open {
 }
 
 impl Hosted {
-    pub fn new(dir: &Path) -> Self {
-        Self { attempts: Mutex::default(), spill: spill_folder(dir) }
+    pub fn new(dir: &Path, threads: usize, memory: Option<usize>) -> Self {
+        Self { attempts: Mutex::default(), allowance: Allowance::new(dir, threads, memory) }
     }
 
     fn report(&self, attempt: Uuid) -> Result<Option<Vec<u32>>> {
@@ -82,8 +82,8 @@ pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
 }
 
 async fn host(node: Arc<WorkerNode>, attempt: Uuid) -> Result<()> {
-    let opener = node.clone();
-    let sandbox = tokio::task::spawn_blocking(move || Sandbox::open(opener.threads, &opener.exact.spill));
+    let allowance = node.exact.allowance.clone();
+    let sandbox = tokio::task::spawn_blocking(move || Sandbox::open(allowance));
     let sandbox = sandbox.await.map_err(Error::bug)??;
     let reader = Reader::new(&node.peers, Some(node.clone()));
     let worker = Setting::new(attempt, &node.peers, &reader, &sandbox).into_worker();

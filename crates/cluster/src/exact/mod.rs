@@ -21,7 +21,7 @@ mod sandbox;
 mod scan;
 mod session;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +36,7 @@ use tokio::time::{sleep, timeout};
 use self::attempt::Attempt;
 pub(crate) use self::host::{Hosted, routes};
 use self::pieces::{Pieces, Tally};
+use self::sandbox::Allowance;
 use self::session::Joins;
 use crate::Coordinator;
 
@@ -61,20 +62,18 @@ pub struct Progress {
 pub(crate) struct Lanes {
     large: Lane,
     small: Lane,
-    spill: PathBuf,
 }
 
 struct Lane {
     turns: Semaphore,
-    threads: usize,
+    allowance: Allowance,
 }
 
 impl Lanes {
     pub fn new(dir: &Path) -> Self {
         Self {
-            large: Lane { turns: Semaphore::new(host::MAX_HOSTED), threads: 4 },
-            small: Lane { turns: Semaphore::new(8), threads: 1 },
-            spill: sandbox::spill_folder(dir),
+            large: Lane { turns: Semaphore::new(host::MAX_HOSTED), allowance: Allowance::new(dir, 4, None) },
+            small: Lane { turns: Semaphore::new(8), allowance: Allowance::new(dir, 1, None) },
         }
     }
 }
@@ -102,7 +101,7 @@ pub async fn run(
         if !held_up {
             let members = pieces.members(tactics.members);
             let attempt = Attempt { peers, plan, pieces: &pieces, members: &members, tally: &tally };
-            let error = match attempt.run(tactics.joins, lane.threads, &lanes.spill).await {
+            let error = match attempt.run(tactics.joins, lane.allowance.clone()).await {
                 Ok(rows) => return Ok(rows),
                 Err(error) => error,
             };
@@ -128,7 +127,6 @@ pub async fn run(
 }
 
 /// How the next attempt is made.
-#[derive(Debug, PartialEq)]
 struct Tactics {
     /// At most. With none, the coordinator runs the whole plan on rows that it asks of their holders.
     members: usize,
@@ -159,5 +157,37 @@ impl Tactics {
             Kind::User | Kind::Bug => return Err(error),
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tactics() -> Tactics {
+        Tactics { members: MAX_MEMBERS, joins: Joins::Hash, setbacks: 0 }
+    }
+
+    #[test]
+    fn members_that_keep_failing_each_other_are_given_up_but_the_query_is_not() {
+        let mut tactics = tactics();
+        for _ in 0..100 {
+            tactics.learn(Error::transient(host::BUSY, ""), tactics.members).unwrap();
+        }
+        assert_eq!(tactics.members, MAX_MEMBERS);
+        for _ in 0..100 {
+            tactics.learn(Error::transient("unreachable", ""), tactics.members).unwrap();
+        }
+        assert_eq!(tactics.members, 0);
+    }
+
+    #[test]
+    fn other_errors_end_the_query_once_there_is_nothing_left_to_try() {
+        assert!(tactics().learn(Error::overflow("a sum"), 4).is_err());
+        for error in [Error::user(sandbox::OUT_OF_MEMORY, ""), Error::bug("")] {
+            let mut tactics = tactics();
+            assert_eq!(tactics.learn(error.clone(), tactics.members), Ok(()));
+            assert_eq!(tactics.learn(error.clone(), tactics.members), Err(error));
+        }
     }
 }

@@ -20,6 +20,8 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 const MEMORY_PER_THREAD: usize = 512 << 20;
+/// Spilled runs merged at once. Unbounded, the first sort to merge takes all the memory and the rest fail.
+const MERGE_FAN_IN: usize = 4;
 /// Plans and expressions are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
 
@@ -36,6 +38,23 @@ struct Condition {
     panic: OnceLock<String>,
 }
 
+/// What each of a node's sandboxes may use.
+#[derive(Clone)]
+pub struct Allowance {
+    threads: usize,
+    memory: usize,
+    spill: PathBuf,
+}
+
+impl Allowance {
+    /// Clears away whatever a crash left spilled in the node's `dir`.
+    pub fn new(dir: &Path, threads: usize, memory: Option<usize>) -> Self {
+        let spill = dir.join("exact-spill");
+        std::fs::remove_dir_all(&spill).ok();
+        Self { threads, memory: memory.unwrap_or(threads * MEMORY_PER_THREAD), spill }
+    }
+}
+
 pub struct Sandbox {
     runtime: Option<Runtime>,
     pub handle: Handle,
@@ -44,16 +63,17 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    pub fn open(threads: usize, spill: &Path) -> Result<Self> {
+    pub fn open(Allowance { threads, memory, spill }: Allowance) -> Result<Self> {
         record_panics();
         let environment = |disk| {
             RuntimeEnvBuilder::new()
-                .with_memory_pool(Arc::new(FairSpillPool::new(threads * MEMORY_PER_THREAD)))
+                .with_memory_pool(Arc::new(FairSpillPool::new(memory)))
                 .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(disk))
+                .with_max_spill_merge_fan_in(MERGE_FAN_IN)
                 .build_arc()
         };
         // A full disk should fail only the queries that need it.
-        let environment = environment(DiskManagerMode::Directories(vec![spill.into()]))
+        let environment = environment(DiskManagerMode::Directories(vec![spill]))
             .or_else(|_| environment(DiskManagerMode::Disabled))?;
 
         let condition = Arc::new(Condition::default());
@@ -91,13 +111,6 @@ impl Drop for Sandbox {
     }
 }
 
-/// Where a node's sandboxes spill, cleared of whatever a crash left there.
-pub fn spill_folder(dir: &Path) -> PathBuf {
-    let folder = dir.join("spill");
-    std::fs::remove_dir_all(&folder).ok();
-    folder
-}
-
 fn record_panics() {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
@@ -125,7 +138,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_panic_that_nobody_awaits_spoils_its_own_sandbox_only() {
-        let open = || Sandbox::open(1, &std::env::temp_dir()).unwrap();
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Sandbox::open(Allowance::new(dir.path(), 1, None)).unwrap();
         let (spoilt, sound) = (open(), open());
         let (stream, ended) = tokio::sync::oneshot::channel::<()>();
         spoilt.handle.spawn(async move {
