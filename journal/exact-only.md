@@ -1,0 +1,35 @@
+# Running what cannot be estimated
+
+**Problem.** Any SELECT must get its exact answer, and keep the promises on exactness, fractions and cancelling.
+datafusion-distributed 4.0.0 plans and shuffles such queries well, but was not written for nodes that fail.
+These hazards were found by reading its source, except where a test is named.
+
+| Hazard | What is done |
+|---|---|
+| A producer that panics, or whose runtime ends, closes its stream as if it were whole (`spawn_select_all` ignores its tasks' results). That would be a partial answer marked exact. | Panics are recorded by a hook, before the stream can end. After the last row, every member must confirm that its sandbox is still open and has had none. |
+| Nothing stops a stage whose coordinator is cut off, and plans are kept for ten minutes. | Each attempt has its own runtime and `Worker` on each node, under a lease. Both are dropped whole. |
+| A join can run for hours without yielding. | `interrupt.rs` |
+| A task's session points back at its `Worker`, so a dropped worker would never be freed. | That pointer is left out. A node's streams to itself then go over loopback. |
+| Our errors become text at the first hop, and a broken link looks like any other failure. | Errors carry a label (`ballpark-error`), and link failures are marked where they happen (`stages.rs`). |
+| Every task of a stage streams to every task of the next. | At most 16 workers take part. They ask other holders for just the columns that they need. |
+| A lone task runs on the coordinator, which holds no data. | The same remote read. It also lets the coordinator run a whole plan that cannot be distributed, such as a recursive one. |
+| It wants scalar subqueries turned into joins, which repeat rows where SQL demands an error. | They are run first, and their values written into the plan. |
+| Hash joins do not spill. | An attempt that runs out of memory is made again with sort-merge joins. |
+
+**Fractions.** An attempt that is lost takes its work with it, yet a fraction must be true and never fall. It is
+defined as the share of an input's rows that any attempt has read. So it stands still while a retry catches up,
+and can be 1 well before the answer. Reporting 0 until the end would also be true, and tell the analyst nothing.
+
+## Found by tests
+
+- With 160 MiB a worker, a sort-merge join of 6 million rows failed for memory although both sorts could spill:
+  one could not get its first 1.8 MB. Limiting each merge to four spilled runs mended it.
+- A nested-loop join that runs out of memory executes its input a second time, which a stage does not allow. The
+  attempt fails as a bug, and the coordinator then runs the plan alone: right, but slow.
+
+## Not done
+
+- A query starts again after every loss, so one that takes longer than the time between faults among its members
+  may never finish.
+- A query uses at most 16 workers and 4 streams a stage on each, however large the cluster.
+- DataFusion does not count the memory that a window function buffers, so one huge window is not bounded.
