@@ -138,13 +138,14 @@ pub struct PairedSample<'a> {
     /// For each measure, each group's total over every row read, sampled or not.
     pub read: &'a [Vec<f64>],
     pub sampling: Sampling,
-    pub pairs_done: u32,
+    /// For each group, the pairs of every partition that have been read for it.
+    pub pairs_done: &'a [u32],
     pub unlisted: Unlisted,
 }
 
 impl PairedSample<'_> {
-    fn fraction(&self) -> f64 {
-        f64::from(self.pairs_done) / f64::from(self.sampling.pairs())
+    fn fraction(&self, group: usize) -> f64 {
+        f64::from(self.pairs_done[group]) / f64::from(self.sampling.pairs())
     }
 
     fn sums(&self, group: usize) -> (&[f64], &[f64]) {
@@ -170,7 +171,7 @@ impl PairedSample<'_> {
     fn evidence(&self, group: usize, gradient: &[f64]) -> Evidence {
         let each = self.moments.counts_each();
         let (present, varied) = self.moments.counts[group * each..][..each].split_at(self.moments.measures);
-        let pairs = f64::from(self.pairs_done) * f64::from(self.sampling.partitions);
+        let pairs = f64::from(self.pairs_done[group]) * f64::from(self.sampling.partitions);
         let used = || (0..gradient.len()).filter(|&m| gradient[m] != 0.0);
 
         let keys = f64::from(varied[0]);
@@ -181,7 +182,7 @@ impl PairedSample<'_> {
             seen = seen.min(contributions(most, pairs));
         }
         let seen = self.unlisted.limit(seen, self.sums(group).0[0], keys);
-        Evidence { freedom: pairs.min(slices / 2.0), seen, fraction: self.fraction() }
+        Evidence { freedom: pairs.min(slices / 2.0), seen, fraction: self.fraction(group) }
     }
 }
 
@@ -191,11 +192,22 @@ impl Estimator for PairedSample<'_> {
     }
 
     fn total(&self, group: usize, measure: usize) -> f64 {
-        self.read[measure][group] + self.sums(group).0[measure] * (1.0 / self.fraction() - 1.0)
+        self.read[measure][group] + self.sums(group).0[measure] * (1.0 / self.fraction(group) - 1.0)
     }
 
     fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<f64> {
-        let fraction = self.fraction();
+        let fraction = self.fraction(group);
+        if fraction == 1.0 {
+            // It is certain, but for the rounding of sums that will be exact in the end.
+            return Some(
+                1e-12
+                    * gradient
+                        .iter()
+                        .zip(self.read)
+                        .map(|(slope, read)| (slope * read[group]).abs())
+                        .sum::<f64>(),
+            );
+        }
         let variance = self.spread(group, gradient) * (1.0 - fraction) / (fraction * fraction);
         interval::half_width(variance, self.evidence(group, gradient), confidence)
     }
@@ -260,7 +272,7 @@ mod tests {
                 distributions: &[],
                 read: &read,
                 sampling,
-                pairs_done,
+                pairs_done: &[pairs_done],
                 unlisted,
             };
             let (count, mean) = (sample.total(0, 0), sample.total(0, 1) / sample.total(0, 0));
@@ -284,8 +296,14 @@ mod tests {
         }
         let sampling = Sampling { seed: 0, partitions: 2, grain: 8 };
         let (read, unlisted) = (&[vec![221.0]], Unlisted::default());
-        let sample =
-            PairedSample { moments: &moments, distributions: &[], read, sampling, pairs_done: 1, unlisted };
+        let sample = PairedSample {
+            moments: &moments,
+            distributions: &[],
+            read,
+            sampling,
+            pairs_done: &[1],
+            unlisted,
+        };
         assert_eq!(sample.total(0, 0), 884.0);
         assert_eq!(sample.spread(0, &[1.0]), 25.0);
     }

@@ -6,7 +6,7 @@
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
 use arrow::row::{RowConverter, SortField};
 use ballpark_error::Result;
 use hashbrown::HashMap;
@@ -36,7 +36,7 @@ impl Dictionary {
             spellings: (0..columns).map(|_| Spellings::default()).collect(),
             direct: Vec::new(),
             direct_limit: DIRECT_WORDS.max(4 * expected) as u64,
-            table: Table { width: columns, expected, slots: Vec::new(), len: 0 },
+            table: Table { width: columns, expected, slots: Vec::new(), entries: Vec::new(), len: 0 },
             with_nulls: HashMap::new(),
             len: 0,
         }
@@ -49,7 +49,11 @@ impl Dictionary {
     pub fn bytes(&self) -> usize {
         let spelled: usize =
             self.spellings.iter().map(|words| 32 * words.short.len() + words.long_bytes).sum();
-        4 * self.direct.len() + 8 * self.table.slots.len() + 96 * self.with_nulls.len() + spelled
+        4 * self.direct.len()
+            + 4 * self.table.slots.len()
+            + 8 * self.table.entries.len()
+            + 96 * self.with_nulls.len()
+            + spelled
     }
 
     /// Each row's id. New keys get the next ids, in the order they appear. NULL is a value like any other.
@@ -143,58 +147,64 @@ fn nulls_of(keys: &[ArrayRef]) -> Option<NullBuffer> {
     union.filter(|nulls| nulls.null_count() > 0)
 }
 
-/// Open addressing. A slot is its id plus one, zero if free, followed by its key.
+/// Open addressing. Slots are small and at most a quarter full, so that they stay in cache and the first one
+/// looked at nearly always decides.
 #[derive(Debug)]
 struct Table {
     width: usize,
     expected: usize,
-    slots: Vec<u64>,
+    /// Indexes into `entries`. Zero is a free slot.
+    slots: Vec<u32>,
+    /// Each is an id followed by its key. The first stands for no key, and its id is [`ABSENT`].
+    entries: Vec<u64>,
     len: usize,
 }
 
 impl Table {
-    /// The offset of the slot that holds `key`, or else of the free one where it belongs.
+    /// The slot that holds `key`, or else the free one where it belongs, and the id that it leads to.
     #[inline(always)]
-    fn seek(&self, key: &[u64]) -> usize {
-        let stride = key.len() + 1;
-        let capacity = self.slots.len() / stride;
-        let mut slot = hash(key) as usize & (capacity - 1);
+    fn seek(&self, key: &[u64]) -> (usize, u32) {
+        let (stride, mask) = (key.len() + 1, self.slots.len() - 1);
+        let mut slot = hash(key) as usize & mask;
         loop {
-            let held = &self.slots[slot * stride..][..stride];
-            if (held[0] == 0) | held[1..].iter().zip(key).fold(true, |same, (a, b)| same & (a == b)) {
-                return slot * stride;
+            let held = self.slots[slot] as usize;
+            let entry = &self.entries[held * stride..][..stride];
+            if (held == 0) | entry[1..].iter().zip(key).fold(true, |same, (a, b)| same & (a == b)) {
+                return (slot, entry[0] as u32);
             }
-            slot = (slot + 1) & (capacity - 1);
+            slot = (slot + 1) & mask;
         }
     }
 
     #[inline(always)]
     fn find(&self, key: &[u64]) -> u32 {
-        if self.len == 0 { ABSENT } else { (self.slots[self.seek(key)] as u32).wrapping_sub(1) }
+        if self.len == 0 { ABSENT } else { self.seek(key).1 }
     }
 
     #[inline(always)]
     fn intern(&mut self, key: &[u64], ids: &mut u32) -> u32 {
-        if 2 * self.len * (key.len() + 1) >= self.slots.len() {
+        if 4 * self.len >= self.slots.len() {
             self.grow();
         }
-        let at = self.seek(key);
-        if self.slots[at] == 0 {
-            self.slots[at] = u64::from(next(ids)) + 1;
-            self.slots[at + 1..][..key.len()].copy_from_slice(key);
-            self.len += 1;
+        let (slot, mut id) = self.seek(key);
+        if id == ABSENT {
+            (id, self.len) = (next(ids), self.len + 1);
+            self.slots[slot] = self.len as u32;
+            self.entries.push(id.into());
+            self.entries.extend_from_slice(key);
         }
-        self.slots[at] as u32 - 1
+        id
     }
 
     #[cold]
     fn grow(&mut self) {
-        let stride = self.width + 1;
-        let capacity = (4 * self.len).max(2 * self.expected + 1).max(1024).next_power_of_two();
-        let old = std::mem::replace(&mut self.slots, vec![0; capacity * stride]);
-        for slot in old.chunks_exact(stride).filter(|slot| slot[0] != 0) {
-            let at = self.seek(&slot[1..]);
-            self.slots[at..][..stride].copy_from_slice(slot);
+        let (stride, keys) = (self.width + 1, (2 * self.len).max(self.expected + 1).max(256));
+        self.slots = vec![0; (4 * keys).next_power_of_two()];
+        self.entries.resize(self.entries.len().max(stride), ABSENT.into());
+        self.entries.reserve((keys - self.len) * stride);
+        for held in 1..=self.len {
+            let (slot, _) = self.seek(&self.entries[held * stride + 1..][..self.width]);
+            self.slots[slot] = held as u32;
         }
     }
 }
@@ -223,6 +233,11 @@ pub fn key_hashes(keys: &[ArrayRef], rows: usize) -> Result<Vec<Option<u64>>> {
     let nulls = nulls_of(keys);
     let valid = |row: usize| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
     Ok(hashes.into_iter().enumerate().map(|(row, hash)| valid(row).then_some(hash)).collect())
+}
+
+/// The stored integers of a column of integers or dates.
+pub fn key_integers(key: &ArrayRef) -> Result<ScalarBuffer<i64>> {
+    Ok(cast(key, &DataType::Int64)?.as_primitive::<Int64Type>().values().clone())
 }
 
 /// A value too wide to be its own word.

@@ -16,6 +16,9 @@ use crate::numbers::{Numbers, Sums};
 /// A fold that may repeat a key starts afresh at this many, which bounds its memory.
 const MOST_KEYS: usize = 1 << 20;
 
+/// A fold's keys and sums.
+pub type Shape<'a> = (&'a [Scalar], &'a [Polynomial]);
+
 pub struct HashFold<'a> {
     scalars: &'a [Scalar],
     polynomials: &'a [Polynomial],

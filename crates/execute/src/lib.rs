@@ -4,12 +4,14 @@
 //! order, and turns them into an answer.
 
 mod dictionary;
+mod focus;
 mod fold;
 mod frame;
 mod join;
 mod lineage;
 mod numbers;
 mod program;
+mod scan;
 mod shuffle;
 mod slices;
 mod steps;
@@ -17,7 +19,8 @@ mod tally;
 mod totals;
 
 pub use ballpark_estimate::Sampling;
+pub use focus::Extent;
 pub use join::Index;
 pub use program::{Part, Program, Segments, Stop};
 pub use shuffle::{Border, KeySummary, Parcel, Routing, Survey};
-pub use totals::{Counts, Partial, Totals};
+pub use totals::{Contender, Counts, Partial, Totals};

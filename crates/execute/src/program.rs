@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 use ballpark_estimate::Sampling;
 use ballpark_plan::{Recipe, Step};
 use ballpark_storage::{Position, Segment, positions_of_partition};
@@ -12,12 +12,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::focus::{Chosen, Focus};
 use crate::frame::{concatenate, pack, unpack};
 use crate::lineage::{Sources, lookups_of, summed_columns};
 use crate::slices::{Cut, Slice};
 use crate::steps::Runner;
 use crate::tally::Tally;
-use crate::{Index, Partial};
+use crate::{Extent, Index, Partial};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
 pub type Segments = Vec<Vec<Arc<Segment>>>;
@@ -38,34 +39,54 @@ const GATHER_ROWS: u64 = 4 << 20;
 pub struct Program {
     recipe: Arc<Recipe>,
     summed: Sources,
+    focus: Option<Focus>,
     lookups: Vec<OnceLock<Arc<Index>>>,
 }
 
 impl Program {
     pub fn new(recipe: Arc<Recipe>) -> Self {
-        Self { summed: summed_columns(&recipe), lookups: vec![OnceLock::new(); recipe.lookups.len()], recipe }
+        Self {
+            summed: summed_columns(&recipe),
+            focus: Focus::of(&recipe),
+            lookups: vec![OnceLock::new(); recipe.lookups.len()],
+            recipe,
+        }
     }
 
     pub fn recipe(&self) -> &Arc<Recipe> {
         &self.recipe
     }
 
-    /// Runs the recipe on some slices. The result depends on nothing but the arguments.
+    /// Runs the recipe on what lies between two extents in some partitions. The result depends on nothing
+    /// but the arguments.
     pub fn run(
         &self,
         sampling: Sampling,
-        parts: &[Part],
+        (from, to): (&Extent, &Extent),
+        partitions: &[u32],
         segments: &Segments,
         stop: Stop,
     ) -> Result<Partial> {
-        let step = &self.recipe.rows;
-        let runner = self.runner(Some(step.driver()), stop);
+        let (step, runner) = (&self.recipe.rows, self.runner(stop));
         let mut tally = Tally::new(&self.recipe)?;
-        for part in parts {
-            self.each_slice(step, sampling, part, segments, |slice, drawn| {
-                runner.run(step, slice, &mut |frame| tally.add(&frame, part.partition, drawn))?;
-                tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
-            })?;
+        for &partition in partitions {
+            self.each_slice(
+                step,
+                sampling,
+                &Part { partition, pairs: from.span(to) },
+                segments,
+                |mut slice, drawn| {
+                    let (values, all_but) = from.choice(to, drawn.map_or(0, |drawn| drawn / 2));
+                    if !values.is_empty() {
+                        let focus = self.focus.ok_or_else(|| Error::bug("the query cannot be focused"))?;
+                        slice.narrow(Chosen::new(step.driver(), focus, &values, all_but), all_but);
+                    } else if !all_but {
+                        return Ok(());
+                    }
+                    runner.run(step, &slice, &mut |frame| tally.add(&frame, partition, drawn))?;
+                    tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
+                },
+            )?;
         }
         let mut totals = tally.into_totals();
         totals.count(&runner.into_counts());
@@ -90,8 +111,7 @@ impl Program {
     /// Reads a small side whole and indexes it. The lookups that it probes are already set.
     pub fn index_cached(&self, lookup: usize, segments: &Segments, stop: Stop) -> Result<Arc<Index>> {
         let of = &self.recipe.lookups[lookup];
-        let (runner, slice) =
-            (self.runner(None, stop), Slice::plain(&of.rows, segments, &(0..=Position::MAX))?);
+        let (runner, slice) = (self.runner(stop), Slice::plain(&of.rows, segments, &(0..=Position::MAX))?);
         let (columns, rows) = runner.collect(&of.rows, |sink| runner.run(&of.rows, &slice, sink))?;
         Ok(Arc::new(Index::new(columns, rows, &of.keys)?))
     }
@@ -106,7 +126,7 @@ impl Program {
         stop: Stop,
     ) -> Result<Bytes> {
         let step = &self.recipe.lookups[lookup].rows;
-        let runner = self.runner(None, stop);
+        let runner = self.runner(stop);
         let (columns, rows) = runner.collect(step, |sink| {
             for &partition in which {
                 let all = step.aligned_inputs().into_iter().flat_map(|input| &segments[input]);
@@ -149,23 +169,18 @@ impl Program {
         sampling: Sampling,
         Part { partition, pairs }: &Part,
         segments: &Segments,
-        mut read: impl FnMut(&Slice, Option<u32>) -> Result<()>,
+        mut read: impl FnMut(Slice, Option<u32>) -> Result<()>,
     ) -> Result<()> {
         let cut = Cut::new(step, &self.summed, segments, (*partition, sampling.partitions), sampling.grain)?;
         if pairs.contains(&0) {
-            read(&cut.certain(), None)?;
+            read(cut.certain(), None)?;
         }
         let order = sampling.order(*partition);
         (2 * pairs.start..2 * pairs.end)
-            .try_for_each(|drawn| read(&cut.slice(order[drawn as usize])?, Some(drawn)))
+            .try_for_each(|drawn| read(cut.slice(order[drawn as usize])?, Some(drawn)))
     }
 
-    pub(crate) fn runner<'a>(&'a self, driver: Option<usize>, stop: Stop<'a>) -> Runner<'a> {
-        Runner::new(
-            &self.recipe,
-            self.lookups.iter().map(|index| index.get().cloned()).collect(),
-            driver,
-            stop,
-        )
+    pub(crate) fn runner<'a>(&'a self, stop: Stop<'a>) -> Runner<'a> {
+        Runner::new(&self.recipe, self.lookups.iter().map(|index| index.get().cloned()).collect(), stop)
     }
 }

@@ -22,6 +22,7 @@ use ballpark_plan::Step;
 use ballpark_storage::{Position, Segment, partition_of, positions_of_partition};
 
 use crate::Segments;
+use crate::focus::Chosen;
 use crate::lineage::{Sources, needs_whole_keys};
 
 /// A hot key is dealt in pieces of at least this many rows, since smaller ones cost more than they help.
@@ -37,6 +38,8 @@ pub struct Slice {
     pub rows: Vec<(usize, Arc<Segment>, Range<u32>)>,
     /// For each input, the rows that count as read by this slice and by no other.
     pub covered: Vec<(usize, u64)>,
+    /// Absent if it is read for all of the driver's rows.
+    pub chosen: Option<Chosen>,
 }
 
 impl Slice {
@@ -49,6 +52,13 @@ impl Slice {
             }
         }
         Ok(slice)
+    }
+
+    /// Reads it for only some of the driver's rows, which the scan counts as it finds them. Partners count
+    /// with the last rows to need them.
+    pub fn narrow(&mut self, chosen: Chosen, is_last: bool) {
+        self.covered.retain(|&(input, _)| is_last && input != chosen.input);
+        self.chosen = Some(chosen);
     }
 
     fn read(&mut self, input: usize, segment: &Arc<Segment>, rows: Range<u32>) {

@@ -4,48 +4,45 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::DataType;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Filter, Polynomial, Reach, Recipe, Right, Scalar, Source, Step};
-use ballpark_storage::Rows;
+use ballpark_plan::{Join, Reach, Recipe, Right, Scalar, Source, Step};
 
 use crate::fold::{self, HashFold};
-use crate::frame::{FRAME_ROWS, Frame, concatenate, truths};
-use crate::numbers::Numbers;
+use crate::frame::{Frame, concatenate, truths};
+use crate::scan::{Scan, Sieve};
 use crate::slices::Slice;
 use crate::{Counts, Index, Stop};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
-
 pub type Feed<'a> = &'a dyn Fn(Sink) -> Result<()>;
+
+/// An aligned join holds this many left rows, which is nearly always all of a slice's, before it reads their
+/// partners.
+const HELD_ROWS: usize = 256 << 10;
 
 /// What the steps of one task share.
 pub struct Runner<'a> {
     recipe: &'a Recipe,
     lookups: Vec<Option<Arc<Index>>>,
     stop: Stop<'a>,
-    /// The input whose keys are the evidence.
-    driver: Option<usize>,
     /// At the owner of a key range, the two sides of the shuffled join.
     meeting: Option<(Feed<'a>, &'a Index)>,
     counts: RefCell<Vec<Counts>>,
 }
 
+/// What the steps above ask of a tree's leftmost scan.
+#[derive(Clone, Copy)]
+struct Wanted<'a> {
+    slice: &'a Slice,
+    /// Rows at other positions may be left out.
+    at: Option<&'a Sieve>,
+    origins: bool,
+}
+
 impl<'a> Runner<'a> {
-    pub fn new(
-        recipe: &'a Recipe,
-        lookups: Vec<Option<Arc<Index>>>,
-        driver: Option<usize>,
-        stop: Stop<'a>,
-    ) -> Self {
-        Self {
-            recipe,
-            lookups,
-            stop,
-            driver,
-            meeting: None,
-            counts: vec![Counts::default(); recipe.inputs.len()].into(),
-        }
+    pub fn new(recipe: &'a Recipe, lookups: Vec<Option<Arc<Index>>>, stop: Stop<'a>) -> Self {
+        let counts = vec![Counts::default(); recipe.inputs.len()].into();
+        Self { recipe, lookups, stop, meeting: None, counts }
     }
 
     pub fn into_counts(self) -> Vec<Counts> {
@@ -56,12 +53,12 @@ impl<'a> Runner<'a> {
         for &(input, rows) in &slice.covered {
             self.counts.borrow_mut()[input].covered += rows;
         }
-        self.push(step, slice, sink)
+        self.push(step, Wanted { slice, at: None, origins: true }, sink)
     }
 
     /// Runs the recipe from its shuffled join upward.
     pub fn meet(self, left: Feed<'a>, right: &'a Index, sink: Sink) -> Result<()> {
-        Self { meeting: Some((left, right)), ..self }.push(&self.recipe.rows, &Slice::default(), sink)
+        Self { meeting: Some((left, right)), ..self }.run(&self.recipe.rows, &Slice::default(), sink)
     }
 
     /// All that a step yields for some slices, and how many rows that is.
@@ -79,141 +76,90 @@ impl<'a> Runner<'a> {
         Ok((concatenate(&frames, &step.types(self.recipe))?, rows))
     }
 
-    fn push(&self, step: &Step, slice: &Slice, above: Sink) -> Result<()> {
+    fn push(&self, step: &Step, wanted: Wanted, above: Sink) -> Result<()> {
         let sink = &mut |frame: Frame| {
             (self.stop)()?;
             if frame.rows() > 0 { above(frame) } else { Ok(()) }
         };
         match step {
-            Step::Scan { input, filters, columns } => self.scan(*input, filters, slice, &mut |rows| {
-                let read = |&column: &usize| rows.read(column, &self.recipe.inputs[*input].types[column]);
-                sink(Frame {
-                    columns: columns.iter().map(read).collect::<Result<_>>()?,
-                    origins: self.origins(*input, rows)?,
-                })
-            }),
-            Step::Filter { input, predicate } => self.push(input, slice, &mut |frame| {
+            Step::Scan { .. } => self.scan(step, wanted, None, sink),
+            Step::Filter { input, predicate } => self.push(input, wanted, &mut |frame| {
                 let keep = truths(&frame.evaluate(predicate)?)?;
                 sink(frame.filter(&keep)?)
             }),
-            Step::Project { input, columns } => self.push(input, slice, &mut |frame| {
+            Step::Project { input, columns } => self.push(input, wanted, &mut |frame| {
                 sink(Frame { columns: frame.evaluate_all(columns)?, origins: frame.origins })
             }),
-            Step::Fold { input, keys, sums, reach: Reach::Neighbours } => match &**input {
-                Step::Scan { input, filters, columns } => self.scan(*input, filters, slice, &mut |rows| {
-                    sink(self.fold_runs(*input, rows, columns, keys, sums)?)
-                }),
-                _ => self.push(input, slice, &mut |frame| sink(fold::each_row(frame, keys, sums)?)),
+            Step::Fold { input, keys, sums, reach: Reach::Neighbours } => match **input {
+                Step::Scan { .. } => self.scan(input, wanted, Some((keys, sums)), sink),
+                _ => self.push(input, wanted, &mut |frame| sink(fold::each_row(frame, keys, sums)?)),
             },
             Step::Fold { input, keys, sums, reach } => {
                 let mut fold = HashFold::new(keys, sums, self.meeting.is_some());
-                self.push(input, slice, &mut |frame| {
+                self.push(input, wanted, &mut |frame| {
                     fold.add(&frame)?;
                     if *reach == Reach::Hashed && fold.is_full() { sink(fold.drain()?) } else { Ok(()) }
                 })?;
                 sink(fold.drain()?)
             }
-            Step::Join(join) => {
-                let index = match &join.right {
-                    Right::Aligned { rows, keys } => {
-                        let (columns, len) = self.collect(rows, |sink| self.push(rows, slice, sink))?;
-                        &Index::new(columns, len, keys)?
-                    }
-                    Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Shuffled => {
-                        let (left, index) =
-                            self.meeting.ok_or_else(|| Error::bug("a shuffled join has no sides"))?;
-                        return left(&mut |frame| {
-                            if frame.rows() > 0 { index.probe(join, &frame, sink) } else { sink(frame) }
-                        });
-                    }
-                    Right::Lookup(lookup) => self.lookups[*lookup]
-                        .as_deref()
-                        .ok_or_else(|| Error::bug("a lookup was not prepared"))?,
-                };
-                self.push(&join.left, slice, &mut |frame| index.probe(join, &frame, sink))
-            }
+            Step::Join(join) => match &join.right {
+                Right::Aligned { rows, keys } => self.aligned_join(join, (rows, keys), wanted, sink),
+                Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Shuffled => {
+                    let (left, index) =
+                        self.meeting.ok_or_else(|| Error::bug("a shuffled join has no sides"))?;
+                    left(&mut |frame| {
+                        if frame.rows() > 0 { index.probe(join, &frame, sink) } else { sink(frame) }
+                    })
+                }
+                Right::Lookup(lookup) => {
+                    let index = self.lookups[*lookup]
+                        .as_ref()
+                        .ok_or_else(|| Error::bug("a lookup was not prepared"))?;
+                    self.push(&join.left, wanted, &mut |frame| index.probe(join, &frame, sink))
+                }
+            },
         }
     }
 
-    /// Gives `each` the rows that pass the filters, still undecoded, a frame's worth at a time.
-    fn scan(
+    /// The left side goes first, so that the right is decoded only at positions where something is left.
+    fn aligned_join(
         &self,
-        input: usize,
-        filters: &[Filter],
-        slice: &Slice,
-        each: &mut dyn FnMut(&Rows) -> Result<()>,
+        join: &Join,
+        (right, keys): (&Step, &[Scalar]),
+        wanted: Wanted,
+        sink: Sink,
     ) -> Result<()> {
-        let mut flush = |mut rows: Rows| {
-            (self.stop)()?;
-            let read = rows.len() as u64;
-            for filter in filters {
-                if !rows.is_empty() {
-                    rows = passing(&rows, filter, &self.recipe.inputs[input].types)?;
-                }
-            }
-            self.counts.borrow_mut()[input] += Counts { covered: 0, read, passed: rows.len() as u64 };
-            if rows.is_empty() { Ok(()) } else { each(&rows) }
+        let mut flush = |held: Vec<Frame>| {
+            let sieve = Sieve::of(held.iter().flat_map(|frame| &frame.origins));
+            let partners = Wanted { slice: wanted.slice, at: Some(&sieve), origins: false };
+            let (columns, rows) = self.collect(right, |sink| self.push(right, partners, sink))?;
+            let index = Index::new(columns, rows, keys)?;
+            held.iter().try_for_each(|frame| index.probe(join, frame, sink))
         };
-        let mut rows = Rows::new();
-        for (_, segment, range) in slice.rows.iter().filter(|(of, ..)| *of == input) {
-            for start in range.clone().step_by(FRAME_ROWS) {
-                rows.push(segment, start..range.end.min(start.saturating_add(FRAME_ROWS as u32)));
-                if rows.len() >= FRAME_ROWS {
-                    flush(std::mem::take(&mut rows))?;
-                }
+        let (mut held, mut rows) = (Vec::new(), 0);
+        self.push(&join.left, Wanted { origins: true, ..wanted }, &mut |frame| {
+            rows += frame.rows();
+            held.push(frame);
+            if rows < HELD_ROWS {
+                return Ok(());
             }
-        }
-        flush(rows)
+            rows = 0;
+            flush(std::mem::take(&mut held))
+        })?;
+        if held.is_empty() { Ok(()) } else { flush(held) }
     }
 
-    /// A fold straight off the disk. Its keys are read once for each run of rows that share them, so that
-    /// only the summed columns are decoded row by row.
-    fn fold_runs(
-        &self,
-        input: usize,
-        rows: &Rows,
-        columns: &[usize],
-        keys: &[Scalar],
-        sums: &[Polynomial],
-    ) -> Result<Frame> {
-        let types = &self.recipe.inputs[input].types;
-        let evaluate = |rows: &Rows, scalar: &Scalar| {
-            let read = |&at: &usize| rows.read(columns[at], &types[columns[at]]);
-            scalar.evaluate(scalar.columns().iter().map(read).collect::<Result<_>>()?, rows.len())
+    fn scan(&self, step: &Step, wanted: Wanted, fold: Option<fold::Shape>, sink: Sink) -> Result<()> {
+        let Step::Scan { input, filters, columns } = step else { unreachable!("only a scan is scanned") };
+        let scan = Scan {
+            input: *input,
+            types: &self.recipe.inputs[*input].types,
+            filters,
+            columns,
+            origins: wanted.origins,
         };
-        let key_columns: Vec<usize> = keys.iter().flat_map(Scalar::columns).map(|&at| columns[at]).collect();
-        let runs = rows.key_runs(&key_columns)?;
-        let sum = |sum: &Polynomial| match &sum.terms[..] {
-            [term] if term.coefficient == 1 && term.factors.is_empty() => {
-                Ok(fold::lengths(&runs.starts, rows.len()))
-            }
-            _ => Ok(Numbers::evaluate(sum, rows.len(), |factor| evaluate(rows, factor))?
-                .sum_runs(&runs.starts)?
-                .into_array()),
-        };
-        let columns = keys.iter().map(|key| evaluate(&runs.firsts, key)).chain(sums.iter().map(sum));
-        Ok(Frame { columns: columns.collect::<Result<_>>()?, origins: self.origins(input, &runs.firsts)? })
-    }
-
-    fn origins(&self, input: usize, rows: &Rows) -> Result<Vec<u32>> {
-        if self.driver == Some(input) { rows.positions() } else { Ok(vec![0; rows.len()]) }
-    }
-}
-
-fn passing(rows: &Rows, filter: &Filter, types: &[DataType]) -> Result<Rows> {
-    match filter {
-        Filter::Between { column, low, high } => rows.between(*column, *low, *high),
-        Filter::Predicate(predicate) => {
-            if let &[column] = predicate.columns()
-                && types[column] == DataType::Utf8View
-            {
-                return rows.matching(column, |strings| {
-                    let len = strings.len();
-                    truths(&predicate.evaluate(vec![strings], len)?)
-                });
-            }
-            let arguments = predicate.columns().iter().map(|&column| rows.read(column, &types[column]));
-            Ok(rows.filter(&truths(&predicate.evaluate(arguments.collect::<Result<_>>()?, rows.len())?)?))
-        }
+        let counts = scan.run(wanted.slice, wanted.at, fold, sink)?;
+        self.counts.borrow_mut()[*input] += counts;
+        Ok(())
     }
 }

@@ -1,12 +1,15 @@
 //! Each group's sums and moments over the slices read so far, and the answer that they give.
 
+use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Unlisted};
+use ballpark_estimate::{
+    Estimator, Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Unlisted,
+};
 use ballpark_plan::{Answer, Groups, Measure, OnlinePlan, Recipe, Side};
 use bytes::Bytes;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
@@ -18,16 +21,28 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::dictionary::Keys;
+use crate::focus::{Extent, Focus, MOST_VALUES};
 use crate::frame::{Frame, pack, unpack};
 use crate::lineage::summed_columns;
 use crate::numbers::{Numbers, Sums};
+
+/// A focus on more of the rows than this saves too little.
+const MOST_FOCUSED_SHARE: f64 = 0.6;
+
+/// A value of the focus column that has a group which may be among the largest.
+#[derive(Clone, Copy, Debug)]
+pub struct Contender {
+    pub value: i64,
+    /// The worst relative half-width of those groups.
+    pub error: Option<f64>,
+}
 
 /// Rows of one input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
     /// In the slices that were named. Over a whole query, each row is covered once.
     pub covered: u64,
-    /// Given to the filters. A hot key's partners are read with each of its pieces.
+    /// Given to the filters. Partners are read only where the driver has rows, and for a hot key, often.
     pub read: u64,
     pub passed: u64,
 }
@@ -142,18 +157,18 @@ impl Totals {
         &self.counts
     }
 
-    /// The answer once exactly the first `pairs_done` pairs of every partition are merged, and at least one.
+    /// The answer once exactly `extent` is merged, which is at least one pair. With it come the values that
+    /// the next round could be focused on: none unless that would pay.
     pub fn answer(
         &self,
         plan: &OnlinePlan,
-        sampling: Sampling,
-        pairs_done: u32,
+        (sampling, extent): (Sampling, &Extent),
         confidence: f64,
         max_rows: usize,
-    ) -> Result<Answer> {
+    ) -> Result<(Answer, Vec<Contender>)> {
         let groups = self.read(&plan.recipe)?;
-        if pairs_done == sampling.pairs() {
-            return plan.finish.exact(&groups);
+        if extent.pairs == sampling.pairs() {
+            return Ok((plan.finish.exact(&groups)?, Vec::new()));
         }
         let floats = |total: &Total| match total {
             Total::Sum(sums) => sums.numbers().floats().into_owned(),
@@ -161,6 +176,11 @@ impl Totals {
         };
         let read = &self.measures.iter().map(floats).collect::<Vec<_>>();
         let Spread::OneSide(moments) = &self.spread else { return Err(Error::bug("two sides were sampled")) };
+        // A value that is read to its end would claim certainty for sums that only lead toward the answer.
+        let focus = Focus::of(&plan.recipe).filter(|_| plan.second_pass.is_none());
+        let values =
+            focus.map_or_else(|| Ok(vec![None; self.groups()]), |focus| focus.values(&groups.keys))?;
+        let pairs_done = &values.iter().map(|&value| extent.of(value)).collect::<Vec<_>>();
         let sample = PairedSample {
             moments,
             distributions: &self.distributions,
@@ -169,7 +189,9 @@ impl Totals {
             pairs_done,
             unlisted: unlisted(plan),
         };
-        plan.finish.estimate(&groups, &sample, confidence, max_rows)
+        let answer = plan.finish.estimate(&groups, &sample, confidence, max_rows)?;
+        let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
+        Ok((answer, contenders))
     }
 
     /// The answer of a shuffled join once these shares of its two sides have met. With it comes, for the
@@ -295,6 +317,22 @@ impl Total {
             }
         }
     }
+}
+
+fn contenders(answer: &Answer, values: &[Option<i64>], sample: &PairedSample) -> Option<Vec<Contender>> {
+    let mut errors = BTreeMap::<i64, Option<f64>>::new();
+    for &(group, error) in &answer.contenders {
+        let worst = errors.entry(values[group as usize]?).or_insert(error);
+        *worst = worst.zip(error).map(|(a, b)| a.max(b));
+    }
+    let (mut theirs, mut all) = (0.0, 0.0);
+    for (group, value) in values.iter().enumerate() {
+        let rows = sample.total(group, 0);
+        all += rows;
+        theirs += if value.is_some_and(|value| errors.contains_key(&value)) { rows } else { 0.0 };
+    }
+    let pays = errors.len() <= MOST_VALUES && theirs <= MOST_FOCUSED_SHARE * all;
+    pays.then(|| errors.into_iter().map(|(value, error)| Contender { value, error }).collect())
 }
 
 /// The rarest kind of extreme value, among the summed columns, that the segments could not list in full.

@@ -3,13 +3,12 @@
 //! A round names the same pairs of slices in every partition, and is published only when every one of
 //! them is in. So a slow or lost worker makes an update late, and never makes it lean.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
-use ballpark_execute::Totals;
+use ballpark_execute::{Contender, Extent, Totals};
 use ballpark_plan::{Answer, OnlinePlan, Source, Step};
 use uuid::Uuid;
 
@@ -17,6 +16,7 @@ use super::analysis::Analysis;
 use super::pacing::Pacing;
 use super::ripple::Ripple;
 use super::run::{Ending, Run};
+use super::update::Technique;
 use crate::pool::Priority;
 use crate::task::{Effort, Fanout, Harvest, Job, Layout, Progress, Stage, Supplies};
 
@@ -39,6 +39,8 @@ const LONGEST_TASK: Duration = Duration::from_millis(150);
 
 /// Seconds for each row read, until a round has shown better.
 const GUESSED_COST: f64 = 10e-9;
+/// What a focus leaves of that, likewise.
+const GUESSED_FOCUS: f64 = 0.3;
 
 pub(super) struct Online<'a> {
     pub run: &'a mut Run,
@@ -51,9 +53,11 @@ pub(super) struct Online<'a> {
     /// For each input, the rows of its segments, and how many of those have been read.
     pub rows: Vec<u64>,
     read: Vec<u64>,
-    pairs_done: u32,
+    done: Extent,
     /// Seconds for each row read, in the last round.
     pub cost: f64,
+    /// The same, in the last round that read for only some groups.
+    focused_cost: Option<f64>,
     /// Bytes of replies for each pair, in the last round.
     bulk: u64,
     pub priority: Priority,
@@ -78,7 +82,8 @@ impl<'a> Online<'a> {
             harvest: Harvest::new(&run.coordinator.queries.dispatcher, &plan.recipe)?,
             supplies: Arc::default(),
             read: vec![0; rows.len()],
-            pairs_done: 0,
+            done: Extent::default(),
+            focused_cost: None,
             ripple: None,
             cost: GUESSED_COST,
             bulk: 0,
@@ -108,27 +113,29 @@ impl<'a> Online<'a> {
         let target = self.run.request.until.unwrap_or(USABLE);
         let pacing = Pacing::new(self.sampling, self.sampled_rows(), self.run.request.max_step);
         let replayed = self.run.publisher.bookmark().pairs;
-        let mut wanted = if replayed > 0 { replayed } else { pacing.toward(target, 0, None) };
+        let mut wanted =
+            if replayed > 0 { Extent::even(replayed) } else { pacing.aim(target, &self.done, None, &[]) };
         let mut was_within = false;
         loop {
-            let end = match self.pairs_done < replayed {
-                true => replayed.min(self.pairs_done.saturating_add(self.affordable())),
-                false => pacing.limit(self.pairs_done, wanted, self.affordable()),
-            };
-            if end == all {
-                if self.plan.second_pass.is_none() {
-                    self.round(self.pairs_done..all).await?;
+            let next = match self.done.pairs < replayed {
+                true => {
+                    Extent::even(replayed.min(self.done.pairs.saturating_add(self.affordable(false).max(1))))
                 }
-                return self.finish().await;
+                false => pacing.step(&self.done, &wanted, self.affordable(!wanted.ahead.is_empty())),
+            };
+            let end = next.pairs;
+            if end < all || self.plan.second_pass.is_none() {
+                self.round(next).await?;
             }
-            self.round(self.pairs_done..end).await?;
-            if end < replayed {
+            if end == all {
+                return self.finish().await;
+            } else if end < replayed {
                 continue;
             }
 
-            let answer = self.answer(end).await?;
+            let (answer, contenders) = self.answer(self.done.clone()).await?;
             let error = answer.error;
-            tracing::debug!(pairs = end, error, "estimated");
+            tracing::debug!(done = ?self.done, error, "estimated");
             let within = |bound: f64| error.is_some_and(|error| error <= bound);
             if self.run.publisher.round(self.sampling.grain, end, &self.fractions(), answer) {
                 if within(USABLE) {
@@ -145,9 +152,9 @@ impl<'a> Online<'a> {
                 self.priority = Priority::Background;
             }
             wanted = match (is_settled, within(target)) {
-                (true, _) => all,
-                (false, true) => pacing.toward(BEYOND_DOUBT * target, end, error),
-                (false, false) => pacing.toward(target, end, error),
+                (true, _) => Extent::even(all),
+                (false, true) => pacing.aim(BEYOND_DOUBT * target, &self.done, error, &contenders),
+                (false, false) => pacing.aim(target, &self.done, error, &contenders),
             };
             if within(target)
                 && !std::mem::replace(&mut was_within, true)
@@ -173,12 +180,13 @@ impl<'a> Online<'a> {
         Ok(())
     }
 
-    async fn round(&mut self, pairs: Range<u32>) -> Result<()> {
+    async fn round(&mut self, to: Extent) -> Result<()> {
+        let (pairs, is_focused) = (self.done.span(&to), to.pairs == self.done.pairs);
         let share = pairs.len() as f64 / f64::from(self.sampling.pairs());
         let effort = match self.ripple.take() {
             None => {
-                self.stage(Job::Round { sampling: self.sampling, pairs: pairs.clone() }, self.cost * share)
-                    .await?
+                let job = Job::Round { sampling: self.sampling, from: self.done.clone(), to: to.clone() };
+                self.stage(job, self.cost_if(is_focused) * share).await?
             }
             Some(mut ripple) => {
                 let effort = ripple.round(self, pairs.clone()).await?;
@@ -186,9 +194,13 @@ impl<'a> Online<'a> {
                 effort
             }
         };
-        self.cost = effort.cpu.as_secs_f64() / (share * self.sampled_rows() as f64);
-        self.bulk = effort.bytes_moved / pairs.len() as u64;
-        self.pairs_done = pairs.end;
+        let cost = effort.cpu.as_secs_f64() / (share * self.sampled_rows() as f64);
+        if is_focused {
+            self.focused_cost = Some(cost);
+        } else {
+            (self.cost, self.bulk) = (cost, effort.bytes_moved / pairs.len() as u64);
+        }
+        self.done = to;
 
         let counts = self.harvest.read(self.priority, |totals| Ok(totals.counts().to_vec())).await?;
         let recipe = &self.plan.recipe;
@@ -275,21 +287,23 @@ impl<'a> Online<'a> {
         Ok(())
     }
 
-    async fn answer(&mut self, pairs: u32) -> Result<Answer> {
+    async fn answer(&mut self, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
         if let Some(mut ripple) = self.ripple.take() {
             let answer = ripple.answer(self).await;
             self.ripple = Some(ripple);
-            return answer;
+            return Ok((answer?, Vec::new()));
         }
         let (plan, sampling) = (self.plan.clone(), self.sampling);
         let (confidence, max_rows) = (self.run.request.confidence, self.run.request.max_rows);
-        let answer = move |totals: &Totals| totals.answer(&plan, sampling, pairs, confidence, max_rows);
-        self.harvest.read(self.priority, answer).await
+        let answer = move |totals: &Totals| totals.answer(&plan, (sampling, &extent), confidence, max_rows);
+        let (answer, mut contenders) = self.harvest.read(self.priority, answer).await?;
+        contenders.retain(|_| self.run.request.uses(Technique::Focus));
+        Ok((answer, contenders))
     }
 
     async fn finish(&mut self) -> Result<Ending> {
         let Some(second_pass) = &self.plan.second_pass else {
-            return Ok(Ending::Exact(self.answer(self.sampling.pairs()).await?.rows));
+            return Ok(Ending::Exact(self.answer(Extent::even(self.sampling.pairs())).await?.0.rows));
         };
         self.run
             .publisher
@@ -300,14 +314,19 @@ impl<'a> Online<'a> {
 
     /// The most pairs that one round can read and still be short, with replies that fit in memory even if
     /// they all come at once.
-    fn affordable(&self) -> u32 {
+    fn affordable(&self, is_focused: bool) -> u32 {
         let room = self.run.coordinator.queries.dispatcher.memory.limit() / 4;
-        self.affordable_of(self.sampled_rows(), self.sampling).min((room as f64 / self.bulk as f64) as u32)
+        let seconds = self.cost_if(is_focused) * self.sampled_rows() as f64;
+        self.affordable_of(seconds, self.sampling).min((room as f64 / self.bulk as f64) as u32)
     }
 
-    /// The most pairs of an input of so many rows that one stage can read and still be short.
-    pub fn affordable_of(&self, rows: u64, sampling: Sampling) -> u32 {
-        let pair = self.cost * rows as f64 / f64::from(sampling.pairs());
+    fn cost_if(&self, is_focused: bool) -> f64 {
+        if is_focused { self.focused_cost.unwrap_or(self.cost * GUESSED_FOCUS) } else { self.cost }
+    }
+
+    /// The most pairs that one stage can read and still be short, if reading all takes so many seconds.
+    pub fn affordable_of(&self, seconds: f64, sampling: Sampling) -> u32 {
+        let pair = seconds / f64::from(sampling.pairs());
         let budget = (LONGEST_ROUND * self.threads() as u32).min(LONGEST_TASK * sampling.partitions);
         (budget.as_secs_f64() / pair) as u32
     }

@@ -12,6 +12,7 @@
 //! Sizes depend on what earlier rounds found, and never on which slices were quick to read.
 
 use ballpark_estimate::Sampling;
+use ballpark_execute::{Contender, Extent};
 
 /// Fewer pairs than this, over all partitions, give no interval.
 const LEAST_PAIRS: u32 = 32;
@@ -49,7 +50,7 @@ impl Pacing {
     }
 
     /// The pairs to have read after the next round, to bring `error` down to `target`.
-    pub fn toward(&self, target: f64, done: u32, error: Option<f64>) -> u32 {
+    fn toward(&self, target: f64, done: u32, error: Option<f64>) -> u32 {
         let (read, all) = (f64::from(done), f64::from(self.sampling.pairs()));
         let wanted = match error {
             _ if self.rows <= TRIFLE => all,
@@ -70,8 +71,33 @@ impl Pacing {
         if wanted > (1.0 - REMNANT) * all { self.sampling.pairs() } else { wanted.ceil() as u32 }
     }
 
+    /// Where to be after the next round. Each contender goes as far as it needs, and no other row is read.
+    /// With no contenders, or none that needs more, all rows go as far as the worst group needs.
+    pub fn aim(&self, target: f64, done: &Extent, error: Option<f64>, contenders: &[Contender]) -> Extent {
+        let mut wanted = done.clone();
+        for &Contender { value, error } in contenders {
+            let pairs = done.of(Some(value));
+            if error.is_none_or(|error| error > target) && pairs < self.sampling.pairs() {
+                wanted.ahead.insert(value, self.toward(target, pairs, error));
+            }
+        }
+        if wanted == *done { Extent::even(self.toward(target, done.pairs, error)) } else { wanted }
+    }
+
+    /// The next round on the way to `wanted`.
+    pub fn step(&self, done: &Extent, wanted: &Extent, affordable: u32) -> Extent {
+        let is_even = wanted.ahead.is_empty();
+        let pairs = if is_even { self.limit(done.pairs, wanted.pairs, affordable) } else { done.pairs };
+        let mut next = Extent { pairs, ahead: done.ahead.clone() };
+        for (&value, &goal) in wanted.ahead.iter().filter(|&(&value, &goal)| goal > done.of(Some(value))) {
+            next.ahead.insert(value, self.limit(done.of(Some(value)), goal, affordable));
+        }
+        next.ahead.retain(|_, ahead| *ahead > pairs);
+        next
+    }
+
     /// Goes toward `wanted` by at most `affordable` pairs, in even steps.
-    pub fn limit(&self, done: u32, wanted: u32, affordable: u32) -> u32 {
+    fn limit(&self, done: u32, wanted: u32, affordable: u32) -> u32 {
         let ahead = wanted.saturating_sub(done).max(1);
         done + ahead.div_ceil(ahead.div_ceil(affordable.max(1))).min(self.step)
     }

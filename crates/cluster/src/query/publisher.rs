@@ -177,7 +177,7 @@ impl Publisher {
 }
 
 fn plain(rows: RecordBatch, error: Option<f64>) -> Arc<Answer> {
-    Arc::new(Answer { bounds: vec![None; rows.num_columns()], error, groups: rows.num_rows(), rows })
+    Arc::new(Answer { error, ..Answer::exact(rows) })
 }
 
 impl Feed {

@@ -106,7 +106,7 @@ impl Ripple {
         let right_end = self.right_end(query, left.end);
         while self.pairs_done[1] < right_end {
             let from = self.pairs_done[1];
-            let most = query.affordable_of(self.rows[1], self.sampling[1]).max(1);
+            let most = query.affordable_of(query.cost * self.rows[1] as f64, self.sampling[1]).max(1);
             self.send(query, Side::Right, from..right_end.min(from.saturating_add(most))).await?;
         }
         self.send(query, Side::Left, left).await?;

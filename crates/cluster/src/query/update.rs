@@ -31,6 +31,7 @@ pub struct QueryRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Technique {
+    Focus,
     KeySummaries,
     HotKeySplitting,
 }

@@ -15,12 +15,11 @@ mod meeting;
 mod shelf;
 mod worker;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_estimate::Sampling;
-use ballpark_execute::{Counts, Partial, Survey};
+use ballpark_execute::{Counts, Extent, Partial, Survey};
 use ballpark_plan::{Recipe, Side, Source};
 use ballpark_transport::Request;
 use bytes::Bytes;
@@ -55,7 +54,8 @@ pub enum Job {
     },
     Round {
         sampling: Sampling,
-        pairs: Range<u32>,
+        from: Extent,
+        to: Extent,
     },
     /// Look for hot keys in the first pair of one side of a shuffled join.
     Survey {

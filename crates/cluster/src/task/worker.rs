@@ -1,12 +1,11 @@
 //! A worker's side of a task: find the segments, have the lookups ready, and compute; or delegate and merge.
 
-use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
-use ballpark_execute::{Border, Part, Program, Segments};
+use ballpark_execute::{Border, Program, Segments};
 use ballpark_plan::Source;
 use ballpark_transport::{Lease, Peers, Router};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -139,19 +138,16 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
     let threads = pool.threads();
     let work = move || {
         let (began, stop) = (thread_time()?, &|| lease.check());
-        let parts = |pairs: Range<u32>| -> Vec<_> {
-            which.iter().map(|&partition| Part { partition, pairs: pairs.clone() }).collect()
-        };
         let mut traffic = Traffic::default();
         let output = match (job, border) {
             (Job::Gather { lookup, partitions }, _) => {
                 Output::Pieces(vec![program.gather(lookup, partitions, &which, &segments, stop)?])
             }
-            (Job::Round { sampling, pairs }, _) => {
-                Output::Totals(program.run(sampling, &parts(pairs), &segments, stop)?)
+            (Job::Round { sampling, from, to }, _) => {
+                Output::Totals(program.run(sampling, (&from, &to), &which, &segments, stop)?)
             }
             (Job::Survey { side, sampling }, _) => {
-                Output::Survey(program.survey(side, sampling, &parts(0..1), &segments, stop)?)
+                Output::Survey(program.survey(side, sampling, &which, &segments, stop)?)
             }
             (Job::Send(sending), _) => {
                 exchange.send(&worker, &program, sending, (&which, &segments), &mut traffic, stop)?

@@ -64,18 +64,19 @@ impl Program {
         Ok((ranges.into_iter().map(parcel).collect::<Result<_>>()?, counts))
     }
 
-    /// Looks for hot join keys in some slices of one side.
+    /// Looks for hot join keys in the first pair of some partitions of one side.
     pub fn survey(
         &self,
         side: Side,
         sampling: Sampling,
-        parts: &[Part],
+        partitions: &[u32],
         segments: &Segments,
         stop: Stop,
     ) -> Result<Survey> {
         let (_, keys) = self.shuffle()?.side(side);
         let mut survey = Survey::default();
-        for part in parts {
+        for &partition in partitions {
+            let part = &Part { partition, pairs: 0..1 };
             self.marked_rows(side, (sampling, part), segments, stop, &mut |frame| {
                 survey.add(&key_hashes(&frame.keys(keys)?, frame.rows())?);
                 Ok(())
@@ -128,7 +129,7 @@ impl Program {
                 let index =
                     Index::marked(self.joined_up(&shuffle.lookup.rows, frames)?, &shuffle.lookup.keys)?;
                 let feed = |sink: Sink| shuffle.unwrap_all(Side::Left, left, marked, sink);
-                let runner = self.runner(None, stop);
+                let runner = self.runner(stop);
                 runner.meet(&feed, &index, &mut |frame| totals.add_marked(self.recipe(), marked, &frame))?;
             }
         }
@@ -151,9 +152,9 @@ impl Program {
         sink: Sink,
     ) -> Result<Vec<Counts>> {
         let (step, _) = self.shuffle()?.side(side);
-        let runner = self.runner(Some(step.driver()), stop);
+        let runner = self.runner(stop);
         self.each_slice(step, sampling, part, segments, |slice, drawn| {
-            runner.run(step, slice, &mut |mut frame| {
+            runner.run(step, &slice, &mut |mut frame| {
                 frame
                     .origins
                     .iter_mut()

@@ -26,6 +26,7 @@ use formula::Formula;
 
 /// How many of the largest groups must be precise for an answer to be usable.
 const LARGEST: usize = 20;
+const MOST_CONTENDERS: usize = 64;
 
 /// What the committed rounds have found, one element for each group.
 #[derive(Clone, Debug)]
@@ -45,6 +46,9 @@ pub struct Answer {
     pub error: Option<f64>,
     /// How many rows there would be without `max_rows`.
     pub groups: usize,
+    /// The groups that may yet prove to be among those 20, by index, each with its worst relative half-width.
+    /// Empty if they are too many to tell apart.
+    pub contenders: Vec<(u32, Option<f64>)>,
 }
 
 /// NULL means unbounded.
@@ -56,7 +60,13 @@ pub struct Bounds {
 
 impl Answer {
     pub fn exact(rows: RecordBatch) -> Self {
-        Self { bounds: vec![None; rows.num_columns()], error: Some(0.0), groups: rows.num_rows(), rows }
+        Self {
+            bounds: vec![None; rows.num_columns()],
+            error: Some(0.0),
+            groups: rows.num_rows(),
+            contenders: Vec::new(),
+            rows,
+        }
     }
 }
 
@@ -166,10 +176,11 @@ impl Finish {
     ) -> Result<Answer> {
         let view = View { finish: self, groups, estimator: Some(estimator) };
         let (shown, largest, count) = self.choose(&view, estimator, max_rows)?;
-        let rows: Vec<u32> = shown.iter().chain(&largest).copied().collect();
+        let rivals = rivals(&view, estimator, &largest, confidence)?;
+        let rows: Vec<u32> = shown.iter().chain(&largest).chain(rivals.iter().flatten()).copied().collect();
 
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
-        let mut error = (!largest.is_empty()).then_some(0f64);
+        let mut errors = vec![Some(0f64); rows.len() - shown.len()];
         for (output, field) in self.outputs.iter().zip(self.schema.fields()) {
             let cells: Vec<Cell> = match output {
                 Output::Certain(scalar) => {
@@ -194,14 +205,19 @@ impl Finish {
                     .collect(),
             };
             let (cells, deciding) = cells.split_at(shown.len());
-            error = deciding.iter().fold(error, |worst, cell| Some(worst?.max(cell.relative_half_width()?)));
+            for (error, cell) in errors.iter_mut().zip(deciding) {
+                *error = worse(*error, cell.relative_half_width());
+            }
             let column = |part: fn(&Cell) -> Option<f64>| cells.iter().map(part).collect::<Float64Array>();
             fields.push(Field::new(field.name(), DataType::Float64, true));
             columns.push(Arc::new(column(|cell| cell.value)));
             bounds.push(Some(Bounds { low: column(|cell| cell.low), high: column(|cell| cell.high) }));
         }
+        let error = errors[..largest.len()].iter().copied().reduce(worse).flatten();
+        let contenders =
+            rivals.map_or_else(Vec::new, |_| rows[shown.len()..].iter().copied().zip(errors).collect());
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
-        Ok(Answer { rows, bounds, error, groups: count })
+        Ok(Answer { rows, bounds, error, groups: count, contenders })
     }
 
     /// The groups to show, the largest of the whole answer, and how many it has.
@@ -262,6 +278,32 @@ impl Finish {
         }
         Ok(rows.into_iter().take(end).skip(self.skip).collect())
     }
+}
+
+fn worse(a: Option<f64>, b: Option<f64>) -> Option<f64> {
+    Some(a?.max(b?))
+}
+
+/// The other groups that may be as large as the least of `deciding`, unless there are too many.
+fn rivals(
+    view: &View,
+    estimator: &dyn Estimator,
+    deciding: &[u32],
+    confidence: f64,
+) -> Result<Option<Vec<u32>>> {
+    let mut count = vec![0.0; view.groups.measures.len()];
+    count[0] = 1.0;
+    let size = |group: u32| {
+        let rows = estimator.total(group as usize, 0);
+        (rows, estimator.half_width(group as usize, &count, confidence).unwrap_or(rows))
+    };
+    let Some((least, doubt)) = deciding.last().map(|&group| size(group)) else { return Ok(None) };
+    let mut rivals = largest(&view.finish.passing(view)?, estimator, MOST_CONTENDERS + 1);
+    rivals.retain(|&group| {
+        let (rows, own_doubt) = size(group);
+        rows + own_doubt.hypot(doubt) >= least && !deciding.contains(&group)
+    });
+    Ok(Some(rivals).filter(|rivals| rivals.len() + deciding.len() <= MOST_CONTENDERS))
 }
 
 /// Those with the most joined rows, the largest first.

@@ -143,6 +143,22 @@ impl Rows {
         Ok(kept)
     }
 
+    /// The rows whose stored integer passes a test, with those where it is NULL or without.
+    pub fn passing(
+        &self,
+        column: usize,
+        test: impl Fn(i64) -> bool + Copy,
+        null_passes: bool,
+    ) -> Result<Rows> {
+        let mut kept = Rows::new();
+        self.each_piece(|piece| {
+            let stored = piece.segment.column(column)?;
+            kept.push_piece(piece.passing(stored, stored.encoding.narrow()?, test, null_passes)?);
+            Ok(())
+        })?;
+        Ok(kept)
+    }
+
     /// The rows whose string passes a test that depends on nothing else. Where strings are coded, it is
     /// put to each dictionary entry, and not to each row.
     pub fn matching(&self, column: usize, test: impl Fn(ArrayRef) -> Result<BooleanBuffer>) -> Result<Rows> {

@@ -1,0 +1,183 @@
+//! Reading further for some groups than for others.
+//!
+//! An answer is usable when its largest groups are precise, and the smallest of those needs the most slices.
+//! But it has a hundredth of the rows in them. So when a query is grouped by a column of its driver, each of
+//! that column's busy values gets a count of pairs of its own, and a slice is joined only for the values that
+//! have reached it. The test runs on the stored column, before anything else is decoded.
+//!
+//! These are strata that cost nothing to load and need no declaring. A group lies wholly in one, so its
+//! estimate is just that of a query that has read more pairs. On the way to exact, the other values catch up.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use arrow::array::{Array, ArrayRef};
+use arrow::datatypes::DataType;
+use ballpark_error::Result;
+use ballpark_plan::{Recipe, Step};
+use ballpark_storage::Rows;
+use serde::{Deserialize, Serialize};
+
+use crate::dictionary::key_integers;
+
+/// With more values than this ahead of the rest, testing for them costs more than it saves.
+pub const MOST_VALUES: usize = 64;
+
+/// How many pairs of every partition have been read, or are to be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// For all rows.
+    pub pairs: u32,
+    /// For the values of the focus column that are further than that.
+    pub ahead: BTreeMap<i64, u32>,
+}
+
+impl Extent {
+    pub fn even(pairs: u32) -> Self {
+        Self { pairs, ahead: BTreeMap::new() }
+    }
+
+    pub fn of(&self, value: Option<i64>) -> u32 {
+        value.and_then(|value| self.ahead.get(&value)).map_or(self.pairs, |&pairs| pairs.max(self.pairs))
+    }
+
+    /// The pairs in which some rows lie between here and `to`.
+    pub fn span(&self, to: &Self) -> Range<u32> {
+        let moves = self.values(to).map(Some).chain([None]).map(|value| self.of(value)..to.of(value));
+        moves
+            .filter(|pairs| !pairs.is_empty())
+            .reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+            .unwrap_or(0..0)
+    }
+
+    fn values<'a>(&'a self, to: &'a Self) -> impl Iterator<Item = i64> + 'a {
+        self.ahead.keys().chain(to.ahead.keys().filter(|value| !self.ahead.contains_key(value))).copied()
+    }
+
+    /// Which rows of one pair lie between here and `to`: the listed values, or else all but them.
+    pub(crate) fn choice(&self, to: &Self, pair: u32) -> (Vec<i64>, bool) {
+        let is_due = |value| (self.of(value)..to.of(value)).contains(&pair);
+        (self.values(to).filter(|&value| is_due(Some(value)) != is_due(None)).collect(), is_due(None))
+    }
+}
+
+/// The group key that a query can be focused by.
+#[derive(Clone, Copy, Debug)]
+pub struct Focus {
+    /// Among the recipe's groups.
+    pub key: usize,
+    /// In the driver's table.
+    pub column: usize,
+}
+
+impl Focus {
+    /// The first key that is a stored integer or date of the driver, unchanged.
+    pub fn of(recipe: &Recipe) -> Option<Self> {
+        let focus = |(key, scalar): (usize, &ballpark_plan::Scalar)| {
+            let is_integer =
+                scalar.data_type().is_signed_integer() || *scalar.data_type() == DataType::Date32;
+            let column = stored_column(recipe, &recipe.rows, scalar.as_column().filter(|_| is_integer)?)?;
+            Some(Self { key, column })
+        };
+        recipe.groups.iter().enumerate().find_map(focus).filter(|_| recipe.shuffled().is_none())
+    }
+
+    /// Each group's value.
+    pub(crate) fn values(&self, keys: &[ArrayRef]) -> Result<Vec<Option<i64>>> {
+        let key = &keys[self.key];
+        Ok(key_integers(key)?
+            .iter()
+            .enumerate()
+            .map(|(row, &value)| key.is_valid(row).then_some(value))
+            .collect())
+    }
+}
+
+fn stored_column(recipe: &Recipe, step: &Step, at: usize) -> Option<usize> {
+    match step {
+        Step::Scan { columns, .. } => Some(columns[at]),
+        Step::Filter { input, .. } => stored_column(recipe, input, at),
+        Step::Project { input, columns: scalars } | Step::Fold { input, keys: scalars, .. } => {
+            stored_column(recipe, input, scalars.get(at)?.as_column()?)
+        }
+        Step::Join(join) => {
+            let left = Some(join.columns[at]).filter(|&at| at < join.left.types(recipe).len());
+            stored_column(recipe, &join.left, left?)
+        }
+    }
+}
+
+/// The rows of the driver that a slice is read for.
+pub struct Chosen {
+    pub input: usize,
+    column: usize,
+    /// A hash table with no collisions, so that a test has no branch. Free slots hold a listed value too,
+    /// which cannot match there.
+    slots: Vec<i64>,
+    multiplier: u64,
+    all_but: bool,
+}
+
+impl Chosen {
+    /// There is at least one value.
+    pub fn new(input: usize, focus: Focus, values: &[i64], all_but: bool) -> Self {
+        let slots = vec![values[0]; (values.len() * values.len()).next_power_of_two()];
+        let mut chosen = Self { input, column: focus.column, slots, multiplier: 0, all_but };
+        while !values.iter().all(|&value| chosen.lists(value)) {
+            chosen.multiplier = rand::random::<u64>() | 1;
+            chosen.slots.fill(values[0]);
+            for &value in values {
+                let slot = chosen.slot(value);
+                chosen.slots[slot] = value;
+            }
+        }
+        chosen
+    }
+
+    pub fn among(&self, rows: &Rows) -> Result<Rows> {
+        rows.passing(self.column, |value| self.lists(value) != self.all_but, self.all_but)
+    }
+
+    #[inline]
+    fn lists(&self, value: i64) -> bool {
+        self.slots[self.slot(value)] == value
+    }
+
+    #[inline]
+    fn slot(&self, value: i64) -> usize {
+        let bits = self.slots.len().trailing_zeros();
+        ((value as u64).wrapping_mul(self.multiplier) >> 1 >> (63 - bits)) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn on_the_way_to_exact_each_value_is_read_once_in_each_pair(
+            steps in proptest::collection::vec((0..3_u32, proptest::collection::btree_map(-3..3_i64, 0..5_u32, 0..4)), 0..5),
+        ) {
+            let mut path = vec![Extent::default()];
+            for (more, ahead) in steps {
+                let last = path[path.len() - 1].clone();
+                let mut next = Extent { pairs: last.pairs + more, ..last.clone() };
+                next.ahead.extend(ahead.into_iter().map(|(value, more)| (value, last.of(Some(value)) + more)));
+                path.push(next);
+            }
+            path.push(Extent::even(32));
+            for (value, pair) in (-4..4).flat_map(|value| (0..32).map(move |pair| (value, pair))) {
+                let reads = |step: &&[Extent]| {
+                    let (listed, all_but) = step[0].choice(&step[1], pair);
+                    let focus = Focus { key: 0, column: 0 };
+                    let lists = !listed.is_empty() && Chosen::new(0, focus, &listed, all_but).lists(value);
+                    step[0].span(&step[1]).contains(&pair) && lists != all_but
+                };
+                prop_assert_eq!(path.windows(2).filter(reads).count(), 1);
+            }
+        }
+    }
+}

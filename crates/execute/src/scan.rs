@@ -1,0 +1,134 @@
+//! Reads one input's rows of a slice. Rows are narrowed down while they are still on disk, the cheapest test
+//! first, and only those that are left are decoded.
+
+use arrow::array::ArrayRef;
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use ballpark_error::Result;
+use ballpark_plan::{Filter, Polynomial, Scalar};
+use ballpark_storage::{Position, Rows};
+
+use crate::Counts;
+use crate::fold::{self, Shape};
+use crate::frame::{FRAME_ROWS, Frame, truths};
+use crate::numbers::Numbers;
+use crate::slices::Slice;
+use crate::steps::Sink;
+
+pub struct Scan<'a> {
+    pub input: usize,
+    /// Of the table's columns.
+    pub types: &'a [DataType],
+    pub filters: &'a [Filter],
+    pub columns: &'a [usize],
+    /// Whether anything above looks at [`Frame::origins`].
+    pub origins: bool,
+}
+
+impl Scan<'_> {
+    pub fn run(&self, slice: &Slice, at: Option<&Sieve>, fold: Option<Shape>, sink: Sink) -> Result<Counts> {
+        let mut counts = Counts::default();
+        let mut flush = |mut rows: Rows| {
+            if let Some(chosen) = slice.chosen.as_ref().filter(|chosen| chosen.input == self.input) {
+                rows = chosen.among(&rows)?;
+                counts.covered += rows.len() as u64;
+            }
+            if let Some(sieve) = at {
+                let positions = rows.positions()?;
+                rows = rows
+                    .filter(&BooleanBuffer::collect_bool(rows.len(), |row| sieve.may_hold(positions[row])));
+            }
+            counts.read += rows.len() as u64;
+            for filter in self.filters {
+                if !rows.is_empty() {
+                    rows = self.passing(&rows, filter)?;
+                }
+            }
+            counts.passed += rows.len() as u64;
+            sink(match fold {
+                _ if rows.is_empty() => Frame::EMPTY,
+                Some(shape) => self.fold_runs(&rows, shape)?,
+                None => self.frame(&rows, self.columns.iter().map(|&column| self.read(&rows, column)))?,
+            })
+        };
+        let mut rows = Rows::new();
+        for (_, segment, range) in slice.rows.iter().filter(|(input, ..)| *input == self.input) {
+            for start in range.clone().step_by(FRAME_ROWS) {
+                rows.push(segment, start..range.end.min(start.saturating_add(FRAME_ROWS as u32)));
+                if rows.len() >= FRAME_ROWS {
+                    flush(std::mem::take(&mut rows))?;
+                }
+            }
+        }
+        flush(rows)?;
+        Ok(counts)
+    }
+
+    fn passing(&self, rows: &Rows, filter: &Filter) -> Result<Rows> {
+        match filter {
+            Filter::Between { column, low, high } => rows.between(*column, *low, *high),
+            Filter::Predicate(predicate) => {
+                if let &[column] = predicate.columns()
+                    && self.types[column] == DataType::Utf8View
+                {
+                    return rows.matching(column, |strings| {
+                        truths(&predicate.evaluate(vec![strings.clone()], strings.len())?)
+                    });
+                }
+                let arguments = predicate.columns().iter().map(|&column| self.read(rows, column));
+                Ok(rows.filter(&truths(&predicate.evaluate(arguments.collect::<Result<_>>()?, rows.len())?)?))
+            }
+        }
+    }
+
+    /// A fold straight off the disk. Its keys are read once for each run of rows that share them, so that
+    /// only the summed columns are decoded row by row.
+    fn fold_runs(&self, rows: &Rows, (keys, sums): Shape) -> Result<Frame> {
+        let evaluate = |rows: &Rows, scalar: &Scalar| {
+            let arguments = scalar.columns().iter().map(|&at| self.read(rows, self.columns[at]));
+            scalar.evaluate(arguments.collect::<Result<_>>()?, rows.len())
+        };
+        let key_columns: Vec<usize> =
+            keys.iter().flat_map(Scalar::columns).map(|&at| self.columns[at]).collect();
+        let runs = rows.key_runs(&key_columns)?;
+        let sum = |sum: &Polynomial| match &sum.terms[..] {
+            [term] if term.coefficient == 1 && term.factors.is_empty() => {
+                Ok(fold::lengths(&runs.starts, rows.len()))
+            }
+            _ => {
+                let numbers = Numbers::evaluate(sum, rows.len(), |factor| evaluate(rows, factor))?;
+                Ok(numbers.sum_runs(&runs.starts)?.into_array())
+            }
+        };
+        self.frame(
+            &runs.firsts,
+            keys.iter().map(|key| evaluate(&runs.firsts, key)).chain(sums.iter().map(sum)),
+        )
+    }
+
+    fn read(&self, rows: &Rows, column: usize) -> Result<ArrayRef> {
+        rows.read(column, &self.types[column])
+    }
+
+    fn frame(&self, rows: &Rows, columns: impl Iterator<Item = Result<ArrayRef>>) -> Result<Frame> {
+        let origins = if self.origins { rows.positions()? } else { vec![0; rows.len()] };
+        Ok(Frame { columns: columns.collect::<Result<_>>()?, origins })
+    }
+}
+
+/// A set of positions that may hold a few more. Positions are hashes already, so their low bits index it.
+pub struct Sieve(Box<[u64; Self::WORDS]>);
+
+impl Sieve {
+    const WORDS: usize = 4096;
+
+    pub fn of<'a>(positions: impl Iterator<Item = &'a Position>) -> Self {
+        let mut words = Box::new([0; Self::WORDS]);
+        positions.for_each(|&position| words[position as usize / 64 % Self::WORDS] |= 1 << (position % 64));
+        Self(words)
+    }
+
+    fn may_hold(&self, position: Position) -> bool {
+        self.0[position as usize / 64 % Self::WORDS] >> (position % 64) & 1 == 1
+    }
+}
