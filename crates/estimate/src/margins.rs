@@ -127,13 +127,13 @@ pub struct Rectangle<'a> {
     margins: &'a Margins,
     /// The share of each side's slices that has been read.
     fractions: [f64; 2],
-    unlisted: Unlisted,
+    unlisted: [Unlisted; 2],
     /// Over the intervals asked for so far: each side's share of the variance, weighted by the group's rows.
     blame: Cell<[f64; 2]>,
 }
 
 impl<'a> Rectangle<'a> {
-    pub fn new(margins: &'a Margins, fractions: [f64; 2], unlisted: Unlisted) -> Self {
+    pub fn new(margins: &'a Margins, fractions: [f64; 2], unlisted: [Unlisted; 2]) -> Self {
         Self { margins, fractions, unlisted, blame: Cell::default() }
     }
 
@@ -164,7 +164,7 @@ impl<'a> Rectangle<'a> {
             }
         }
         let keys = self.margins.keys(group, side);
-        let seen = self.unlisted.limit(keys.min(contributions(buckets, BUCKETS as f64)), keys, keys);
+        let seen = self.unlisted[side].limit(keys.min(contributions(buckets, BUCKETS as f64)), keys, keys);
         // Satterthwaite's rule: a few buckets that outweigh the rest are worth only a few.
         let freedom = f64::min(buckets, 3.0 * squares * squares / fourths);
         Some((squares * (1.0 - fraction) / (fraction * fraction), Evidence { freedom, seen, fraction }))
@@ -239,7 +239,7 @@ mod tests {
                 }
             }
             let fractions = pairs_done.map(|pairs| f64::from(pairs) / 16.0);
-            let rectangle = Rectangle::new(&margins, fractions, Unlisted::default());
+            let rectangle = Rectangle::new(&margins, fractions, Default::default());
             if let Some(width) = rectangle.half_width(0, &[1.0], 0.95) {
                 stated += 1.0;
                 covered += f64::from((rectangle.total(0, 0) - truth).abs() <= width);

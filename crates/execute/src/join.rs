@@ -1,5 +1,7 @@
 //! Hash joins: an index of the right side, probed by one frame of the left after another.
 
+use std::sync::OnceLock;
+
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
 use arrow::compute::take;
 use ballpark_error::Result;
@@ -7,6 +9,9 @@ use ballpark_plan::{Join, JoinKind, Scalar, widen};
 
 use crate::dictionary::{ABSENT, Dictionary};
 use crate::frame::{FRAME_ROWS, Frame, pick, truths};
+use crate::heavy::Heavy;
+use crate::lineage::Weights;
+use crate::numbers::Numbers;
 use crate::steps::Sink;
 
 /// The rows of a join's right side, by key.
@@ -20,6 +25,8 @@ pub struct Index {
     dictionary: Dictionary,
     /// Absent where no key repeats, since a key's id is then its row.
     repeats: Option<Repeats>,
+    /// By each column, and last by the number of rows. Worked out when a query first sums it.
+    heavy: Vec<OnceLock<Option<Heavy>>>,
 }
 
 /// The rows of key `k` are `rows[starts[k]..starts[k + 1]]`.
@@ -38,7 +45,8 @@ impl Index {
         let mut dictionary = Dictionary::new(keys.len(), rows);
         let ids = dictionary.intern(&keys.iter().map(key).collect::<Result<Vec<_>>>()?, rows)?;
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
-        Ok(Self { identity: rand::random(), columns, marks: None, dictionary, repeats })
+        let heavy = (0..=columns.len()).map(|_| OnceLock::new()).collect();
+        Ok(Self { heavy, identity: rand::random(), columns, marks: None, dictionary, repeats })
     }
 
     pub(crate) fn marked(Frame { columns, origins }: Frame, keys: &[Scalar]) -> Result<Self> {
@@ -54,9 +62,33 @@ impl Index {
             + repeats
     }
 
-    /// Joins one frame of the left side. However far it fans out, `sink` gets frames of bounded size.
-    pub(crate) fn probe(&self, join: &Join, left: &Frame, sink: Sink) -> Result<()> {
-        let ids = self.dictionary.find(&left.keys(&join.left_keys)?, left.rows())?;
+    /// The keys that outweigh the rest the most, by their number of rows or by one of `weights`.
+    pub(crate) fn heaviest(&self, weights: &Weights) -> Option<&Heavy> {
+        let by = |column: usize| {
+            let values = match self.columns.get(column) {
+                Some(values) => Numbers::of(values).ok()?.floats().into_owned(),
+                None => vec![1.0; self.repeats.as_ref()?.rows.len()],
+            };
+            let is_value = weights.are_values && column < self.columns.len();
+            let usual = if is_value { values.iter().sum::<f64>() / values.len() as f64 } else { 0.0 };
+            Heavy::among((0..self.dictionary.len() as u32).map(|id| match &self.repeats {
+                Some(repeats) => repeats.of(id).iter().map(|&row| values[row as usize] - usual).sum(),
+                None => values[id as usize] - usual,
+            }))
+        };
+        let columns = weights.columns.iter().copied().chain([self.columns.len()]);
+        let heavy = columns.filter_map(|column| self.heavy[column].get_or_init(|| by(column)).as_ref());
+        heavy.max_by(|a, b| a.weight.total_cmp(&b.weight))
+    }
+
+    /// The id of each row's key, or [`ABSENT`].
+    pub(crate) fn find(&self, frame: &Frame, keys: &[Scalar]) -> Result<Vec<u32>> {
+        self.dictionary.find(&frame.keys(keys)?, frame.rows())
+    }
+
+    /// Joins one frame of the left side, whose keys have these ids. However far it fans out, `sink` gets
+    /// frames of bounded size.
+    pub(crate) fn probe(&self, join: &Join, left: &Frame, ids: Vec<u32>, sink: Sink) -> Result<()> {
         let yields_pairs = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
         let mut matched = BooleanBufferBuilder::new(left.rows());
         if join.condition.is_none() && join.kind != JoinKind::Inner {

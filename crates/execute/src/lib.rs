@@ -7,6 +7,7 @@ mod dictionary;
 mod focus;
 mod fold;
 mod frame;
+mod heavy;
 mod join;
 mod lineage;
 mod numbers;

@@ -16,6 +16,24 @@ pub fn summed_columns(recipe: &Recipe) -> Sources {
     recipe.measures.iter().flat_map(summed).collect()
 }
 
+/// The columns of one side of a join by which one key can weigh more than another.
+#[derive(Clone, Debug)]
+pub struct Weights {
+    pub columns: Vec<usize>,
+    /// They are the rows' own values, and not sums over rows that were folded together.
+    pub are_values: bool,
+}
+
+impl Weights {
+    pub fn of(recipe: &Recipe, summed: &Sources, side: &Step) -> Self {
+        let folded =
+            if let Step::Fold { keys, sums, .. } = side { keys.len()..keys.len() + sums.len() } else { 0..0 };
+        let columns = sources(recipe, side).into_iter().enumerate();
+        let columns = columns.filter(|(at, sources)| folded.contains(at) || !sources.is_disjoint(summed));
+        Self { columns: columns.map(|(at, _)| at).collect(), are_values: folded.is_empty() }
+    }
+}
+
 /// Whether some step must see all of a driver key's rows together.
 pub fn needs_whole_keys(step: &Step) -> bool {
     match step {

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::focus::{Chosen, Focus};
 use crate::frame::{concatenate, pack, unpack};
-use crate::lineage::{Sources, lookups_of, summed_columns};
+use crate::lineage::{Sources, Weights, lookups_of, summed_columns};
 use crate::slices::{Cut, Slice};
 use crate::steps::Runner;
 use crate::tally::Tally;
@@ -38,15 +38,23 @@ const GATHER_ROWS: u64 = 4 << 20;
 
 pub struct Program {
     recipe: Arc<Recipe>,
-    summed: Sources,
+    pub(crate) summed: Sources,
+    /// For each lookup.
+    weights: Vec<Weights>,
     focus: Option<Focus>,
     lookups: Vec<OnceLock<Arc<Index>>>,
 }
 
 impl Program {
     pub fn new(recipe: Arc<Recipe>) -> Self {
+        let summed = summed_columns(&recipe);
         Self {
-            summed: summed_columns(&recipe),
+            weights: recipe
+                .lookups
+                .iter()
+                .map(|lookup| Weights::of(&recipe, &summed, &lookup.rows))
+                .collect(),
+            summed,
             focus: Focus::of(&recipe),
             lookups: vec![OnceLock::new(); recipe.lookups.len()],
             recipe,
@@ -181,6 +189,11 @@ impl Program {
     }
 
     pub(crate) fn runner<'a>(&'a self, stop: Stop<'a>) -> Runner<'a> {
-        Runner::new(&self.recipe, self.lookups.iter().map(|index| index.get().cloned()).collect(), stop)
+        Runner::new(
+            &self.recipe,
+            self.lookups.iter().map(|index| index.get().cloned()).collect(),
+            &self.weights,
+            stop,
+        )
     }
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Join, Reach, Recipe, Right, Scalar, Source, Step};
+use ballpark_plan::{Join, JoinKind, Reach, Recipe, Right, Scalar, Source, Step};
 
 use crate::fold::{self, HashFold};
 use crate::frame::{Frame, concatenate, truths};
+use crate::lineage::Weights;
 use crate::scan::{Scan, Sieve};
 use crate::slices::Slice;
 use crate::{Counts, Index, Stop};
@@ -24,6 +25,8 @@ const HELD_ROWS: usize = 256 << 10;
 pub struct Runner<'a> {
     recipe: &'a Recipe,
     lookups: Vec<Option<Arc<Index>>>,
+    /// For each lookup.
+    weights: &'a [Weights],
     stop: Stop<'a>,
     /// At the owner of a key range, the two sides of the shuffled join.
     meeting: Option<(Feed<'a>, &'a Index)>,
@@ -40,9 +43,14 @@ struct Wanted<'a> {
 }
 
 impl<'a> Runner<'a> {
-    pub fn new(recipe: &'a Recipe, lookups: Vec<Option<Arc<Index>>>, stop: Stop<'a>) -> Self {
+    pub fn new(
+        recipe: &'a Recipe,
+        lookups: Vec<Option<Arc<Index>>>,
+        weights: &'a [Weights],
+        stop: Stop<'a>,
+    ) -> Self {
         let counts = vec![Counts::default(); recipe.inputs.len()].into();
-        Self { recipe, lookups, stop, meeting: None, counts }
+        Self { recipe, lookups, weights, stop, meeting: None, counts }
     }
 
     pub fn into_counts(self) -> Vec<Counts> {
@@ -57,8 +65,10 @@ impl<'a> Runner<'a> {
     }
 
     /// Runs the recipe from its shuffled join upward.
-    pub fn meet(self, left: Feed<'a>, right: &'a Index, sink: Sink) -> Result<()> {
-        Self { meeting: Some((left, right)), ..self }.run(&self.recipe.rows, &Slice::default(), sink)
+    pub fn meet(mut self, left: Feed<'a>, right: &'a Index, sink: Sink) -> Result<Vec<Counts>> {
+        self.meeting = Some((left, right));
+        self.run(&self.recipe.rows, &Slice::default(), sink)?;
+        Ok(self.into_counts())
     }
 
     /// All that a step yields for some slices, and how many rows that is.
@@ -107,18 +117,31 @@ impl<'a> Runner<'a> {
                 Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Shuffled => {
                     let (left, index) =
                         self.meeting.ok_or_else(|| Error::bug("a shuffled join has no sides"))?;
-                    left(&mut |frame| {
-                        if frame.rows() > 0 { index.probe(join, &frame, sink) } else { sink(frame) }
-                    })
+                    left(&mut |frame| self.look_up(join, (*lookup, index), frame, sink))
                 }
                 Right::Lookup(lookup) => {
                     let index = self.lookups[*lookup]
                         .as_ref()
                         .ok_or_else(|| Error::bug("a lookup was not prepared"))?;
-                    self.push(&join.left, wanted, &mut |frame| index.probe(join, &frame, sink))
+                    self.push(&join.left, wanted, &mut |frame| {
+                        self.look_up(join, (*lookup, index), frame, sink)
+                    })
                 }
             },
         }
+    }
+
+    fn look_up(&self, join: &Join, (lookup, index): (usize, &Index), frame: Frame, sink: Sink) -> Result<()> {
+        if frame.rows() == 0 {
+            return sink(frame);
+        }
+        let ids = index.find(&frame, &join.left_keys)?;
+        let passes_weight = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
+        if let Some(heavy) = passes_weight.then(|| index.heaviest(&self.weights[lookup])).flatten() {
+            self.counts.borrow_mut()[self.recipe.lookups[lookup].rows.driver()].sightings +=
+                heavy.sight(&ids);
+        }
+        index.probe(join, &frame, ids, sink)
     }
 
     /// The left side goes first, so that the right is decoded only at positions where something is left.
@@ -134,7 +157,8 @@ impl<'a> Runner<'a> {
             let partners = Wanted { slice: wanted.slice, at: Some(&sieve), origins: false };
             let (columns, rows) = self.collect(right, |sink| self.push(right, partners, sink))?;
             let index = Index::new(columns, rows, keys)?;
-            held.iter().try_for_each(|frame| index.probe(join, frame, sink))
+            held.iter()
+                .try_for_each(|frame| index.probe(join, frame, index.find(frame, &join.left_keys)?, sink))
         };
         let (mut held, mut rows) = (Vec::new(), 0);
         self.push(&join.left, Wanted { origins: true, ..wanted }, &mut |frame| {

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::dictionary::Keys;
 use crate::focus::{Extent, Focus, MOST_VALUES};
 use crate::frame::{Frame, pack, unpack};
+use crate::heavy::Sightings;
 use crate::lineage::summed_columns;
 use crate::numbers::{Numbers, Sums};
 
@@ -38,13 +39,15 @@ pub struct Contender {
 }
 
 /// Rows of one input.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
     /// In the slices that were named. Over a whole query, each row is covered once.
     pub covered: u64,
     /// Given to the filters. Partners are read only where the driver has rows, and for a hot key, often.
     pub read: u64,
     pub passed: u64,
+    /// Of its heavy keys, by the sampled rows of the other side of its join.
+    pub(crate) sightings: Sightings,
 }
 
 impl AddAssign for Counts {
@@ -52,6 +55,7 @@ impl AddAssign for Counts {
         self.covered += other.covered;
         self.read += other.read;
         self.passed += other.passed;
+        self.sightings += other.sightings;
     }
 }
 
@@ -187,7 +191,7 @@ impl Totals {
             read,
             sampling,
             pairs_done,
-            unlisted: unlisted(plan),
+            unlisted: unlisted(plan, &self.counts, false),
         };
         let answer = plan.finish.estimate(&groups, &sample, confidence, max_rows)?;
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
@@ -208,7 +212,11 @@ impl Totals {
             return Ok((plan.finish.exact(&groups)?, None));
         }
         let Spread::TwoSides(margins) = &self.spread else { return Err(Error::bug("one side was sampled")) };
-        let rectangle = Rectangle::new(margins, fractions, unlisted(plan));
+        let rectangle = Rectangle::new(
+            margins,
+            fractions,
+            [false, true].map(|right| unlisted(plan, &self.counts, right)),
+        );
         Ok((plan.finish.estimate(&groups, &rectangle, confidence, max_rows)?, rectangle.left_share()))
     }
 
@@ -335,18 +343,25 @@ fn contenders(answer: &Answer, values: &[Option<i64>], sample: &PairedSample) ->
     pays.then(|| errors.into_iter().map(|(value, error)| Contender { value, error }).collect())
 }
 
-/// The rarest kind of extreme value, among the summed columns, that the segments could not list in full.
-fn unlisted(plan: &OnlinePlan) -> Unlisted {
+/// The rarest kinds of extreme value that sampling one side may miss: those in summed columns that the segments
+/// could not list in full, and rows that join heavy keys. `right` is the right side of a shuffled join.
+fn unlisted(plan: &OnlinePlan, counts: &[Counts], right: bool) -> Unlisted {
+    let driver = plan.recipe.rows.driver();
     let mut rates = Unlisted::default();
+    let lower =
+        |least: &mut Option<f64>, rate: f64| *least = Some(least.map_or(rate, |least| least.min(rate)));
     for (input, column) in summed_columns(&plan.recipe) {
         let infos = || plan.segments[input].iter().map(|stored| &stored.info);
         let extremes: u64 = infos().map(|info| info.columns[column].unlisted_extremes).sum();
         if extremes > 0 {
             let rate = extremes as f64 / infos().map(|info| info.rows).sum::<u64>() as f64;
-            let least =
-                if input == plan.recipe.rows.driver() { &mut rates.per_row } else { &mut rates.per_key };
-            *least = Some(least.map_or(rate, |least| least.min(rate)));
+            lower(if input == driver { &mut rates.per_row } else { &mut rates.per_key }, rate);
         }
     }
+    // The driver's heavy keys are sighted by the right side, and all others by the driver.
+    let sighted = counts.iter().enumerate().filter(|&(input, _)| (input == driver) == right);
+    sighted
+        .filter_map(|(_, counts)| counts.sightings.rate())
+        .for_each(|rate| lower(&mut rates.per_key, rate));
     rates
 }

@@ -23,6 +23,7 @@ use crate::task::{Effort, Harvest, Job, Layout, Meeting, Meetings, Met, Owners, 
 
 /// A right side this many times smaller costs no more than the first round, and is read whole at once.
 const MUCH_SMALLER: u64 = 16;
+const BLIND_GROWTH: f64 = 2.0;
 /// Each range's right side must fit an owner's memory as an index, and its work should fit one task.
 const MOST_RIGHT_ROWS: u64 = 2 << 20;
 const USUAL_ROWS: u64 = 4 << 20;
@@ -130,6 +131,10 @@ impl Ripple {
             let best = [0, 1]
                 .map(|side| (shares[side] / (1.0 / fractions[side] - 1.0) / self.rows[side] as f64).sqrt());
             self.aspect = (best[1] / best[0]).max(1.0);
+        }
+        if answer.error.is_none() {
+            // The evidence is thin, and the right side is the cheaper one to have more of.
+            self.aspect *= BLIND_GROWTH;
         }
         Ok(answer)
     }

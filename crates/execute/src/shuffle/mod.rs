@@ -22,6 +22,8 @@ pub use self::summary::KeySummary;
 use crate::dictionary::key_hashes;
 use crate::fold::HashFold;
 use crate::frame::{Frame, concatenate, pack, unpack};
+use crate::heavy::Sightings;
+use crate::lineage::Weights;
 use crate::steps::Sink;
 use crate::{Counts, Index, Part, Partial, Program, Segments, Stop, Totals};
 
@@ -120,20 +122,42 @@ impl Program {
                 continue;
             }
             // Each side's margins take a pass, in which the other side only needs to say if it was sampled.
-            for marked in [Side::Left, Side::Right].into_iter().take(if *right_is_whole { 1 } else { 2 }) {
-                let mut frames = Vec::new();
-                shuffle.unwrap_all(Side::Right, right, marked, &mut |frame| {
-                    frames.push(frame);
-                    stop()
-                })?;
-                let index =
-                    Index::marked(self.joined_up(&shuffle.lookup.rows, frames)?, &shuffle.lookup.keys)?;
-                let feed = |sink: Sink| shuffle.unwrap_all(Side::Left, left, marked, sink);
-                let runner = self.runner(stop);
-                runner.meet(&feed, &index, &mut |frame| totals.add_marked(self.recipe(), marked, &frame))?;
+            let index =
+                Index::marked(self.opened(Side::Right, right, Side::Left, stop)?, &shuffle.lookup.keys)?;
+            let feed = |sink: Sink| shuffle.unwrap_all(Side::Left, left, Side::Left, sink);
+            let mut add = |side, frame: Frame| totals.add_marked(self.recipe(), side, &frame);
+            let mut counts = self.runner(stop).meet(&feed, &index, &mut |frame| add(Side::Left, frame))?;
+            if !right_is_whole {
+                let (left, right) = (
+                    self.opened(Side::Left, left, Side::Right, stop)?,
+                    self.opened(Side::Right, right, Side::Right, stop)?,
+                );
+                counts[shuffle.join.left.driver()].sightings = self.heavy_left_keys(&left, &right)?;
+                let index = Index::marked(right, &shuffle.lookup.keys)?;
+                let feed = |sink: Sink| sink(left.clone());
+                self.runner(stop).meet(&feed, &index, &mut |frame| add(Side::Right, frame))?;
             }
+            totals.count(&counts);
         }
         totals.into_partial()
+    }
+
+    /// How often a sample of the right side has met the keys that outweigh the rest of the left.
+    fn heavy_left_keys(&self, left: &Frame, right: &Frame) -> Result<Sightings> {
+        let Shuffle { join, lookup } = self.shuffle()?;
+        let index = Index::marked(left.clone(), &join.left_keys)?;
+        let heavy = index.heaviest(&Weights::of(self.recipe(), &self.summed, &join.left));
+        heavy.map_or(Ok(Sightings::default()), |heavy| Ok(heavy.sight(&index.find(right, &lookup.keys)?)))
+    }
+
+    /// The rows of some parcels, as one frame.
+    fn opened(&self, side: Side, parcels: &[Parcel], marked: Side, stop: Stop) -> Result<Frame> {
+        let mut frames = Vec::new();
+        self.shuffle()?.unwrap_all(side, parcels, marked, &mut |frame| {
+            frames.push(frame);
+            stop()
+        })?;
+        self.joined_up(self.shuffle()?.side(side).0, frames)
     }
 
     fn shuffle(&self) -> Result<Shuffle<'_>> {

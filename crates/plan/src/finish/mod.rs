@@ -298,7 +298,8 @@ fn rivals(
         (rows, estimator.half_width(group as usize, &count, confidence).unwrap_or(rows))
     };
     let Some((least, doubt)) = deciding.last().map(|&group| size(group)) else { return Ok(None) };
-    let mut rivals = largest(&view.finish.passing(view)?, estimator, MOST_CONTENDERS + 1);
+    let mut rivals =
+        largest(&view.finish.passing(view)?, |group| estimator.total(group, 0), MOST_CONTENDERS + 1);
     rivals.retain(|&group| {
         let (rows, own_doubt) = size(group);
         rows + own_doubt.hypot(doubt) >= least && !deciding.contains(&group)
