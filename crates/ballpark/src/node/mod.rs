@@ -5,6 +5,7 @@
 
 mod coordinator;
 mod credentials;
+mod idle;
 mod member;
 mod raft_log;
 mod worker;
@@ -103,6 +104,7 @@ async fn until_stopped(shutdown: &CancellationToken, node: impl Future<Output = 
     let mut node = std::pin::pin!(node);
     tokio::select! {
         ended = &mut node => return ended,
+        never = idle::return_memory() => match never {},
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
