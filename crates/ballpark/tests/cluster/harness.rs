@@ -29,7 +29,8 @@ impl Harness {
     pub fn start(flags: &str) -> Result<Self> {
         let dir = TempDir::with_prefix("ballpark-")?;
         let duckdb = DuckDb::in_memory()?;
-        duckdb.execute("SET threads = 4")?;
+        // Left to itself DuckDB takes most of the machine's memory for one unlucky query, and then its disk.
+        duckdb.execute("SET threads = 4; SET memory_limit = '4GB'; SET temp_directory = ''")?;
         let binary = std::env::var("BALLPARK_BINARY").unwrap_or(BINARY.into());
         let cluster = Cluster::up(Path::new(&binary), &dir.path().join("cluster"), flags)?;
         Ok(Self { cluster, duckdb, files: AtomicUsize::new(0), dir })
