@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit, when,
 };
 
-use super::{Kernel, TIMESTAMP};
+use super::{Kernel, TIMESTAMP, digits};
 use crate::EXACT_SUM;
 
 pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -66,6 +66,15 @@ impl Typed {
             Expr::Negative(value) if !matches!(**value, Expr::Literal(..)) => {
                 return Ok(self.checked(Kernel::Subtract, &lit(0i64), value).unwrap_or(expr));
             }
+            Expr::AggregateFunction(call) if call.func.name() == "quantile_cont" => {
+                // Its last digit is rounded in one way for decimals of up to 18 digits, and in another beyond.
+                let value = &mut call.params.args[0];
+                if let (DataType::Decimal128(19.., scale), Some((digits @ ..=18, _))) =
+                    (self.type_of(value), self.digits(value))
+                {
+                    convert(value, &DataType::Decimal128(digits as u8, scale));
+                }
+            }
             Expr::Between(between) => {
                 self.unify(vec![&mut between.expr, &mut between.low, &mut between.high])
             }
@@ -105,6 +114,11 @@ impl Typed {
                 ("coalesce" | "nullif" | "nvl" | "greatest" | "least", args) => {
                     self.unify(args.iter_mut().collect())
                 }
+                ("round", [value, _]) if self.type_of(value).is_floating() => {
+                    return Ok(Kernel::Round.of(std::mem::take(&mut call.args)));
+                }
+                ("now", []) => convert(&mut expr, &TIMESTAMP),
+                ("date_part" | "character_length" | "strpos", _) => return Ok(self.widened(expr)),
                 ("power" | "log", args) => args.iter_mut().for_each(|arg| convert(arg, &DataType::Float64)),
                 ("date_trunc", [_, time]) if self.type_of(time) == DataType::Date32 => {
                     convert(time, &TIMESTAMP)
@@ -114,6 +128,30 @@ impl Typed {
             _ => {}
         }
         Ok(expr)
+    }
+
+    fn widened(&self, expr: Expr) -> Expr {
+        if self.type_of(&expr) == DataType::Int32 { cast(expr, DataType::Int64) } else { expr }
+    }
+
+    /// The precision and scale that DuckDB gives a number. It keeps a product to 18 digits if its factors are.
+    fn digits(&self, expr: &Expr) -> Option<(i32, i32)> {
+        match (expr, self.type_of(expr)) {
+            (Expr::Negative(value), _) => self.digits(value),
+            (Expr::BinaryExpr(binary), DataType::Decimal128(_, scale)) => {
+                let (a, b, scale) =
+                    (self.digits(&binary.left)?, self.digits(&binary.right)?, i32::from(scale));
+                Some(match binary.op {
+                    Operator::Multiply if a.0.max(b.0) <= 18 && scale < 18 => ((a.0 + b.0).min(18), scale),
+                    Operator::Multiply => (a.0 + b.0, scale),
+                    _ => ((a.0 - a.1).max(b.0 - b.1) + scale + 1, scale),
+                })
+            }
+            (Expr::Literal(ScalarValue::Int64(Some(value)), _), _) if i32::try_from(*value).is_ok() => {
+                Some((10, 0))
+            }
+            (_, of) => digits(&of),
+        }
     }
 
     /// Integer arithmetic in the wider operand's type. A literal takes the other operand's, if it fits.

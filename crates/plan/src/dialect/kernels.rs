@@ -1,4 +1,4 @@
-//! The few functions that DataFusion lacks for DuckDB's arithmetic.
+//! The few functions that DataFusion lacks for DuckDB's arithmetic, or has but too slow.
 
 use std::sync::{Arc, LazyLock};
 
@@ -6,11 +6,14 @@ use arrow::array::{ArrayRef, AsArray, Datum, Float64Array, Scalar};
 use arrow::compute::kernels::numeric;
 use arrow::compute::{binary, cast};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
-use datafusion::common::{Result, plan_err};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{ExprSchema, Result, plan_err};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility,
 };
 
+use super::{Period, TIMESTAMP, calendar};
 use crate::EXACT_SUM;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,10 +32,15 @@ pub enum Kernel {
     Nearest,
     /// Its first argument. The second only shows in its name.
     Labelled,
+    /// A float to so many places, by its true value: the double nearest to 5.05 is under it, and rounds down.
+    Round,
+    /// `date_trunc`, and `CAST(timestamp AS DATE)`. Only [`quicken`] puts these in.
+    Truncate,
+    Date,
 }
 
 impl Kernel {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 11] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
@@ -41,6 +49,9 @@ impl Kernel {
         Self::Mean,
         Self::Nearest,
         Self::Labelled,
+        Self::Round,
+        Self::Truncate,
+        Self::Date,
     ];
 
     pub fn of(self, args: Vec<Expr>) -> Expr {
@@ -70,6 +81,28 @@ pub fn arithmetic(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
     }
 }
 
+/// The same expression with the kernels of `calendar` in it. They come last, since the rest of the planner, and
+/// DataFusion, reason about the functions that they replace.
+pub fn quicken(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
+    let is_time = |expr: &Expr| expr.get_type(schema).is_ok_and(|of| of == TIMESTAMP);
+    let is_period =
+        |expr: &Expr| expr.as_literal().and_then(|name| Period::named(name.try_as_str()??)).is_some();
+    expr.transform_up(|node| {
+        Ok(match node {
+            Expr::Cast(cast) if *cast.field.data_type() == DataType::Date32 && is_time(&cast.expr) => {
+                Transformed::yes(Kernel::Date.of(vec![*cast.expr]))
+            }
+            Expr::ScalarFunction(call)
+                if call.name() == "date_trunc" && is_period(&call.args[0]) && is_time(&call.args[1]) =>
+            {
+                Transformed::yes(Kernel::Truncate.of(call.args))
+            }
+            other => Transformed::no(other),
+        })
+    })
+    .data()
+}
+
 impl ScalarUDFImpl for Kernel {
     fn name(&self) -> &str {
         match self {
@@ -81,6 +114,9 @@ impl ScalarUDFImpl for Kernel {
             Self::Mean => "mean_of",
             Self::Nearest => "nearest",
             Self::Labelled => "labelled",
+            Self::Round => "round_float",
+            Self::Truncate => "truncate_time",
+            Self::Date => "date_of",
         }
     }
 
@@ -95,7 +131,9 @@ impl ScalarUDFImpl for Kernel {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match (self, &types[0]) {
-            (Self::Add | Self::Subtract | Self::Multiply | Self::Labelled, of) => of.clone(),
+            (Self::Add | Self::Subtract | Self::Multiply | Self::Labelled | Self::Round, of) => of.clone(),
+            (Self::Truncate, _) => TIMESTAMP,
+            (Self::Date, _) => DataType::Date32,
             (Self::Quotient, _) => {
                 if types.contains(&EXACT_SUM) {
                     EXACT_SUM
@@ -120,6 +158,17 @@ impl ScalarUDFImpl for Kernel {
             Self::Multiply => numeric::mul,
             Self::Quotient => return Ok(quotient(&arrays()?, call.return_type())?.into()),
             Self::Labelled => return Ok(call.args[0].clone()),
+            Self::Round => return Ok(round(&arrays()?)?.into()),
+            Self::Date => return Ok(calendar::dates(&arrays()?[0]).into()),
+            Self::Truncate => {
+                let ColumnarValue::Scalar(name) = &call.args[0] else {
+                    return plan_err!("a period is a constant");
+                };
+                let Some(period) = name.try_as_str().flatten().and_then(Period::named) else {
+                    return plan_err!("{name} is not a period");
+                };
+                return Ok(period.starts(&call.args[1].to_array(call.number_rows)?)?.into());
+            }
             Self::Summand => return call.args[0].cast_to(call.return_type(), None),
             Self::Mean => return Ok(mean(&arrays()?)?.into()),
             Self::Nearest => {
@@ -141,6 +190,23 @@ fn quotient(args: &[ArrayRef], of: &DataType) -> Result<ArrayRef> {
     let (left, right) = (cast(&args[0], of)?, cast(&args[1], of)?);
     let exactly_divisible = numeric::sub(&left, &numeric::rem(&left, &right)?)?;
     Ok(cast(&numeric::div(&exactly_divisible, &right)?, of)?)
+}
+
+fn round(args: &[ArrayRef]) -> Result<ArrayRef> {
+    let (values, places) = (cast(&args[0], &DataType::Float64)?, cast(&args[1], &DataType::Int64)?);
+    let rounded: Float64Array =
+        binary(values.as_primitive::<Float64Type>(), places.as_primitive::<Int64Type>(), |value, places| {
+            let unit = 10f64.powi(places.unsigned_abs().min(300) as i32);
+            if places < 0 {
+                return (value / unit).round() * unit;
+            }
+            let scaled = value * unit;
+            // The product may itself have been rounded up to a half. A fused multiply finds what that added.
+            let only_seems_half = scaled.fract().abs() == 0.5 && value.mul_add(unit, -scaled) * value < 0.0;
+            let whole = if only_seems_half { scaled.trunc() } else { scaled.round() };
+            if scaled.is_finite() { whole / unit } else { value }
+        })?;
+    Ok(cast(&rounded, args[0].data_type())?)
 }
 
 fn mean(args: &[ArrayRef]) -> Result<ArrayRef> {

@@ -13,11 +13,15 @@
 //! done here, as SQL is first planned, so that every schema is right from the start. The rest is in `adapt`.
 
 mod adapt;
+mod calendar;
 mod kernels;
 mod quantile;
 
+use std::sync::Arc;
+
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::functions::math::expr_fn::power;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction, WindowFunctionParams};
@@ -25,15 +29,28 @@ use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
 };
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, ExprSchemable, Operator, ScalarUDF, WindowFunctionDefinition, binary_expr, cast,
+    AggregateUDF, Expr, ExprSchemable, Operator, ScalarUDF, WindowFunctionDefinition, binary_expr, cast, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
 pub use adapt::adapt;
-pub use kernels::{Kernel, arithmetic};
+pub use calendar::{DAY, Period};
+pub use kernels::{Kernel, arithmetic, quicken};
 pub use quantile::Quantile;
 
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+/// The precision and scale of the narrowest decimal that holds every value of an exact type.
+pub fn digits(of: &DataType) -> Option<(i32, i32)> {
+    match of {
+        DataType::Int8 => Some((3, 0)),
+        DataType::Int16 => Some((5, 0)),
+        DataType::Int32 => Some((10, 0)),
+        DataType::Int64 => Some((19, 0)),
+        DataType::Decimal128(precision, scale) => Some(((*precision).into(), (*scale).into())),
+        _ => None,
+    }
+}
 
 /// Ballpark's own functions, which a session must know to decode or run a plan.
 pub fn scalar_functions() -> Vec<ScalarUDF> {
@@ -86,10 +103,9 @@ impl ExprPlanner for Dialect {
                 Operator::Divide,
                 cast(right, float),
             )),
-            (PGExp, _) => PlannerResult::Planned(datafusion::functions::math::expr_fn::power(
-                cast(left, DataType::Float64),
-                cast(right, DataType::Float64),
-            )),
+            (PGExp, _) => {
+                PlannerResult::Planned(power(cast(left, DataType::Float64), cast(right, DataType::Float64)))
+            }
             (_, [DataType::Date32, DataType::Interval(_)]) => {
                 PlannerResult::Original(RawBinaryExpr { op, left: cast(left, TIMESTAMP), right })
             }
@@ -120,7 +136,7 @@ impl ExprPlanner for Dialect {
         };
         let descending = raw.order_by.first().is_some_and(|order| !order.asc);
         let args = match (raw.func.name(), raw.args.as_slice()) {
-            ("median", [value]) => vec![value.clone(), datafusion::logical_expr::lit(0.5)],
+            ("median", [value]) => vec![value.clone(), lit(0.5)],
             // As in DuckDB, a negative fraction counts from the top.
             (_, [value, fraction]) if descending => {
                 vec![value.clone(), -cast(fraction.clone(), DataType::Float64)]
@@ -155,7 +171,7 @@ impl ExprPlanner for Dialect {
 fn sum_or_mean(
     name: &str,
     args: &[Expr],
-    call: impl Fn(std::sync::Arc<AggregateUDF>, Vec<Expr>) -> Expr,
+    call: impl Fn(Arc<AggregateUDF>, Vec<Expr>) -> Expr,
 ) -> Option<Expr> {
     let sum = || call(sum_udaf(), vec![Kernel::Summand.of(args.to_vec())]);
     match (name, args) {

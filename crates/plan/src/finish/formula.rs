@@ -62,7 +62,7 @@ pub enum Test {
 impl Formula {
     /// `None` if no interval can be carried through `expr`.
     pub fn of(expr: &Expr, outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Option<Self> {
-        let mut reader = Reader { outline, aggregates, scope, given: Vec::new() };
+        let mut reader = Reader { outline, aggregates, scope, given: Vec::new(), budget: 1_000 };
         Some(Self { root: reader.read(expr)?, given: reader.given })
     }
 }
@@ -72,6 +72,8 @@ struct Reader<'a> {
     aggregates: &'a [Aggregate],
     scope: &'a Scope,
     given: Vec<Scalar>,
+    /// How many more nodes to read. NULLIF reads its argument twice, and may be nested.
+    budget: usize,
 }
 
 impl Reader<'_> {
@@ -90,6 +92,7 @@ impl Reader<'_> {
     }
 
     fn read(&mut self, expr: &Expr) -> Option<Node> {
+        self.budget = self.budget.checked_sub(1)?;
         let data_type = self.scope.type_of(expr);
         let is_aggregate = |column| self.outline.aggregates.iter().any(|it| it.try_as_col() == Some(column));
         if !data_type.is_numeric() {
@@ -155,7 +158,7 @@ impl Reader<'_> {
             ("log" | "log10", None) => Node::Curve(Curve::Log10, value),
             ("sqrt", None) => Node::Power(value, 0.5),
             ("power", Some(exponent)) => Node::Power(value, exponent?),
-            ("round", places) => rounded(value, places.unwrap_or(Some(0.0))?, f64::round),
+            ("round" | "round_float", places) => rounded(value, places.unwrap_or(Some(0.0))?, f64::round),
             ("trunc", places) => rounded(value, places.unwrap_or(Some(0.0))?, f64::trunc),
             ("floor", None) => rounded(value, 0.0, f64::floor),
             ("ceil", None) => rounded(value, 0.0, f64::ceil),

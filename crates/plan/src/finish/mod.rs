@@ -10,7 +10,7 @@ mod formula;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{SortColumn, SortOptions, cast, lexsort_to_indices, take};
 use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
 use ballpark_error::Result;
@@ -254,8 +254,7 @@ impl Finish {
         if self.keys > 0 || !groups.measures[0].is_empty() {
             return groups.clone();
         }
-        let nothing =
-            groups.measures.iter().map(|totals| arrow::array::new_null_array(totals.data_type(), 1));
+        let nothing = groups.measures.iter().map(|totals| new_null_array(totals.data_type(), 1));
         Groups { keys: Vec::new(), measures: nothing.collect() }
     }
 
@@ -337,7 +336,14 @@ impl View<'_> {
                     None => aggregate.exact(of, self.groups, &rows),
                 },
             };
-        scalar.evaluate(scalar.columns().iter().map(column).try_collect()?, rows.len())
+        let values = scalar.evaluate(scalar.columns().iter().map(column).try_collect()?, rows.len());
+        let is_estimate =
+            self.estimator.is_some() && scalar.columns().iter().any(|&at| at >= self.finish.keys);
+        match values {
+            // A count that is zero so far may be a divisor. Only the exact answer may fail by it.
+            Err(_) if is_estimate => Ok(new_null_array(scalar.data_type(), rows.len())),
+            values => values,
+        }
     }
 
     fn floats(&self, scalar: &Scalar, rows: &[u32]) -> Result<Float64Array> {

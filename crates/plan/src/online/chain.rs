@@ -7,6 +7,7 @@
 
 use arrow::datatypes::DataType;
 use ballpark_storage::positions_agree;
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, cast, lit};
 
@@ -249,7 +250,7 @@ impl Link {
             let of = facts.table.schema.field(column).data_type();
             let value = |stored: i64| match *of {
                 DataType::Decimal128(precision, scale) => {
-                    lit(datafusion::common::ScalarValue::Decimal128(Some(stored.into()), precision, scale))
+                    lit(ScalarValue::Decimal128(Some(stored.into()), precision, scale))
                 }
                 _ => cast(lit(stored), of.clone()),
             };

@@ -260,7 +260,8 @@ fn reason_against(plan: &LogicalPlan) -> &'static str {
 
 /// Replaces each column of `schema` by what it holds.
 fn substitute(expr: &Expr, schema: &DFSchema, columns: &[Expr]) -> Planned<Expr> {
-    const MOST_NODES: usize = 2_000;
+    // The walks that follow recurse.
+    const MOST_NODES: usize = 500;
     let rewritten = expr.clone().transform_up(|node| match node {
         Expr::Column(column) => Ok(Transformed::yes(columns[schema.index_of_column(&column)?].clone())),
         Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
@@ -269,7 +270,7 @@ fn substitute(expr: &Expr, schema: &DFSchema, columns: &[Expr]) -> Planned<Expr>
     let rewritten = rewritten.data()?;
     let (mut nodes, mut reason) = (0, None);
     rewritten.apply(|node| {
-        nodes += 1;
+        nodes += usize::from(node.as_literal().is_none());
         reason = match node {
             Expr::ScalarSubquery(_) => {
                 Some("it uses the value of a subquery, which only all the data can give")

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, cast, lit, when};
+use datafusion::logical_expr::{Expr, cast, col, lit, when};
 use itertools::Itertools;
 
 use super::algebra::{Factor, Terms};
@@ -67,7 +67,7 @@ fn by_key(recipe: Recipe, key: Scalar, sums: &Sums) -> Planned<Recipe> {
         folded.push(polynomial);
         let factor = match meaning {
             measures::Measure::Keys(_) => {
-                let any = datafusion::logical_expr::col("rows").gt(cast(lit(0), of.clone()));
+                let any = col("rows").gt(cast(lit(0), of.clone()));
                 Scalar::computed(&cast(any, DataType::Int64), vec![(at, "rows".into(), of)])?
             }
             _ => column(at, &of),

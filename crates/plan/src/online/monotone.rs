@@ -4,16 +4,12 @@
 //! turned into a range of the column by bisection, which cannot disagree with it at the edges.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use chrono::{DateTime, Datelike, NaiveDate, NaiveTime};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator};
 
 use super::facts::Range;
 use super::scope::{Scope, scale_of};
-use crate::dialect::{TIMESTAMP, arithmetic};
-
-const SECOND: i128 = 1_000_000;
-const DAY: i128 = 86_400 * SECOND;
+use crate::dialect::{DAY, Period, TIMESTAMP, arithmetic};
 
 pub struct Monotone {
     pub input: usize,
@@ -29,8 +25,7 @@ enum Stage {
     Times(i128),
     /// Rounds down.
     Over(i128),
-    /// Microseconds, back to the start of a period of this many months.
-    Months(u32),
+    Start(Period),
 }
 
 impl Monotone {
@@ -47,7 +42,7 @@ impl Monotone {
                 ("date_trunc", [unit, time])
                     if [expr, time].iter().all(|it| scope.type_of(it) == TIMESTAMP) =>
                 {
-                    (time, truncation_stages(unit.as_literal()?.try_as_str()??)?)
+                    (time, vec![Stage::Start(Period::named(unit.as_literal()?.try_as_str()??)?)])
                 }
                 _ => return None,
             },
@@ -72,11 +67,7 @@ impl Monotone {
             Stage::Plus(amount) => value.checked_add(amount),
             Stage::Times(factor) => value.checked_mul(factor),
             Stage::Over(divisor) => Some(value.div_euclid(divisor)),
-            Stage::Months(months) => {
-                let time = DateTime::from_timestamp_micros(value.try_into().ok()?)?;
-                let first = NaiveDate::from_ymd_opt(time.year(), time.month0() / months * months + 1, 1)?;
-                Some(first.and_time(NaiveTime::MIN).and_utc().timestamp_micros().into())
-            }
+            Stage::Start(period) => period.start(value.try_into().ok()?).map(i128::from),
         })
     }
 
@@ -98,7 +89,7 @@ impl Monotone {
             Stage::Plus(_) => step,
             Stage::Times(factor) => step * factor as f64,
             Stage::Over(divisor) => (step / divisor as f64).max(1.0),
-            Stage::Months(months) => f64::from(months) * 30.0 * DAY as f64,
+            Stage::Start(period) => step.max(period.length() as f64),
         });
         self.image(range).map_or(f64::MAX, |(low, high)| (high as f64 - low as f64) / step + 1.0)
     }
@@ -117,8 +108,8 @@ impl Monotone {
 fn cast_stages(from: &DataType, to: &DataType) -> Option<Vec<Stage>> {
     let ticks_a_day = |of: &DataType| match of {
         DataType::Date32 => Some(1),
-        DataType::Timestamp(TimeUnit::Microsecond, None) => Some(DAY),
-        DataType::Timestamp(TimeUnit::Nanosecond, None) => Some(DAY * 1_000),
+        DataType::Timestamp(TimeUnit::Microsecond, None) => Some(i128::from(DAY)),
+        DataType::Timestamp(TimeUnit::Nanosecond, None) => Some(i128::from(DAY) * 1_000),
         _ => None,
     };
     if let (Some(from), Some(to)) = (scale_of(from), scale_of(to)) {
@@ -128,22 +119,6 @@ fn cast_stages(from: &DataType, to: &DataType) -> Option<Vec<Stage>> {
         (from, 1) => Some(vec![Stage::Over(from)]),
         (from, to) => (to >= from).then(|| vec![Stage::Times(to / from)]),
     }
-}
-
-fn truncation_stages(unit: &str) -> Option<Vec<Stage>> {
-    let every = |period| vec![Stage::Over(period), Stage::Times(period)];
-    Some(match unit.to_lowercase().as_str() {
-        "second" => every(SECOND),
-        "minute" => every(60 * SECOND),
-        "hour" => every(3_600 * SECOND),
-        "day" => every(DAY),
-        // Weeks begin on Monday, and 1970 on a Thursday.
-        "week" => [vec![Stage::Plus(3 * DAY)], every(7 * DAY), vec![Stage::Plus(-3 * DAY)]].concat(),
-        "month" => vec![Stage::Months(1)],
-        "quarter" => vec![Stage::Months(3)],
-        "year" => vec![Stage::Months(12)],
-        _ => return None,
-    })
 }
 
 pub fn stored_integer(value: &ScalarValue) -> Option<i128> {

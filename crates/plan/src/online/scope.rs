@@ -16,7 +16,7 @@ use itertools::Itertools;
 use super::facts::Facts;
 use super::{Planned, obstacle};
 use crate::Scalar;
-use crate::dialect::{Kernel, arithmetic};
+use crate::dialect::{Kernel, arithmetic, digits, quicken};
 
 /// A set of inputs, one bit for each.
 pub type Inputs = u64;
@@ -147,7 +147,7 @@ impl Scope {
 
     /// Whether it could raise an error. If not, it may be computed for rows that SQL would never show it.
     pub fn may_fail(&self, expr: &Expr) -> bool {
-        const SAFE: [&str; 14] = [
+        const SAFE: [&str; 15] = [
             "date_trunc",
             "date_part",
             "coalesce",
@@ -162,6 +162,7 @@ impl Scope {
             "concat",
             "exp",
             "nearest",
+            "round_float",
         ];
         let fails = |node: &Expr| match node {
             Expr::BinaryExpr(binary) => {
@@ -216,7 +217,7 @@ impl Scope {
         fields.sort();
         Ok(match expr {
             Expr::Column(_) => Scalar::column(fields[0].0, fields[0].2.clone()),
-            _ => Scalar::computed(expr, fields)?,
+            _ => Scalar::computed(&quicken(expr.clone(), self)?, fields)?,
         })
     }
 }
@@ -230,19 +231,11 @@ pub fn scale_of(data_type: &DataType) -> Option<u32> {
 }
 
 fn is_lossless(from: &DataType, to: &DataType) -> bool {
-    let digits = |of: &DataType| match of {
-        DataType::Int8 => Some((3, 0)),
-        DataType::Int16 => Some((5, 0)),
-        DataType::Int32 => Some((10, 0)),
-        DataType::Int64 => Some((19, 0)),
-        DataType::Decimal128(precision, scale) => Some((*precision as i8 - scale, *scale)),
-        _ => None,
-    };
     match (digits(from), digits(to)) {
         _ if from == to => true,
         // Not every number of 10 digits is an INTEGER.
         _ if from.is_decimal() && to.is_integer() => false,
-        (Some((before, after)), Some((room, places))) => before <= room && after <= places,
+        (Some(from), Some(to)) => from.0 - from.1 <= to.0 - to.1 && from.1 <= to.1,
         _ => false,
     }
 }

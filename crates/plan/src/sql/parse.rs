@@ -16,6 +16,7 @@ use super::{errors, shorthand};
 /// Words and operators. Values and commas are not counted, so IN lists may be long.
 const MOST_TOKENS: usize = 5_000;
 const MOST_DEPTH: usize = 200;
+const MOST_DOUBLINGS: usize = 10;
 const MOST_TABLES: usize = 64;
 
 pub fn parse(sql: &str) -> Result<ast::Statement> {
@@ -51,19 +52,23 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
 #[derive(Default)]
 struct Prepare {
     depth: usize,
+    doublings: usize,
     tables: usize,
 }
 
 impl VisitorMut for Prepare {
     type Break = Error;
 
-    fn pre_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<Error> {
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.depth += 1;
+        self.doublings += usize::from(doubles(expr));
+        within(self.doublings, MOST_DOUBLINGS, "levels of COALESCE, BETWEEN or IN, one inside another")?;
         within(self.depth, MOST_DEPTH, "levels of operators in one expression")
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.depth -= 1;
+        self.doublings -= usize::from(doubles(expr));
         shorthand::label_cast(expr);
         shorthand::spell_out(expr);
         if let Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } = expr {
@@ -94,6 +99,16 @@ impl VisitorMut for Prepare {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         name_columns(&mut query.body);
         ControlFlow::Continue(())
+    }
+}
+
+/// Whether DataFusion rewrites it to something that repeats an operand.
+fn doubles(expr: &Expr) -> bool {
+    match expr {
+        Expr::Function(call) => {
+            ["coalesce", "ifnull", "nvl"].contains(&call.name.to_string().to_lowercase().as_str())
+        }
+        other => matches!(other, Expr::Between { .. } | Expr::InList { .. }),
     }
 }
 

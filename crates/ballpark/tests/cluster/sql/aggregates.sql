@@ -33,6 +33,9 @@ SELECT mode, COUNT(*) FROM lines GROUP BY 1 LIMIT 0;
 SELECT kind, 2 * n FROM (SELECT mode AS kind, COUNT(*) AS n FROM lines GROUP BY ALL) WHERE n > 20000 ORDER BY 1;
 SELECT date_trunc('month', sold), CAST(date_trunc('week', sold) AS DATE), COUNT(*), COUNT(*) FROM lines GROUP BY 1, 2;
 SELECT EXTRACT(year FROM placed), EXTRACT(dow FROM placed), date_trunc('quarter', placed), SUM(fee) FROM orders GROUP BY 1, 2, 3;
+SELECT date_trunc('year', sold), date_trunc('quarter', sold), date_trunc('day', sold), CAST(sold AS DATE), date_trunc('hour', sold), COUNT(*) FROM lines GROUP BY 1, 2, 3, 4, 5;
+SELECT date_trunc('minute', sold + INTERVAL '7.5 seconds'), date_trunc('second', sold - INTERVAL '0.25 seconds'), date_trunc('month', sold), COUNT(*) FROM lines WHERE id % 5000 = 1 GROUP BY 1, 2, 3;
+SELECT ROUND(weight - 3), COUNT(*) FROM lines GROUP BY 1;
 SELECT price > 50, UPPER(mode) || '!', quantity // 4, FLOOR(weight / 10), COUNT(*) FROM lines GROUP BY 1, 2, 3, 4;
 
 -- exact: lists rows

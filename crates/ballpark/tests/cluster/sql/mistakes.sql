@@ -28,3 +28,6 @@ SELECT * FROM '/etc/passwd';
 SELECT * FROM read_csv('/etc/passwd');
 SELECT APPROX_DISTINCT(id) FROM lines;
 SELECT mode, price FROM lines GROUP BY mode;
+
+-- error: one inside another
+SELECT COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(id, 1), 1), 1), 1), 1), 1), 1), 1), 1), 1), 1) FROM lines;

@@ -12,6 +12,7 @@ SELECT placed + 1, placed - DATE '1970-01-01', placed + INTERVAL '1 month', plac
 SELECT CAST(sold AS VARCHAR), CAST(price AS VARCHAR), EXTRACT(epoch FROM sold), EXTRACT(second FROM sold), EXTRACT(week FROM sold), sold + INTERVAL '90' DAY FROM lines WHERE id < 60;
 SELECT LENGTH(mode), SUBSTRING(mode FROM 2 FOR 2), mode || quantity, CONCAT(mode, '-', quantity), mode ILIKE 'A%', mode ~ 'r.*' FROM lines WHERE id < 60;
 SELECT year(sold), month(sold), day(sold), hour(sold), quarter(sold), dayofweek(sold), strftime(sold, '%Y-%m'), date_diff('day', sold, DATE '1970-01-01'), IF(returned, 1, 2), IFNULL(quantity, 0) FROM lines WHERE id < 60;
+SELECT ROUND(price / 3, 1), ROUND(price::DOUBLE, 1), ROUND(weight, -1), ROUND(price * 1.075, 2), EXTRACT(year FROM sold) * 10000000 FROM lines WHERE id < 9000;
 SELECT quantity FROM lines WHERE id < 80 ORDER BY quantity DESC;
 SELECT MAX(sold), MIN(mode), COUNT_IF(returned), CORR(price, weight), BOOL_OR(returned) FROM lines;
 WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5) SELECT SUM(i) FROM n;

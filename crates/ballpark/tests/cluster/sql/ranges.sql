@@ -11,6 +11,7 @@ SELECT COUNT(*) FROM lines WHERE date_trunc('quarter', sold) > DATE '1969-07-01'
 SELECT COUNT(*) FROM lines WHERE date_trunc('hour', sold) = TIMESTAMP '1969-08-01 03:00:00';
 SELECT COUNT(*) FROM lines WHERE EXTRACT(year FROM sold) = 1970;
 SELECT COUNT(*) FROM lines WHERE sold < DATE '9999-12-31';
+SELECT COUNT(*) FROM lines WHERE sold < now() - INTERVAL '1 year';
 SELECT COUNT(*) FROM lines WHERE sold < DATE '1969-06-03' OR sold = TIMESTAMP '1970-01-01';
 
 -- online: range of lines.price

@@ -1,0 +1,98 @@
+//! Times cut back to the start of their minute, day or month, by arithmetic.
+//!
+//! These are the commonest group and join keys, so they are computed for every row. Arrow and DataFusion turn
+//! each time into a calendar date to do it, which costs more than reading the row. Here a period of fixed
+//! length is a division, and a month is found once for each day that a batch spans.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Date32Array, TimestampMicrosecondArray};
+use arrow::compute::{max, min};
+use arrow::datatypes::TimestampMicrosecondType;
+use ballpark_error::{Error, Result};
+use chrono::{Datelike, NaiveDate};
+
+pub const SECOND: i64 = 1_000_000;
+pub const DAY: i64 = 86_400 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Period {
+    Second,
+    Minute,
+    Hour,
+    Day,
+    Week,
+    Months(u32),
+}
+
+impl Period {
+    pub fn named(name: &str) -> Option<Self> {
+        Some(match name.to_lowercase().as_str() {
+            "second" => Self::Second,
+            "minute" => Self::Minute,
+            "hour" => Self::Hour,
+            "day" => Self::Day,
+            "week" => Self::Week,
+            "month" => Self::Months(1),
+            "quarter" => Self::Months(3),
+            "year" => Self::Months(12),
+            _ => return None,
+        })
+    }
+
+    /// In microseconds, and for months at least.
+    pub fn length(self) -> i64 {
+        match self {
+            Self::Second => SECOND,
+            Self::Minute => 60 * SECOND,
+            Self::Hour => 3_600 * SECOND,
+            Self::Day => DAY,
+            Self::Week => 7 * DAY,
+            Self::Months(months) => i64::from(months) * 28 * DAY,
+        }
+    }
+
+    /// `None` beyond the ends of the calendar.
+    #[inline(always)]
+    pub fn start(self, time: i64) -> Option<i64> {
+        match self {
+            Self::Months(months) => {
+                let date = NaiveDate::from_epoch_days(time.div_euclid(DAY) as i32)?;
+                let first = NaiveDate::from_ymd_opt(date.year(), date.month0() / months * months + 1, 1)?;
+                Some(i64::from(first.to_epoch_days()) * DAY)
+            }
+            // Weeks begin on Monday, and 1970 on a Thursday.
+            Self::Week => time.checked_sub(time.checked_add(3 * DAY)?.rem_euclid(self.length())),
+            _ => time.checked_sub(time.rem_euclid(self.length())),
+        }
+    }
+
+    pub fn starts(self, times: &ArrayRef) -> Result<ArrayRef> {
+        let times = times.as_primitive::<TimestampMicrosecondType>();
+        let (first, last) = (min(times).unwrap_or(0), max(times).unwrap_or(0));
+        if self.start(first).and(self.start(last)).is_none() {
+            return Err(Error::user("bad_value", "a timestamp lies outside the calendar"));
+        }
+        // What lies under a NULL may be any number. Each arm names its period so that it divides by a constant.
+        let starts: TimestampMicrosecondArray = match self {
+            Self::Minute => times.unary(|time| Self::Minute.start(time).unwrap_or(0)),
+            Self::Hour => times.unary(|time| Self::Hour.start(time).unwrap_or(0)),
+            Self::Day => times.unary(|time| Self::Day.start(time).unwrap_or(0)),
+            Self::Months(_) if last / DAY - first / DAY < times.len() as i64 => {
+                let days = first.div_euclid(DAY)..=last.div_euclid(DAY);
+                let by_day: Vec<i64> = days.clone().map(|day| self.start(day * DAY).unwrap_or(0)).collect();
+                times.unary(|time| {
+                    by_day.get((time.div_euclid(DAY) - days.start()) as usize).copied().unwrap_or(0)
+                })
+            }
+            _ => times.unary(|time| self.start(time).unwrap_or(0)),
+        };
+        Ok(Arc::new(starts))
+    }
+}
+
+pub fn dates(times: &ArrayRef) -> ArrayRef {
+    let dates: Date32Array =
+        times.as_primitive::<TimestampMicrosecondType>().unary(|time| time.div_euclid(DAY) as i32);
+    Arc::new(dates)
+}
