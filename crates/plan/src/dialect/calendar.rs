@@ -53,7 +53,6 @@ impl Period {
     }
 
     /// `None` beyond the ends of the calendar.
-    #[inline(always)]
     pub fn start(self, time: i64) -> Option<i64> {
         match self {
             Self::Months(months) => {
@@ -69,23 +68,26 @@ impl Period {
 
     pub fn starts(self, times: &ArrayRef) -> Result<ArrayRef> {
         let times = times.as_primitive::<TimestampMicrosecondType>();
-        let (first, last) = (min(times).unwrap_or(0), max(times).unwrap_or(0));
-        if self.start(first).and(self.start(last)).is_none() {
-            return Err(Error::user("bad_value", "a timestamp lies outside the calendar"));
-        }
-        // What lies under a NULL may be any number. Each arm names its period so that it divides by a constant.
+        // Each length is written out, so that the division is by a constant.
+        let floor = |time: i64, length: i64| time.wrapping_sub(time.rem_euclid(length));
+        let outside = || Error::user("bad_value", "a timestamp lies outside the calendar");
         let starts: TimestampMicrosecondArray = match self {
-            Self::Minute => times.unary(|time| Self::Minute.start(time).unwrap_or(0)),
-            Self::Hour => times.unary(|time| Self::Hour.start(time).unwrap_or(0)),
-            Self::Day => times.unary(|time| Self::Day.start(time).unwrap_or(0)),
-            Self::Months(_) if last / DAY - first / DAY < times.len() as i64 => {
-                let days = first.div_euclid(DAY)..=last.div_euclid(DAY);
-                let by_day: Vec<i64> = days.clone().map(|day| self.start(day * DAY).unwrap_or(0)).collect();
-                times.unary(|time| {
-                    by_day.get((time.div_euclid(DAY) - days.start()) as usize).copied().unwrap_or(0)
-                })
+            Self::Minute => times.unary(|time| floor(time, 60 * SECOND)),
+            Self::Hour => times.unary(|time| floor(time, 3_600 * SECOND)),
+            Self::Day => times.unary(|time| floor(time, DAY)),
+            _ => {
+                let [first, last] = [min(times), max(times)].map(|time| time.unwrap_or(0).div_euclid(DAY));
+                if self.length() < DAY || last - first >= times.len() as i64 {
+                    return Ok(Arc::new(times.try_unary::<_, TimestampMicrosecondType, _>(|time| {
+                        self.start(time).ok_or_else(outside)
+                    })?));
+                }
+                let by_day =
+                    (first..=last).map(|day| self.start(day.saturating_mul(DAY)).ok_or_else(outside));
+                let by_day = by_day.collect::<Result<Vec<_>>>()?;
+                // What lies under a NULL may be any number.
+                times.unary(|time| by_day.get((time.div_euclid(DAY) - first) as usize).copied().unwrap_or(0))
             }
-            _ => times.unary(|time| self.start(time).unwrap_or(0)),
         };
         Ok(Arc::new(starts))
     }

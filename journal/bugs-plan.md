@@ -1,0 +1,14 @@
+# Bugs in planning
+
+Each was found by comparing with DuckDB. The cases in `crates/ballpark/tests/cluster/sql/` keep the first five mended.
+
+| Symptom | Cause | Mended by |
+|---|---|---|
+| `SUM(price)` beside `SUM(CAST(price AS INTEGER))` was refused as a duplicate column | DataFusion leaves casts out of the names of expressions. | A label inside each cast until names are fixed. |
+| `2 ^ 10` gave 8 in a query that also had `//` | That query falls back to DuckDB's grammar, in which the parser takes `^` for exclusive or. | It is refused there. |
+| `ROUND(-15.15 / 3, 1)` gave -5.1, not -5.0 | The quotient is just short of 5.05, but times ten it rounds to 50.5. DuckDB goes by the true value. Multiplying first was wrong for 1,600 of 40,000 two-place values. | A fused multiply finds which side of the half it lies on. |
+| A negative median of a product of decimals was off in the last digit | DuckDB interpolates in one way for decimals of up to 18 digits and in another beyond, and DataFusion gives products more digits than it does. | The argument gets DuckDB's precision. |
+| `EXTRACT(year …) * 10000000` overflowed | DataFusion's date parts have 32 bits. | They are widened to 64. |
+| `CASE WHEN free THEN 0 ELSE price END` could lose its cents | Until it is coerced, DataFusion gives a CASE the type of its first branch. | Branches are unified first. |
+| A key named twice in GROUP BY | It has only one column in DataFusion's schema. | Keys are made unique. |
+| `a LEFT JOIN b … JOIN c ON c.k = b.k` could cross `a` with all of `c` | `c` could reach `a` only by way of `b`, which was attached later. | Such a left join becomes inner. |
