@@ -1,7 +1,7 @@
 //! Numbers the distinct keys of some columns 0, 1, 2, … for joins, folds and groups alike.
 //!
-//! Every key column becomes one 64-bit word for each row, so one tight loop serves all types. A lone small
-//! word, which is what most ids are, indexes an array and is never hashed.
+//! Every key column becomes one 64-bit word for each row, so one tight loop serves all types, and two narrow
+//! columns share a word. A lone small word, which is what most ids are, indexes an array and is never hashed.
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
@@ -18,6 +18,8 @@ use crate::frame::{concatenate, take_all};
 pub const ABSENT: u32 = u32::MAX;
 /// Lone words below this always index the array. Larger ones do if the keys are expected to be as many.
 const DIRECT_WORDS: usize = 128 << 10;
+/// A small table is mostly asked for keys that it lacks, and the emptier it is the sooner it says so.
+const LEAST_SLOTS: usize = 8 << 10;
 
 #[derive(Debug)]
 pub struct Dictionary {
@@ -36,7 +38,7 @@ impl Dictionary {
             spellings: (0..columns).map(|_| Spellings::default()).collect(),
             direct: Vec::new(),
             direct_limit: DIRECT_WORDS.max(4 * expected) as u64,
-            table: Table { width: columns, expected, slots: Vec::new(), entries: Vec::new(), len: 0 },
+            table: Table { expected, slots: Vec::new(), entries: Vec::new(), len: 0 },
             with_nulls: HashMap::new(),
             len: 0,
         }
@@ -61,7 +63,8 @@ impl Dictionary {
         let words = keys.iter().zip(&mut self.spellings).map(|(key, known)| words(key, |v| known.intern(v)));
         let words = words.collect::<Result<Vec<_>>>()?;
         let nulls = nulls_of(keys);
-        Ok(match (&words[..], nulls) {
+        let packed = packed(keys, &words);
+        Ok(match (&packed[..], nulls) {
             ([], _) => {
                 self.len = self.len.max(u32::from(rows > 0));
                 vec![0; rows]
@@ -74,11 +77,12 @@ impl Dictionary {
                 let mut key = Vec::new();
                 let mut intern = |row: usize| {
                     key.clear();
-                    key.extend(words.iter().map(|words| words[row]));
+                    key.extend(packed.iter().map(|words| words[row]));
                     if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
                         let valid =
                             keys.iter().map(|key| key.logical_nulls().is_none_or(|n| n.is_valid(row)));
-                        let key = valid.zip(&key).map(|(valid, &word)| valid.then_some(word)).collect();
+                        let key =
+                            valid.zip(&words).map(|(valid, words)| valid.then_some(words[row])).collect();
                         *self.with_nulls.entry(key).or_insert_with(|| next(&mut self.len))
                     } else if let [word] = key[..] {
                         self.intern_one(word)
@@ -95,7 +99,7 @@ impl Dictionary {
     pub fn find(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
         let words =
             keys.iter().zip(&self.spellings).map(|(key, known)| words(key, |value| known.find(value)));
-        let words = words.collect::<Result<Vec<_>>>()?;
+        let words = packed(keys, &words.collect::<Result<Vec<_>>>()?);
         let mut ids: Vec<u32> = match &words[..] {
             [] => vec![if self.len > 0 { 0 } else { ABSENT }; rows],
             [words] => words.iter().map(|&word| self.find_one(word)).collect(),
@@ -136,6 +140,21 @@ impl Dictionary {
     }
 }
 
+/// The same keys in fewer words.
+fn packed(keys: &[ArrayRef], words: &[ScalarBuffer<u64>]) -> Vec<ScalarBuffer<u64>> {
+    let is_narrow = |of: &DataType| match of.primitive_width() {
+        Some(width) => width <= 4 && !of.is_floating(),
+        None => true, // a boolean, or a spelling
+    };
+    let (narrow, wide): (Vec<_>, Vec<_>) =
+        keys.iter().zip(words).partition(|(key, _)| is_narrow(key.data_type()));
+    let shared = narrow.chunks(2).map(|columns| match columns {
+        [(_, low), (_, high)] => low.iter().zip(*high).map(|(low, high)| high << 32 | low).collect(),
+        _ => columns[0].1.clone(),
+    });
+    shared.chain(wide.into_iter().map(|(_, words)| words.clone())).collect()
+}
+
 fn next(len: &mut u32) -> u32 {
     *len += 1;
     *len - 1
@@ -151,7 +170,6 @@ fn nulls_of(keys: &[ArrayRef]) -> Option<NullBuffer> {
 /// looked at nearly always decides.
 #[derive(Debug)]
 struct Table {
-    width: usize,
     expected: usize,
     /// Indexes into `entries`. Zero is a free slot.
     slots: Vec<u32>,
@@ -184,7 +202,7 @@ impl Table {
     #[inline(always)]
     fn intern(&mut self, key: &[u64], ids: &mut u32) -> u32 {
         if 4 * self.len >= self.slots.len() {
-            self.grow();
+            self.grow(key.len());
         }
         let (slot, mut id) = self.seek(key);
         if id == ABSENT {
@@ -197,13 +215,13 @@ impl Table {
     }
 
     #[cold]
-    fn grow(&mut self) {
-        let (stride, keys) = (self.width + 1, (2 * self.len).max(self.expected + 1).max(256));
-        self.slots = vec![0; (4 * keys).next_power_of_two()];
+    fn grow(&mut self, width: usize) {
+        let (stride, keys) = (width + 1, (2 * self.len).max(self.expected + 1).max(256));
+        self.slots = vec![0; (4 * keys).max(LEAST_SLOTS).next_power_of_two()];
         self.entries.resize(self.entries.len().max(stride), ABSENT.into());
         self.entries.reserve((keys - self.len) * stride);
         for held in 1..=self.len {
-            let (slot, _) = self.seek(&self.entries[held * stride + 1..][..self.width]);
+            let (slot, _) = self.seek(&self.entries[held * stride + 1..][..width]);
             self.slots[slot] = held as u32;
         }
     }
@@ -369,18 +387,18 @@ impl Keys {
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{Float64Array, Int64Array, StringViewArray};
+    use arrow::array::{Float64Array, Int32Array, Int64Array, StringViewArray};
     use proptest::prelude::*;
 
     use super::*;
 
-    type Key = (Option<i64>, Option<String>, Option<i64>);
+    type Key = (Option<i64>, Option<String>, Option<i32>);
 
     fn columns(keys: &[Key], width: usize) -> Vec<ArrayRef> {
         let all: [ArrayRef; 3] = [
             Arc::new(keys.iter().map(|key| key.0).collect::<Int64Array>()),
             Arc::new(keys.iter().map(|key| key.1.clone()).collect::<StringViewArray>()),
-            Arc::new(keys.iter().map(|key| key.2).collect::<Int64Array>()),
+            Arc::new(keys.iter().map(|key| key.2).collect::<Int32Array>()),
         ];
         all[..width].to_vec()
     }
@@ -389,7 +407,7 @@ mod tests {
         let number =
             || proptest::option::weighted(0.99, prop_oneof![-2..3_i64, any::<i64>(), 131_070..131_074_i64]);
         let text = proptest::option::weighted(0.99, "(a long common prefix)?[ab]{0,2}");
-        proptest::collection::vec((number(), text, number()), 0..900)
+        proptest::collection::vec((number(), text, proptest::option::weighted(0.99, -2..2)), 0..900)
     }
 
     proptest! {
