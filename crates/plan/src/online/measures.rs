@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Expr, cast, lit, when};
 
 use super::algebra::{Expander, Expansion, Terms};
 use super::chain::Chain;
+use super::monotone::Monotone;
 use super::ranges::distinct;
 use super::scope::{Scope, scale_of};
 use super::{Obstacle, Planned, obstacle};
@@ -58,7 +59,7 @@ impl Sums {
             measures: vec![Measure::Sum(Terms::one())],
             counted_key: None,
             distributions: Vec::new(),
-            expected_groups: groups.iter().map(|key| distinct(key, scope)).product(),
+            expected_groups: groups.iter().map(|key| expected_values(key, scope)).product(),
         };
         let aggregates = calls.iter().map(|call| sums.add(call, chain, &expander)).collect::<Planned<_>>()?;
         let has_extreme = sums.measures.iter().any(|it| matches!(it, Measure::Min(_) | Measure::Max(_)));
@@ -157,6 +158,12 @@ impl Sums {
             _ => unknown(),
         }
     }
+}
+
+/// A key is computed, as a year or a price band is, in order to have few values.
+fn expected_values(key: &Expr, scope: &Scope) -> f64 {
+    let is_known = scope.stored(scope.uncast(key)).is_some() || Monotone::of(key, scope).is_some();
+    distinct(key, scope).min(if is_known { f64::MAX } else { 30.0 })
 }
 
 /// Where `item` is in `list`, which gains it if it is new.
