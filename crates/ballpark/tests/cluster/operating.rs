@@ -4,8 +4,9 @@ use std::fs;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::Value;
 
 use crate::harness::Harness;
@@ -48,18 +49,17 @@ fn a_rolling_restart_fails_no_query() -> Result<()> {
 
 #[test]
 fn every_worker_can_be_replaced_under_queries() -> Result<()> {
-    let harness = Harness::start("--workers 2 --copies 2")?;
+    let harness = Harness::start("--workers 2 --copies 2 --coordinator-flag=--history-seconds=5")?;
     harness.load("t", ROWS, "--shard-key k")?;
     assert!(harness.cluster.run(&["retire", "worker-0"]).is_err(), "one host would be left");
     while_querying(&harness, || {
         for old in ["worker-0", "worker-1"] {
             manage(&harness, "add")?;
             harness.cluster.run(&["retire", old])?;
-            for _ in 0..600 {
-                if !harness.client().get("/v1/status")?.contains(old) {
-                    break;
-                }
-                thread::sleep(std::time::Duration::from_millis(200));
+            let mut patience = 0..600;
+            while harness.client().get("/v1/status")?.contains(old) {
+                patience.next().with_context(|| format!("{old} never finished retiring"))?;
+                thread::sleep(Duration::from_millis(200));
             }
             harness.cluster.kill(old)?;
         }
