@@ -63,7 +63,15 @@ fn sit_out_an_outage(harness: &Harness, workers: usize) -> Result<()> {
     read_until(&mut updates, Update::states_an_interval)?;
     away.iter().try_for_each(|worker| harness.cluster.pause(worker))?;
 
-    let held = read_until(&mut updates, |update| update.state == State::Waiting)?;
+    // Counted in lines that say nothing new, so that a slow machine is given more time.
+    let mut held = updates.next().context("no line")??;
+    let mut repeats = 0;
+    while held.state != State::Waiting {
+        let next = updates.next().context("no line")??;
+        repeats = if next.inputs == held.inputs { repeats + 1 } else { 0 };
+        assert!(repeats < 6, "the outage goes unreported");
+        held = next;
+    }
     for update in updates.by_ref().take(4) {
         let update = update?;
         assert!(update.state == State::Waiting && !update.unreachable.is_empty());
@@ -76,6 +84,16 @@ fn sit_out_an_outage(harness: &Harness, workers: usize) -> Result<()> {
 #[test]
 fn an_outage_holds_the_last_answer_until_it_ends() -> Result<()> {
     sit_out_an_outage(&start("--workers 4 --copies 2")?, 4)
+}
+
+#[test]
+fn an_outage_is_reported_while_the_last_worker_tries_to_fetch_what_it_lacks() -> Result<()> {
+    let harness = start("--workers 4 --copies 2")?;
+    // Small loads span every partition, so that worker-0 holds a little of each.
+    for _ in 0..8 {
+        harness.load("facts", "SELECT i AS k, 1::BIGINT AS dim, 7 AS v FROM range(1000) r(i)", "")?;
+    }
+    sit_out_an_outage(&harness, 4)
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod ripple;
 mod run;
 mod statement;
 mod update;
+mod waiting;
 
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};

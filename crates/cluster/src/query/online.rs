@@ -18,7 +18,7 @@ use super::ripple::Ripple;
 use super::run::{Ending, Run};
 use super::update::Technique;
 use crate::pool::Priority;
-use crate::task::{Effort, Fanout, Harvest, Job, Layout, Progress, Stage, Supplies};
+use crate::task::{Effort, Harvest, Job, Stage, Supplies};
 
 /// The relative half-width at which an answer is usable.
 const USABLE: f64 = 0.01;
@@ -238,55 +238,6 @@ impl<'a> Online<'a> {
         })
     }
 
-    /// Gets a stage done on the partitions that `choose` leaves in its layout.
-    pub async fn fan_out(
-        &mut self,
-        stage: Arc<Stage>,
-        harvest: &Harvest,
-        choose: impl Fn(Layout) -> Layout,
-    ) -> Result<()> {
-        let coordinator = self.run.coordinator.clone();
-        let mut known = coordinator.catalog.known();
-        let layout = choose(Layout::new(self.plan, &stage.job, &known));
-        let mut fanout = Fanout::new(&coordinator.queries.dispatcher, &self.supplies, stage.clone(), layout);
-        while let Some(progress) = fanout.next(harvest).await? {
-            match progress {
-                Progress::Harvested(partitions) => self.note_gathered(&stage.job, &partitions),
-                Progress::Unreachable(partitions) => {
-                    self.run.publisher.unreachable(partitions);
-                    let newest = coordinator.catalog.known();
-                    if newest.version != known.version {
-                        known = newest;
-                        fanout.relocate(choose(Layout::new(self.plan, &stage.job, &known)));
-                    }
-                    self.require_snapshot().await?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Tells the client which of a job's partitions have no copy that answers.
-    pub fn report_unreachable(&mut self, job: &Job) {
-        let coordinator = &self.run.coordinator;
-        let layout = Layout::new(self.plan, job, &coordinator.catalog.known());
-        let is_out =
-            |&partition: &u32| layout.holders(partition, |at| !coordinator.peers.is_silent(at)).is_empty();
-        self.run.publisher.unreachable(layout.partitions().into_iter().filter(is_out).collect());
-    }
-
-    /// An outage is waited out, but files that have been removed will never come back.
-    async fn require_snapshot(&self) -> Result<()> {
-        let catalog = &self.run.coordinator.catalog;
-        if let Err(gone) = catalog.at(self.run.snapshot.version).await {
-            let kept = catalog.referenced();
-            if self.plan.segments.iter().flatten().any(|stored| !kept.contains(&stored.info.id)) {
-                return Err(gone);
-            }
-        }
-        Ok(())
-    }
-
     async fn answer(&mut self, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
         if let Some(mut ripple) = self.ripple.take() {
             let answer = ripple.answer(self).await;
@@ -355,7 +306,7 @@ impl<'a> Online<'a> {
     }
 
     /// A lookup shows progress as its partitions come in. A round does not: it counts only when whole.
-    fn note_gathered(&mut self, job: &Job, partitions: &[u32]) {
+    pub fn note_gathered(&mut self, job: &Job, partitions: &[u32]) {
         if matches!(job, Job::Gather { .. }) {
             for input in job.inputs(&self.plan.recipe) {
                 let infos = self.plan.segments[input].iter().map(|stored| &stored.info);

@@ -116,6 +116,15 @@ impl Layout {
         holders.map(|(address, _)| address).collect::<HashSet<_>>().len()
     }
 
+    /// The partitions that need a segment none of whose holders is `reachable`. A worker can still be
+    /// asked for such a partition, and may have a cached copy, but more likely it waits in vain to fetch one.
+    pub fn cut_off(&self, reachable: impl Fn(&str) -> bool) -> Vec<u32> {
+        let is_lost = |read: &Read| !read.segment.holders.iter().any(|holder| reachable(holder));
+        let all = self.common.iter().any(is_lost);
+        let shares = self.shares.iter().filter(|(_, share)| all || share.reads.iter().any(is_lost));
+        shares.map(|(&partition, _)| partition).collect()
+    }
+
     /// The workers worth asking for a partition, among those that are `reachable`.
     pub fn holders(&self, partition: u32, reachable: impl Fn(&str) -> bool) -> Vec<Address> {
         let holders = self.shares[&partition].holders.iter();

@@ -1,0 +1,90 @@
+//! Seeing a stage through, and telling the client what holds it up.
+//!
+//! A partition is unreachable if no worker can be asked for it, or if one of its segments has no holder
+//! that answers. The second needs a look of its own: the task may be with a healthy worker that holds the
+//! partition's other segments, and that neither replies nor fails while it tries to fetch the missing one.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_error::Result;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
+
+use super::online::Online;
+use crate::task::{Fanout, Harvest, Job, Layout, Progress, Stage};
+
+const LOOK_EVERY: Duration = Duration::from_millis(300);
+
+impl Online<'_> {
+    /// Gets a stage done on the partitions that `choose` leaves in its layout.
+    pub async fn fan_out(
+        &mut self,
+        stage: Arc<Stage>,
+        harvest: &Harvest,
+        choose: impl Fn(Layout) -> Layout,
+    ) -> Result<()> {
+        let coordinator = self.run.coordinator.clone();
+        let mut known = coordinator.catalog.known();
+        let mut layout = choose(Layout::new(self.plan, &stage.job, &known));
+        let dispatcher = &coordinator.queries.dispatcher;
+        let mut fanout = Fanout::new(dispatcher, &self.supplies, stage.clone(), layout.clone());
+        let (mut due, mut stranded) = (BTreeSet::from_iter(layout.partitions()), Vec::new());
+        let mut looks = interval_at(Instant::now() + LOOK_EVERY, LOOK_EVERY);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let progress = {
+                let mut next = pin!(fanout.next(harvest));
+                loop {
+                    tokio::select! {
+                        progress = &mut next => break progress?,
+                        _ = looks.tick() => self.report(&layout, &due, &stranded),
+                    }
+                }
+            };
+            match progress {
+                None => return Ok(()),
+                Some(Progress::Harvested(partitions)) => {
+                    due.retain(|partition| !partitions.contains(partition));
+                    self.note_gathered(&stage.job, &partitions);
+                }
+                Some(Progress::Unreachable(partitions)) => {
+                    stranded = partitions;
+                    let newest = coordinator.catalog.known();
+                    if newest.version != known.version {
+                        known = newest;
+                        layout = choose(Layout::new(self.plan, &stage.job, &known));
+                        fanout.relocate(layout.clone());
+                    }
+                    self.report(&layout, &due, &stranded);
+                    self.require_snapshot().await?;
+                }
+            }
+        }
+    }
+
+    /// Tells the client which of a job's partitions have no copy that answers.
+    pub fn report_unreachable(&mut self, job: &Job) {
+        let layout = Layout::new(self.plan, job, &self.run.coordinator.catalog.known());
+        self.report(&layout, &layout.partitions().into_iter().collect(), &[]);
+    }
+
+    fn report(&mut self, layout: &Layout, due: &BTreeSet<u32>, stranded: &[u32]) {
+        let cut_off = layout.cut_off(|address| !self.run.coordinator.peers.is_silent(address));
+        let is_out = |partition: &u32| stranded.contains(partition) || cut_off.contains(partition);
+        self.run.publisher.unreachable(due.iter().copied().filter(is_out).collect());
+    }
+
+    /// An outage is waited out, but files that have been removed will never come back.
+    async fn require_snapshot(&self) -> Result<()> {
+        let catalog = &self.run.coordinator.catalog;
+        if let Err(gone) = catalog.at(self.run.snapshot.version).await {
+            let kept = catalog.referenced();
+            if self.plan.segments.iter().flatten().any(|stored| !kept.contains(&stored.info.id)) {
+                return Err(gone);
+            }
+        }
+        Ok(())
+    }
+}

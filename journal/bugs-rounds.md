@@ -1,0 +1,21 @@
+# Bugs found in rounds
+
+**Hedging fed an overload.** The analysts' load, on a host with too few free cores for it, showed 3,631 hedges
+in 19,164 tasks. Hedges are now rationed: see [scheduling.md](scheduling.md).
+
+**A cold start hedged everything.** The first query on 300 workers took 10.5 s, and the next 0.7 s. Every
+worker was opening connections and fetching the same small table, so all tasks were late together, and the
+hedges brought in more cold workers. A task is now hedged only once the workers that have not replied are no
+more than those that have.
+
+**An outage went unreported.** The fault suite paused five workers of six, and queries said `running` for
+seconds. Bounds did not narrow. The last worker held a small load, and so a little of every partition: it was
+given the tasks, and sat fetching the rest from paused holders, so no task failed and no partition was ever
+without a worker to ask. The coordinator now also looks at whether each segment has a holder that answers.
+
+**A cancel could be lost.** Found by reading: a cancel sent through one coordinator failed if the query's own
+was paused, or cut off from that one but not from the workers. It is now relayed by workers, and repeated.
+
+The simulation of the schedule found nothing in 100,000 schedules, of which 53,584 had a hedge and 69,087 an
+outage (a315bdc). It does bite: with only the first rival withdrawn when a reply is accepted, seed 1 counts a
+partition twice.
