@@ -8,7 +8,7 @@ CARGO_FLAGS := --release --workspace --locked
 TEST_THREADS ?= $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 2 : n / 4)))
 EVENTS ?= 40e6,400e6
 
-.PHONY: build tools lint test demo bench
+.PHONY: build tools lint test faults demo bench
 
 build:
 	@scripts/install-tools build
@@ -24,6 +24,12 @@ lint: tools
 test: lint
 	cargo test $(CARGO_FLAGS) --no-fail-fast -- --test-threads $(TEST_THREADS)
 	.tools/venv/bin/python -m pytest --quiet tests/clients
+	.tools/venv/bin/python tests/faults/run.py --short
+	.tools/venv/bin/python -m pytest --quiet tests/faults
+
+# For other runs: make faults FAULTS="--seed 7 --hold 30 workers"
+faults: build tools
+	.tools/venv/bin/python tests/faults/run.py $(FAULTS)
 
 demo: build
 	@scripts/demo

@@ -1,0 +1,92 @@
+"""Cancelling, seen from outside: the processors of every node must fall idle.
+
+The cluster is filled with queries whose every task is long, so that work left running cannot pass for work
+that stopped. All are then cancelled in one way, and the kernel says what each node used from two seconds on.
+"""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+
+from client import Client
+from cluster import Cluster, wait_for
+from data import Data
+from faults import Faults
+from scene import Scene
+
+# The condition takes both sides, so the hundreds of millions of pairs cannot be folded away.
+PAIRS = "WHERE sqrt(abs(a.revenue - b.revenue)) > 2 GROUP BY 1"
+SQL = {
+    "aligned ripple": f"SELECT a.lane, COUNT(*) FROM events a JOIN events b ON a.quote = b.quote {PAIRS}",
+    "shuffled ripple": f"SELECT a.lane, COUNT(*) FROM events a JOIN events b ON a.route % 200 = b.route % 200 {PAIRS}",
+    "lookup ripple": """SELECT a.lane, COUNT(*) FROM events a JOIN quotes b ON a.lane = b.carrier
+        WHERE sqrt(abs(a.revenue - b.cost)) > 2 GROUP BY 1""",
+    "exact only": f"SELECT a.lane, COUNT(DISTINCT b.lane) FROM events a JOIN events b ON a.quote = b.quote {PAIRS}",
+}
+NOT_AT_ALL = "not at all"
+CUT_OFF = "with a worker cut off"
+# For each way to cancel: the coordinator that is told, if any, and the fault that keeps the news from workers.
+WAYS = {
+    NOT_AT_ALL: (None, None),
+    "through its coordinator": ("coordinator-0", None),
+    "through another": ("coordinator-1", None),
+    "by disconnecting": (None, None),
+    CUT_OFF: ("coordinator-0", ("cut", ["worker-0"])),
+    "with a worker deaf": (None, ("deaf", ["worker-1"])),
+    "with its coordinator paused": (None, ("pause", ["coordinator-0"])),
+    "with its coordinator killed": (None, ("kill", ["coordinator-0"])),
+    "through another that is cut off from its own": ("coordinator-1", ("half_cut", ["coordinator-1"])),
+}
+LIMIT = 2
+WINDOW = 1
+
+
+def run(scene: Scene) -> None:
+    cluster = scene.start("--workers 3 --coordinators 2 --catalog etcd")
+    for name in cluster.names("worker") + cluster.names("coordinator") + cluster.names("catalog"):
+        cluster.equip(name)
+    client, data = Client(cluster, scene.record), Data(scene.seed, [])
+    faults = Faults(cluster, scene.record, scene.dice)
+    client.load(data.events(1_200_000, quote="floor(200 * u(i, 1))"), ["coordinator-0"])
+    client.load(data.quotes(rows=200_000), ["coordinator-0"])
+    for plan, sql in SQL.items():
+        client.explain(plan, sql, plan)
+    trials = [(way, list(SQL)) for way in ([NOT_AT_ALL, "through another", CUT_OFF] if scene.short else WAYS)]
+    # Together, some shapes may be waiting their turn, and so have nothing to stop.
+    trials += [] if scene.short else [(CUT_OFF, [plan]) for plan in SQL]
+    for way, plans in trials:
+        _trial(client, faults, way, plans)
+        # What failed to stop must not be blamed on the next way.
+        if not wait_for(lambda: max(_cores(cluster, 0.3).values()) < 0.2, 3):
+            cluster.kill(cluster.names("worker"))
+            cluster.start(cluster.names("worker"))
+
+
+def _trial(client: Client, faults: Faults, way: str, plans: list[str]) -> None:
+    told, fault = WAYS[way]
+    queries = [client.query(plan, ["coordinator-0"], SQL[plan]) for plan in plans for _ in range(2)]
+    with ThreadPoolExecutor(2 * len(queries)) as pool, ExitStack() as harm:
+        streams = [pool.submit(query.run) for query in queries]
+        wait_for(lambda: all(query.last for query in queries), 30)
+        time.sleep(0.5)
+        before = _cores(client.cluster, WINDOW)
+        running = sum(not stream.done() for stream in streams)
+        if fault:
+            harm.enter_context(faults.strike(*fault))
+        sent = time.monotonic()
+        for query in queries if way != NOT_AT_ALL else []:
+            pool.submit(query.cancel, told) if told else query.hang_up()
+        time.sleep(sent + LIMIT - time.monotonic())
+        after = _cores(client.cluster, WINDOW)
+        event = "cancel_withheld" if way == NOT_AT_ALL else "cancel_measured"
+        way += f" ({plans[0]} alone)" if len(plans) == 1 else ""
+        client.record(event, way=way, queries=len(queries), running=running, before=before, after=after)
+        for query in queries:
+            query.hang_up()
+
+
+def _cores(cluster: Cluster, seconds: float) -> dict[str, float]:
+    first, began = cluster.cpu_seconds(), time.monotonic()
+    time.sleep(seconds)
+    last, lasted = cluster.cpu_seconds(), time.monotonic() - began
+    return {name: round((last[name] - first[name]) / lasted, 3) for name in last if name in first}

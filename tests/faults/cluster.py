@@ -1,0 +1,191 @@
+"""A cluster of real processes whose disks and links can be harmed one by one.
+
+This runs in namespaces of its own (see run.py), so its mounts and firewall touch nothing else. Each node gets
+a tmpfs for a disk. All nodes share the loopback address, so each runs under a group id of its own, by which
+the firewall knows who opened a connection.
+"""
+
+import base64
+import json
+import os
+import signal
+import ssl
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterable
+from contextlib import closing, suppress
+from http.client import HTTPException, HTTPSConnection
+from pathlib import Path
+
+FIREWALL = """
+table inet faults {
+    chain label { type filter hook output priority 0; }
+    chain cuts { type filter hook input priority 0; }
+}
+"""
+
+
+def shell(*command, stdin: str | None = None, group: int | None = None) -> str:
+    words = [str(word) for word in command]
+    done = subprocess.run(words, input=stdin or "", group=group, capture_output=True, text=True, timeout=120)
+    if done.returncode:
+        raise RuntimeError(f"{' '.join(words)}: {done.stderr.strip()}")
+    return done.stdout
+
+
+def wait_for(condition: Callable[[], bool], seconds: float, every: float = 0.02) -> bool:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(every)
+    return True
+
+
+class Cluster:
+    def __init__(self, binary: Path, folder: Path, flags: str) -> None:
+        self.binary, self.folder = binary, folder
+        self._groups: dict[str, int] = {}
+        # Two commands at once could each write back a stale cluster.json.
+        self._managing = threading.Lock()
+        shell("nft", "-f", "-", stdin=FIREWALL)
+        self.manage("up", *flags.split())
+
+    def manage(self, verb: str, *words: str, group: int | None = None) -> str:
+        with self._managing:
+            return shell(self.binary, "cluster", verb, "--dir", self.folder, *words, group=group)
+
+    def manifest(self) -> dict:
+        return json.loads((self.folder / "cluster.json").read_text())
+
+    def node(self, name: str) -> dict:
+        return next(node for node in self.manifest()["nodes"] if node["name"] == name)
+
+    def names(self, role: str | None = None) -> list[str]:
+        return [node["name"] for node in self.manifest()["nodes"] if role in (None, node["role"])]
+
+    def machines(self, role: str) -> list[list[str]]:
+        """The nodes of a role, host by host."""
+        hosts: dict[str, list[str]] = {}
+        for node in self.manifest()["nodes"]:
+            if node["role"] == role:
+                hosts.setdefault(node["host"], []).append(node["name"])
+        return list(hosts.values())
+
+    def urls(self) -> dict[str, str]:
+        return dict(zip(self.names("coordinator"), self.manifest()["urls"]))
+
+    def disk(self, name: str) -> Path:
+        return Path(self.node(name)["data_dir"])
+
+    def files(self, name: str) -> dict[Path, os.stat_result]:
+        found = {}
+        for folder, _, files in os.walk(self.disk(name)):
+            for file in files:
+                with suppress(FileNotFoundError):
+                    found[Path(folder, file)] = Path(folder, file).stat()
+        return found
+
+    def equip(self, name: str) -> None:
+        """Restarts a node with a disk and a group of its own."""
+        self.kill([name])
+        disk, kept = self.disk(name), self.folder / "moving"
+        disk.rename(kept)
+        disk.mkdir()
+        shell("mount", "-t", "tmpfs", "-o", "size=2g", name, disk)
+        shell("cp", "-a", f"{kept}/.", disk)
+        shell("rm", "-r", kept)
+        group = self._groups[name] = 1000 + len(self._groups)
+        shell("nft", f"add rule inet faults label ct state new meta skgid {group} ct mark set {group}")
+        self.start([name])
+
+    def pids(self, names: Iterable[str]) -> list[int]:
+        return [pid for pid in (self.node(name)["pid"] for name in names) if pid and _runs(pid)]
+
+    def is_running(self, name: str) -> bool:
+        return bool(self.pids([name]))
+
+    def signal(self, names: Iterable[str], number: signal.Signals) -> None:
+        send(self.pids(names), number)
+
+    def kill(self, names: Iterable[str]) -> None:
+        pids = self.pids(names)
+        send(pids, signal.SIGKILL)
+        wait_for(lambda: not any(map(_runs, pids)), 30)
+
+    def start(self, names: Iterable[str]) -> None:
+        for name in names:
+            if not self.is_running(name):
+                self.manage("start", name, group=self._groups.get(name))
+
+    def members_that(self, metric: str) -> list[str]:
+        """The catalog members for which etcd says `is_leader`, or `has_leader`."""
+        tls, found = tls_with(self.folder / "credentials/catalog"), []
+        for name in self.names("catalog"):
+            link = HTTPSConnection("127.0.0.1", self.node(name)["port"], context=tls, timeout=2)
+            with suppress(OSError, HTTPException), closing(link):
+                link.request("GET", "/metrics")
+                found += [name] * (f"\netcd_server_{metric} 1".encode() in link.getresponse().read())
+        return found
+
+    def cpu_seconds(self) -> dict[str, float]:
+        """What each living node has used, by the kernel's count."""
+        used = {}
+        for node in self.manifest()["nodes"]:
+            with suppress(OSError):
+                fields = Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split()
+                used[node["name"]] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        return used
+
+    def drop(self, senders: list[str], receivers: list[str]) -> None:
+        """Silently loses every packet from `senders` to `receivers`, whichever of them connected."""
+
+        def groups(names: list[str]) -> str:
+            return ", ".join(str(self._groups[name]) for name in names)
+
+        def ports(names: list[str]) -> str:
+            nodes = [self.node(name) for name in names]
+            peer_ports = [node["port"] + 1 for node in nodes if node["role"] == "catalog"]
+            return ", ".join(str(port) for port in [node["port"] for node in nodes] + peer_ports)
+
+        rules = [
+            f"ct direction original ct mark {{ {groups(senders)} }} tcp dport {{ {ports(receivers)} }}",
+            f"ct direction reply ct mark {{ {groups(receivers)} }} tcp sport {{ {ports(senders)} }}",
+        ]
+        shell("nft", "-f", "-", stdin="".join(f"add rule inet faults cuts {rule} counter drop\n" for rule in rules))
+
+    def mend(self) -> int:
+        """Ends every cut, and returns how many packets were lost."""
+        listed = json.loads(shell("nft", "--json", "list", "chain", "inet", "faults", "cuts"))["nftables"]
+        shell("nft", "flush", "chain", "inet", "faults", "cuts")
+        steps = [step for item in listed for step in item.get("rule", {}).get("expr", [])]
+        return sum(step["counter"]["packets"] for step in steps if "counter" in step)
+
+
+def send(pids: list[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def tls_with(keys: Path | None) -> ssl.SSLContext:
+    """Shows the certificate in that folder, if any, and trusts any server."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    if keys:
+        # OpenSSL 3.0 cannot read the second version of PKCS #8, so the Ed25519 seed is wrapped in the first.
+        seed = base64.b64decode("".join((keys / "node.key").read_text().splitlines()[1:-1]))[16:48]
+        key = base64.b64encode(bytes.fromhex("302e020100300506032b657004220420") + seed).decode()
+        (keys / "plain.key").write_text(f"-----BEGIN PRIVATE KEY-----\n{key}\n-----END PRIVATE KEY-----\n")
+        context.load_cert_chain(keys / "node.pem", keys / "plain.key")
+    return context
+
+
+def _runs(pid: int) -> bool:
+    """A dead process stays listed until it is reaped, and keeps its sockets until its last thread is gone."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return False
+    return "State:\tZ" not in status or "Threads:\t1\n" not in status

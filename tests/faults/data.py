@@ -1,0 +1,105 @@
+"""Skewed data, and questions whose answers show which loads are in and how often.
+
+Every question returns (group, count, sum, mean), and every one is a sum over loads of `events`. So DuckDB
+works out each load's part once, and the judge can add up the true answer for any set of loads.
+"""
+
+import threading
+from dataclasses import dataclass
+
+import duckdb
+import pyarrow as pa
+
+# Enough that the planner will not keep the table whole on each worker, and so must shuffle or gather.
+QUOTES = 1_100_000
+LANES = 40
+
+
+@dataclass(frozen=True)
+class Shape:
+    # What EXPLAIN must say, lest a change in the planner leave a path untested.
+    plan: str
+    group: str
+    measure: str
+    source: str
+    count: str = "COUNT(*)"
+
+    def sql(self, last: str = "AVG") -> str:
+        aggregates = f"{self.count}, SUM({self.measure}), {last}({self.measure})"
+        return f"SELECT {self.group}, {aggregates} FROM {self.source} GROUP BY 1"
+
+
+MARGIN = "e.revenue - q.cost"
+BY_QUOTE = "events e JOIN quotes q ON e.quote = q.quote"
+SHAPES = {
+    # One group for each load.
+    "census": Shape("sample events", "e.batch", "e.revenue", "events e"),
+    "aligned": Shape("aligned ripple", "e.lane", MARGIN, BY_QUOTE),
+    "regions": Shape("aligned ripple", "e.lane % 4", MARGIN, BY_QUOTE),
+    # Never asked: it gives the variance that naive merging would see in `regions`.
+    "squares": Shape("aligned ripple", "e.lane % 4", f"pow({MARGIN}, 2)", BY_QUOTE),
+    "cached": Shape("cached", "e.lane", "e.revenue - l.toll", "events e JOIN lanes l ON e.lane = l.lane"),
+    "gathered": Shape("gathered", "e.lane", MARGIN, "events e JOIN quotes q ON e.route = q.route AND q.carrier = 3"),
+    "shuffled": Shape("shuffled ripple", "e.lane", MARGIN, "events e JOIN quotes q ON e.route = q.route"),
+    "exact_only": Shape("exact only", "e.batch", MARGIN, f"{BY_QUOTE} AND q.carrier < 4", "COUNT(DISTINCT e.lane)"),
+    # One quote in 500 has a tag of its own, so the number of groups seen measures the share really read.
+    "ruler": Shape("sample quotes", "q.tag", "q.cost", "quotes q"),
+}
+
+
+@dataclass(frozen=True)
+class Batch:
+    """One load. The `stamp` in its first row can be searched for on the disks."""
+
+    number: int
+    table: str
+    rows: int
+    stamp: str | None
+    body: bytes
+    # For each shape, rows of (group, count, sum, rows).
+    parts: dict[str, list]
+
+
+class Data:
+    def __init__(self, seed: int, shapes: list[str]) -> None:
+        self._seed, self._shapes = seed, shapes
+        self._duckdb = duckdb.connect(config={"threads": 2})
+        self._lock = threading.Lock()
+        self._batches = 0
+
+    def quotes(self, rows: int = QUOTES) -> Batch:
+        select = f"""SELECT i AS quote, floor(600000 * u(i, 1))::BIGINT AS route, (i % 50)::INTEGER AS carrier,
+            CASE WHEN u(i, 2) < 0.002 THEN i ELSE 0 END AS tag, (50 * pow(u(i, 3), -0.2))::DECIMAL(12, 2) AS cost"""
+        return self._batch("quotes", select, rows, [shape for shape in self._shapes if shape == "ruler"])
+
+    def lanes(self) -> Batch:
+        return self._batch("lanes", "SELECT i::INTEGER AS lane, (3 * i)::DECIMAL(12, 2) AS toll", LANES, [])
+
+    def events(self, rows: int, quote: str | None = None, lane: str | None = None, price: int = 100) -> Batch:
+        """By default a tenth of the rows have one of three quotes, and a quarter are in one lane.
+
+        Revenue has a heavy tail, and differs by quote, so that rows which are stored together are alike.
+        """
+        quote = quote or f"CASE WHEN u(i, 1) < 0.1 THEN i % 3 ELSE floor({QUOTES} * u(i, 2)) END"
+        lane = lane or f"floor({LANES} * pow(u(i, 3), 2.5))"
+        select = f"""SELECT $number::INTEGER AS batch, ({quote})::BIGINT AS quote, ({lane})::INTEGER AS lane,
+            floor(600000 * u(i, 4))::BIGINT AS route,
+            ({price} * pow(u(i, 5), -0.3) + hash(quote) % 40)::DECIMAL(12, 2) AS revenue,
+            CASE WHEN i = 0 THEN $stamp END AS stamp"""
+        return self._batch("events", select, rows, [shape for shape in self._shapes if shape != "ruler"])
+
+    def _batch(self, table: str, select: str, rows: int, shapes: list[str]) -> Batch:
+        with self._lock:
+            self._batches += 1
+            run, number = self._duckdb.execute, self._batches
+            (stamp,) = run(f"SELECT md5('{self._seed}/{number}')").fetchone()
+            dice = f"hash(hash(i * 8 + salt) // 2 + {self._seed * 1_000_003 + number})"
+            run(f"CREATE OR REPLACE MACRO u(i, salt) AS ({dice} % 1000000007 + 0.5) / 1000000007")
+            filled = select.replace("$number", str(number)).replace("$stamp", f"'{stamp}'")
+            run(f"CREATE OR REPLACE TABLE {table} AS {filled} FROM range({rows}) r(i)")
+            parts = {shape: run(SHAPES[shape].sql(last="COUNT")).fetchall() for shape in shapes}
+            made = self._duckdb.table(table).to_arrow_table()
+        body = pa.BufferOutputStream()
+        with pa.ipc.new_stream(body, made.schema) as writer:
+            writer.write_table(made, max_chunksize=50_000)
+        return Batch(number, table, rows, stamp if table == "events" else None, body.getvalue().to_pybytes(), parts)

@@ -1,0 +1,185 @@
+"""The faults. Each is a context: the harm lasts while it is open, and is written in the record."""
+
+import os
+import random
+import shutil
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from cluster import Cluster, send, shell
+from record import Recorder
+
+# A slow machine runs for one tick in ten.
+TICK = 0.005
+# Each of these can be done to any one machine.
+KINDS = "kill pause cut deaf mute half_cut slow wipe roll_back corrupt truncate fill".split()
+
+
+@contextmanager
+def meanwhile(step: Callable[[threading.Event], None]) -> Iterator[None]:
+    """Repeats `step` in the background. It is given the event that says when to stop."""
+    over = threading.Event()
+
+    def repeat() -> None:
+        while not over.is_set():
+            step(over)
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, record: Recorder, dice: random.Random) -> None:
+        self._cluster, self._record, self._dice = cluster, record, dice
+
+    @contextmanager
+    def strike(self, kind: str, nodes: list[str], consequence: str | None = None) -> Iterator[None]:
+        """`consequence` tells the judge what must follow: an "outage" of some data, "one host" or "no quorum"."""
+        self._record("fault_begins", kind=kind, nodes=nodes, consequence=consequence)
+        with getattr(self, f"_{kind}")(nodes):
+            self._record("fault_holds")
+            yield
+            self._record("fault_lifts")
+        self._record("fault_ends")
+
+    def photograph(self, nodes: list[str]) -> None:
+        """Keeps each disk as it is now, for `roll_back`."""
+        with self._pause(nodes):
+            for node in nodes:
+                shell("cp", "-a", "--sparse=always", self._cluster.disk(node), self._photograph(node))
+
+    def _photograph(self, node: str) -> Path:
+        return self._cluster.folder / f"old-{node}"
+
+    @contextmanager
+    def _kill(self, nodes: list[str]):
+        self._cluster.kill(nodes)
+        yield
+        self._cluster.start(nodes)
+
+    @contextmanager
+    def _pause(self, nodes: list[str]):
+        self._cluster.signal(nodes, signal.SIGSTOP)
+        yield
+        self._cluster.signal(nodes, signal.SIGCONT)
+
+    def _slow(self, nodes: list[str]):
+        pids = self._cluster.pids(nodes)
+
+        def stutter(over: threading.Event) -> None:
+            send(pids, signal.SIGSTOP)
+            over.wait(9 * TICK)
+            send(pids, signal.SIGCONT)
+            over.wait(TICK)
+
+        return meanwhile(stutter)
+
+    # Clients are never cut off: a coordinator that has lost the cluster but still has clients is the danger.
+    def _cut(self, nodes: list[str]):
+        return self._dropping((nodes, self._others(nodes)), (self._others(nodes), nodes))
+
+    def _deaf(self, nodes: list[str]):
+        return self._dropping((self._others(nodes), nodes))
+
+    def _mute(self, nodes: list[str]):
+        return self._dropping((nodes, self._others(nodes)))
+
+    def _half_cut(self, nodes: list[str]):
+        """Cuts off every second node of each role, so that the cluster disagrees about who is up."""
+        roles = [self._cluster.names(role) for role in ("worker", "coordinator", "catalog")]
+        half = [name for names in roles for name in [name for name in names if name not in nodes][::2]]
+        return self._dropping((nodes, half), (half, nodes))
+
+    def _others(self, nodes: list[str]) -> list[str]:
+        return [name for name in self._cluster.names() if name not in nodes and self._cluster.is_running(name)]
+
+    @contextmanager
+    def _dropping(self, *directions: tuple[list[str], list[str]]):
+        for senders, receivers in directions:
+            self._cluster.drop(senders, receivers)
+        yield
+        self._record("packets_lost", packets=self._cluster.mend())
+
+    @contextmanager
+    def _wipe(self, nodes: list[str]):
+        with self._kill(nodes):
+            self._empty(nodes)
+        yield
+
+    @contextmanager
+    def _roll_back(self, nodes: list[str]):
+        with self._kill(nodes):
+            self._empty(nodes)
+            for node in nodes:
+                shell("cp", "-a", f"{self._photograph(node)}/.", self._cluster.disk(node))
+        yield
+
+    def _empty(self, nodes: list[str]) -> None:
+        for node in nodes:
+            shell("find", self._cluster.disk(node), "-mindepth", "1", "-delete")
+
+    def _corrupt(self, nodes: list[str]):
+        def flip_bits(file, size: int) -> None:
+            # A log is mostly zeros not yet written, where a flipped bit would test nothing.
+            written = len(file.read().rstrip(b"\0")) or size
+            for _ in range(self._dice.choice([1, 30])):
+                at = self._dice.randrange(written)
+                (byte,) = os.pread(file.fileno(), 1, at)
+                os.pwrite(file.fileno(), bytes([byte ^ 1 << self._dice.randrange(8)]), at)
+
+        return self._damaging(nodes, flip_bits)
+
+    def _truncate(self, nodes: list[str]):
+        return self._damaging(nodes, lambda file, size: file.truncate(self._dice.randrange(min(size, 1 << 18))))
+
+    @contextmanager
+    def _damaging(self, nodes: list[str], damage):
+        """Damages every file of data under a running node, and in the end restarts the node on them."""
+        for node in nodes:
+            for path, status in sorted(self._cluster.files(node).items()):
+                if status.st_size > 1000:
+                    with suppress(FileNotFoundError), path.open("r+b") as file:
+                        damage(file, status.st_size)
+        yield
+        self._note_deaths(nodes)
+        self._cluster.kill(nodes)
+        try:
+            self._cluster.start(nodes)
+        except RuntimeError as error:
+            self._record("needed_wiping", nodes=nodes, error=str(error))
+            with self._wipe(nodes):
+                pass
+
+    @contextmanager
+    def _fill(self, nodes: list[str]):
+        disks = [self._cluster.disk(node) for node in nodes]
+
+        def top_up(over: threading.Event) -> None:
+            for disk in disks:
+                with suppress(OSError), (disk / "ballast").open("ab", buffering=0) as ballast:
+                    while True:
+                        ballast.write(bytes(1 << 20))
+            over.wait(0.02)
+
+        for disk in disks:
+            shell("mount", "-o", f"remount,size={shutil.disk_usage(disk).used + (32 << 20)}", disk)
+        with meanwhile(top_up):
+            yield
+        for disk in disks:
+            (disk / "ballast").unlink(missing_ok=True)
+            shell("mount", "-o", "remount,size=2g", disk)
+        self._note_deaths(nodes)
+        self._cluster.start(nodes)
+
+    def _note_deaths(self, nodes: list[str]) -> None:
+        for node in nodes:
+            if not self._cluster.is_running(node):
+                self._record("died", node=node)

@@ -1,0 +1,115 @@
+"""A record, sorted by query, load and fault, with the true answer for any snapshot."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from decimal import Decimal
+
+Event = dict
+
+
+@dataclass(eq=False)
+class Story:
+    """The events of one query, load or fault."""
+
+    events: list[Event] = field(default_factory=list)
+
+    def all(self, kind: str) -> list[Event]:
+        return [event for event in self.events if event["event"] == kind]
+
+    def at(self, kind: str) -> float:
+        """When this first happened, or infinity."""
+        return next((event["at"] for event in self.events if event["event"] == kind), math.inf)
+
+    def __getitem__(self, name: str):
+        """A field of the event that began the story."""
+        return self.events[0][name]
+
+
+class Query(Story):
+    def updates(self) -> list[tuple[Event, dict]]:
+        return [(it, it["update"]) for it in self.all("update") if it["update"]["state"] != "failed"]
+
+    def answers(self) -> list[tuple[Event, dict]]:
+        """The updates, but for those of a coordinator that is still catching up with a resume token.
+
+        Those repeat the fractions of the update that the token came from, and have no rows.
+        """
+        kept, catching_up = [], False
+        for event in self.events:
+            catching_up = catching_up or event["event"] == "sent" and event["resumes"]
+            if event["event"] == "update" and (update := event["update"])["state"] != "failed":
+                catching_up = catching_up and bool(kept) and not update["rows"] and update["inputs"] == kept[-1][1]["inputs"]
+                if not catching_up:
+                    kept.append((event, update))
+        return kept
+
+    def __str__(self) -> str:
+        return f"query {self['query']} ({self['shape']})"
+
+
+class Load(Story):
+    def snapshot(self) -> float:
+        """The first snapshot that has it, by the cluster's own word. Exact answers test that word."""
+        return min((it["reply"]["snapshot"] for it in self.all("load_acknowledged")), default=math.inf)
+
+
+class Fault(Story):
+    def touches(self, start: float, end: float) -> bool:
+        return self["at"] <= end and start <= self.at("fault_ends")
+
+    def spans(self, start: float, end: float) -> bool:
+        return self.at("fault_holds") <= start and end <= self.at("fault_lifts")
+
+    def __str__(self) -> str:
+        roles = "+".join(sorted({node.split("-")[0] for node in self["nodes"]}))
+        return " ".join(filter(None, [self["kind"], roles, self["consequence"]]))
+
+
+class History(Story):
+    def __init__(self, events: list[Event]) -> None:
+        super().__init__(events)
+        queries, loads = defaultdict(Query), defaultdict(Load)
+        self.faults: list[Fault] = []
+        for event in events:
+            if "query" in event:
+                queries[event["query"]].events.append(event)
+            elif "batch" in event:
+                loads[event["batch"]].events.append(event)
+            elif event["event"] == "fault_begins":
+                self.faults.append(Fault([event]))
+            elif event["event"].startswith("fault_"):
+                self.faults[-1].events.append(event)
+        self.queries, self.loads = list(queries.values()), list(loads.values())
+        self._snapshots = [load.snapshot() for load in self.loads]
+        self._truths: dict[tuple, dict] = {}
+
+    def faults_during(self, start: float, end: float) -> list[Fault]:
+        return [fault for fault in self.faults if fault.touches(start, end)]
+
+    def truth(self, shape: str, snapshot: int) -> dict[int, tuple[int, Decimal, float]]:
+        """Each group's count, sum and mean, the largest group first. Empty if the shape has no known answer."""
+        inside = [load for load, first in zip(self.loads, self._snapshots) if first <= snapshot]
+        key = (shape, len(inside))
+        if key not in self._truths:
+            sums = defaultdict(lambda: (0, Decimal(0), 0))
+            for load in inside:
+                for group, count, total, rows in load["parts"].get(shape, []):
+                    sums[group] = tuple(a + b for a, b in zip(sums[group], (count, Decimal(total), rows)))
+            ranked = sorted(sums.items(), key=lambda item: -item[1][2])
+            self._truths[key] = {group: (count, total, float(total) / rows) for group, (count, total, rows) in ranked}
+        return self._truths[key]
+
+
+def intervals(update: dict) -> dict[tuple[int, int], tuple[float, float]]:
+    """The cells that are bounded on both sides, by group and by place among (count, sum, mean)."""
+    return {
+        (row[0], column): (cell["low"], cell["high"])
+        for row in update["rows"]
+        for column, cell in enumerate(row[1:])
+        if isinstance(cell, dict) and cell["low"] is not None and cell["high"] is not None
+    }
+
+
+def close(a: float, b: float) -> bool:
+    return math.isclose(a, b, rel_tol=1e-9)

@@ -1,0 +1,271 @@
+"""The promises that one counterexample breaks. Those that hold on average are in coverage.py."""
+
+import math
+from decimal import Decimal
+from itertools import pairwise
+
+from .history import History, close, intervals
+
+CANCEL_SECONDS = 2
+# An idle node's heartbeats stay far below this share of a core, and one task left running far above.
+IDLE_CORES = 0.1
+BUSY_CORES = 0.3
+# A round that was wholly read before an outage may still be on its way for this long.
+IN_FLIGHT_SECONDS = 1
+# By when a query must have said that it is waiting.
+NOTICE_SECONDS = 3
+LEFT_RUNNING = ("cut", "deaf", "mute", "half_cut", "fill")
+DISK_FAULTS = ("wipe", "roll_back", "corrupt", "truncate")
+
+
+def on_two_hosts(history: History):
+    """An acknowledged load is on at least two hosts."""
+    for load in history.loads:
+        for found in load.all("load_found"):
+            harmed = any(it["kind"] in DISK_FAULTS and it["at"] <= found["at"] and load["at"] <= it.at("fault_holds")
+                         for it in history.faults)  # fmt: skip
+            if len(found["hosts"]) < 2 - harmed:
+                yield found, f"batch {load['batch']} is on {found['hosts']}"
+
+
+def acknowledged_only_when_safe(history: History):
+    """No load is acknowledged with one host, without a quorum of the catalog, or in part."""
+    for load in history.loads:
+        for reply in load.all("load_acknowledged"):
+            if reply["reply"]["rows"] != load["rows"]:
+                yield reply, f"batch {load['batch']} has {load['rows']} rows, but got {reply['reply']}"
+            for fault in history.faults:
+                if fault["consequence"] in ("outage", "one host", "no quorum") and fault.spans(load["at"], reply["at"]):
+                    yield reply, f"batch {load['batch']} was acknowledged"
+        for reply in load.all("load_torn"):
+            if reply["status"] == 200:
+                yield reply, f"batch {load['batch']} was acknowledged without its end"
+
+
+def loads_go_through(history: History):
+    """Loads carry on with a machine down, and land once an outage is over."""
+    for load in history.loads:
+        for event in load.all("load_given_up"):
+            yield event, f"batch {load['batch']}: {load.all('load_failed')[-1]['reply']:.300}"
+
+
+def copied_again(history: History):
+    """Lost copies are restored by themselves."""
+    for event in history.all("unrepaired"):
+        down = [it["name"] for it in event["status"].get("workers", []) if not it["up"]]
+        yield event, f"not whole after a minute: {event['status'].get('upkeep')}, down: {down}, members: {event['status'].get('members')}"
+
+
+def includes_acknowledged_loads(history: History):
+    """Every query sent after an acknowledgment includes the load, estimates too."""
+    acknowledged = [(load.at("load_acknowledged"), load.snapshot(), load) for load in history.loads]
+    for query in history.queries:
+        due = [(snapshot, load) for at, snapshot, load in acknowledged if at < query["at"]]
+        for event, update in query.answers():
+            missing = {load["batch"] for snapshot, load in due if snapshot > update["snapshot"]}
+            # A fifth of the table that has no row of a load of a thousand is not bad luck.
+            if query["shape"] == "census" and update["inputs"]["e"] >= 0.2 and update["groups"] == len(update["rows"]):
+                missing |= {load["batch"] for _, load in due if load["table"] == "events"} - {row[0] for row in update["rows"]}
+            if missing:
+                yield event, f"{query} on snapshot {update['snapshot']} lacks batches {sorted(missing)}"
+                break
+
+
+def whole_and_once(history: History):
+    """A load is wholly in a query or wholly out, and counts once however often it is retried."""
+    rows = {load["batch"]: load["rows"] for load in history.loads if load["manner"] != "torn"}
+    for query in history.queries:
+        for event, update in query.updates() if query["shape"] == "census" else []:
+            for batch, count, *_ in update["rows"]:
+                if batch not in rows or update["state"] == "exact" and count != rows[batch]:
+                    yield event, f"{query} has {count} rows of batch {batch}, not {rows.get(batch, 0)}"
+
+
+def exact_is_exact(history: History):
+    """A result marked exact equals a single-machine reference."""
+    for query in history.queries:
+        for event, update in query.updates():
+            truth = history.truth(query["shape"], update["snapshot"])
+            if update["state"] != "exact" or not truth:
+                continue
+            if sorted(row[0] for row in update["rows"]) != sorted(truth):
+                odd = {row[0] for row in update["rows"]} ^ set(truth)
+                yield event, f"{query} has {len(update['rows'])} groups, not {len(truth)}: {sorted(odd)[:10]}"
+                continue
+            for group, count, total, mean in update["rows"]:
+                wanted = truth[group]
+                if (count, Decimal(total)) != wanted[:2] or not close(mean, wanted[2]):
+                    yield event, f"{query}, group {group}: {count, total, mean} is not {wanted}"
+                    break
+
+
+def reaches_exact(history: History):
+    """While every partition has a reachable copy, an uncancelled query reaches exact."""
+    for query in history.queries:
+        if query.all("cancel_sent") or query.all("disconnected"):
+            continue
+        last = query.all("update")[-1]["update"] if query.all("update") else {}
+        if last.get("state") not in ("exact", "stopped" if "until" in query["request"] else "exact"):
+            said = {name: last[name] for name in ("state", "inputs", "unreachable", "error") if name in last}
+            refusals = [event["reply"] for event in query.all("refused")]
+            yield query.events[-1], f"{query}, asked at {query['at']:.1f} s, ended on {said} {refusals[-1:]}"
+
+
+def fractions_never_decrease(history: History):
+    """The fraction of each input never decreases, even across coordinators, and is 1 at exact."""
+    for query in history.queries:
+        for (_, before), (event, after) in pairwise(query.updates()):
+            if any(after["inputs"].get(name, -1) < fraction for name, fraction in before["inputs"].items()):
+                yield event, f"{query} went from {before['inputs']} to {after['inputs']}"
+            if after["snapshot"] != before["snapshot"]:
+                yield event, f"{query} went from snapshot {before['snapshot']} to {after['snapshot']}"
+        for event, update in query.updates():
+            least = 1 if update["state"] == "exact" else 0
+            if not update["inputs"] or not all(least <= fraction <= 1 for fraction in update["inputs"].values()):
+                yield event, f"{query} is {update['state']} at {update['inputs']}"
+
+
+def fractions_are_true(history: History):
+    """A fraction is the true one, not a clamped one."""
+    for query in history.queries:
+        for event, update in query.answers() if query["shape"] == "ruler" else []:
+            tags, fraction = len(history.truth("ruler", update["snapshot"])) - 1, update["inputs"]["q"]
+            if abs(update["groups"] - fraction * tags) > 6 * math.sqrt(tags * fraction * (1 - fraction)) + 3:
+                yield event, f"{query} claims {fraction:.3f}, but has seen {update['groups']} of {tags} tags"
+        # A clamped fraction stands still while the answer under it changes.
+        for (_, before), (event, after) in pairwise(query.answers()):
+            if before["inputs"] == after["inputs"] and after["state"] != "exact":
+                then, now = intervals(before), intervals(after)
+                if then.keys() != now.keys() or not all(_same(then[cell], now[cell]) for cell in now):
+                    yield event, f"{query} changed its bounds at {after['inputs']}"
+
+
+def no_narrowing_on_missing_data(history: History):
+    """While a needed partition is unreachable, bounds never narrow."""
+    outages = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    for query in history.queries:
+        for (_, before), (event, after) in pairwise(query.answers()):
+            blind = _needs_much(before) and any(it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"]) for it in outages)
+            if (blind or before["state"] == after["state"] == "waiting") and _narrower(before, after):
+                yield event, f"{query} narrowed from {before['inputs']} to {after['inputs']}, {after['state']}"
+
+
+def says_that_it_waits(history: History):
+    """A query that is held up by unreachable partitions says so, and names them."""
+    outages = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    for query in history.queries:
+        for event, update in query.updates():
+            if update["state"] == "waiting" and not update["unreachable"]:
+                yield event, f"{query} waits for nothing"
+                break
+            since = event["at"] - NOTICE_SECONDS
+            if update["state"] == "running" and _needs_much(update) and any(it.spans(since, event["at"]) for it in outages):
+                if not any(since < sent["at"] <= event["at"] for sent in query.all("sent")):
+                    yield event, f"{query} is still said to be running"
+                    break
+
+
+def cancel_ends_the_stream(history: History):
+    """A cancel that is accepted, through any coordinator, ends the query within 2 seconds."""
+    for query in history.queries:
+        sent = query.at("cancel_sent")
+        # Then a line may be late, and not the cancel.
+        if any("coordinator" in str(fault) for fault in history.faults_during(sent, sent + CANCEL_SECONDS)):
+            continue
+        late = [event for event, _ in query.updates() if event["at"] > sent + CANCEL_SECONDS]
+        if late:
+            answers = [(event["status"], event["reply"]) for event in query.all("cancel_answered")]
+            yield late[-1], f"{query} went on for {late[-1]['at'] - sent:.1f} s after the cancel got {answers}"
+
+
+def cancel_stops_the_work(history: History):
+    """Cancelling stops all work within 2 seconds, also on workers that the cancel cannot reach."""
+    for trial in history.all("cancel_measured"):
+        busy = {node: cores for node, cores in trial["after"].items() if cores > IDLE_CORES}
+        if busy:
+            yield trial, f"cancelled {trial['way']}, yet these cores were in use from 2 s to 3 s after: {busy}"
+
+
+def a_line_each_second(history: History):
+    """A coordinator that is left running never leaves a stream silent for 1.5 seconds."""
+    for query in history.queries:
+        for before, event in pairwise(it for it in query.events if not it["event"].startswith("cancel")):
+            if (before["event"], event["event"]) == ("update", "silence"):
+                faults = history.faults_during(before["at"], event["at"])
+                if not any(event["coordinator"] in it["nodes"] and it["kind"] not in LEFT_RUNNING for it in faults):
+                    yield event, f"{query} heard nothing from {event['coordinator']}"
+
+
+def nodes_stay_up(history: History):
+    """No node dies unless it is killed. One whose files are damaged under it may, and so may a full etcd."""
+    for event in history.all("died"):
+        kinds = [it["kind"] for it in history.faults_during(event["at"], event["at"]) if event["node"] in it["nodes"]]
+        if not {"corrupt", "truncate", event["node"].startswith("catalog") and "fill"} & set(kinds):
+            yield event, f"{event['node']} died"
+
+
+def strangers_stay_out(history: History):
+    """Nobody gets in without the right to."""
+    for event in history.all("door_tried"):
+        if event["got_in"] and not event["entitled"]:
+            yield event, f"{event['attempt']}: {event['evidence']}"
+
+
+def the_test_was_real(history: History):
+    """Not a promise: a run that did not do what it set out to do shows nothing."""
+    for event in history.all("suite_failed"):
+        yield event, event["error"]
+    if not history.all("ended"):
+        yield history.events[-1], "the scenario did not end"
+    for event in history.all("explained"):
+        if event["wanted"] not in event["plan"]:
+            yield event, f"{event['shape']} is no longer planned as {event['wanted']!r}: {event['plan'][-500:]}"
+    for event in history.all("packets_lost"):
+        if not event["packets"]:
+            yield event, "the cut lost no packet"
+    for event in history.all("door_tried"):
+        if event["entitled"] and not event["got_in"]:
+            yield event, f"the door was shut to one who has the right: {event['attempt']}: {event['evidence']}"
+    # Work must be going on before a cancel, and must go on without one.
+    for kind, moment in (("cancel_measured", "before"), ("cancel_withheld", "after")):
+        for trial in history.all(kind):
+            least = min(cores for node, cores in trial[moment].items() if node.startswith("worker"))
+            if least < BUSY_CORES or trial["running"] < trial["queries"]:
+                yield trial, f"there was too little to cancel {trial['way']}: {trial['running']} queries on {trial[moment]}"
+
+
+def _needs_much(update: dict) -> bool:
+    """Near its end, a query may need nothing but what the one host that is left holds."""
+    return min(update["inputs"].values()) < 0.9
+
+
+def _same(a: tuple[float, float], b: tuple[float, float]) -> bool:
+    return all(math.isclose(x, y, rel_tol=1e-6) for x, y in zip(a, b))
+
+
+def _narrower(before: dict, after: dict) -> bool:
+    then = {cell: high - low for cell, (low, high) in intervals(before).items()}
+    now = {cell: high - low for cell, (low, high) in intervals(after).items()}
+    return after["state"] == "exact" or any(width < then.get(cell, math.inf) * (1 - 1e-6) for cell, width in now.items())
+
+
+RULES = [
+    on_two_hosts,
+    acknowledged_only_when_safe,
+    loads_go_through,
+    copied_again,
+    includes_acknowledged_loads,
+    whole_and_once,
+    exact_is_exact,
+    reaches_exact,
+    fractions_never_decrease,
+    fractions_are_true,
+    no_narrowing_on_missing_data,
+    says_that_it_waits,
+    cancel_ends_the_stream,
+    cancel_stops_the_work,
+    a_line_each_second,
+    nodes_stay_up,
+    strangers_stay_out,
+    the_test_was_real,
+]

@@ -1,0 +1,37 @@
+"""The record: everything that clients sent and received, and everything done to the cluster, in order.
+
+It is gzipped JSON, one event a line, on one clock. Sending is written before it happens and receiving after,
+so "A was received before B was sent" in the record is true of the world.
+"""
+
+import gzip
+import json
+import os
+import threading
+import time
+from pathlib import Path
+
+Event = dict
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self._file = gzip.open(path, "wt", compresslevel=1)
+        self._lock = threading.Lock()
+        self._origin = time.monotonic()
+
+    def __call__(self, event: str, **fields) -> None:
+        """Each event carries the load average, which tells a starved machine from a slow cluster."""
+        with self._lock:
+            at = round(time.monotonic() - self._origin, 4)
+            line = {"at": at, "event": event, "load_average": round(os.getloadavg()[0]), **fields}
+            self._file.write(json.dumps(line, default=str) + "\n")
+
+    def close(self) -> None:
+        with self._lock:
+            self._file.close()
+
+
+def read(path: Path) -> list[Event]:
+    with gzip.open(path, "rt") as file:
+        return [json.loads(line) for line in file]

@@ -1,0 +1,260 @@
+"""Storms: analysts and loaders work without pause while one fault follows another.
+
+A fault that the cluster should ride out is held until a load and a query of every shape have gone through,
+so waiting for it to end is not a way to pass. After any loss of data from a disk, and at the end, two more
+hosts are killed, which only a cluster that has made its copies again can bear.
+"""
+
+import itertools
+import json
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from functools import partial
+
+from client import Client
+from cluster import wait_for
+from data import SHAPES, Data
+from faults import KINDS, Faults, meanwhile
+from scene import Scene
+
+# Two workers share host-0. Short memories let files be swept and copies be moved within one run.
+HISTORY = 60
+FLAGS = f"""--workers 6 --hosts 5 --coordinators 3 --catalog etcd
+    --coordinator-flag=--away-seconds=4 --coordinator-flag=--history-seconds={HISTORY}"""
+ASKED = ["census", "aligned", "cached", "gathered", "shuffled", "exact_only", "ruler"]
+LOADERS = 2
+# The most seconds that the cluster may take to work around a fault, and to repair.
+WORK_AROUND = 30
+REPAIR = 60
+
+
+class Storm:
+    def __init__(self, scene: Scene) -> None:
+        self.record, self.dice, self.seed, self.hold = scene.record, scene.dice, scene.seed, scene.hold
+        self.cluster = scene.start(FLAGS)
+        for name in self.cluster.names():
+            self.cluster.equip(name)
+        self.client = Client(self.cluster, self.record)
+        self.faults = Faults(self.cluster, self.record, random.Random(f"{scene.seed}/damage"))
+        self.data = Data(scene.seed, ASKED)
+        self.coordinators = self.cluster.names("coordinator")
+        self.retired: list[str] = []
+        self._loaders = [threading.Lock() for _ in range(LOADERS)]
+        for batch in (self.data.quotes(), self.data.lanes(), self.data.events(1_200_000)):
+            self.client.load(batch, self.coordinators)
+        for shape in ASKED:
+            self.client.explain(shape, SHAPES[shape].sql(), SHAPES[shape].plan)
+        self.faults.photograph(self.cluster.names())
+
+    @contextmanager
+    def working(self) -> Iterator[None]:
+        with ExitStack() as stack:
+            # Each shape has an analyst of its own, so that a slow one does not crowd out the rest.
+            for shape in ASKED:
+                stack.enter_context(meanwhile(partial(self._ask, random.Random(f"{self.seed}/{shape}"), shape)))
+            for loader, lock in enumerate(self._loaders):
+                stack.enter_context(meanwhile(partial(self._load, random.Random(f"{self.seed}/{loader}"), lock)))
+            time.sleep(self.hold)
+            yield
+
+    def _ask(self, dice: random.Random, shape: str, over: threading.Event) -> None:
+        habit = dice.choice(["wait", "wait", "stop", "stop", "move", "cancel", "disconnect"])
+        options = {"seed": dice.getrandbits(48), "max_step": dice.choice([0.1, 0.25, 1])}
+        if habit == "stop":
+            options["until"] = dice.choice([0.01, 0.05])
+        if shape == "ruler":
+            options["max_rows"] = 1
+        query = self.client.query(shape, dice.sample(self.coordinators, len(self.coordinators)), **options)
+        countdown, canceller = itertools.count(dice.randrange(5), -1), dice.choice(self.coordinators)
+
+        def react(update: dict) -> str | None:
+            if next(countdown) != 0:
+                return None
+            return query.cancel(canceller) if habit == "cancel" else habit
+
+        query.run(react)
+        over.wait(dice.uniform(0, 0.3))
+
+    def _load(self, dice: random.Random, lock: threading.Lock, over: threading.Event) -> None:
+        rows = 320_000 if dice.random() < 0.04 else dice.randrange(1000, 4000)
+        manner = dice.choice(["plain", "plain", "repeated", "twins", "hung_up", "torn"])
+        with lock:
+            self.client.load(self.data.events(rows), dice.sample(self.coordinators, len(self.coordinators)), manner)
+        over.wait(dice.uniform(0.5, 2))
+
+    def machines(self, role: str) -> list[list[str]]:
+        kept = [[name for name in names if name not in self.retired] for names in self.cluster.machines(role)]
+        return [names for names in kept if names]
+
+    def ride_out(self, kind: str, nodes: list[str]) -> None:
+        # The fault falls on the heels of an acknowledgment.
+        self.client.load(self.data.events(2000), self.coordinators)
+        with self.faults.strike(kind, nodes):
+            held = time.monotonic() + self.hold
+            self.serve([name for name in self.coordinators if name not in nodes])
+            time.sleep(max(0, held - time.monotonic()))
+        self.settle()
+        if kind in ("wipe", "roll_back", "corrupt", "truncate"):
+            self._lean_on(nodes)
+
+    def _lean_on(self, healed: list[str]) -> None:
+        """Kills so many others that the machine whose disk was harmed must have caught up."""
+        role = self.cluster.node(healed[0])["role"]
+        others = [names for names in self.machines(role) if names != healed]
+        if role == "worker":
+            self.audit([self.dice.sample(others, 2)])
+        elif role == "catalog":
+            with self.faults.strike("kill", self.dice.choice(others), "audit"):
+                self.client.load(self.data.events(2000), self.coordinators)
+                self.client.query("census", self.coordinators).run(patience=WORK_AROUND)
+        self.settle()
+
+    def serve(self, coordinators: list[str]) -> None:
+        self.client.load(self.data.events(2000), coordinators)
+        with ThreadPoolExecutor(len(ASKED)) as pool:
+            list(pool.map(lambda shape: self.client.query(shape, coordinators).run(patience=WORK_AROUND), ASKED))
+
+    def sit_out(self, kind: str, nodes: list[str], consequence: str | None) -> None:
+        """A fault that may stop the work. A slow query of each shape is caught in the middle of it."""
+        with ThreadPoolExecutor(2 * len(ASKED) + 1) as pool:
+
+            def ask_all(**options) -> list:
+                queries = [self.client.query(shape, self.coordinators, **options) for shape in ASKED]
+                return [(query, pool.submit(query.run)) for query in queries]
+
+            caught = ask_all(max_step=0.1, max_rows=20)
+            wait_for(lambda: any(query.last and query.last["seq"] > 4 for query, _ in caught), 10, every=0.002)
+            with self.faults.strike(kind, nodes, consequence):
+                load = pool.submit(self.client.load, self.data.events(2000), self.coordinators)
+                caught += ask_all()
+                time.sleep(self.hold + 1)
+        for outcome in [load] + [outcome for _, outcome in caught]:
+            outcome.result()
+        self.settle()
+
+    def retire(self, leaving: str, meanwhile_do: Callable[[], None]) -> None:
+        """A worker that is no longer listed is destroyed. Until its snapshots are history, it may stay."""
+        deadline = time.monotonic() + HISTORY + REPAIR
+        self.client.call(self.coordinators[0], "DELETE", f"/v1/workers/{leaving}")
+        meanwhile_do()
+
+        def is_gone() -> bool:
+            return all(worker["name"] != leaving for worker in self.status().get("workers", [{"name": leaving}]))
+
+        if wait_for(is_gone, deadline - time.monotonic(), every=0.3):
+            self.retired.append(leaving)
+            self.cluster.kill([leaving])
+        else:
+            self.record("unrepaired", status=self.status())
+
+    def audit(self, pairs) -> None:
+        with ExitStack() as stack:
+            # A load may be acknowledged with two copies, so none may land between the repair and the kill.
+            for lock in self._loaders:
+                stack.enter_context(lock)
+            for first, second in pairs:
+                self.settle()
+                with self.faults.strike("kill", first + second, "audit"), ThreadPoolExecutor() as pool:
+                    queries = [self.client.query(shape, self.coordinators) for shape in ("census", "aligned")]
+                    list(pool.map(lambda query: query.run(patience=WORK_AROUND), queries))
+
+    def settle(self) -> None:
+        """Waits until the cluster says that it is whole. If that is untrue, the next fault will show it."""
+        for name in self.cluster.names():
+            if name not in self.retired and not self.cluster.is_running(name):
+                self.record("died", node=name)
+                self.cluster.start([name])
+        time.sleep(0.5)
+        if not wait_for(self._is_whole, REPAIR, every=0.3):
+            self.record("unrepaired", status=self.status() | {"members": self.cluster.members_that("has_leader")})
+
+    def status(self) -> dict:
+        status, body = self.client.call(self.coordinators[0], "GET", "/v1/status")
+        return json.loads(body) if status == 200 else {}
+
+    def _is_whole(self) -> bool:
+        status = self.status()
+        if not (status.get("catalog_answers") and status.get("upkeep")):
+            return False
+        return (
+            all(node["up"] for node in status["workers"] + status["coordinators"])
+            and all(len(self.cluster.files(worker["name"])) >= worker["segments"] for worker in status["workers"])
+            and self.cluster.members_that("has_leader") == self.cluster.names("catalog")
+            and not any(table["short_of_copies"] for table in status["tables"])
+            and not (status["upkeep"]["short_segments"] or status["upkeep"]["bytes_to_copy"])
+        )
+
+    def workers_outside(self, host: str) -> list[str]:
+        return [name for name in self.cluster.names("worker") if self.cluster.node(name)["host"] != host]
+
+    def finish(self, audits: int) -> None:
+        pairs = list(itertools.combinations(self.machines("worker"), 2))
+        self.audit(self.dice.sample(pairs, audits))
+        self.serve(self.coordinators)
+
+
+def one_at_a_time(scene: Scene, role: str) -> None:
+    """Every kind of fault, each on one machine of a role."""
+    storm = Storm(scene)
+    with storm.working():
+        for kind in scene.dice.sample(KINDS, len(KINDS)):
+            victim, at_the_leader = scene.dice.choice(storm.machines(role)), scene.dice.random() < 0.7
+            if role == "catalog" and at_the_leader:
+                victim = storm.cluster.members_that("is_leader")[:1] or victim
+            storm.ride_out(kind, victim)
+    storm.finish(audits=3)
+
+
+def outages(scene: Scene) -> None:
+    """So many workers fail that the cluster must wait."""
+    storm = Storm(scene)
+    with storm.working():
+        for kind in ("kill", "pause", "cut"):
+            storm.sit_out(kind, storm.workers_outside(f"host-{scene.dice.randrange(1, 5)}"), "outage")
+        # Its two workers may hold a copy of everything, and could be mistaken for two hosts.
+        storm.sit_out("kill", storm.workers_outside("host-0"), "one host")
+        storm.sit_out("pause", sum(scene.dice.sample(storm.machines("worker"), 3), []), None)
+    storm.finish(audits=1)
+
+
+def many_at_once(scene: Scene) -> None:
+    """Every disk full, no quorum, every process killed, and one machine of each role cut off."""
+    storm = Storm(scene)
+    dice, names = scene.dice, storm.cluster.names
+    with storm.working():
+        storm.sit_out("fill", names("worker"), None)
+        for kind in ("pause", "cut"):
+            storm.sit_out(kind, dice.sample(names("catalog"), 2), "no quorum")
+        storm.sit_out("kill", names(), None)
+        storm.ride_out("cut", sum((dice.choice(storm.machines(role)) for role in ("worker", "coordinator", "catalog")), []))
+    storm.finish(audits=1)
+
+
+def replacement(scene: Scene) -> None:
+    """A worker joins and another retires, while whoever leads the moves is paused, cut off and killed."""
+    storm = Storm(scene)
+
+    def harm_the_leader() -> None:
+        for kind in ("pause", "cut", "kill", "pause"):
+            leader = (storm.status().get("upkeep") or {}).get("leader", "coordinator-0")
+            storm.ride_out(kind, [leader])
+
+    with storm.working():
+        leaving = scene.dice.choice(storm.cluster.names("worker"))
+        storm.cluster.equip(storm.cluster.manage("add").split()[0])
+        storm.retire(leaving, harm_the_leader)
+    storm.finish(audits=3)
+
+
+def brief(scene: Scene) -> None:
+    """One fault on each role, and an outage."""
+    storm = Storm(scene)
+    with storm.working():
+        for kind, role in [("corrupt", "worker"), ("cut", "coordinator"), ("wipe", "catalog")]:
+            storm.ride_out(kind, scene.dice.choice(storm.machines(role)))
+        storm.sit_out("pause", storm.workers_outside("host-1"), "outage")
+    storm.finish(audits=1)

@@ -1,0 +1,250 @@
+"""A judge that passes everything proves nothing. So each rule is shown a real record with one lie planted in it.
+
+The records are those that `run.py --short` leaves. BALLPARK_RECORDS names another folder of them.
+"""
+
+import functools
+import os
+import pickle
+from collections.abc import Callable
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+import record
+from judge import RULES, judge
+from judge.history import History, Load, intervals
+
+RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
+LIES: list[tuple[str, str, Callable[[History], None]]] = []
+
+
+def caught_by(rule: str, scenario: str = "brief"):
+    return lambda lie: LIES.append((rule, scenario, lie))
+
+
+def updates(history: History, shape: str, state: str) -> list[dict]:
+    queries = [query for query in history.queries if query["shape"] == shape]
+    return [update for query in queries for _, update in query.answers() if update["state"] == state]
+
+
+def estimates(history: History, shape: str) -> list[dict]:
+    return [update for state in ("running", "stopped") for update in updates(history, shape, state) if intervals(update)]
+
+
+def move_bounds(update: dict, scale: float = 1, shift: float = 0) -> None:
+    """Scales every interval about its middle, and shifts it by so many half-widths."""
+    for cell in (cell for row in update["rows"] for cell in row[1:] if cell["low"] is not None):
+        middle, half = (cell["high"] + cell["low"]) / 2, (cell["high"] - cell["low"]) / 2
+        cell.update(low=middle + half * (shift - scale), high=middle + half * (shift + scale))
+
+
+def first_small_load(history: History) -> Load:
+    return next(load for load in history.loads if load["rows"] < 5000 and load.all("load_found"))
+
+
+def late_in_the_outage(history: History, wanted: Callable[[dict], object]) -> dict:
+    (outage,) = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    held = [pair for query in history.queries if query["at"] < outage["at"] for pair in query.updates()]
+    return next(update for event, update in held if outage.spans(event["at"] - 4, event["at"]) and wanted(update))
+
+
+def append(history: History, event: str, **fields) -> None:
+    history.events.append(history.events[-1] | {"event": event, **fields})
+
+
+def until_exact(history: History) -> list[dict]:
+    """The events of a query that ran undisturbed through several updates."""
+    calm = (query for query in history.queries if not history.faults_during(query["at"], query.events[-1]["at"]))
+    whole = (query for query in calm if len(query.events) == len(query.updates()) + 2 > 6)
+    return next(query.events for query in whole if query.updates()[-1][1]["state"] == "exact")
+
+
+@caught_by("on_two_hosts")
+def one_host_has_a_load(history):
+    del first_small_load(history).all("load_found")[0]["hosts"][1:]
+
+
+@caught_by("acknowledged_only_when_safe")
+def a_load_is_acknowledged_in_an_outage(history):
+    (outage,) = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    load = next(it for it in history.loads if outage.spans(it["at"], it["at"]) and it.all("load_acknowledged"))
+    load.all("load_acknowledged")[0]["at"] = load["at"]
+
+
+@caught_by("acknowledged_only_when_safe")
+def a_row_is_left_out_of_a_load(history):
+    first_small_load(history).all("load_acknowledged")[0]["reply"]["rows"] -= 1
+
+
+@caught_by("loads_go_through")
+def a_load_never_lands(history):
+    for event in ("load_failed", "load_given_up"):
+        append(history, event, batch=first_small_load(history)["batch"], reply="")
+
+
+@caught_by("copied_again")
+def repair_never_ends(history):
+    append(history, "unrepaired", status={})
+
+
+@caught_by("includes_acknowledged_loads")
+def a_query_reads_a_stale_snapshot(history):
+    for _, update in history.queries[-1].updates():
+        update["snapshot"] = max(load.snapshot() for load in history.loads if load.all("load_acknowledged")) - 1
+
+
+@caught_by("includes_acknowledged_loads")
+def an_estimate_lacks_a_load(history):
+    update = [update for update in estimates(history, "census") if update["inputs"]["e"] > 0.2][-1]
+    update["rows"] = [row for row in update["rows"] if row[0] != first_small_load(history)["batch"]]
+    update["groups"] -= 1
+
+
+@caught_by("whole_and_once")
+def a_load_counts_twice(history):
+    updates(history, "census", "exact")[-1]["rows"][-1][1] *= 2
+
+
+@caught_by("whole_and_once")
+def part_of_a_load_is_in(history):
+    updates(history, "census", "exact")[-1]["rows"][-1][1] -= 1
+
+
+@caught_by("whole_and_once")
+def a_torn_load_is_seen(history):
+    first_small_load(history).events[0]["manner"] = "torn"
+
+
+@caught_by("intervals_cover")
+def bounds_are_too_narrow(history):
+    for update in estimates(history, "aligned"):
+        move_bounds(update, scale=0.3)
+
+
+@caught_by("intervals_cover")
+def bounds_lean_under_one_fault_only(history):
+    for query in history.queries:
+        for event, update in query.updates():
+            if update["state"] == "running" and history.faults[0].touches(query["at"], event["at"]):
+                move_bounds(update, shift=1.5)
+
+
+@caught_by("intervals_cover", "every_copy_slow")
+def stragglers_are_underweighted(history):
+    for update in estimates(history, "regions"):
+        move_bounds(update, shift=-1)
+
+
+@caught_by("never_precisely_wrong")
+def one_estimate_has_lost_a_workers_sums(history):
+    move_bounds(estimates(history, "aligned")[-1], shift=-10)
+
+
+@caught_by("exact_is_exact")
+def a_sum_is_a_cent_off(history):
+    row = updates(history, "shuffled", "exact")[0]["rows"][0]
+    row[2] = str(Decimal(row[2]) + Decimal("0.01"))
+
+
+@caught_by("exact_is_exact")
+def a_double_is_slightly_off(history):
+    updates(history, "exact_only", "exact")[0]["rows"][0][3] *= 1 + 3e-9
+
+
+@caught_by("exact_is_exact")
+def a_group_is_missing(history):
+    updates(history, "gathered", "exact")[0]["rows"].pop()
+
+
+@caught_by("reaches_exact")
+def a_query_fails(history):
+    until_exact(history)[-1]["update"].update(state="failed", error={"code": "internal"})
+
+
+@caught_by("fractions_never_decrease")
+def a_resumed_query_starts_over(history):
+    query = next(it for it in history.queries if any(sent["resumes"] for sent in it.all("sent")) and len(it.updates()) > 4)
+    update = query.updates()[-2][1]
+    update["inputs"] = dict.fromkeys(update["inputs"], 0.0)
+
+
+@caught_by("fractions_are_true")
+def a_fraction_is_inflated(history):
+    next(update for update in estimates(history, "ruler") if update["inputs"]["q"] < 0.5)["inputs"]["q"] += 0.08
+
+
+@caught_by("fractions_are_true")
+def a_fraction_is_clamped(history):
+    query = next(it for it in history.queries if it["shape"] == "cached" and len(it.answers()) > 5)
+    query.answers()[2][1]["inputs"] = query.answers()[1][1]["inputs"] | {}
+    move_bounds(query.answers()[2][1], scale=3)
+
+
+@caught_by("no_narrowing_on_missing_data")
+def bounds_narrow_in_an_outage(history):
+    move_bounds(late_in_the_outage(history, lambda it: intervals(it) and min(it["inputs"].values()) < 0.9), scale=0.99)
+
+
+@caught_by("says_that_it_waits")
+def an_outage_is_not_reported(history):
+    for event in history.all("update"):
+        if event["update"]["state"] == "waiting":
+            event["update"].update(state="running", unreachable=[])
+
+
+@caught_by("cancel_ends_the_stream", "cancels")
+def a_cancelled_query_goes_on(history):
+    query = next(query for query in history.queries if query.all("cancel_sent"))
+    query.all("update")[-1]["at"] = query.at("cancel_sent") + 2.1
+
+
+@caught_by("cancel_stops_the_work", "cancels")
+def a_cut_off_worker_goes_on(history):
+    trial = history.all("cancel_measured")[-1]
+    trial["after"]["worker-0"] = trial["before"]["worker-0"]
+
+
+@caught_by("a_line_each_second")
+def a_stream_falls_silent(history):
+    until_exact(history)[4]["event"] = "silence"
+
+
+@caught_by("nodes_stay_up")
+def a_node_dies_unharmed(history):
+    append(history, "died", node="worker-0")
+
+
+@caught_by("strangers_stay_out", "strangers")
+def a_forged_token_is_taken(history):
+    next(event for event in history.all("door_tried") if "forgery" in event["attempt"])["got_in"] = True
+
+
+@caught_by("the_test_was_real")
+def a_cut_cuts_nothing(history):
+    history.all("packets_lost")[0]["packets"] = 0
+
+
+@caught_by("stragglers_bite", "every_copy_slow")
+def the_wrong_machines_are_slow(history):
+    heavy = history.all("placed")[-1]["bytes"]
+    history.all("stragglers")[0]["slow"] = sorted(heavy, key=heavy.get)[:3]
+
+
+@functools.cache
+def original(scenario: str) -> tuple[bytes, list]:
+    events = record.read(RECORDS / scenario / "record.jsonl.gz")
+    return pickle.dumps(events), judge(events).violations
+
+
+@pytest.mark.parametrize(("rule", "scenario", "lie"), LIES, ids=[lie.__name__ for _, _, lie in LIES])
+def test_a_planted_violation_is_caught(rule, scenario, lie):
+    frozen, before = original(scenario)
+    events = pickle.loads(frozen)
+    lie(History(events))
+    rules = [it for it in RULES if it.__name__ == rule]
+    assert [violation for violation in judge(events, rules).violations if violation not in before]
+
+
+def test_every_rule_has_been_lied_to():
+    assert {rule for rule, _, _ in LIES} == {rule.__name__ for rule in RULES}
