@@ -22,10 +22,24 @@ its files of live segments are swept, and the sweep waits to see the new copies 
 A test damaged every file of two workers and waited for them to be replaced. Those that the query had not read
 stayed bad, since the scrub rests ten minutes between passes. One bad copy now has the whole disk checked at once.
 
-## A crowd at one file
+## A crowd at one file (eased, not cured)
 
-With 1,000 workers on one host, the first join against three unpartitioned segments took 33 s once and had not
-begun after 100 s the next time. Warm, it took 1.9 s. The likely cause, from reading the code: hundreds of workers
-fetch the same files from three holders, each hedges after 200 ms and so triples the work, and a task that is
-hedged away cancels its fetch half done. Now readers pass the file on in a tree, a fetch is hedged only on silence
-or after a second, and a fetch that has begun is finished.
+With 1,000 workers on one host, the first join against three unpartitioned segments of 4 MB took 33 s once and had
+not begun after 100 s the next time. Warm, it took 1.9 s. Hundreds of workers fetch the same files from three
+holders. The first guess was that hedging after 200 ms, and fetches cancelled half done, made the stall.
+
+The same cold join on 300 workers, on 32 cores with a load average of 190 to 330, much of it from other work:
+
+| | Seconds, each run | Peak memory of a worker |
+|---|---|---|
+| As it was | 28 | 1,471 MB |
+| Readers pass the file on in a tree; hedge after 1 s; a fetch that has begun is finished | 25, 9, over 40, 33 | 523 to 866 MB |
+| The same, but patience grows with the holders' delay | over 40, 10 | 184 to 223 MB |
+
+So the holders are spared, and the guess was wrong about the time. The logs show the three holders taken for silent
+thousands of times while everyone connects to them, and the profile is flat: copying, page faults and handshakes.
+Whatever the route, 300 workers take in 3.6 GB to read a 256th of it each.
+
+A table with a time column is now partitioned from 262,144 rows, where it used to stay whole up to 4,096 rows a
+partition. That takes this case away, and cuts the worst one to a quarter. It has not been measured at scale. The
+cure would be to fetch only the pages that a partition needs.

@@ -27,6 +27,16 @@ fn an_acknowledged_load_is_on_three_hosts_and_survives_two() -> Result<()> {
 }
 
 #[test]
+fn among_many_partitions_only_a_table_without_time_stays_whole_for_longer() -> Result<()> {
+    let harness = Harness::start("--workers 2 --partitions 128")?;
+    harness.load("looked_up", &rows(0..300_000), "--shard-key k")?;
+    assert_eq!(hosts(&harness, &[])?.len(), 1);
+    harness.load("t", &rows(0..300_000), LAYOUT)?;
+    assert_eq!(hosts(&harness, &[])?.len(), 1 + 128);
+    harness.check(TOTALS)
+}
+
+#[test]
 fn loads_go_round_dead_and_paused_workers_but_never_onto_one_host() -> Result<()> {
     let harness = Harness::start("--workers 4")?;
     harness.cluster.kill("worker-0")?;

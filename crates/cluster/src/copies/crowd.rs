@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::fetch::{download_from, first_reply, ranked};
+use super::fetch::{HEDGE_AFTER, download_from, first_reply, ranked};
 use super::{Located, with};
 use crate::WorkerNode;
 
@@ -68,9 +68,18 @@ impl WorkerNode {
         let mut holders = ranked(&self.peers, &located);
         holders.retain(|holder| *holder != self.address);
         let join = JoinCrowd { id: located.id, address: self.address.clone() };
-        let reader = first_reply(&self.peers, &mut holders, &join).await;
+        let began = Instant::now();
+        let reader = first_reply(&self.peers, &mut holders, &join, HEDGE_AFTER).await;
         let reader = reader.map_err(|error| error.during(format_args!("segment {}", located.id)))?;
-        download_from(&self.peers, located.id, reader.as_deref().into_iter().chain(holders).collect()).await
+        // The slower the holders were to give mere advice, the less use it is to fall back on them.
+        let patience = HEDGE_AFTER + 8 * began.elapsed();
+        download_from(
+            &self.peers,
+            located.id,
+            reader.as_deref().into_iter().chain(holders).collect(),
+            patience,
+        )
+        .await
     }
 }
 

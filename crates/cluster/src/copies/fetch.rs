@@ -21,7 +21,7 @@ use crate::WorkerNode;
 
 const PIECE_BYTES: usize = 2 << 20;
 /// A holder that is slow but alive is most likely busy, and asking twice would make all of them busier.
-const HEDGE_AFTER: Duration = Duration::from_secs(1);
+pub(super) const HEDGE_AFTER: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +30,8 @@ struct ReadPiece {
     offset: usize,
     /// Check the whole copy first, and quarantine it if it is bad.
     distrust: bool,
+    /// How long to wait for a copy that is still on its way.
+    patience: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,13 +49,16 @@ pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     router.call(with(node, read_piece))
 }
 
-async fn read_piece(node: Arc<WorkerNode>, ReadPiece { id, offset, distrust }: ReadPiece) -> Result<Piece> {
+async fn read_piece(
+    node: Arc<WorkerNode>,
+    ReadPiece { id, offset, distrust, patience }: ReadPiece,
+) -> Result<Piece> {
     if distrust {
         node.distrust(&[id]).await;
     }
     if node.store.opened(id).is_none() {
         // It may be on its way here: see `crowd`.
-        _ = timeout(HEDGE_AFTER, node.copies.turn(id)).await;
+        _ = timeout(patience, node.copies.turn(id)).await;
     }
     node.on_disk(move |node| {
         let segment = node.open_copy(id)?.ok_or_else(|| Error::transient("missing", "it has no copy"))?;
@@ -75,21 +80,34 @@ pub(super) fn ranked<'a>(peers: &Peers, located: &'a Located) -> Vec<&'a str> {
 
 /// The segment's file, with every byte checked.
 pub(crate) async fn download(peers: &Peers, located: &Located) -> Result<Bytes> {
-    download_from(peers, located.id, ranked(peers, located)).await
+    download_from(peers, located.id, ranked(peers, located), HEDGE_AFTER).await
 }
 
-pub(super) async fn download_from(peers: &Peers, id: SegmentId, mut holders: Vec<&str>) -> Result<Bytes> {
+pub(super) async fn download_from(
+    peers: &Peers,
+    id: SegmentId,
+    mut holders: Vec<&str>,
+    patience: Duration,
+) -> Result<Bytes> {
     // Nothing says which holder sent the bad piece, so the second attempt has each one check its own copy.
-    match attempt(peers, id, &mut holders, false).await {
-        Err(error) if error.code == "corrupt" => attempt(peers, id, &mut holders, true).await,
+    match attempt(peers, id, &mut holders, false, patience).await {
+        Err(error) if error.code == "corrupt" => attempt(peers, id, &mut holders, true, patience).await,
         outcome => outcome,
     }
 }
 
-async fn attempt(peers: &Peers, id: SegmentId, holders: &mut [&str], distrust: bool) -> Result<Bytes> {
+async fn attempt(
+    peers: &Peers,
+    id: SegmentId,
+    holders: &mut [&str],
+    distrust: bool,
+    patience: Duration,
+) -> Result<Bytes> {
     let mut whole = BytesMut::new();
     loop {
-        let piece = first_reply(peers, holders, &ReadPiece { id, offset: whole.len(), distrust }).await;
+        let piece =
+            first_reply(peers, holders, &ReadPiece { id, offset: whole.len(), distrust, patience }, patience)
+                .await;
         let piece = piece.map_err(|error| error.during(format_args!("segment {id}")))?;
         whole.reserve(piece.of.saturating_sub(whole.len()));
         whole.extend_from_slice(&piece.bytes);
@@ -106,6 +124,7 @@ pub(super) async fn first_reply<R: Request>(
     peers: &Peers,
     holders: &mut [&str],
     request: &R,
+    patience: Duration,
 ) -> Result<R::Reply> {
     let mut asked = FuturesUnordered::new();
     let mut troubles = Vec::new();
@@ -125,7 +144,7 @@ pub(super) async fn first_reply<R: Request>(
                     }
                 }
                 Ok(None) => break,
-                Err(_) if !is_last && (peers.is_silent(holder) || began.elapsed() > HEDGE_AFTER) => break,
+                Err(_) if !is_last && (peers.is_silent(holder) || began.elapsed() > patience) => break,
                 Err(_) => {}
             }
         }

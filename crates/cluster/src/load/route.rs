@@ -1,8 +1,8 @@
 //! Sorting a stream of rows into partitions, on many cores.
 //!
 //! Batches come in any size, so they are first gathered, or cut, into *blocks* large enough that each
-//! partition's share is worth writing. A load that ends within its first block is small: cutting it up would
-//! leave crumbs, so it stays whole and becomes one unpartitioned segment.
+//! partition's share is worth writing. A small load ends within its first block. Cutting it up would leave
+//! crumbs, so it stays whole and becomes one unpartitioned segment.
 
 use std::mem;
 use std::pin::pin;
@@ -25,9 +25,16 @@ const BLOCK_BYTES: usize = 64 << 20;
 /// What an array costs besides its values, so that a flood of tiny batches fills a block too.
 const ARRAY_OVERHEAD_BYTES: usize = 256;
 
-/// The most rows that a small load has.
-pub(crate) fn small_load_rows(partitions: u32) -> u64 {
-    (4096 * u64::from(partitions)).max(256 << 10)
+const SMALL_LOAD_ROWS: u64 = 256 << 10;
+
+fn block_rows(partitions: u32) -> u64 {
+    (4096 * u64::from(partitions)).max(SMALL_LOAD_ROWS)
+}
+
+/// The most rows that stay unpartitioned. Every worker that reads any of them fetches them all, which is a
+/// waste for a table of events, and just what is wanted for one that is looked up. Those seldom have a time column.
+pub(crate) fn small_load_rows(time_column: Option<usize>, partitions: u32) -> u64 {
+    if time_column.is_some() { SMALL_LOAD_ROWS } else { block_rows(partitions) }
 }
 
 #[derive(Default)]
@@ -48,7 +55,7 @@ impl Coordinator {
         full: mpsc::Sender<Spool>,
     ) -> Result<()> {
         let table = Arc::new(table.clone());
-        let mut blocks = pin!(blocks(batches, small_load_rows(partitions) as usize).peekable());
+        let mut blocks = pin!(blocks(batches, block_rows(partitions) as usize).peekable());
         loop {
             // Waiting for room first means that at most two spools exist: one filling, one being built.
             let room = full.reserve().await.map_err(Error::bug)?;
@@ -125,7 +132,7 @@ fn split(block: Block, table: &Definition, partitions: u32) -> Result<Vec<Piece>
             RecordBatch::try_new(table.schema.clone(), columns.into_iter().map(own_strings).collect())?;
         Piece::encode(partition, &batch, bytes_of(&batch))
     };
-    if block.is_whole_load {
+    if block.is_whole_load && block.rows as u64 <= small_load_rows(table.time_column, partitions) {
         return Ok(vec![piece(None, rows.columns().to_vec())?]);
     }
 

@@ -65,7 +65,8 @@ impl<F: Fleet> Steward<'_, F> {
         }
         let merges = candidates.into_iter().filter_map(|(partition, segments)| {
             let mut inputs = smallest(segments);
-            if partition.is_none() && rows(&inputs) > small_load_rows(snapshot.partitions) {
+            if partition.is_none() && rows(&inputs) > small_load_rows(table.time_column, snapshot.partitions)
+            {
                 return Some(Merge { inputs, into: (0..snapshot.partitions).map(Some).collect() });
             }
             inputs.retain(|stored| !unmergeable.contains(&stored.info.id));
