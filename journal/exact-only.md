@@ -20,6 +20,17 @@ These hazards were found by reading its source, except where a test is named.
 defined as the share of an input's rows that any attempt has read. So it stands still while a retry catches up,
 and can be 1 well before the answer. Reporting 0 until the end would also be true, and tell the analyst nothing.
 
+## Measured
+
+With 5 workers and 4 million events, on a shared host at a load of about 150:
+
+- Three joins that would run for hours stopped using CPU within 0.05 s of their client's disconnecting, and 1.2 to
+  1.3 s after their coordinator was paused.
+- Five clients ran three queries for two minutes while a random node was paused, or a worker killed, 34 times. All
+  485 queries ended exact, with the answer of the calm run, and no fraction fell. The slowest took 22 s.
+- After 125 cancelled joins, no thread was left over and memory had not grown. The allocator keeps 100 to 270 MB of
+  what a worker has freed.
+
 ## Found by tests
 
 - With 160 MiB a worker, a sort-merge join of 6 million rows failed for memory although both sorts could spill:

@@ -98,7 +98,9 @@ impl Sandbox {
 
     /// Whether this thread belongs to a sandbox that has been closed.
     pub fn is_closed_here() -> bool {
-        CONDITION.with(|condition| condition.get().is_some_and(|condition| condition.closed.load(Relaxed)))
+        let is_closed =
+            |here: &OnceCell<Arc<Condition>>| here.get().is_some_and(|it| it.closed.load(Relaxed));
+        CONDITION.try_with(is_closed).unwrap_or(false)
     }
 }
 
@@ -118,7 +120,10 @@ fn record_panics() {
         std::panic::set_hook(Box::new(move |panic| {
             let record = |here: &OnceCell<Arc<Condition>>| here.get()?.panic.set(panic.to_string()).ok();
             CONDITION.try_with(record).ok();
-            previous(panic);
+            // Closing cancels tasks, and those that were waiting for them may panic. That is no news.
+            if !Sandbox::is_closed_here() {
+                previous(panic);
+            }
         }));
     });
 }
