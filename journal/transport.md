@@ -71,3 +71,9 @@ This is necessary and not sufficient: with plain calls, that query still cost 5x
 Requests have no deadline, since a load's may honestly take minutes. `link.rs` describes the pulses that stand
 in for one. Its thresholds come from the promise to stop within 2 s, not from tuning: a lease of 1.2 s, renewed
 every 250 ms with one renewal out at a time, ends at most 1.45 s after a cut in either direction.
+
+## Fuzzing
+
+`tests/cluster/node_protocol.rs` damages real requests and sends them to a real worker. Ten minutes with
+`BALLPARK_FUZZ_SEED=2` sent 204,852 of them, of ten kinds. The worker stayed up; 86 made a handler panic, which
+failed that request alone. The coordinator's port and datafusion-distributed's streams are not fuzzed.
