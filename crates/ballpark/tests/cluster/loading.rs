@@ -37,6 +37,13 @@ fn among_many_partitions_only_a_table_without_time_stays_whole_for_longer() -> R
 }
 
 #[test]
+fn a_load_too_large_for_one_spool_is_still_whole() -> Result<()> {
+    let harness = Harness::start("--workers 2 --partitions 1")?;
+    harness.load("t", "SELECT (i // 8)::INTEGER AS k FROM range(24000000) r(i)", "--shard-key k")?;
+    harness.check("SELECT COUNT(*), SUM(k) FROM t")
+}
+
+#[test]
 fn loads_go_round_dead_and_paused_workers_but_never_onto_one_host() -> Result<()> {
     let harness = Harness::start("--workers 4")?;
     harness.cluster.kill("worker-0")?;
