@@ -6,12 +6,16 @@ in 19,164 tasks. Hedges are now rationed: see [scheduling.md](scheduling.md).
 **A cold start hedged everything.** The first query on 300 workers took 10.5 s, and the next 0.7 s. Every
 worker was opening connections and fetching the same small table, so all tasks were late together, and the
 hedges brought in more cold workers. A task is now hedged only once the workers that have not replied are no
-more than those that have.
+more than those that have. With that, and the changes to fetching in [bugs-loading.md](bugs-loading.md), the
+first join on 1,000 cold workers took 7.1 s and the second 2.2 s, where it had taken 33 s and more (one run).
 
 **An outage went unreported.** The fault suite paused five workers of six, and queries said `running` for
 seconds. Bounds did not narrow. The last worker held a small load, and so a little of every partition: it was
 given the tasks, and sat fetching the rest from paused holders, so no task failed and no partition was ever
 without a worker to ask. The coordinator now also looks at whether each segment has a holder that answers.
+
+**A resumed query went blank.** A coordinator must say something while it replays, and has no rows to show.
+Ballpark's clients now pass over those lines.
 
 **A cancel could be lost.** Found by reading: a cancel sent through one coordinator failed if the query's own
 was paused, or cut off from that one but not from the workers. It is now relayed by workers, and repeated.

@@ -29,11 +29,14 @@ export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}
 export async function* updates(query, signal) {
   let [resume, heardAt, patience] = [undefined, undefined, SILENCE_MS];
   for (;;) {
+    const resumedFrom = resume;
     try {
       for await (const update of attempt({ ...query, resume }, signal, patience)) {
         if (update.error) throw new Refusal(update.error);
         [resume, heardAt, patience] = [update.resume, Date.now(), SILENCE_MS];
-        yield update;
+        // While a coordinator replays, what has been shown is still the newest answer.
+        const isReplay = update.resume === resumedFrom && !update.rows.length;
+        if (!isReplay || update.state !== 'running') yield update;
         if (isFinal(update)) return;
       }
       throw new Error('The coordinator closed the connection.');

@@ -169,6 +169,7 @@ class Query:
             laps = failures // len(self._coordinators)
             # Patience grows while nobody answers, so that a busy cluster is not asked over and over.
             patience = SILENCE * 2 ** min(laps, 4) if repeatable else OUTAGE
+            resumed_from = resume
             try:
                 body = json.dumps({**request, "resume": resume}).encode()
                 url = self._coordinators.choose() if repeatable else self._coordinators.choose_alive(SILENCE)
@@ -177,7 +178,10 @@ class Query:
                         fields = json.loads(line)
                         if "error" in fields:
                             raise Error(**fields["error"])
-                        yield Update(fields, request["confidence"])
+                        # While a coordinator replays, what has been shown is still the newest answer.
+                        is_replay = fields["resume"] == resumed_from and not fields["rows"]
+                        if not is_replay or fields["state"] != "running":
+                            yield Update(fields, request["confidence"])
                         if fields["state"] not in ("running", "waiting"):
                             return
                         resume, give_up_at, failures = fields["resume"], time.monotonic() + OUTAGE, 0

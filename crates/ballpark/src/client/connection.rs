@@ -99,13 +99,18 @@ impl Client {
                 // Patience grows while nobody answers, so that a busy cluster is not asked over and over.
                 let laps = failures / client.coordinators.len();
                 let patience = if repeatable { SILENCE * (1 << laps.min(4)) } else { OUTAGE };
+                let resumed_from = query.resume.clone();
                 let mut updates = client.attempt(coordinator, query.clone(), patience);
                 let error = loop {
                     match updates.next().await {
                         Some(Ok(update)) => {
                             (heard_at, failures) = (Some(Instant::now()), 0);
+                            // While a coordinator replays, what has been shown is still the newest answer.
+                            let is_replay = update.resume == resumed_from && update.rows.is_empty();
                             query.resume.clone_from(&update.resume);
-                            yield update;
+                            if !is_replay || update.state != State::Running {
+                                yield update;
+                            }
                         }
                         Some(Err(error)) => break error,
                         None => return,
