@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use ballpark_larkspur::{Bench, DataSet, Part, Table, Workload, parse_count, under_faults, write_parquet};
+use ballpark_larkspur::{
+    Bench, DataSet, Part, Table, Verify, Workload, parse_count, under_faults, write_parquet,
+};
 use ballpark_referee::{Cluster, DuckDb, Question};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
@@ -19,6 +21,13 @@ pub enum Command {
     Bench(Bench),
     /// Put the load of Larkspur's analysts on a cluster that holds their data, and report the p99.
     Analysts(Analysts),
+    /// Check the exact answers of a cluster that holds the Larkspur data against the generator itself.
+    Verify {
+        #[command(flatten)]
+        verify: Verify,
+        #[command(flatten)]
+        target: Target,
+    },
 }
 
 impl Command {
@@ -27,6 +36,7 @@ impl Command {
             Self::Generate(generate) => generate.run(),
             Self::Bench(bench) => bench.run(),
             Self::Analysts(analysts) => analysts.run(),
+            Self::Verify { verify, target } => verify.run(target.client()?),
         }
     }
 }
@@ -86,14 +96,27 @@ impl Generate {
     }
 }
 
+/// The cluster to be judged.
 #[derive(clap::Args)]
-pub struct Analysts {
-    #[command(flatten)]
-    workload: Workload,
+pub struct Target {
     #[arg(long, env = "BALLPARK_URL", value_delimiter = ',', required = true)]
     url: Vec<String>,
     #[arg(long, env = "BALLPARK_TOKEN", hide_env_values = true)]
     token: String,
+}
+
+impl Target {
+    fn client(&self) -> Result<ballpark_referee::Client> {
+        ballpark_referee::Client::new(self.url.clone(), &self.token)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Analysts {
+    #[command(flatten)]
+    workload: Workload,
+    #[command(flatten)]
+    target: Target,
     /// Take the true answers from DuckDB, on the files that `generate --out` wrote to this folder.
     /// Without it they are the cluster's own exact answers, asked for before the clock starts.
     #[arg(long)]
@@ -108,7 +131,7 @@ pub struct Analysts {
 
 impl Analysts {
     fn run(self) -> Result<()> {
-        let client = ballpark_referee::Client::new(self.url.clone(), &self.token)?;
+        let client = self.target.client()?;
         eprintln!(
             "Finding the true answers to {} questions (--seed {})",
             self.workload.questions, self.workload.seed

@@ -24,6 +24,7 @@ const STANDING_QUOTES: u64 = 1000;
 /// The data runs from 2024-01-01 to the end of 2026.
 const FIRST_SECOND: i64 = 1_704_067_200;
 const SECONDS: f64 = 1096.0 * 86_400.0;
+pub(crate) const EQUIPMENT: [&str; 4] = ["dry van", "reefer", "flatbed", "intermodal"];
 pub(crate) const BATCH_ROWS: u64 = 65_536;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,64 +116,78 @@ impl DataSet {
     }
 
     fn lanes(self, ids: Range<u64>) -> Vec<(&'static str, ArrayRef)> {
-        const REGIONS: [&str; 6] = ["Northeast", "Southeast", "Midwest", "South", "Mountain", "Pacific"];
         vec![
             ("lane_id", integers(ids.clone())),
             ("lane", strings(ids.clone().map(|l| format!("M{:03}-M{:03}", l % 150, l / 150)))),
-            ("region", strings(ids.clone().map(|l| REGIONS[l as usize % 6]))),
+            ("region", strings(ids.clone().map(region))),
             ("miles", integers(ids.map(|l| self.miles(l).round() as u64))),
         ]
     }
 
     fn tariffs(self, ids: Range<u64>) -> Vec<(&'static str, ArrayRef)> {
-        const EQUIPMENT: [&str; 4] = ["dry van", "reefer", "flatbed", "intermodal"];
-        let (draw, each) = (self.draw, || ids.clone());
+        let each = || ids.clone();
         vec![
             ("tariff_id", big_integers(each())),
-            ("equipment", strings(each().map(|t| draw.pick(t, Purpose::Equipment, &EQUIPMENT)))),
-            ("fuel_rate", decimals(5, 4, each().map(|t| 0.04 + 0.06 * draw.uniform(t, Purpose::Fuel)))),
-            ("fee", decimals(12, 2, each().map(|t| 10.0 * draw.uniform(t, Purpose::Fee)))),
+            ("equipment", strings(each().map(|t| EQUIPMENT[self.equipment(t)]))),
+            ("fuel_rate", decimals(5, 4, each().map(|t| self.fuel_rate(t)))),
+            ("fee", decimals(12, 2, each().map(|t| self.fee(t)))),
         ]
     }
 
     fn quotes(self, ids: Range<u64>) -> Vec<(&'static str, ArrayRef)> {
-        let (draw, each) = (self.draw, || ids.clone());
-        let (quotes, tariffs) = (self.rows(Table::Quotes) as f64, self.rows(Table::Tariffs));
-        let kind = |q| if draw.uniform(q, Purpose::Kind) < 0.6 { "spot" } else { "contract" };
-        let cost = |q| self.market(q, self.lane(q)) * draw.log_normal(q, Purpose::Cost, 0.12);
+        let each = || ids.clone();
+        let cost = |q| self.cost(q, self.market(q, self.lane(q)));
         vec![
             ("quote_id", big_integers(each())),
             ("lane_id", integers(each().map(|q| self.lane(q)))),
-            ("carrier_id", integers(each().map(|q| draw.zipf(q, Purpose::Carrier, CARRIERS)))),
-            ("tariff_id", big_integers(each().map(|q| draw.zipf(q, Purpose::Tariff, tariffs)))),
-            ("quoted_at", moments(each().map(|q| q as f64 / quotes))),
-            ("kind", strings(each().map(kind))),
+            ("carrier_id", integers(each().map(|q| self.carrier(q)))),
+            ("tariff_id", big_integers(each().map(|q| self.tariff(q)))),
+            ("quoted_at", moments(each().map(|q| self.second(Table::Quotes, q)))),
+            ("kind", strings(each().map(|q| self.kind(q)))),
             ("cost", decimals(12, 2, each().map(cost))),
         ]
     }
 
     fn events(self, ids: Range<u64>) -> Vec<(&'static str, ArrayRef)> {
-        const TYPES: [&str; 5] = ["pickup", "in transit", "delivered", "invoiced", "exception"];
         let (draw, each) = (self.draw, || ids.clone());
         let quotes: Vec<u64> = each().map(|e| self.quote_of(e)).collect();
         let lanes: Vec<u64> = quotes.iter().map(|&q| self.lane(q)).collect();
-        let known = |(e, &q)| (draw.uniform(e, Purpose::Orphan) >= 0.01).then_some(q as i64);
+        let known = |(e, &q)| self.has_quote(e).then_some(q as i64);
         let weight = |e| (1000.0 + 43_000.0 * draw.uniform(e, Purpose::Weight)).round() as u64;
-        let revenue = |((e, &q), &l)| self.market(q, l) * 1.21 * draw.log_normal(e, Purpose::Revenue, 0.08);
+        let revenue = |((e, &q), &l)| self.revenue(e, self.market(q, l));
         vec![
             ("event_id", big_integers(each())),
             ("quote_id", Arc::new(Int64Array::from_iter(each().zip(&quotes).map(known)))),
             ("lane_id", integers(lanes.iter().copied())),
             ("customer_id", integers(quotes.iter().map(|&q| draw.zipf(q, Purpose::Customer, CUSTOMERS)))),
-            ("event_time", moments(each().map(|e| e as f64 / self.events as f64))),
-            ("event_type", strings(each().map(|e| draw.pick(e, Purpose::EventType, &TYPES)))),
+            ("event_time", moments(each().map(|e| self.second(Table::Events, e)))),
+            ("event_type", strings(each().map(|e| self.event_type(e)))),
             ("weight_lb", integers(each().map(weight))),
             ("revenue", decimals(12, 2, each().zip(&quotes).zip(&lanes).map(revenue))),
         ]
     }
 
+    /// When an event happened or a quote was made. It never falls as the row rises.
+    pub(crate) fn second(self, table: Table, row: u64) -> i64 {
+        FIRST_SECOND + (row as f64 / self.rows(table) as f64 * SECONDS) as i64
+    }
+
+    pub(crate) fn event_type(self, event: u64) -> &'static str {
+        const TYPES: [&str; 5] = ["pickup", "in transit", "delivered", "invoiced", "exception"];
+        self.draw.pick(event, Purpose::EventType, &TYPES)
+    }
+
+    /// In cents, given the market of the event's quote.
+    pub(crate) fn revenue(self, event: u64, market: f64) -> i128 {
+        digits(market * 1.21 * self.draw.log_normal(event, Purpose::Revenue, 0.08), 2)
+    }
+
+    pub(crate) fn has_quote(self, event: u64) -> bool {
+        self.draw.uniform(event, Purpose::Orphan) >= 0.01
+    }
+
     /// A standing quote, or else one from the eleven days before the event.
-    fn quote_of(self, event: u64) -> u64 {
+    pub(crate) fn quote_of(self, event: u64) -> u64 {
         let draw = self.draw;
         let share = if draw.uniform(event, Purpose::Standing) < 0.05 {
             draw.uniform(draw.zipf(event, Purpose::StandingRank, STANDING_QUOTES), Purpose::StandingQuote)
@@ -182,7 +197,39 @@ impl DataSet {
         (self.rows(Table::Quotes) as f64 * share) as u64
     }
 
-    fn lane(self, quote: u64) -> u64 {
+    pub(crate) fn carrier(self, quote: u64) -> u64 {
+        self.draw.zipf(quote, Purpose::Carrier, CARRIERS)
+    }
+
+    pub(crate) fn tariff(self, quote: u64) -> u64 {
+        self.draw.zipf(quote, Purpose::Tariff, self.rows(Table::Tariffs))
+    }
+
+    pub(crate) fn kind(self, quote: u64) -> &'static str {
+        if self.draw.uniform(quote, Purpose::Kind) < 0.6 { "spot" } else { "contract" }
+    }
+
+    /// In cents, given the quote's market.
+    pub(crate) fn cost(self, quote: u64, market: f64) -> i128 {
+        digits(market * self.draw.log_normal(quote, Purpose::Cost, 0.12), 2)
+    }
+
+    /// An index into [`EQUIPMENT`].
+    pub(crate) fn equipment(self, tariff: u64) -> usize {
+        self.draw.zipf(tariff, Purpose::Equipment, EQUIPMENT.len() as u64) as usize - 1
+    }
+
+    /// In ten-thousandths.
+    pub(crate) fn fuel_rate(self, tariff: u64) -> i128 {
+        digits(0.04 + 0.06 * self.draw.uniform(tariff, Purpose::Fuel), 4)
+    }
+
+    /// In cents.
+    pub(crate) fn fee(self, tariff: u64) -> i128 {
+        digits(10.0 * self.draw.uniform(tariff, Purpose::Fee), 2)
+    }
+
+    pub(crate) fn lane(self, quote: u64) -> u64 {
         self.draw.zipf(quote, Purpose::Lane, LANES)
     }
 
@@ -191,11 +238,21 @@ impl DataSet {
     }
 
     /// The going price of a quote.
-    fn market(self, quote: u64, lane: u64) -> f64 {
+    pub(crate) fn market(self, quote: u64, lane: u64) -> f64 {
         let per_mile = 1.8 + 0.5 * quote as f64 / self.rows(Table::Quotes) as f64;
         let charter = if self.draw.uniform(quote, Purpose::Charter) < 1e-5 { 200.0 } else { 1.0 };
         self.miles(lane) * per_mile * self.draw.log_normal(quote, Purpose::Market, 0.3) * charter
     }
+}
+
+pub(crate) fn region(lane: u64) -> &'static str {
+    const REGIONS: [&str; 6] = ["Northeast", "Southeast", "Midwest", "South", "Mountain", "Pacific"];
+    REGIONS[lane as usize % 6]
+}
+
+/// A positive value rounded to `scale` places, without its point.
+fn digits(value: f64, scale: u32) -> i128 {
+    i128::from((value * f64::from(10u32.pow(scale)) + 0.5) as i64)
 }
 
 pub(crate) fn cut(rows: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> + Send {
@@ -222,16 +279,13 @@ fn strings(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
     Arc::new(StringArray::from_iter_values(values))
 }
 
-fn decimals(precision: u8, scale: i8, values: impl Iterator<Item = f64>) -> ArrayRef {
-    let unit = 10f64.powi(scale.into());
-    let array =
-        Decimal128Array::from_iter_values(values.map(|value| i128::from((value * unit + 0.5) as i64)));
+fn decimals(precision: u8, scale: i8, digits: impl Iterator<Item = i128>) -> ArrayRef {
+    let array = Decimal128Array::from_iter_values(digits);
     Arc::new(array.with_precision_and_scale(precision, scale).expect("a valid decimal type"))
 }
 
-/// Times, given as shares of the three years.
-fn moments(shares: impl Iterator<Item = f64>) -> ArrayRef {
-    let micros = shares.map(|share| (FIRST_SECOND + (share * SECONDS) as i64) * 1_000_000);
+fn moments(seconds: impl Iterator<Item = i64>) -> ArrayRef {
+    let micros = seconds.map(|second| second * 1_000_000);
     Arc::new(TimestampMicrosecondArray::from_iter_values(micros))
 }
 

@@ -9,6 +9,7 @@ mod draw;
 mod faults;
 mod files;
 mod mix;
+mod verify;
 
 pub use analysts::{Report, Workload};
 pub use bench::Bench;
@@ -16,3 +17,4 @@ pub use data::{DataSet, Table, parse_count};
 pub use faults::under_faults;
 pub use files::{Part, write_parquet};
 pub use mix::{Draft, HEADLINE, MIX, Query};
+pub use verify::Verify;

@@ -22,16 +22,39 @@ pub struct Draft {
     pub reference_sql: String,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Literals {
+    pub since: NaiveDate,
+    pub recent: NaiveDate,
+    pub lane: u64,
+    pub carrier: u64,
+}
+
+impl Literals {
+    pub fn draw(random: &mut impl Rng) -> Self {
+        let day = |year, month, later| {
+            NaiveDate::from_ymd_opt(year, month, 1).expect("a real month") + Days::new(later)
+        };
+        Self {
+            since: day(2025, 6, random.random_range(0..61)),
+            recent: day(2026, 1, random.random_range(0..181)),
+            lane: random.random_range(1..=50u32).into(),
+            carrier: random.random_range(100..=2000u32).into(),
+        }
+    }
+}
+
 impl Query {
     pub fn draw(&self, random: &mut impl Rng) -> Draft {
-        let day = |year, month, later| {
-            (NaiveDate::from_ymd_opt(year, month, 1).expect("a real month") + Days::new(later)).to_string()
-        };
+        self.with(Literals::draw(random))
+    }
+
+    pub(crate) fn with(&self, literals: Literals) -> Draft {
         let literals = [
-            ("{since}", day(2025, 6, random.random_range(0..61))),
-            ("{recent}", day(2026, 1, random.random_range(0..181))),
-            ("{lane}", random.random_range(1..=50).to_string()),
-            ("{carrier}", random.random_range(100..=2000).to_string()),
+            ("{since}", literals.since.to_string()),
+            ("{recent}", literals.recent.to_string()),
+            ("{lane}", literals.lane.to_string()),
+            ("{carrier}", literals.carrier.to_string()),
         ];
         let fill = |sql: &str| literals.iter().fold(sql.to_owned(), |sql, (name, it)| sql.replace(name, it));
         Draft {

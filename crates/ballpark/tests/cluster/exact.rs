@@ -34,6 +34,20 @@ fn the_mix_is_exact_after_appends_and_after_a_stop_and_start() -> Result<()> {
 }
 
 #[test]
+fn verify_accepts_the_generated_rows_and_no_others() -> Result<()> {
+    let harness = Harness::start("--workers 3")?;
+    let run = |command: &str| harness.cluster.run(&command.split(' ').collect::<Vec<_>>());
+    run("generate --events 1e6 --seed 5")?;
+    run("verify --events 1e6 --seed 5")?;
+    run("verify --events 1e6 --seed 5 --since 2026-11-17")?;
+    for query in &MIX[..5] {
+        let error = run(&format!("verify --events 1e6 --seed 6 --only {}", query.name)).unwrap_err();
+        assert!(format!("{error:#}").contains("1 of 1 answers differ"), "{error:#}");
+    }
+    Ok(())
+}
+
+#[test]
 fn the_smallest_cluster_answers_from_a_batch_with_nulls() -> Result<()> {
     let harness = Harness::start("--workers 1 --copies 1")?;
     let batch = arrow::array::record_batch!(
