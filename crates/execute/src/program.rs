@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Sampling;
-use ballpark_plan::{Recipe, Step};
+use ballpark_plan::{Recipe, Side, Step};
 use ballpark_storage::{Position, Segment, positions_of_partition};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,13 +18,16 @@ use crate::lineage::{Sources, Weights, lookups_of, summed_columns};
 use crate::slices::{Cut, Slice};
 use crate::steps::Runner;
 use crate::tally::Tally;
-use crate::{Extent, Index, Partial};
+use crate::{Extent, Index, Partial, Totals};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
 pub type Segments = Vec<Vec<Arc<Segment>>>;
 
 /// Called between frames. It fails once the work is no longer wanted.
 pub type Stop<'a> = &'a dyn Fn() -> Result<()>;
+
+/// Takes a slice, its partition, and its place in that partition's order.
+type Reader<'a> = &'a mut dyn FnMut(&Slice, u32, Option<u32>) -> Result<()>;
 
 /// Some pairs of one partition's slices. Pair 0 brings with it the rows that are read in full.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,29 +79,39 @@ impl Program {
         stop: Stop,
     ) -> Result<Partial> {
         let (step, runner) = (&self.recipe.rows, self.runner(stop));
-        let mut tally = Tally::new(&self.recipe)?;
-        for &partition in partitions {
-            self.each_slice(
-                step,
-                sampling,
-                &Part { partition, pairs: from.span(to) },
-                segments,
-                |mut slice, drawn| {
-                    let (values, all_but) = from.choice(to, drawn.map_or(0, |drawn| drawn / 2));
-                    if !values.is_empty() {
-                        let focus = self.focus.ok_or_else(|| Error::bug("the query cannot be focused"))?;
-                        slice.narrow(Chosen::new(step.driver(), focus, &values, all_but), all_but);
-                    } else if !all_but {
-                        return Ok(());
-                    }
-                    runner.run(step, &slice, &mut |frame| tally.add(&frame, partition, drawn))?;
-                    tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
-                },
-            )?;
+        let each_slice = |read: Reader| {
+            partitions.iter().try_for_each(|&partition| {
+                let part = Part { partition, pairs: from.span(to) };
+                self.each_slice(step, sampling, &part, segments, |slice, drawn| {
+                    let due = self.narrowed(slice, from.choice(to, drawn.map_or(0, |drawn| drawn / 2)))?;
+                    due.map_or(Ok(()), |slice| read(&slice, partition, drawn))
+                })
+            })
+        };
+        let mut totals = Totals::new(&self.recipe)?;
+        if to.pairs == sampling.pairs() {
+            totals.keep_only_sums();
+            each_slice(&mut |slice, _, _| {
+                runner.run(step, slice, &mut |frame| totals.add_rows(&self.recipe, Side::Left, &frame))
+            })?;
+        } else {
+            let mut tally = Tally::new(&self.recipe, &mut totals);
+            each_slice(&mut |slice, partition, drawn| {
+                runner.run(step, slice, &mut |frame| tally.add(&frame, partition, drawn))?;
+                tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
+            })?;
         }
-        let mut totals = tally.into_totals();
         totals.count(&runner.into_counts());
         totals.into_partial()
+    }
+
+    /// What is left of a slice for some values of the focus column, or for all but them.
+    fn narrowed(&self, mut slice: Slice, (values, all_but): (Vec<i64>, bool)) -> Result<Option<Slice>> {
+        if !values.is_empty() {
+            let focus = self.focus.ok_or_else(|| Error::bug("the query cannot be focused"))?;
+            slice.narrow(Chosen::new(self.recipe.rows.driver(), focus, &values, all_but), all_but);
+        }
+        Ok((all_but || !values.is_empty()).then_some(slice))
     }
 
     /// Equal for two lookups, of any queries, only if their indexes are the same.

@@ -14,7 +14,7 @@ use crate::numbers::Sums;
 
 pub struct Tally<'a> {
     recipe: &'a Recipe,
-    totals: Totals,
+    totals: &'a mut Totals,
     pairs: Pairs,
     /// The current slice's sums, for each measure that is one.
     sums: Vec<Option<Sums>>,
@@ -27,18 +27,18 @@ pub struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    pub fn new(recipe: &'a Recipe) -> Result<Self> {
+    pub fn new(recipe: &'a Recipe, totals: &'a mut Totals) -> Self {
         let sums =
             |measure: &Measure| if let Measure::Sum(of) = measure { Some(Sums::new(of)) } else { None };
-        Ok(Self {
+        Self {
             recipe,
-            totals: Totals::new(recipe)?,
+            totals,
             pairs: Pairs::new(recipe.measures.len()),
             sums: recipe.measures.iter().map(sums).collect(),
             keys: Vec::new(),
             touched: Vec::new(),
             keys_for_bits: std::array::from_fn(|bits| contributions((bits as f64).min(63.5), 64.0) as f32),
-        })
+        }
     }
 
     /// Adds rows of the `drawn`th slice of a partition, or with `None`, rows that are read in full.
@@ -100,9 +100,5 @@ impl<'a> Tally<'a> {
             self.totals.close(&mut self.pairs);
         }
         Ok(())
-    }
-
-    pub fn into_totals(self) -> Totals {
-        self.totals
     }
 }

@@ -83,6 +83,8 @@ pub struct Totals {
 enum Spread {
     OneSide(Moments),
     TwoSides(Margins),
+    /// The last round has begun, after which there is nothing to estimate.
+    Needless,
 }
 
 enum Total {
@@ -110,6 +112,9 @@ impl Totals {
         let foreign = || Error::bug("a partial is of another query");
         let count = self.measures.len();
         let (keys, measures) = columns.split_at(columns.len().checked_sub(count).ok_or_else(foreign)?);
+        if matches!(partial.spread, Spread::Needless) {
+            self.keep_only_sums();
+        }
         let ids = self.intern(keys, groups)?;
         for (at, values) in measures.iter().enumerate() {
             self.add(at, values, &ids)?;
@@ -121,6 +126,7 @@ impl Totals {
             (Spread::TwoSides(ours), Spread::TwoSides(theirs)) if theirs.has_shape(count, groups) => {
                 ours.merge(theirs, &ids)
             }
+            (Spread::Needless, Spread::Needless) => {}
             _ => return Err(foreign()),
         }
         for (ours, theirs) in self.distributions.iter_mut().zip(&partial.distributions) {
@@ -151,6 +157,7 @@ impl Totals {
         let spread = match &self.spread {
             Spread::OneSide(moments) => moments.bytes(),
             Spread::TwoSides(margins) => margins.bytes(),
+            Spread::Needless => 0,
         };
         let distributions: usize = self.distributions.iter().map(Histograms::bytes).sum();
         self.keys.bytes() + distributions + spread + 16 * self.measures.len() * self.groups()
@@ -220,8 +227,13 @@ impl Totals {
         Ok((plan.finish.estimate(&groups, &rectangle, confidence, max_rows)?, rectangle.left_share()))
     }
 
-    /// Adds matches of a shuffled join that carry one side's marks. Each comes once with the left's.
-    pub(crate) fn add_marked(&mut self, recipe: &Recipe, side: Side, frame: &Frame) -> Result<()> {
+    pub(crate) fn keep_only_sums(&mut self) {
+        self.spread = Spread::Needless;
+    }
+
+    /// Adds joined rows with no regard for their slices, unless they are matches of a shuffled join. Those
+    /// come once with the marks of each side that is still being sampled, and are summed with the left's.
+    pub(crate) fn add_rows(&mut self, recipe: &Recipe, side: Side, frame: &Frame) -> Result<()> {
         let ids = self.intern(&frame.keys(&recipe.groups)?, frame.rows())?;
         for (at, measure) in recipe.measures.iter().enumerate() {
             let values = match measure {
@@ -254,6 +266,7 @@ impl Totals {
         match &mut self.spread {
             Spread::OneSide(moments) => moments.grow(self.keys.len()),
             Spread::TwoSides(margins) => margins.grow(self.keys.len()),
+            Spread::Needless => {}
         }
         self.distributions.iter_mut().for_each(|histograms| histograms.grow(self.keys.len()));
         for total in &mut self.measures {

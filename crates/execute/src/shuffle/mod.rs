@@ -125,7 +125,7 @@ impl Program {
             let index =
                 Index::marked(self.opened(Side::Right, right, Side::Left, stop)?, &shuffle.lookup.keys)?;
             let feed = |sink: Sink| shuffle.unwrap_all(Side::Left, left, Side::Left, sink);
-            let mut add = |side, frame: Frame| totals.add_marked(self.recipe(), side, &frame);
+            let mut add = |side, frame: Frame| totals.add_rows(self.recipe(), side, &frame);
             let mut counts = self.runner(stop).meet(&feed, &index, &mut |frame| add(Side::Left, frame))?;
             if !right_is_whole {
                 let (left, right) = (

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, AsArray, BooleanBufferBuilder};
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
 use ballpark_error::{Error, Result};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -18,6 +19,9 @@ use crate::position::{hashes, position_in};
 const LEAST_BAND_ROWS: usize = 200_000;
 /// Enough that a date predicate wastes at most about 3% of a table. Only size forces more.
 const MOST_BANDS: usize = 32;
+/// A band of less than a month is cut off only at this size. A slice reads a piece of every band, so a table
+/// that came in many loads must not end up with the most bands for each of them.
+const BRIEF_BAND_ROWS: usize = 1_000_000;
 const MOST_TEXT_BYTES: usize = 128 << 20;
 
 /// The rows of one segment.
@@ -79,7 +83,10 @@ pub(super) fn cut(load: &Load, layout: Layout) -> Result<Vec<Band>> {
             strings.flat_map(|strings| strings.lengths()).map(|length| length as usize).sum::<usize>();
     }
 
-    let for_time = layout.time_column.map_or(1, |_| (rows.len() / LEAST_BAND_ROWS).min(MOST_BANDS));
+    let for_time = layout
+        .time_column
+        .filter(|_| !rows.is_empty())
+        .map_or(1, |column| bands_for_time(&rows, load.batches[0].column(column).data_type()));
     let for_size = rows.len().div_ceil(MAX_ROWS).max(text_bytes.div_ceil(MOST_TEXT_BYTES));
     let key_nulls: Option<Vec<_>> =
         layout.shard_key.map(|key| load.batches.iter().map(|batch| batch.column(key).nulls()).collect());
@@ -90,6 +97,17 @@ pub(super) fn cut(load: &Load, layout: Layout) -> Result<Vec<Band>> {
     };
     let bands = split_evenly(&mut rows, for_time.max(for_size).min(load.len()));
     Ok(bands.into_iter().map(|rows| sort(rows, has_key)).collect())
+}
+
+fn bands_for_time(rows: &[Row], unit: &DataType) -> usize {
+    let month = match unit {
+        DataType::Date32 => 30,
+        DataType::Timestamp(..) => 30 * 86_400_000_000,
+        _ => 1,
+    };
+    let times = || rows.iter().map(|row| row.time).filter(|&time| time != i64::MIN);
+    let months = times().max().zip(times().min()).map_or(0, |(last, first)| last.abs_diff(first) / month);
+    (months as usize).max(rows.len() / BRIEF_BAND_ROWS).min(rows.len() / LEAST_BAND_ROWS).min(MOST_BANDS)
 }
 
 /// NULLs come first, so that they keep only one band from being passed whole by a predicate.

@@ -56,25 +56,11 @@ impl Pages {
             Some(u32::from_le_bytes(*entry) as usize)
         };
         let checked = || {
-            let (start, end) = (offset(page)?, offset(page + 1)?);
-            let (content, stated) = file.get(start..end)?.split_last_chunk()?;
-            prefetch(&file[end..file.len().min(2 * end - start + 64)]);
+            let (content, stated) = file.get(offset(page)?..offset(page + 1)?)?.split_last_chunk()?;
             (checksum(self.seed, page, content) == *stated).then_some(content)
         };
         checked().ok_or_else(|| corrupt("a page fails its checksum"))
     }
-}
-
-/// Pages are mostly read in order, but in runs too short for the processor to notice by itself.
-fn prefetch(bytes: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
-    for line in bytes.chunks(64) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: a prefetch reads nothing, and every x86-64 processor has it.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = bytes;
 }
 
 fn checksum(seed: u32, page: usize, content: &[u8]) -> [u8; 4] {
