@@ -148,7 +148,7 @@ impl Cut {
             share.aside = merged(share.certain.iter().chain(&share.dealt).cloned());
         }
         for share in &mut cut.partners {
-            let needed = extreme_keys.iter().map(|&key| share.segment.rows_at(key..=key));
+            let needed = extreme_keys.iter().map(|&key| share.segment.rows_of(key));
             share.aside = merged(needed.collect::<Result<Vec<_>>>()?);
         }
         Ok(cut)
@@ -157,7 +157,7 @@ impl Cut {
     /// Deals a key, or makes it certain, or leaves it where it is. Keys come in order.
     fn set_aside(&mut self, key: Position, hot: bool, heavy: bool, whole_keys: bool) -> Result<()> {
         let shares = self.driver.iter().chain(&self.partners);
-        let rows = shares.map(|share| share.segment.rows_at(key..=key)).collect::<Result<Vec<_>>>()?;
+        let rows = shares.map(|share| share.segment.rows_of(key)).collect::<Result<Vec<_>>>()?;
         let count = |ranges: &[Range<u32>]| ranges.iter().map(|rows| rows.len() as u64).sum::<u64>();
         let (own, partners) = rows.split_at(self.driver.len());
         let per_slice = count(own) / u64::from(self.grain);

@@ -12,15 +12,21 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
+use hashbrown::HashMap;
+use parking_lot::Mutex;
 
 use crate::format::{self, Column, Footer, Runs};
 use crate::{Position, Rows, SegmentInfo};
 
 const BATCH_ROWS: u32 = 1 << 16;
+const REMEMBERED_SEEKS: usize = 1024;
 
 pub struct Segment {
     file: Bytes,
     footer: Footer,
+    /// Every query seeks the same hot keys and extreme rows, in every segment of a partition.
+    rows_of_keys: Mutex<HashMap<Position, Range<u32>>>,
+    keys_of_rows: Mutex<HashMap<u32, Position>>,
 }
 
 impl Segment {
@@ -29,7 +35,12 @@ impl Segment {
     }
 
     pub fn from_bytes(file: Bytes) -> Result<Self> {
-        Ok(Self { footer: Footer::read(&file)?, file })
+        Ok(Self {
+            footer: Footer::read(&file)?,
+            file,
+            rows_of_keys: Mutex::default(),
+            keys_of_rows: Mutex::default(),
+        })
     }
 
     pub(crate) fn map(file: &File) -> Result<Self> {
@@ -58,8 +69,14 @@ impl Segment {
         self.runs().rows_at(&self.file, positions).map_err(|error| self.blame(error))
     }
 
+    pub fn rows_of(&self, key: Position) -> Result<Range<u32>> {
+        remembered(&self.rows_of_keys, key, || self.rows_at(key..=key))
+    }
+
     pub fn position_of(&self, row: u32) -> Result<Position> {
-        self.runs().position_of(&self.file, row).map_err(|error| self.blame(error))
+        remembered(&self.keys_of_rows, row, || {
+            self.runs().position_of(&self.file, row).map_err(|error| self.blame(error))
+        })
     }
 
     /// The keys of this segment that have far more rows than is typical, counting the rest of its load and
@@ -102,4 +119,19 @@ impl Segment {
     pub(crate) fn blame(&self, error: Error) -> Error {
         error.during(format_args!("segment {}", self.info().id))
     }
+}
+
+fn remembered<T: Clone>(
+    known: &Mutex<HashMap<u32, T>>,
+    sought: u32,
+    seek: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    if let Some(found) = known.lock().get(&sought) {
+        return Ok(found.clone());
+    }
+    let (found, mut known) = (seek()?, known.lock());
+    if known.len() < REMEMBERED_SEEKS {
+        known.insert(sought, found.clone());
+    }
+    Ok(found)
 }

@@ -297,6 +297,8 @@ fn rivals(
         (rows, estimator.half_width(group as usize, &count, confidence).unwrap_or(rows))
     };
     let Some((least, doubt)) = deciding.last().map(|&group| size(group)) else { return Ok(None) };
+    // A group that is nearly all one hot key long has no interval, and yet its size is well known.
+    let doubt = doubt.min(least / 4.0);
     let mut rivals =
         largest(&view.finish.passing(view)?, |group| estimator.total(group, 0), MOST_CONTENDERS + 1);
     rivals.retain(|&group| {
