@@ -117,8 +117,12 @@ fn affordable_query(harness: &Harness, dice: &Dice) -> Result<String> {
         let query = query::draw(dice);
         for joined in &query.joins {
             let count = format!("SELECT COUNT(*) FROM (SELECT 1 FROM {joined} LIMIT {MOST_JOINED_ROWS})");
-            if harness.duckdb.answer(&count).context(count)?.rows[0][0] == MOST_JOINED_ROWS {
-                continue 'drawing;
+            match harness.duckdb.answer(&count) {
+                Ok(count) if count.rows[0][0] != MOST_JOINED_ROWS => {}
+                Err(error) if !error.to_string().contains("Out of Memory") => {
+                    return Err(error.context(count));
+                }
+                _ => continue 'drawing,
             }
         }
         return Ok(query.sql);
