@@ -1,0 +1,46 @@
+# What random queries found
+
+`tests/cluster/random` builds a *world* from a seed: a cluster, three skewed tables in a random layout, and 200
+queries. Each is compared with DuckDB. `make test` runs four worlds. For more:
+
+```
+WORLDS=1000..1040 cargo test --release --workspace --test cluster random -- --nocapture
+```
+
+## The count
+
+The aim was 100,000 queries. **84,042 were equal**, on four builds, with fixes between them. A world's queries
+change when the generator does, so repeat a row at its own commit.
+
+| Commit | Worlds | Equal | Not equal |
+|---|---|---|---|
+| 9400ecc | 100 to 195 | 19,196 | 3 ours, 1 DuckDB's |
+| d5b0e56 | 75 from 200 up | 14,850 | 3 ours, 1 DuckDB's; 146 lost when DuckDB ran out of memory |
+| dcfbd66 | 35 from 400 up | 7,000 | none |
+| e34ffdc | 215 from 1000 up | 42,996 | no wrong answer; 2 took over 60 s; DuckDB ran out of memory on 2 |
+
+About one query in five showed an estimate before its exact answer. Only exact answers and the shape of the stream
+are judged here, not intervals.
+
+## Our bugs
+
+The smallest form of each is in `tests/cluster/sql/found.sql`.
+
+| Seen | Cause |
+|---|---|
+| `SUM(CASE WHEN .. THEN integer ELSE decimal END)` lost its cents | Before coercion DataFusion types a CASE by its first branch, and the sum was built on that type. |
+| `GROUP BY a, a` returned another aggregate's values | The schema has the key once and the list of keys twice, so every later column was off by one. |
+| `a LEFT JOIN b .. JOIN c ON c.k = b.k` ran for minutes | c could not reach a by way of an optional b, so it met every row. Such a left join is now inner. |
+| `x IN (0, 7) AND x NOT IN (0, NULL)` matched rows | DataFusion merges two IN lists as sets, forgetting NULL. |
+| An exact-only query failed with "physical input schema should be the same" | DataFusion's two planners disagree on whether a CASE can be NULL. The check is off. |
+| The last digit of a decimal's percentile | Twice. DuckDB truncates differently above 18 digits; and below, it rounds once, as a fused multiply-add does. Of 100,000 groups, the unfused formula differed in 2,992, the fused in none. A DuckDB built for another processor may differ. |
+
+## DuckDB's
+
+Version 2.0.1 dropped a row that passes HAVING, and failed a valid query with a cast to INT8. Both go away with its
+`statistics_propagation` optimiser off, so the test turns it off. One query grew it to 103 GB; it now has 4.
+
+## Still slow
+
+`NOT IN (SELECT ..)` over a column with NULLs runs on the exact-only path, and took 23 core-seconds on 360,000 rows
+(world 1011). The answer is right. The cause has not been found.
