@@ -44,3 +44,14 @@ Version 2.0.1 dropped a row that passes HAVING, and failed a valid query with a 
 
 `NOT IN (SELECT ..)` over a column with NULLs runs on the exact-only path, and took 23 core-seconds on 360,000 rows
 (world 1011). The answer is right. The cause has not been found.
+
+This, in world 1060 (2,000 and 320,000 rows), has used over 100 core-seconds without ending, in each of two reruns:
+
+```sql
+SELECT b.k % 100, COUNT(*), VAR_SAMP(a.x), 2 * SUM(c.price) - COUNT(b.kind)
+FROM big a LEFT JOIN mid b ON a.name = b.name JOIN mid c ON b.k = c.k
+GROUP BY 1 ORDER BY 1 DESC NULLS FIRST LIMIT 5 OFFSET 2
+```
+
+VAR_SAMP of a float sends it through the exact-only path a second time. The guess was that NULL keys met each other in
+a hash join there, but DataFusion's `filter_null_join_keys` changed nothing. It is open.
