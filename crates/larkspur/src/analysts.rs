@@ -46,12 +46,12 @@ pub struct Workload {
 }
 
 impl Workload {
-    /// Draws the questions, each hundred in the mix's proportions, and has `oracle` answer them.
+    /// Draws the questions, each twenty in the mix's proportions, and has `oracle` answer them.
     pub fn prepare(&self, oracle: &dyn Oracle) -> Result<Vec<Question>> {
         let mut random = StdRng::seed_from_u64(self.seed);
-        let mut hundred: Vec<_> = MIX.iter().flat_map(|query| repeat_n(query, query.weight)).collect();
-        hundred.shuffle(&mut random);
-        let queries = hundred.into_iter().cycle().take(self.questions as usize);
+        let mut twenty: Vec<_> = MIX.iter().flat_map(|query| repeat_n(query, query.weight / 5)).collect();
+        twenty.shuffle(&mut random);
+        let queries = twenty.into_iter().cycle().take(self.questions as usize);
         queries.map(|query| query.draw(&mut random).ask(oracle)).collect()
     }
 

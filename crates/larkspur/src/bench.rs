@@ -42,6 +42,9 @@ pub struct Bench {
     /// Where to keep the data while it is measured.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
+    /// Leave the stopped cluster, with its data, in DIR/ballpark-bench-*/cluster.
+    #[arg(long)]
+    keep: bool,
     /// Measure another build of Ballpark, such as the baseline.
     #[arg(long)]
     binary: Option<PathBuf>,
@@ -57,7 +60,8 @@ impl Bench {
     /// Prints a table, and returns its summary.
     fn at_size(&self, events: u64) -> Result<Vec<String>> {
         let Self { workers, copies, .. } = self;
-        let dir = tempfile::Builder::new().prefix("ballpark-bench-").tempdir_in(&self.dir)?;
+        let mut dir = tempfile::Builder::new().prefix("ballpark-bench-").tempdir_in(&self.dir)?;
+        dir.disable_cleanup(self.keep);
         let binary = self.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let flags = format!("--workers {workers} --copies {copies}");
         let cluster = Cluster::up(&binary, &dir.path().join("cluster"), &flags)?;

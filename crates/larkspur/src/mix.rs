@@ -7,7 +7,7 @@ use rand::Rng;
 
 pub struct Query {
     pub name: &'static str,
-    /// How many of every hundred questions are this one.
+    /// How many of every hundred questions are this one: a multiple of five.
     pub weight: usize,
     sql: &'static str,
     /// The same question for an engine that would otherwise list every joined pair.
