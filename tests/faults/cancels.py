@@ -12,6 +12,7 @@ from client import Client
 from cluster import Cluster, wait_for
 from data import Data
 from faults import Faults
+from judge.promises import BUSY_CORES
 from scene import Scene
 
 # The condition takes both sides, so the hundreds of millions of pairs cannot be folded away.
@@ -55,22 +56,30 @@ def run(scene: Scene) -> None:
     # Together, some shapes may be waiting their turn, and so have nothing to stop.
     trials += [] if scene.short else [(CUT_OFF, [plan]) for plan in SQL]
     for way, plans in trials:
-        _trial(client, faults, way, plans)
+        # A worker that was just harmed is given no tasks for a while, and so would have nothing to stop.
+        any(_trial(client, faults, way, plans, postponable=attempt < 5) for attempt in range(6))
         # What failed to stop must not be blamed on the next way.
         if not wait_for(lambda: max(_cores(cluster, 0.3).values()) < 0.2, 3):
             cluster.kill(cluster.names("worker"))
             cluster.start(cluster.names("worker"))
 
 
-def _trial(client: Client, faults: Faults, way: str, plans: list[str]) -> None:
+def _trial(client: Client, faults: Faults, way: str, plans: list[str], postponable: bool) -> bool:
+    """Says whether the trial was held. It is put off only before anything is cancelled."""
     told, fault = WAYS[way]
-    queries = [client.query(plan, ["coordinator-0"], SQL[plan]) for plan in plans for _ in range(2)]
+    queries = [
+        client.query(plan, ["coordinator-0"], SQL[plan]) for plan in plans for _ in range(max(2, 4 // len(plans)))
+    ]
     with ThreadPoolExecutor(2 * len(queries)) as pool, ExitStack() as harm:
         streams = [pool.submit(query.run) for query in queries]
         wait_for(lambda: all(query.last for query in queries), 30)
         time.sleep(0.5)
         before = _cores(client.cluster, WINDOW)
         running = sum(not stream.done() for stream in streams)
+        for query in queries:
+            harm.callback(query.hang_up)
+        if postponable and min(before[worker] for worker in client.cluster.names("worker")) < BUSY_CORES:
+            return False
         if fault:
             harm.enter_context(faults.strike(*fault))
         sent = time.monotonic()
@@ -81,8 +90,7 @@ def _trial(client: Client, faults: Faults, way: str, plans: list[str]) -> None:
         event = "cancel_withheld" if way == NOT_AT_ALL else "cancel_measured"
         way += f" ({plans[0]} alone)" if len(plans) == 1 else ""
         client.record(event, way=way, queries=len(queries), running=running, before=before, after=after)
-        for query in queries:
-            query.hang_up()
+    return True
 
 
 def _cores(cluster: Cluster, seconds: float) -> dict[str, float]:

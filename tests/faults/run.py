@@ -58,7 +58,9 @@ def play(name: str, options: argparse.Namespace) -> None:
     shell("ip", "link", "set", "lo", "up")
     shell("mount", "-t", "tmpfs", "scratch", scratch)
     recorder = record.Recorder(folder / "record.jsonl.gz")
-    threading.excepthook = lambda hook: recorder("suite_failed", error="".join(traceback.format_exception(hook.exc_value)))
+    threading.excepthook = lambda hook: recorder(
+        "suite_failed", error="".join(traceback.format_exception(hook.exc_value))
+    )
     recorder("began", scenario=name, seed=options.seed)
     try:
         dice = random.Random(f"{options.seed}/{name}")
@@ -90,7 +92,9 @@ def isolate(name: str, options: argparse.Namespace) -> None:
     # The shell is the namespace's first process, and so reaps the nodes that are killed.
     reaper = ["bash", "-c", 'PATH=$PATH:/usr/sbin; timeout "$@"; exit $?', "-", str(LIMIT_SECONDS + 20 * options.hold)]
     flags = [f"--seed={options.seed}", f"--binary={options.binary}", f"--out={options.out}", f"--hold={options.hold}"]
-    subprocess.run([*namespaces, *reaper, sys.executable, __file__, "--inside", name, *flags, *["--short"] * options.short])
+    subprocess.run(
+        [*namespaces, *reaper, sys.executable, __file__, "--inside", name, *flags, *["--short"] * options.short]
+    )
 
 
 def verdict(name: str, options: argparse.Namespace) -> subprocess.CompletedProcess:
@@ -128,7 +132,9 @@ def main() -> int:
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts |= zip(others, pool.map(partial(verdict, options=options), others))
     failed = [name for name, done in verdicts.items() if done.returncode]
-    print(f"FAILED: {', '.join(failed)}" if failed else "Every promise held.", f"Records and logs are in {options.out}.")
+    print(
+        f"FAILED: {', '.join(failed)}" if failed else "Every promise held.", f"Records and logs are in {options.out}."
+    )
     return bool(failed)
 
 

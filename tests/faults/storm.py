@@ -230,7 +230,9 @@ def many_at_once(scene: Scene) -> None:
         for kind in ("pause", "cut"):
             storm.sit_out(kind, dice.sample(names("catalog"), 2), "no quorum")
         storm.sit_out("kill", names(), None)
-        storm.ride_out("cut", sum((dice.choice(storm.machines(role)) for role in ("worker", "coordinator", "catalog")), []))
+        storm.ride_out(
+            "cut", sum((dice.choice(storm.machines(role)) for role in ("worker", "coordinator", "catalog")), [])
+        )
     storm.finish(audits=1)
 
 

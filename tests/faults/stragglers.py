@@ -5,28 +5,30 @@ few machines. They are loaded apart, and the growth of each disk shows where the
 machine's share, so that the judge can work out what naive merging would have said.
 """
 
-import random
 from concurrent.futures import ThreadPoolExecutor
 
 from client import Client
 from cluster import Cluster
-from data import LANES, QUOTES, Batch, Data
+from data import LANES, Batch, Data
 from faults import Faults
 from scene import Scene
 
 # With three copies, this is the fewest of which 5% can hold every copy of something.
 MACHINES = 60
-ANALYSTS = 6
-ASKED = ["regions", "aligned"]
+# Enough for a load to be partitioned. A smaller one is one file, which every worker would fetch and keep.
+ROWS = 600_000
+ANALYSTS = 12
+# Where each shape stops. So small a table reaches 1% only near its end, where a bias has little room.
+UNTIL = {"regions": 0.02, "aligned": 0.05}
 
 
 def run(scene: Scene, contracts: int) -> None:
     """With one contract, every copy of the heavy rows is slow. With several, most have a fast copy."""
     cluster = scene.start(f"--workers {MACHINES}")
-    client, data = Client(cluster, scene.record), Data(scene.seed, [*ASKED, "squares"])
-    client.load(data.quotes(), ["coordinator-0"])
-    light = data.events(900_000, quote=f"floor({QUOTES} * u(i, 1))", lane=f"4 + floor({LANES - 4} * pow(u(i, 2), 1.5))")
-    heavy = data.events(400_000, quote=f"floor({contracts} * u(i, 1))", lane="i % 4", price=160)
+    client, data = Client(cluster, scene.record), Data(scene.seed, [*UNTIL, "squares"])
+    client.load(data.quotes(ROWS), ["coordinator-0"])
+    light = data.events(ROWS, quote=f"floor({ROWS} * u(i, 1))", lane=f"4 + floor({LANES - 4} * pow(u(i, 2), 1.5))")
+    heavy = data.events(ROWS, quote=f"floor({contracts} * u(i, 1))", lane="i % 4", price=160)
     for batch in (light, heavy):
         grown = _load_and_weigh(client, batch)
         scene.record("placed", batch=batch.number, bytes=grown)
@@ -34,14 +36,15 @@ def run(scene: Scene, contracts: int) -> None:
     runs = 60 if scene.short else 1000
     scene.record("stragglers", slow=slow, heavy=heavy.number, every_copy=contracts == 1, runs=runs)
 
-    def ask(number: int) -> None:
-        seed = random.Random(f"{scene.seed}/{number}").getrandbits(48)
-        # Nine runs in ten stop once usable.
-        until = {"until": 0.01} if number % 20 >= 2 else {}
-        client.query(ASKED[number % 2], ["coordinator-0"], seed=seed, max_step=0.25, **until).run()
+    def ask(shape: str, seed: int) -> None:
+        # One run in ten goes on to exact.
+        until = {"until": UNTIL[shape]} if seed % 10 else {}
+        client.query(shape, ["coordinator-0"], seed=seed, max_step=0.25, **until).run()
 
+    shapes = ["regions"] * runs + ["aligned"] * (runs // 5)
+    seeds = [scene.dice.getrandbits(48) for _ in shapes]
     with Faults(cluster, scene.record, scene.dice).strike("slow", slow), ThreadPoolExecutor(ANALYSTS) as pool:
-        list(pool.map(ask, range(runs)))
+        list(pool.map(ask, shapes, seeds))
 
 
 def _load_and_weigh(client: Client, batch: Batch) -> dict[str, int]:

@@ -86,10 +86,14 @@ class Strangers:
             first = json.loads(stream.readline())
             for name in ("eve", "loader", "reader", "admin"):
                 _, status = self.call(self.tokens[name], "GET", "/v1/status")
-                self.note(f"seeing a reader's query as {name}", name in ("reader", "admin"), first["query_id"] in status, "")
+                self.note(
+                    f"seeing a reader's query as {name}", name in ("reader", "admin"), first["query_id"] in status, ""
+                )
             for name in ("eve", "loader", "reader"):
                 path = f"/v1/query/{first['query_id']}"
-                self.knock(f"cancelling a reader's query as {name}", name == "reader", self.tokens[name], "DELETE", path)
+                self.knock(
+                    f"cancelling a reader's query as {name}", name == "reader", self.tokens[name], "DELETE", path
+                )
         self.cluster.signal(workers, signal.SIGCONT)
 
         def resume(attempt: str, entitled: bool, token: str, sql: str = self.sql, name: str = "reader") -> None:
@@ -126,7 +130,12 @@ class Strangers:
         ]:
             status, reply = self.call(self.tokens["admin"], "POST", "/v1/query", {"sql": sql})
             self.note(sql, False, SECRET in reply or written.exists(), f"{status} {reply}")
-        for path in (f"/../../../..{private}", f"/%2e%2e/%2e%2e{private}", f"/{private}", "/v1/backup/1/..%2F..%2Fdisk-id"):
+        for path in (
+            f"/../../../..{private}",
+            f"/%2e%2e/%2e%2e{private}",
+            f"/{private}",
+            "/v1/backup/1/..%2F..%2Fdisk-id",
+        ):
             status, reply = self.call(self.tokens["admin"], "GET", path)
             self.note(f"GET {path}", False, SECRET in reply or path.startswith("/v1") and status == 200, status)
 

@@ -29,7 +29,9 @@ def updates(history: History, shape: str, state: str) -> list[dict]:
 
 
 def estimates(history: History, shape: str) -> list[dict]:
-    return [update for state in ("running", "stopped") for update in updates(history, shape, state) if intervals(update)]
+    return [
+        update for state in ("running", "stopped") for update in updates(history, shape, state) if intervals(update)
+    ]
 
 
 def move_bounds(update: dict, scale: float = 1, shift: float = 0) -> None:
@@ -164,7 +166,9 @@ def a_query_fails(history):
 
 @caught_by("fractions_never_decrease")
 def a_resumed_query_starts_over(history):
-    query = next(it for it in history.queries if any(sent["resumes"] for sent in it.all("sent")) and len(it.updates()) > 4)
+    query = next(
+        it for it in history.queries if any(sent["resumes"] for sent in it.all("sent")) and len(it.updates()) > 4
+    )
     update = query.updates()[-2][1]
     update["inputs"] = dict.fromkeys(update["inputs"], 0.0)
 

@@ -82,7 +82,11 @@ def cells(history: History) -> list[Cell]:
         if not stated:
             continue
         ending = "stopping" if stated[-1][1]["state"] == "stopped" else "last"
-        for moment, (event, update) in {"first": stated[0], "middle": stated[len(stated) // 2], ending: stated[-1]}.items():
+        for moment, (event, update) in {
+            "first": stated[0],
+            "middle": stated[len(stated) // 2],
+            ending: stated[-1],
+        }.items():
             by_size = defaultdict(list)
             for size, *claim in _claims(history, query["shape"], update):
                 by_size[size].append(claim)
@@ -102,4 +106,9 @@ def _claims(history: History, shape: str, update: dict):
     truth = history.truth(shape, update["snapshot"])
     large = {group for group, _ in zip(truth, range(LARGE_GROUPS))}
     for (group, column), (low, high) in intervals(update).items() if truth else []:
-        yield "large" if group in large else "small", low, high, float(truth[group][column]) if group in truth else math.nan
+        yield (
+            "large" if group in large else "small",
+            low,
+            high,
+            float(truth[group][column]) if group in truth else math.nan,
+        )

@@ -39,7 +39,9 @@ class Query(Story):
         for event in self.events:
             catching_up = catching_up or event["event"] == "sent" and event["resumes"]
             if event["event"] == "update" and (update := event["update"])["state"] != "failed":
-                catching_up = catching_up and bool(kept) and not update["rows"] and update["inputs"] == kept[-1][1]["inputs"]
+                catching_up = (
+                    catching_up and bool(kept) and not update["rows"] and update["inputs"] == kept[-1][1]["inputs"]
+                )
                 if not catching_up:
                     kept.append((event, update))
         return kept
@@ -87,7 +89,7 @@ class History(Story):
     def faults_during(self, start: float, end: float) -> list[Fault]:
         return [fault for fault in self.faults if fault.touches(start, end)]
 
-    def truth(self, shape: str, snapshot: int) -> dict[int, tuple[int, Decimal, float]]:
+    def truth(self, shape: str, snapshot: float) -> dict[int, tuple[int, Decimal, float]]:
         """Each group's count, sum and mean, the largest group first. Empty if the shape has no known answer."""
         inside = [load for load, first in zip(self.loads, self._snapshots) if first <= snapshot]
         key = (shape, len(inside))

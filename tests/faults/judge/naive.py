@@ -19,8 +19,8 @@ Z = 1.96
 def stragglers_bite(history: History):
     """Not a promise: the straggler case must be the brief's, and must defeat naive merging."""
     for case in history.all("stragglers"):
-        if len(history.queries) < case["runs"]:
-            yield case, f"only {len(history.queries)} runs"
+        if len(_first_intervals(history)) < case["runs"]:
+            yield case, f"only {len(_first_intervals(history))} runs stated an interval"
         share = _slow_share(history, case["heavy"])
         if (share > 0.999) != case["every_copy"]:
             yield case, f"the slow machines hold {share:.1%} of the copies of the heavy rows"
@@ -43,19 +43,23 @@ def _slow_share(history: History, batch: int) -> float:
     return sum(placed[worker] for worker in case["slow"]) / sum(placed.values())
 
 
+def _first_intervals(history: History) -> list[dict]:
+    queries = [query for query in history.queries if query["shape"] == "regions"]
+    firsts = [next((update for _, update in query.updates() if intervals(update)), None) for query in queries]
+    return [first for first in firsts if first]
+
+
 def _coverage(history: History, slowness: float) -> float:
     dice = random.Random(history["seed"])
     loads = [load for load in history.loads if load.all("placed")]
     speeds = [1 - _slow_share(history, load["batch"]) * (1 - 1 / slowness) for load in loads]
     mean_speed = fmean(speeds, [load["rows"] for load in loads])
     hits = []
-    for query in history.queries:
-        first = next((update for _, update in query.updates() if intervals(update)), None)
-        if first:
-            read = [min(1, first["inputs"]["e"] * speed / mean_speed) for speed in speeds]
-            for region, (_, _, truth) in history.truth("regions", first["snapshot"]).items():
-                mean, half_width = _pool([_moments(load, region) for load in loads], read, dice)
-                hits.append(abs(mean - truth) <= half_width)
+    for first in _first_intervals(history):
+        read = [min(1, first["inputs"]["e"] * speed / mean_speed) for speed in speeds]
+        for region, (_, _, truth) in history.truth("regions", first["snapshot"]).items():
+            mean, half_width = _pool([_moments(load, region) for load in loads], read, dice)
+            hits.append(abs(mean - truth) <= half_width)
     return fmean(hits) if hits else math.nan
 
 

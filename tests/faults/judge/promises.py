@@ -53,7 +53,10 @@ def copied_again(history: History):
     """Lost copies are restored by themselves."""
     for event in history.all("unrepaired"):
         down = [it["name"] for it in event["status"].get("workers", []) if not it["up"]]
-        yield event, f"not whole after a minute: {event['status'].get('upkeep')}, down: {down}, members: {event['status'].get('members')}"
+        yield (
+            event,
+            f"not whole after a minute: {event['status'].get('upkeep')}, down: {down}, members: {event['status'].get('members')}",
+        )
 
 
 def includes_acknowledged_loads(history: History):
@@ -65,7 +68,9 @@ def includes_acknowledged_loads(history: History):
             missing = {load["batch"] for snapshot, load in due if snapshot > update["snapshot"]}
             # A fifth of the table that has no row of a load of a thousand is not bad luck.
             if query["shape"] == "census" and update["inputs"]["e"] >= 0.2 and update["groups"] == len(update["rows"]):
-                missing |= {load["batch"] for _, load in due if load["table"] == "events"} - {row[0] for row in update["rows"]}
+                missing |= {load["batch"] for _, load in due if load["table"] == "events"} - {
+                    row[0] for row in update["rows"]
+                }
             if missing:
                 yield event, f"{query} on snapshot {update['snapshot']} lacks batches {sorted(missing)}"
                 break
@@ -145,7 +150,9 @@ def no_narrowing_on_missing_data(history: History):
     outages = [fault for fault in history.faults if fault["consequence"] == "outage"]
     for query in history.queries:
         for (_, before), (event, after) in pairwise(query.answers()):
-            blind = _needs_much(before) and any(it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"]) for it in outages)
+            blind = _needs_much(before) and any(
+                it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"]) for it in outages
+            )
             if (blind or before["state"] == after["state"] == "waiting") and _narrower(before, after):
                 yield event, f"{query} narrowed from {before['inputs']} to {after['inputs']}, {after['state']}"
 
@@ -159,7 +166,11 @@ def says_that_it_waits(history: History):
                 yield event, f"{query} waits for nothing"
                 break
             since = event["at"] - NOTICE_SECONDS
-            if update["state"] == "running" and _needs_much(update) and any(it.spans(since, event["at"]) for it in outages):
+            if (
+                update["state"] == "running"
+                and _needs_much(update)
+                and any(it.spans(since, event["at"]) for it in outages)
+            ):
                 if not any(since < sent["at"] <= event["at"] for sent in query.all("sent")):
                     yield event, f"{query} is still said to be running"
                     break
@@ -220,6 +231,14 @@ def the_test_was_real(history: History):
     for event in history.all("explained"):
         if event["wanted"] not in event["plan"]:
             yield event, f"{event['shape']} is no longer planned as {event['wanted']!r}: {event['plan'][-500:]}"
+    estimated = {query["shape"] for query in history.queries if any(intervals(it) for _, it in query.updates())}
+    for event in history.all("explained"):
+        if (
+            history.truth(event["shape"], math.inf)
+            and event["wanted"] != "exact only"
+            and event["shape"] not in estimated
+        ):
+            yield event, f"{event['shape']} never stated an interval"
     for event in history.all("packets_lost"):
         if not event["packets"]:
             yield event, "the cut lost no packet"
@@ -231,7 +250,10 @@ def the_test_was_real(history: History):
         for trial in history.all(kind):
             least = min(cores for node, cores in trial[moment].items() if node.startswith("worker"))
             if least < BUSY_CORES or trial["running"] < trial["queries"]:
-                yield trial, f"there was too little to cancel {trial['way']}: {trial['running']} queries on {trial[moment]}"
+                yield (
+                    trial,
+                    f"there was too little to cancel {trial['way']}: {trial['running']} queries on {trial[moment]}",
+                )
 
 
 def _needs_much(update: dict) -> bool:
@@ -246,7 +268,9 @@ def _same(a: tuple[float, float], b: tuple[float, float]) -> bool:
 def _narrower(before: dict, after: dict) -> bool:
     then = {cell: high - low for cell, (low, high) in intervals(before).items()}
     now = {cell: high - low for cell, (low, high) in intervals(after).items()}
-    return after["state"] == "exact" or any(width < then.get(cell, math.inf) * (1 - 1e-6) for cell, width in now.items())
+    return after["state"] == "exact" or any(
+        width < then.get(cell, math.inf) * (1 - 1e-6) for cell, width in now.items()
+    )
 
 
 RULES = [
