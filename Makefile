@@ -8,7 +8,7 @@ CARGO_FLAGS := --release --workspace --locked
 TEST_THREADS ?= $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 2 : n / 4)))
 EVENTS ?= 40e6,400e6
 
-.PHONY: build tools lint test faults demo bench
+.PHONY: build tools lint test faults coverage demo bench
 
 build:
 	@scripts/install-tools build
@@ -30,6 +30,9 @@ test: lint
 # For other runs: make faults FAULTS="--seed 7 --hold 30 workers"
 faults: build tools
 	.tools/venv/bin/python tests/faults/run.py $(FAULTS)
+
+coverage: tools
+	cargo test $(CARGO_FLAGS) --test cluster the_coverage_table -- --ignored --nocapture
 
 demo: build
 	@scripts/demo

@@ -142,7 +142,7 @@ impl Histograms {
         let variance = spread(at).max(spread(at + 1)) * (1.0 - fraction) / (fraction * rows).powi(2);
         let freedom = (evidence.freedom.recip() + (BUNDLES as f64).recip()).recip();
         let seen = evidence.seen * 2.0 * p.min(1.0 - p);
-        let reach = interval::half_width(variance, Evidence { freedom, seen, fraction }, confidence);
+        let reach = interval::half_width(variance, Evidence { freedom, seen, ..evidence }, confidence);
 
         let edges = |share: f64| {
             let is_inside = share.min(1.0 - share) * evidence.seen > LEAST_TAIL;
@@ -218,7 +218,8 @@ mod tests {
     use super::*;
 
     const KEYS: usize = 4_000;
-    const EVIDENCE: Evidence = Evidence { freedom: 128.0, seen: KEYS as f64, fraction: 0.01 };
+    const EVIDENCE: Evidence =
+        Evidence { freedom: 128.0, seen: KEYS as f64, fraction: 0.01, carriers: f64::INFINITY };
 
     /// A sample of keys with 10 equal rows each, from values spread evenly between -300 and 700.
     fn sample(seed: u64) -> Histograms {

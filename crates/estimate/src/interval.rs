@@ -13,10 +13,14 @@ use statrs::distribution::{ContinuousCDF, Normal};
 const LEAST_EVIDENCE: f64 = 30.0;
 /// Nor on fewer degrees of freedom.
 const LEAST_FREEDOM: f64 = 8.0;
+/// Nor before it can expect so many of the values that carry its variance: it then lacks them 1 time in 150.
+const LEAST_CARRIERS: f64 = 5.0;
 /// Analysts stop at the first update that looks good, which favours variances that came out low.
 const SLACK: f64 = 1.05;
 /// Enough to restore 95% on lognormal values with σ = 1.5, from 30 contributions upward.
 const SKEW: f64 = 6.0;
+/// Enough to restore 95% on a Poisson count, from that many upward.
+const LUMPS: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Evidence {
@@ -26,37 +30,38 @@ pub struct Evidence {
     pub seen: f64,
     /// The share of the data that they came from.
     pub fraction: f64,
+    /// How many of the rare values that carry the variance a sample of this size can expect to have met.
+    pub carriers: f64,
 }
 
-/// How common the extreme values are that cannot be read in full, in the columns that are summed. A group
-/// that cannot yet expect to have met several of them knows nothing of its own variance.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Unlisted {
-    /// In the driver, for each of its rows.
-    pub per_row: Option<f64>,
-    /// In its partners, for each key.
-    pub per_key: Option<f64>,
+/// How common the values are that carry a measure's variance, leaving out those that are read in full. It is
+/// known from the whole table or the whole sample, so a group need not have met any to be warned.
+#[derive(Clone, Copy, Debug)]
+pub struct Rarity {
+    pub per_row: f64,
+    pub per_key: f64,
 }
 
-impl Unlisted {
-    /// Lowers the evidence of a group with so many rows and keys to what its extreme values allow. They are
-    /// of about one size, so ten of them are enough for an interval.
-    pub(crate) fn limit(&self, seen: f64, rows: f64, keys: f64) -> f64 {
-        let expected = [self.per_row.map(|rate| rate * rows), self.per_key.map(|rate| rate * keys)];
-        expected.into_iter().flatten().fold(seen, |seen, extremes| seen.min(extremes * LEAST_EVIDENCE / 10.0))
+impl Rarity {
+    /// [`Evidence::carriers`] for a group with so many rows and keys. There is a rarity for each measure.
+    pub(crate) fn carriers(of: &[Self], gradient: &[f64], rows: f64, keys: f64) -> f64 {
+        let used = of.iter().zip(gradient).filter(|(_, slope)| **slope != 0.0);
+        used.fold(f64::INFINITY, |least, (it, _)| least.min(it.per_row * rows).min(it.per_key * keys))
     }
 }
 
 pub fn half_width(variance: f64, evidence: Evidence, confidence: f64) -> Option<f64> {
-    let Evidence { freedom, seen, fraction } = evidence;
+    let Evidence { freedom, seen, fraction, carriers } = evidence;
+    let is_thin = seen < LEAST_EVIDENCE || freedom < LEAST_FREEDOM || carriers < LEAST_CARRIERS;
     // A variance of zero only says that the exceptions, if any, have not been met yet.
-    if !(variance > 0.0 && variance.is_finite()) || seen < LEAST_EVIDENCE || freedom < LEAST_FREEDOM {
+    if !(variance > 0.0 && variance.is_finite()) || is_thin {
         return None;
     }
     // Near the end the error is the sum of the few contributions still unread, and as skewed as they are.
-    let unseen = seen * (1.0 - fraction) / fraction;
-    let skew = 1.0 + SKEW / seen.min(unseen).sqrt();
-    Some(variance.sqrt() * student(confidence, freedom) * skew * SLACK)
+    let unread = (1.0 - fraction) / fraction;
+    let skew = SKEW / (seen * unread.min(1.0)).sqrt();
+    let lumps = LUMPS / carriers.min(LUMPS + carriers * unread);
+    Some(variance.sqrt() * student(confidence, freedom) * (1.0 + skew.max(lumps)) * SLACK)
 }
 
 /// How many contributions fell at random into `cells`, given that `hit` of the cells got at least one.
@@ -81,19 +86,21 @@ mod tests {
 
     use super::*;
 
+    const AMPLE: Evidence = Evidence { freedom: 64.0, seen: 400.0, fraction: 0.1, carriers: 100.0 };
+
     #[test]
     fn the_worked_example() {
-        let width = half_width(100.0, Evidence { freedom: 64.0, seen: 400.0, fraction: 0.1 }, 0.95).unwrap();
+        let width = half_width(100.0, AMPLE, 0.95).unwrap();
         assert!((width - 27.3).abs() < 0.05, "{width}");
     }
 
     #[test]
     fn thin_evidence_gets_no_interval() {
-        let ample = Evidence { freedom: 64.0, seen: 400.0, fraction: 0.1 };
-        assert_eq!(half_width(0.0, ample, 0.95), None);
-        assert_eq!(half_width(f64::NAN, ample, 0.95), None);
-        assert_eq!(half_width(1.0, Evidence { seen: 29.0, ..ample }, 0.95), None);
-        assert_eq!(half_width(1.0, Evidence { freedom: 3.0, ..ample }, 0.95), None);
+        assert_eq!(half_width(1.0, Evidence { carriers: 4.0, ..AMPLE }, 0.95), None);
+        assert_eq!(half_width(0.0, AMPLE, 0.95), None);
+        assert_eq!(half_width(f64::NAN, AMPLE, 0.95), None);
+        assert_eq!(half_width(1.0, Evidence { seen: 29.0, ..AMPLE }, 0.95), None);
+        assert_eq!(half_width(1.0, Evidence { freedom: 3.0, ..AMPLE }, 0.95), None);
     }
 
     #[test]

@@ -9,12 +9,14 @@ mod margins;
 mod moments;
 mod raw;
 mod sampling;
+mod tail;
 
 pub use histogram::{Histograms, Percentile, flip};
-pub use interval::Unlisted;
+pub use interval::Rarity;
 pub use margins::{Margins, Mark, Rectangle};
 pub use moments::{Moments, PairedSample, Pairs};
 pub use sampling::Sampling;
+pub use tail::Tail;
 
 /// What a sample says about each group's totals. A query has a few *measures*, each a plain sum over
 /// joined rows; every aggregate and every expression over aggregates is a function of them.

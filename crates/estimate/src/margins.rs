@@ -14,7 +14,7 @@ use std::cell::Cell;
 use serde::{Deserialize, Serialize};
 
 use crate::interval::{self, Evidence, contributions};
-use crate::{Estimator, Unlisted, raw};
+use crate::{Estimator, Rarity, raw};
 
 const BUCKETS: usize = 32;
 /// Registers of the HyperLogLog that counts one side's keys in a group, to about 13%.
@@ -127,14 +127,15 @@ pub struct Rectangle<'a> {
     margins: &'a Margins,
     /// The share of each side's slices that has been read.
     fractions: [f64; 2],
-    unlisted: [Unlisted; 2],
+    /// For each side and measure.
+    rarities: [Vec<Rarity>; 2],
     /// Over the intervals asked for so far: each side's share of the variance, weighted by the group's rows.
     blame: Cell<[f64; 2]>,
 }
 
 impl<'a> Rectangle<'a> {
-    pub fn new(margins: &'a Margins, fractions: [f64; 2], unlisted: [Unlisted; 2]) -> Self {
-        Self { margins, fractions, unlisted, blame: Cell::default() }
+    pub fn new(margins: &'a Margins, fractions: [f64; 2], rarities: [Vec<Rarity>; 2]) -> Self {
+        Self { margins, fractions, rarities, blame: Cell::default() }
     }
 
     /// How much of the variance behind the intervals asked for so far comes of sampling the left side.
@@ -164,10 +165,14 @@ impl<'a> Rectangle<'a> {
             }
         }
         let keys = self.margins.keys(group, side);
-        let seen = self.unlisted[side].limit(keys.min(contributions(buckets, BUCKETS as f64)), keys, keys);
+        let seen = keys.min(contributions(buckets, BUCKETS as f64));
+        let carriers = Rarity::carriers(&self.rarities[side], gradient, keys, keys);
         // Satterthwaite's rule: a few buckets that outweigh the rest are worth only a few.
         let freedom = f64::min(buckets, 3.0 * squares * squares / fourths);
-        Some((squares * (1.0 - fraction) / (fraction * fraction), Evidence { freedom, seen, fraction }))
+        Some((
+            squares * (1.0 - fraction) / (fraction * fraction),
+            Evidence { freedom, seen, fraction, carriers },
+        ))
     }
 }
 

@@ -14,7 +14,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::interval::{self, Evidence, contributions};
-use crate::{Estimator, Histograms, Percentile, Sampling, Unlisted, raw};
+use crate::{Estimator, Histograms, Percentile, Rarity, Sampling, raw};
 
 /// For each group, what the pairs read so far add up to. Measure 0 counts joined rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,8 +23,8 @@ pub struct Moments {
     /// For each group: each measure's total, then the upper triangle of `Σ (a - b)(a - b)ᵀ`.
     #[serde(with = "raw")]
     sums: Vec<f64>,
-    /// For each group: the slices in which each measure was not zero; its keys; and for each measure after
-    /// the first, the pairs whose two slices had different means.
+    /// For each group: the slices in which each measure was not zero; its keys; and for each two measures,
+    /// the pairs whose slices had them in different proportions.
     #[serde(with = "raw")]
     counts: Vec<f32>,
 }
@@ -66,16 +66,18 @@ impl Moments {
         let (present, varied) = self.counts[group * counts_each..][..counts_each].split_at_mut(measures);
         let mut products = products.iter_mut();
         varied[0] += keys;
+        let mut varied = varied[1..].iter_mut();
         for m in 0..measures {
             totals[m] += a[m] + b[m];
             present[m] += f32::from(u8::from(a[m] != 0.0) + u8::from(b[m] != 0.0));
             for (other, product) in (m..measures).zip(&mut products) {
                 *product += (a[m] - b[m]) * (a[other] - b[other]);
             }
-            if m > 0 {
-                let (left, right) = (a[m] * b[0], b[m] * a[0]);
-                let alone = (a[0] * b[0] == 0.0) & (a[m] + b[m] != 0.0);
-                varied[m] += f32::from(u8::from(alone | ((left - right).abs() > 1e-12 * left.abs())));
+            for (other, varied) in (0..m).zip(&mut varied) {
+                let (left, right) = (a[m] * b[other], b[m] * a[other]);
+                let alone =
+                    (a[0] * b[0] == 0.0) & (a[m] + b[m] != 0.0) & (a[m] + b[m] != a[other] + b[other]);
+                *varied += f32::from(u8::from(alone | ((left - right).abs() > 1e-12 * left.abs())));
             }
         }
     }
@@ -85,7 +87,7 @@ impl Moments {
     }
 
     fn counts_each(&self) -> usize {
-        2 * self.measures
+        1 + self.measures * (self.measures + 1) / 2
     }
 }
 
@@ -140,7 +142,8 @@ pub struct PairedSample<'a> {
     pub sampling: Sampling,
     /// For each group, the pairs of every partition that have been read for it.
     pub pairs_done: &'a [u32],
-    pub unlisted: Unlisted,
+    /// For each measure.
+    pub rarities: &'a [Rarity],
 }
 
 impl PairedSample<'_> {
@@ -172,17 +175,20 @@ impl PairedSample<'_> {
         let each = self.moments.counts_each();
         let (present, varied) = self.moments.counts[group * each..][..each].split_at(self.moments.measures);
         let pairs = f64::from(self.pairs_done[group]) * f64::from(self.sampling.partitions);
-        let used = || (0..gradient.len()).filter(|&m| gradient[m] != 0.0);
+        let used = (0..gradient.len()).filter(|&m| gradient[m] != 0.0);
 
         let keys = f64::from(varied[0]);
-        let slices = used().map(|m| f64::from(present[m])).fold(f64::INFINITY, f64::min);
+        let slices = used.map(|m| f64::from(present[m])).fold(f64::INFINITY, f64::min);
         let mut seen = keys.min(contributions(slices, 2.0 * pairs));
-        if used().count() > 1 {
-            let most = used().filter(|&m| m > 0).map(|m| f64::from(varied[m])).fold(0.0, f64::max);
-            seen = seen.min(contributions(most, pairs));
+        // Two measures may be in proportion by their nature, but then the doubt must lie between others.
+        let couples =
+            (0..gradient.len()).flat_map(|m| (0..m).map(move |other| gradient[m] * gradient[other]));
+        let unlike = couples.zip(&varied[1..]).filter(|(both, _)| *both != 0.0).map(|(_, &unlike)| unlike);
+        if let Some(fewest) = unlike.reduce(|a, b| if a * b == 0.0 { a + b } else { a.min(b) }) {
+            seen = seen.min(contributions(fewest.into(), pairs));
         }
-        let seen = self.unlisted.limit(seen, self.sums(group).0[0], keys);
-        Evidence { freedom: pairs.min(slices / 2.0), seen, fraction: self.fraction(group) }
+        let carriers = Rarity::carriers(self.rarities, gradient, self.sums(group).0[0], keys);
+        Evidence { freedom: pairs.min(slices / 2.0), seen, fraction: self.fraction(group), carriers }
     }
 }
 
@@ -266,14 +272,13 @@ mod tests {
         for seed in 0..1000 {
             let sampling = Sampling { seed, partitions: 32, grain: 32 };
             let (moments, read) = read(&slices, sampling, pairs_done);
-            let unlisted = Unlisted::default();
             let sample = PairedSample {
                 moments: &moments,
                 distributions: &[],
                 read: &read,
                 sampling,
                 pairs_done: &[pairs_done],
-                unlisted,
+                rarities: &[],
             };
             let (count, mean) = (sample.total(0, 0), sample.total(0, 1) / sample.total(0, 0));
             if let Some(width) = sample.half_width(0, &[-mean / count, 1.0 / count], 0.95) {
@@ -295,14 +300,14 @@ mod tests {
             pairs.close(&mut moments);
         }
         let sampling = Sampling { seed: 0, partitions: 2, grain: 8 };
-        let (read, unlisted) = (&[vec![221.0]], Unlisted::default());
+        let read = &[vec![221.0]];
         let sample = PairedSample {
             moments: &moments,
             distributions: &[],
             read,
             sampling,
             pairs_done: &[1],
-            unlisted,
+            rarities: &[],
         };
         assert_eq!(sample.total(0, 0), 884.0);
         assert_eq!(sample.spread(0, &[1.0]), 25.0);

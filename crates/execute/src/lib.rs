@@ -12,6 +12,7 @@ mod join;
 mod lineage;
 mod numbers;
 mod program;
+mod rarity;
 mod scan;
 mod shuffle;
 mod slices;

@@ -8,12 +8,42 @@ use ballpark_plan::{Measure, Polynomial, Reach, Recipe, Right, Scalar, Step};
 pub type Sources = BTreeSet<(usize, usize)>;
 
 pub fn summed_columns(recipe: &Recipe) -> Sources {
-    let columns = sources(recipe, &recipe.rows);
-    let summed = |measure: &Measure| match measure {
-        Measure::Sum(polynomial) => behind(factors(polynomial), &columns),
+    recipe.measures.iter().flat_map(|measure| summed_by(recipe, measure)).collect()
+}
+
+pub fn summed_by(recipe: &Recipe, measure: &Measure) -> Sources {
+    match measure {
+        Measure::Sum(polynomial) => behind(factors(polynomial), &sources(recipe, &recipe.rows)),
         Measure::Min(_) | Measure::Max(_) => Sources::new(),
-    };
-    recipe.measures.iter().flat_map(summed).collect()
+    }
+}
+
+/// Whether a sum over a step's rows only adds and subtracts stored values. Anything else, such as a product,
+/// can be extreme where none of them is.
+pub fn is_linear(recipe: &Recipe, step: &Step, sum: &Polynomial) -> bool {
+    let columns = sources(recipe, step);
+    sum.terms.iter().all(|term| {
+        let mut values = term.factors.iter().filter(|&factor| !behind([factor], &columns).is_empty());
+        values.next().is_none_or(|value| is_stored(recipe, step, value)) && values.next().is_none()
+    })
+}
+
+fn is_stored(recipe: &Recipe, step: &Step, value: &Scalar) -> bool {
+    let Some(at) = value.as_column() else { return false };
+    match step {
+        Step::Scan { .. } => true,
+        Step::Filter { input, .. } => is_stored(recipe, input, value),
+        Step::Project { input, columns } => is_stored(recipe, input, &columns[at]),
+        Step::Fold { input, keys, sums, .. } => match at.checked_sub(keys.len()) {
+            Some(sum) => is_linear(recipe, input, &sums[sum]),
+            None => is_stored(recipe, input, &keys[at]),
+        },
+        Step::Join(join) => {
+            let (at, left) = (join.columns[at], join.left.types(recipe).len());
+            let (side, at) = if at < left { (&join.left, at) } else { (join.right.rows(recipe), at - left) };
+            is_stored(recipe, side, &Scalar::column(at, value.data_type().clone()))
+        }
+    }
 }
 
 /// The columns of one side of a join by which one key can weigh more than another.

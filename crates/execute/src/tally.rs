@@ -4,13 +4,14 @@
 use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use ballpark_error::Result;
-use ballpark_estimate::Pairs;
 use ballpark_estimate::interval::contributions;
+use ballpark_estimate::{Pairs, Tail};
 use ballpark_plan::{Measure, Recipe};
 
 use crate::Totals;
 use crate::frame::Frame;
-use crate::numbers::Sums;
+use crate::lineage::is_linear;
+use crate::numbers::{Numbers, Sums};
 
 pub struct Tally<'a> {
     recipe: &'a Recipe,
@@ -18,6 +19,8 @@ pub struct Tally<'a> {
     pairs: Pairs,
     /// The current slice's sums, for each measure that is one.
     sums: Vec<Option<Sums>>,
+    /// For each measure, whether it may be extreme where no stored value is.
+    is_computed: Vec<bool>,
     /// For each group, one bit for each of the current slice's keys, chosen by its position. That counts a key
     /// once though its rows lie in many segments. Past a few hundred it counts too few, which is safe.
     keys: Vec<u64>,
@@ -30,11 +33,14 @@ impl<'a> Tally<'a> {
     pub fn new(recipe: &'a Recipe, totals: &'a mut Totals) -> Self {
         let sums =
             |measure: &Measure| if let Measure::Sum(of) = measure { Some(Sums::new(of)) } else { None };
+        let is_computed =
+            |measure: &Measure| matches!(measure, Measure::Sum(of) if !is_linear(recipe, &recipe.rows, of));
         Self {
             recipe,
             totals,
             pairs: Pairs::new(recipe.measures.len()),
             sums: recipe.measures.iter().map(sums).collect(),
+            is_computed: recipe.measures.iter().map(is_computed).collect(),
             keys: Vec::new(),
             touched: Vec::new(),
             keys_for_bits: std::array::from_fn(|bits| contributions((bits as f64).min(63.5), 64.0) as f32),
@@ -55,11 +61,24 @@ impl<'a> Tally<'a> {
             *keys |= 1 << (origin % 64);
         }
         self.touched.truncate(touched);
+        let mut joined: Option<Numbers> = None;
         for (at, measure) in self.recipe.measures.iter().enumerate() {
             match (measure, &mut self.sums[at]) {
                 (Measure::Sum(polynomial), Some(sums)) => {
                     sums.grow(self.keys.len());
-                    sums.add(&frame.numbers(polynomial)?, &ids)?;
+                    let numbers = frame.numbers(polynomial)?;
+                    sums.add(&numbers, &ids)?;
+                    match &joined {
+                        None => joined = Some(numbers),
+                        Some(joined) if self.is_computed[at] && drawn.is_some() => {
+                            let mut tail = Tail::default();
+                            for (&rows, &sum) in joined.floats().iter().zip(&*numbers.floats()) {
+                                tail.add(rows, 1.0, sum / rows.max(1.0));
+                            }
+                            self.totals.tails[at] += tail;
+                        }
+                        Some(_) => {}
+                    }
                 }
                 (Measure::Min(of) | Measure::Max(of), _) => {
                     self.totals.add(at, &frame.key(of)?, &ids)?;

@@ -8,7 +8,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{
-    Estimator, Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Unlisted,
+    Estimator, Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Tail,
 };
 use ballpark_plan::{Answer, Groups, Measure, OnlinePlan, Recipe, Side};
 use bytes::Bytes;
@@ -24,8 +24,8 @@ use crate::dictionary::Keys;
 use crate::focus::{Extent, Focus, MOST_VALUES};
 use crate::frame::{Frame, pack, unpack};
 use crate::heavy::Sightings;
-use crate::lineage::summed_columns;
 use crate::numbers::{Numbers, Sums};
+use crate::rarity::rarities;
 
 /// A focus on more of the rows than this saves too little.
 const MOST_FOCUSED_SHARE: f64 = 0.6;
@@ -68,6 +68,7 @@ pub struct Partial {
     columns: Bytes,
     spread: Spread,
     distributions: Vec<Histograms>,
+    tails: Vec<Tail>,
 }
 
 pub struct Totals {
@@ -75,6 +76,8 @@ pub struct Totals {
     measures: Vec<Total>,
     spread: Spread,
     pub(crate) distributions: Vec<Histograms>,
+    /// For each measure that is not linear, over the sampled rows of all groups.
+    pub(crate) tails: Vec<Tail>,
     counts: Vec<Counts>,
 }
 
@@ -103,6 +106,7 @@ impl Totals {
                 Some(_) => Spread::TwoSides(Margins::new(recipe.measures.len())),
             },
             distributions: vec![Histograms::default(); recipe.distributions.len()],
+            tails: vec![Tail::default(); recipe.measures.len()],
             counts: vec![Counts::default(); recipe.inputs.len()],
         })
     }
@@ -132,6 +136,7 @@ impl Totals {
         for (ours, theirs) in self.distributions.iter_mut().zip(&partial.distributions) {
             ours.merge(theirs, &ids);
         }
+        self.tails.iter_mut().zip(partial.tails).for_each(|(ours, theirs)| *ours += theirs);
         self.count(&partial.counts);
         Ok(())
     }
@@ -146,6 +151,7 @@ impl Totals {
             counts: self.counts,
             spread: self.spread,
             distributions: self.distributions,
+            tails: self.tails,
         })
     }
 
@@ -198,7 +204,7 @@ impl Totals {
             read,
             sampling,
             pairs_done,
-            unlisted: unlisted(plan, &self.counts, false),
+            rarities: &rarities(plan, self, Side::Left, read[0].iter().sum()),
         };
         let answer = plan.finish.estimate(&groups, &sample, confidence, max_rows)?;
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
@@ -222,7 +228,7 @@ impl Totals {
         let rectangle = Rectangle::new(
             margins,
             fractions,
-            [false, true].map(|right| unlisted(plan, &self.counts, right)),
+            [Side::Left, Side::Right].map(|side| rarities(plan, self, side, 0.0)),
         );
         Ok((plan.finish.estimate(&groups, &rectangle, confidence, max_rows)?, rectangle.left_share()))
     }
@@ -354,27 +360,4 @@ fn contenders(answer: &Answer, values: &[Option<i64>], sample: &PairedSample) ->
     }
     let pays = errors.len() <= MOST_VALUES && theirs <= MOST_FOCUSED_SHARE * all;
     pays.then(|| errors.into_iter().map(|(value, error)| Contender { value, error }).collect())
-}
-
-/// The rarest kinds of extreme value that sampling one side may miss: those in summed columns that the segments
-/// could not list in full, and rows that join heavy keys. `right` is the right side of a shuffled join.
-fn unlisted(plan: &OnlinePlan, counts: &[Counts], right: bool) -> Unlisted {
-    let driver = plan.recipe.rows.driver();
-    let mut rates = Unlisted::default();
-    let lower =
-        |least: &mut Option<f64>, rate: f64| *least = Some(least.map_or(rate, |least| least.min(rate)));
-    for (input, column) in summed_columns(&plan.recipe) {
-        let infos = || plan.segments[input].iter().map(|stored| &stored.info);
-        let extremes: u64 = infos().map(|info| info.columns[column].unlisted_extremes).sum();
-        if extremes > 0 {
-            let rate = extremes as f64 / infos().map(|info| info.rows).sum::<u64>() as f64;
-            lower(if input == driver { &mut rates.per_row } else { &mut rates.per_key }, rate);
-        }
-    }
-    // The driver's heavy keys are sighted by the right side, and all others by the driver.
-    let sighted = counts.iter().enumerate().filter(|&(input, _)| (input == driver) == right);
-    sighted
-        .filter_map(|(_, counts)| counts.sightings.rate())
-        .for_each(|rate| lower(&mut rates.per_key, rate));
-    rates
 }

@@ -20,6 +20,7 @@ mod statement;
 
 pub use dialect::{aggregate_functions, scalar_functions};
 pub use finish::{Answer, Bounds, Finish, Groups};
+pub use online::Surprise;
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
 pub use sql::{plan, type_name};

@@ -8,7 +8,7 @@ use ballpark_catalog::Stored;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
 use crate::sql::Reference;
-use crate::{Finish, Input, Recipe};
+use crate::{Finish, Input, Recipe, Surprise};
 
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "there is one for each query")]
@@ -58,6 +58,8 @@ pub struct OnlinePlan {
     pub recipe: Recipe,
     /// For each of the recipe's inputs, the segments that its predicates do not rule out.
     pub segments: Vec<Vec<Arc<Stored>>>,
+    /// Each with the measure that it may come in.
+    pub surprises: Vec<(usize, Surprise)>,
     pub finish: Finish,
     /// The columns of the exact answer.
     pub schema: SchemaRef,

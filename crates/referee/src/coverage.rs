@@ -19,6 +19,8 @@ const ENOUGH_RUNS: usize = 30;
 #[derive(Default)]
 pub struct Coverage {
     runs: BTreeMap<String, Vec<Run>>,
+    /// The cells that stated an interval, and all that were shown.
+    cells: BTreeMap<String, (usize, usize)>,
 }
 
 struct Run {
@@ -42,16 +44,33 @@ impl Coverage {
     pub fn record(&mut self, question: &Question, moment: &str, update: &Update) {
         let (large, small): (Vec<_>, _) = question.claims(update).into_iter().partition(|claim| claim.large);
         for (size, claims) in [("large", large), ("small", small)] {
-            if claims.is_empty() {
+            let label = label(question, moment, size);
+            let stated: Vec<_> = claims.iter().filter_map(|it| Some((it.interval?, it.truth))).collect();
+            let cells = self.cells.entry(label.clone()).or_default();
+            *cells = (cells.0 + stated.len(), cells.1 + claims.len());
+            if stated.is_empty() {
                 continue;
             }
-            let hits = claims.iter().filter(|claim| claim.truth.is_some_and(|it| covers(claim.interval, it)));
+            let hits =
+                stated.iter().filter(|(interval, truth)| truth.is_some_and(|it| covers(*interval, it)));
             let run = Run {
-                covered: hits.count() as f64 / claims.len() as f64,
-                median_error: median(claims.iter().map(|claim| claim.interval.error()).collect()),
+                covered: hits.count() as f64 / stated.len() as f64,
+                median_error: median(stated.iter().map(|(interval, _)| interval.error()).collect()),
             };
-            self.runs.entry(format!("{}, {moment}, {size} groups", question.name)).or_default().push(run);
+            self.runs.entry(label).or_default().push(run);
         }
+    }
+
+    /// `size` is "large" or "small". `None` if too few runs stated an interval.
+    pub fn verdict(&self, question: &Question, moment: &str, size: &str) -> Option<Verdict> {
+        let (label, runs) = self.runs.get_key_value(&label(question, moment, size))?;
+        (runs.len() >= ENOUGH_RUNS).then(|| Verdict::new(label, runs))
+    }
+
+    /// The share of the cells shown that stated an interval. `None` if none was shown.
+    pub fn stated(&self, question: &Question, moment: &str, size: &str) -> Option<f64> {
+        let &(stated, shown) = self.cells.get(&label(question, moment, size))?;
+        (shown > 0).then(|| stated as f64 / shown as f64)
     }
 
     pub fn verdicts(&self) -> Vec<Verdict> {
@@ -94,6 +113,10 @@ impl fmt::Display for Verdict {
         let mark = if self.short { "SHORT" } else { "ok   " };
         write!(f, "{mark} {label}: covers {covered:.1}% in {runs} runs, median ±{error:.2}%")
     }
+}
+
+fn label(question: &Question, moment: &str, size: &str) -> String {
+    format!("{}, {moment}, {size} groups", question.name)
 }
 
 fn covers(Interval { low, high, .. }: Interval, truth: f64) -> bool {

@@ -15,6 +15,7 @@ use crate::{Interval, Oracle, Row, State, Table, Update};
 const LARGE_GROUPS: usize = 20;
 const USABLE_ERROR: f64 = 0.01;
 
+#[derive(Clone)]
 pub struct Question {
     pub name: String,
     pub sql: String,
@@ -23,6 +24,7 @@ pub struct Question {
     groups: HashMap<String, Group>,
 }
 
+#[derive(Clone)]
 struct Group {
     row: Row,
     joined_rows: f64,
@@ -30,10 +32,11 @@ struct Group {
     rank: usize,
 }
 
-/// A stated interval beside the value that it is meant to hold. A group that does not exist has none.
+/// A cell's interval, if it states one, beside the value that it is meant to hold. A group that does not
+/// exist has none.
 pub(crate) struct Claim {
     pub large: bool,
-    pub interval: Interval,
+    pub interval: Option<Interval>,
     pub truth: Option<f64>,
 }
 
@@ -55,6 +58,16 @@ impl Question {
             .map(|(rank, row)| (key_of(&row, &shape.keys), Group { joined_rows: size(&row), rank, row }))
             .collect();
         Ok(Self { name: name.into(), sql: sql.into(), answer: oracle.answer(restatement)?, shape, groups })
+    }
+
+    /// For each aggregate column, a question of that name which is judged by that column alone.
+    pub fn by_column(&self) -> Vec<Self> {
+        let narrowed = |&column: &usize| Self {
+            name: self.answer.columns[column].name.clone(),
+            shape: Shape { measures: vec![column], ..self.shape.clone() },
+            ..self.clone()
+        };
+        self.shape.measures.iter().map(narrowed).collect()
     }
 
     pub fn must_be_exact(&self, update: &Update) -> Result<()> {
@@ -87,11 +100,19 @@ impl Question {
         rows / self.groups.values().map(|group| group.joined_rows).sum::<f64>()
     }
 
+    pub fn states_an_interval(&self, update: &Update) -> bool {
+        update
+            .table
+            .rows
+            .iter()
+            .any(|row| self.shape.measures.iter().any(|&at| Interval::of(&row[at]).is_some()))
+    }
+
     pub(crate) fn claims(&self, update: &Update) -> Vec<Claim> {
         let mut claims = Vec::new();
         for (place, (row, group)) in self.by_size(update).into_iter().enumerate() {
             for &column in &self.shape.measures {
-                let Some(interval) = Interval::of(&row[column]) else { continue };
+                let interval = Interval::of(&row[column]);
                 let truth = group.and_then(|group| number(&group.row[column]));
                 claims.push(Claim { large: place < LARGE_GROUPS, interval, truth });
             }
@@ -121,6 +142,7 @@ impl Table {
     }
 }
 
+#[derive(Clone)]
 struct Shape {
     keys: Vec<usize>,
     measures: Vec<usize>,

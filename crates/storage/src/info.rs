@@ -4,6 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use ballpark_error::{Error, Result};
+use ballpark_estimate::Tail;
 use serde::{Deserialize, Serialize};
 
 /// Drawn at random, so that any node can name a segment without asking another.
@@ -67,6 +68,6 @@ pub struct ColumnStats {
     pub float_range: Option<(f64, f64)>,
     /// An estimate, good to a few percent. NULL is not counted.
     pub distinct: u64,
-    /// Extreme values that did not fit in the segment's list, and that only sampling can find.
-    pub unlisted_extremes: u64,
+    /// Of the numbers that are not listed as extreme, and that only sampling can find.
+    pub tail: Option<Tail>,
 }

@@ -13,6 +13,7 @@ use datafusion::logical_expr::Operator;
 
 use super::Aggregate;
 use super::formula::{Curve, Formula, Node, Test, holds};
+use super::luck::Confidence;
 
 /// The relative half-width within which a curve such as `1 / x` is close enough to its tangent.
 const NEARLY_STRAIGHT: f64 = 0.25;
@@ -33,7 +34,8 @@ impl Cell {
 
 pub struct Evidence<'a> {
     pub estimator: &'a dyn Estimator,
-    pub confidence: f64,
+    /// By row.
+    pub confidences: &'a [Confidence],
     pub measures: usize,
     /// The values of [`Formula::given`], by row.
     pub given: Vec<Float64Array>,
@@ -109,8 +111,9 @@ impl Site<'_> {
                 }
             }
             &Node::Aggregate(Aggregate::Percentile { distribution, count, p }) => {
-                let Evidence { estimator, confidence, .. } = self.evidence;
-                let found = estimator.percentile(self.group, distribution, count, p, *confidence);
+                let Evidence { estimator, confidences, .. } = self.evidence;
+                let found =
+                    estimator.percentile(self.group, distribution, count, p, confidences[self.row].of_means);
                 found.map_or_else(Cell::default, |it| Cell {
                     value: Some(it.value),
                     low: it.low,
@@ -138,13 +141,23 @@ impl Site<'_> {
     }
 
     fn half_width(&self, point: &Point) -> Option<f64> {
-        let Evidence { estimator, confidence, .. } = self.evidence;
+        let Evidence { estimator, confidences, .. } = self.evidence;
         let sampling = if point.is_constant() {
             0.0
         } else {
-            estimator.half_width(self.group, &point.gradient, *confidence)?
+            let Confidence { of_means, of_totals } = confidences[self.row];
+            let confidence = if of_means == of_totals || self.is_mean(point) { of_means } else { of_totals };
+            estimator.half_width(self.group, &point.gradient, confidence)?
         };
         Some(sampling + point.slack).filter(|half| half.is_finite())
+    }
+
+    /// Whether it stays the same when all the group's totals grow together.
+    fn is_mean(&self, point: &Point) -> bool {
+        let slopes = point.gradient.iter().enumerate();
+        let growth =
+            slopes.map(|(measure, slope)| slope * self.evidence.estimator.total(self.group, measure));
+        growth.clone().sum::<f64>().abs() <= 0.01 * growth.map(f64::abs).sum::<f64>()
     }
 
     /// Whether its half-width is within this share of its size.

@@ -7,6 +7,7 @@
 mod aggregate;
 mod delta;
 mod formula;
+mod luck;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use crate::{Scalar, widen};
 pub(crate) use aggregate::Aggregate;
 use delta::{Cell, Evidence};
 use formula::Formula;
+use luck::{Confidence, Criterion};
 
 /// How many of the largest groups must be precise for an answer to be usable.
 const LARGEST: usize = 20;
@@ -77,6 +79,9 @@ pub struct Finish {
     aggregates: Vec<(Aggregate, DataType)>,
     having: Option<Scalar>,
     order: Vec<(Scalar, SortOptions)>,
+    /// What HAVING picks by, and what the order does, if that is estimated.
+    thresholds: Vec<Criterion>,
+    ranking: Option<Criterion>,
     skip: usize,
     fetch: Option<usize>,
     outputs: Vec<Output>,
@@ -127,6 +132,11 @@ impl Finish {
         });
         Ok(Self {
             keys: outline.keys.len(),
+            thresholds: Criterion::of_having(outline, &aggregates, scope),
+            ranking: outline
+                .order
+                .first()
+                .and_then(|by| Criterion::of(&by.expr, outline, &aggregates, scope)),
             aggregates: aggregates
                 .into_iter()
                 .zip(outline.aggregates.iter().map(|it| scope.type_of(it)))
@@ -175,9 +185,11 @@ impl Finish {
         max_rows: usize,
     ) -> Result<Answer> {
         let view = View { finish: self, groups, estimator: Some(estimator) };
-        let (shown, largest, count) = self.choose(&view, estimator, max_rows)?;
+        let passing = self.passing(&view)?;
+        let (shown, largest, count) = self.choose(&view, estimator, passing.clone(), max_rows)?;
         let rivals = rivals(&view, estimator, &largest, confidence)?;
         let rows: Vec<u32> = shown.iter().chain(&largest).chain(rivals.iter().flatten()).copied().collect();
+        let confidences = luck::confidences(&view, estimator, &rows, (&shown, &passing), confidence)?;
 
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
         let mut errors = vec![Some(0f64); rows.len() - shown.len()];
@@ -189,15 +201,7 @@ impl Finish {
                     bounds.push(None);
                     continue;
                 }
-                Output::Smooth(_, formula) => {
-                    let given =
-                        formula.given.iter().map(|scalar| view.floats(scalar, &rows)).try_collect()?;
-                    let evidence = Evidence { estimator, confidence, measures: groups.measures.len(), given };
-                    rows.iter()
-                        .enumerate()
-                        .map(|(row, &group)| evidence.cell(formula, row, group as usize))
-                        .collect()
-                }
+                Output::Smooth(_, formula) => view.cells(formula, estimator, &rows, &confidences)?,
                 Output::Rough(scalar) => view
                     .floats(scalar, &rows)?
                     .iter()
@@ -220,14 +224,14 @@ impl Finish {
         Ok(Answer { rows, bounds, error, groups: count, contenders })
     }
 
-    /// The groups to show, the largest of the whole answer, and how many it has.
+    /// Which of `rows` to show, the largest of the whole answer, and how many it has.
     fn choose(
         &self,
         view: &View,
         estimator: &dyn Estimator,
+        mut rows: Vec<u32>,
         max_rows: usize,
     ) -> Result<(Vec<u32>, Vec<u32>, usize)> {
-        let mut rows = self.passing(view)?;
         let size = |group| estimator.total(group, 0);
         let is_cut = self.fetch.is_some() || self.skip > 0;
         if is_cut && self.order.is_empty() {
@@ -346,6 +350,19 @@ impl View<'_> {
             Err(_) if is_estimate => Ok(new_null_array(scalar.data_type(), rows.len())),
             values => values,
         }
+    }
+
+    /// Each row has a confidence of its own.
+    fn cells(
+        &self,
+        formula: &Formula,
+        estimator: &dyn Estimator,
+        rows: &[u32],
+        confidences: &[Confidence],
+    ) -> Result<Vec<Cell>> {
+        let given = formula.given.iter().map(|scalar| self.floats(scalar, rows)).try_collect()?;
+        let evidence = Evidence { estimator, confidences, measures: self.groups.measures.len(), given };
+        Ok(rows.iter().enumerate().map(|(row, &group)| evidence.cell(formula, row, group as usize)).collect())
     }
 
     fn floats(&self, scalar: &Scalar, rows: &[u32]) -> Result<Float64Array> {

@@ -13,6 +13,7 @@ use super::chain::Chain;
 use super::monotone::Monotone;
 use super::ranges::distinct;
 use super::scope::{Scope, scale_of};
+use super::surprise::Surprise;
 use super::{Obstacle, Planned, obstacle};
 use crate::JoinKind;
 use crate::finish::Aggregate;
@@ -28,6 +29,8 @@ pub struct Sums {
     pub counted_key: Option<Expr>,
     /// Values whose percentiles are wanted, each with the measure that counts its rows.
     pub distributions: Vec<(Expr, usize)>,
+    /// Each with the measure that it may come in.
+    pub surprises: Vec<(usize, Surprise)>,
     expected_groups: f64,
 }
 
@@ -59,6 +62,7 @@ impl Sums {
             measures: vec![Measure::Sum(Terms::one())],
             counted_key: None,
             distributions: Vec::new(),
+            surprises: Vec::new(),
             expected_groups: groups.iter().map(|key| expected_values(key, scope)).product(),
         };
         let aggregates = calls.iter().map(|call| sums.add(call, chain, &expander)).collect::<Planned<_>>()?;
@@ -141,7 +145,10 @@ impl Sums {
             ("sum", false) if scale.is_some() || data_type == DataType::Float64 => {
                 let Expansion { value, present } = expander.expand(argument);
                 let (count, sum) = (self.sum(present.times(&passed))?, self.sum(value.times(&passed))?);
-                Ok(Aggregate::Sum { sum, count, scale: scale.unwrap_or(0) })
+                let scale = scale.unwrap_or(0);
+                self.surprises
+                    .extend(Surprise::within(argument, scale, scope).into_iter().map(|it| (sum, it)));
+                Ok(Aggregate::Sum { sum, count, scale })
             }
             ("var" | "var_pop" | "stddev" | "stddev_pop", false) => {
                 let (centred, scale) = centre(argument, expander).ok_or_else(too_long)?;

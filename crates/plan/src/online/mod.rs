@@ -22,6 +22,7 @@ mod measures;
 mod monotone;
 mod ranges;
 mod scope;
+mod surprise;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -39,6 +40,7 @@ use chain::Chain;
 pub use flatten::Outline;
 use measures::Sums;
 pub use scope::Scope;
+pub use surprise::Surprise;
 
 /// Why a query cannot be estimated, as a clause.
 pub struct Obstacle(pub String);
@@ -78,6 +80,7 @@ pub fn plan(logical: &LogicalPlan, inputs: &[Input], schema: SchemaRef) -> Plann
         recipe: lower::recipe(&chain, &sums, inputs, &scope)?,
         explanation: explain::explain(&chain, &scope),
         segments: scope.into_segments(),
+        surprises: sums.surprises,
         schema,
         second_pass: None,
     })

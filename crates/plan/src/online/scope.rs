@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use ballpark_catalog::{Stored, Table};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, ExprSchema, plan_datafusion_err};
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
 use itertools::Itertools;
 
 use super::facts::Facts;
@@ -201,6 +201,10 @@ impl Scope {
             Expr::Cast(cast) if self.uncast(expr) != expr || *cast.field.data_type() == DataType::Float64 => {
                 self.span(&cast.expr)
             }
+            Expr::Case(case) => {
+                let spans: Option<Vec<_>> = branches(case).map(|value| self.span(value)).collect();
+                spans?.into_iter().reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+            }
             _ => None,
         }
     }
@@ -220,6 +224,12 @@ impl Scope {
             _ => Scalar::computed(&quicken(expr.clone(), self)?, fields)?,
         })
     }
+}
+
+/// The values that a CASE can take, NULL aside.
+pub fn branches(case: &Case) -> impl Iterator<Item = &Expr> {
+    let values = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
+    values.map(Box::as_ref).filter(|value| !value.as_literal().is_some_and(|it| it.is_null()))
 }
 
 /// The digits after the point of an integer or a decimal.

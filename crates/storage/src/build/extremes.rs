@@ -13,10 +13,12 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, Float64Array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use ballpark_error::Result;
+use ballpark_estimate::Tail;
 
 use crate::Segment;
 use crate::format::Scale;
@@ -32,11 +34,13 @@ const GREATEST_CAP: usize = 512;
 const DWARFED: u64 = 16;
 /// So many far rows of one hot key are in every sample.
 const EVENLY_DEALT: usize = 256;
+/// Stands for anything larger, and for NaN, so that fourth powers stay finite.
+const VAST: f64 = 1e60;
 
 #[derive(Default)]
 pub(super) struct Extremes {
     pub rows: Vec<u32>,
-    pub unlisted: u64,
+    pub tail: Option<Tail>,
     pub scale: Option<Scale>,
 }
 
@@ -44,6 +48,7 @@ impl Extremes {
     /// `hot` are the rows of each hot key, in order.
     pub fn find(
         values: &ArrayRef,
+        key_starts: &BooleanBuffer,
         hot: &[Range<usize>],
         column: usize,
         largest_earlier: Option<&Segment>,
@@ -83,16 +88,61 @@ impl Extremes {
         }
 
         // A tail too long to list is common enough for samples to meet it. Only its far end is worth listing.
-        let found = far.len();
-        if found > cap {
+        if far.len() > cap {
             let distance = |row: &usize| (values.value(*row) - judge.centre).abs();
             far.select_nth_unstable_by(cap / 2, |a, b| distance(b).total_cmp(&distance(a)));
             far.truncate(cap / 2);
         }
         far.sort_unstable();
         let rows = far.iter().map(|&row| row as u32).collect();
-        Ok(Self { rows, unlisted: (found - far.len()) as u64, scale })
+        Ok(Self { rows, tail: Some(tail(&values, key_starts, hot, &far)), scale })
     }
+}
+
+/// A key's rows are sampled together, so it counts once, by their mean. Its size is left out: no key that is
+/// not hot is far above the usual. A hot key's rows are dealt, so only their distances from each other count.
+fn tail(values: &Float64Array, key_starts: &BooleanBuffer, hot: &[Range<usize>], listed: &[usize]) -> Tail {
+    let mut sampled = BooleanBufferBuilder::new(values.len());
+    match values.nulls() {
+        Some(nulls) => sampled.append_buffer(nulls.inner()),
+        None => sampled.append_n(values.len(), true),
+    }
+    listed.iter().for_each(|&row| sampled.set_bit(row, false));
+    let sampled = sampled.finish();
+    let bounded = |value: f64| if value.abs() < VAST { value } else { VAST };
+    let numbers =
+        |rows: Range<usize>| rows.filter(|&row| sampled.value(row)).map(|row| bounded(values.value(row)));
+    let add_up = |(rows, sum): (f64, f64), distance: f64| (rows + 1.0, sum + distance);
+    // Measured from one of them, so that a constant's mean is exactly that constant.
+    let mean = |ranges: &[Range<usize>]| {
+        let all = || ranges.iter().cloned().flat_map(numbers);
+        let first = all().next()?;
+        let (rows, sum) = all().map(|value| value - first).fold((0.0, 0.0), add_up);
+        Some(first + sum / rows)
+    };
+
+    let (ordinary, whole) = (between(hot, values.len()), 0..values.len());
+    let centre = mean(&ordinary).or_else(|| mean(&[whole])).unwrap_or(0.0);
+    let keys: usize =
+        ordinary.iter().map(|rows| key_starts.slice(rows.start, rows.len()).count_set_bits()).sum();
+    let usual_rows = ordinary.iter().map(Range::len).sum::<usize>() as f64 / keys.max(1) as f64;
+    let mut tail = Tail::about(centre);
+    for rows in ordinary {
+        let starts = key_starts.slice(rows.start, rows.len());
+        let mut start = rows.start;
+        for end in starts.set_indices().map(|at| rows.start + at).chain([rows.end]) {
+            let (count, sum) = numbers(start..end).map(|value| value - centre).fold((0.0, 0.0), add_up);
+            if count > 0.0 {
+                tail.add(count, 1.0, usual_rows * sum / count);
+            }
+            start = end;
+        }
+    }
+    for rows in hot {
+        let own = mean(std::slice::from_ref(rows)).unwrap_or(centre);
+        numbers(rows.clone()).for_each(|value| tail.add(1.0, 1.0, value - own));
+    }
+    tail
 }
 
 /// The rows that lie in none of these ranges.

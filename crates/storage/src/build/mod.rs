@@ -98,9 +98,9 @@ fn build_segment(
         let stored = if per_run { take(values, &starts, None)? } else { values.clone() };
         let extremes = match layout.shard_key {
             Some(key) if key == index => Extremes::default(),
-            _ => Extremes::find(values, &hot_rows, index, largest_earlier)?,
+            _ => Extremes::find(values, &band.key_starts, &hot_rows, index, largest_earlier)?,
         };
-        all_stats.push(stats::describe(&stored, values.null_count() as u64, extremes.unlisted));
+        all_stats.push(stats::describe(&stored, values.null_count() as u64, extremes.tail));
         let encoding = Encoding::write(&mut writer, &stored, if per_run { &pinned } else { &[] });
         columns.push(Column { encoding, per_run, extreme_rows: extremes.rows, scale: extremes.scale });
     }

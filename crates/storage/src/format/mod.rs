@@ -32,7 +32,7 @@ pub(crate) use text::Strings;
 use crate::{Position, SegmentInfo};
 
 const MAGIC: [u8; 8] = *b"BALLPARK";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const TRAILER_BYTES: usize = 24;
 
 /// Bounds the memory that building or compacting one segment takes, and the cost of copying it.

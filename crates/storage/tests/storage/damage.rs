@@ -96,7 +96,7 @@ fn xor_unseen_by_crc(bytes: &mut [u8], multiplier: u8) {
 fn another_format_version_is_named() {
     let mut file = build(&table(vec![integers(0..9)]), KEYED, &[])[0].bytes().to_vec();
     let version = file.len() - 12;
-    file[version] = 2;
+    file[version] = 99;
     let error = Segment::from_bytes(file.into()).err().unwrap();
-    assert!(error.message.contains("format version 2"), "{error}");
+    assert!(error.message.contains("format version 99"), "{error}");
 }

@@ -67,7 +67,7 @@ fn keys_that_all_grow_together_are_not_hot() {
     assert!(segments.iter().all(|segment| segment.hot_keys().is_empty()));
 }
 
-/// The ids of the listed rows, in order, and how many more there were.
+/// The ids of the listed rows, in order, and how many of the others carry their variance.
 fn extremes(keys: ArrayRef, values: ArrayRef, earlier: &[Arc<Segment>]) -> (Vec<i64>, u64) {
     let segments = build(&table(vec![keys, values]), KEYED, earlier);
     let ids = ids(&all_rows(&segments));
@@ -75,7 +75,8 @@ fn extremes(keys: ArrayRef, values: ArrayRef, earlier: &[Arc<Segment>]) -> (Vec<
     let mut listed: Vec<i64> =
         segments[0].extreme_rows(VALUE).iter().map(|&row| ids.value(row as usize)).collect();
     listed.sort_unstable();
-    (listed, segments[0].info().columns[VALUE].unlisted_extremes)
+    let carriers = segments[0].info().columns[VALUE].tail.and_then(|tail| tail.carriers());
+    (listed, carriers.unwrap_or(0.0).round() as u64)
 }
 
 fn extremes_of(values: impl IntoIterator<Item = i64>) -> (Vec<i64>, u64) {
@@ -91,16 +92,16 @@ fn rare_multiples_of_a_skewed_price_are_found_among_few_others() {
         let price = (150.0 + 1800.0 * random.random::<f64>().powi(2)) * (0.3 * noise).exp();
         (if row % 100_000 == 0 { price * 200.0 } else { price }) as i64
     };
-    let (listed, unlisted) = extremes_of((0..2_000_000).map(price));
+    let (listed, carriers) = extremes_of((0..2_000_000).map(price));
     assert!((0..20).all(|charter| listed.contains(&(charter * 100_000))));
-    assert!(listed.len() < 40 && unlisted == 0, "{} listed", listed.len());
+    assert!(listed.len() < 40 && carriers > 200_000, "{} listed", listed.len());
 }
 
 #[test]
 fn any_exception_to_a_constant_is_extreme() {
     let value = |row| [(5, 8), (70_000, 6)].iter().find(|(at, _)| *at == row).map_or(7, |(_, value)| *value);
     assert_eq!(extremes_of((0..100_000).map(value)), (vec![5, 70_000], 0));
-    assert_eq!(extremes_of([10, 12, 9, -5000, 11, 10]), (vec![3], 0));
+    assert_eq!(extremes_of([10, 12, 9, -5000, 11, 10]).0, [3]);
     let floats =
         Float64Array::from_iter((0..1000).map(|row| (row != 9).then_some(0.1 / f64::from(row != 4))));
     assert_eq!(extremes(integers(0..1000), Arc::new(floats), &[]), (vec![4], 0));
@@ -108,8 +109,8 @@ fn any_exception_to_a_constant_is_extreme() {
 
 #[test]
 fn a_tail_too_long_to_list_gives_its_far_end() {
-    let (listed, unlisted) = extremes_of((0..100_000).map(|row| if row < 300 { row + 1 } else { 0 }));
-    assert_eq!((listed, unlisted), ((250..300).collect(), 250));
+    let (listed, carriers) = extremes_of((0..100_000).map(|row| if row < 300 { row + 1 } else { 0 }));
+    assert_eq!((listed, carriers), ((250..300).collect(), 140));
 }
 
 #[test]
@@ -128,5 +129,5 @@ fn an_expensive_hot_key_neither_hides_nor_crowds_out_other_extremes() {
         60_000 => 20_000,
         _ => row % 100,
     });
-    assert_eq!(extremes(integers(keys), integers(values), &[]), (vec![7, 60_000], 0));
+    assert_eq!(extremes(integers(keys), integers(values), &[]).0, [7, 60_000]);
 }

@@ -1,6 +1,9 @@
 //! Stated 95% intervals hold the truth 95% of the time: for each query, for large and small groups apart,
 //! at the first interval and at the one where an analyst stops.
 
+mod cases;
+mod report;
+
 use anyhow::{Context, Result, ensure};
 use ballpark_larkspur::{DataSet, MIX, Part};
 use ballpark_referee::Oracle;

@@ -1,0 +1,157 @@
+-- Each paragraph is a case: its title, after a colon any words that its EXPLAIN must hold, and its query.
+-- Every aggregate column is judged on its own.
+
+-- Ample evidence
+SELECT AVG(bell) AS mean, SUM(bell) AS total, SUM(price) / SUM(bell) AS ratio FROM skewed
+
+-- Lognormal values
+SELECT g, AVG(price) AS "mean, σ 1", AVG(wild) AS "mean, σ 2" FROM skewed GROUP BY g
+
+-- Pareto values
+SELECT g, AVG(pareto11) AS "mean, α 1.1", SUM(pareto15) AS "total, α 1.5", AVG(pareto25) AS "mean, α 2.5" FROM skewed GROUP BY g
+
+-- Pareto values, one group
+SELECT AVG(pareto11) AS "mean, α 1.1", SUM(pareto15) AS "total, α 1.5", AVG(pareto25) AS "mean, α 2.5" FROM skewed
+
+-- Negative values
+SELECT g, AVG(loss) AS "mean of losses", SUM(swing) AS "total of both signs" FROM skewed GROUP BY g
+
+-- A constant with rare huge errors
+SELECT g, AVG(few_errors) AS mean, SUM(few_errors) AS total FROM skewed GROUP BY g
+
+-- So many errors that the lists overflow
+SELECT g, AVG(many_errors) AS mean, SUM(many_errors) AS total, AVG(noisy_errors) AS "mean, with noise" FROM skewed GROUP BY g
+
+-- Errors of all sizes that overflow the lists
+SELECT g, AVG(mixed_errors) AS mean, SUM(mixed_errors) AS total FROM skewed GROUP BY g
+
+-- Errors too common to be extreme
+SELECT g, AVG(common_errors) AS mean, SUM(common_errors) AS total FROM skewed GROUP BY g
+
+-- Extremes that only an expression makes
+SELECT g, AVG(bell / u) AS "mean of a quotient", AVG(price * price) AS "mean of a square",
+  AVG(CASE WHEN u < 0.001 THEN 1000 * bell ELSE bell END) AS "mean of a rare CASE" FROM skewed GROUP BY g
+
+-- Extremes that only an expression makes, one group
+SELECT AVG(bell / u) AS "mean of a quotient", AVG(bell / price) AS "mean of a milder quotient",
+  SUM(pareto15 * price) AS "total of a product",
+  SUM(bell * CASE WHEN u < 0.0001 THEN 2000 ELSE 1 END) AS "total of a rarer CASE" FROM skewed
+
+-- Errors that all the rows of a key share
+SELECT g, AVG(amount) AS mean FROM clustered GROUP BY g
+
+-- Means near zero
+SELECT g, AVG(noise) AS mean, SUM(bell) / SUM(noise) AS "as a divisor" FROM skewed GROUP BY g
+
+-- Rare groups
+SELECT rare, COUNT(*) AS count, AVG(price) AS mean FROM skewed WHERE rare BETWEEN 150 AND 189 GROUP BY rare
+
+-- A filter that keeps 1 in 1,000
+SELECT COUNT(*) AS count, SUM(price) AS total, AVG(pareto15) AS "Pareto mean" FROM skewed WHERE u < 0.001
+
+-- A filter that keeps 1 in 30
+SELECT g, COUNT(*) AS count, AVG(price) AS mean FROM skewed WHERE u < 0.033 GROUP BY g
+
+-- An empty result
+SELECT COUNT(*) AS count, SUM(price) AS total FROM skewed WHERE u + price < 0
+
+-- A file sorted by time
+SELECT g, SUM(amount) AS total, AVG(amount) AS mean FROM by_time WHERE day >= DATE '2026-03-01' GROUP BY g
+
+-- A file sorted by group, with no shard key
+SELECT g, SUM(amount) AS total, AVG(amount) AS mean FROM by_group GROUP BY g
+
+-- Sharded by the group
+SELECT g, SUM(amount) AS total, AVG(amount) AS mean FROM sharded_by_group GROUP BY g
+
+-- Sharded by a Zipf key
+SELECT kind, SUM(amount) AS total, AVG(amount) AS mean FROM sharded_by_group GROUP BY kind
+
+-- Drift, into ever smaller loads
+SELECT g, SUM(amount) AS total, AVG(amount) AS mean FROM drifting GROUP BY g
+
+-- A key that grows hot over 20 loads
+SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM growing GROUP BY g
+
+-- Hot NULL keys: aligned
+SELECT n.g, SUM(n.amount) AS total, AVG(o.cost) AS "mean of partners" FROM nameless n LEFT JOIN orders o ON o.id = n.id GROUP BY n.g
+
+-- LIMIT 10 of 400 equal groups
+SELECT alike, AVG(bell) AS mean FROM skewed GROUP BY alike ORDER BY mean DESC LIMIT 10
+
+-- LIMIT 3 of 200 large equal groups
+SELECT id % 200 AS alike, AVG(amount) AS mean FROM busy GROUP BY id % 200 ORDER BY mean DESC LIMIT 3
+
+-- HAVING near the top of 200 large equal groups
+SELECT id % 200 AS alike, AVG(amount) AS mean FROM busy GROUP BY id % 200 HAVING AVG(amount) > 100.8
+
+-- LIMIT 1, the lowest of 400 skewed totals
+SELECT alike, SUM(price) AS total, COUNT(*) AS count FROM skewed GROUP BY alike ORDER BY total LIMIT 1
+
+-- LIMIT 10 of unequal groups
+SELECT g, SUM(bell) AS total FROM skewed GROUP BY g ORDER BY total DESC LIMIT 10
+
+-- HAVING that few of 400 equal groups pass
+SELECT alike, AVG(bell) AS mean FROM skewed GROUP BY alike HAVING AVG(bell) > 101.5
+
+-- HAVING that none passes in the end
+SELECT alike, COUNT(*) AS count FROM skewed GROUP BY alike HAVING COUNT(*) > 880 AND AVG(bell) > 0
+
+-- max_rows shows 40 of 400 equal groups
+SELECT alike, COUNT(*) AS count, AVG(bell) AS mean FROM skewed GROUP BY alike
+
+-- max_rows shows 40 of 200 large equal groups
+SELECT id % 200 AS alike, SUM(amount) AS total FROM busy GROUP BY id % 200
+
+-- A ratio that is nearly constant
+SELECT g, AVG(CASE WHEN u < 0.998 THEN 1.0 ELSE 0.0 END) AS "share of rows",
+  SUM(CASE WHEN u < 0.998 THEN price ELSE 0 END) / SUM(price) AS "share of value" FROM skewed GROUP BY g
+
+-- Percentiles
+SELECT g, MEDIAN(price) AS median, QUANTILE_CONT(price, 0.99) AS "99th", MEDIAN(stars) AS "median of ties" FROM skewed WHERE g > 10 GROUP BY g
+
+-- Variances
+SELECT g, VAR_SAMP(bell) AS normal, STDDEV(price) AS "lognormal deviation", VAR_POP(pareto25) AS Pareto FROM skewed GROUP BY g
+
+-- COUNT(DISTINCT) of the shard key
+SELECT g, COUNT(DISTINCT id) AS keys, SUM(amount) / COUNT(DISTINCT id) AS "total per key" FROM growing GROUP BY g
+
+-- Focus on the busiest of Zipf groups
+SELECT g, AVG(amount) AS mean FROM busy GROUP BY g
+
+-- Aligned join, partners in different loads: aligned
+SELECT o.g, SUM(i.amount - o.cost) AS total, AVG(i.amount - o.cost) AS mean FROM items i JOIN orders o ON o.id = i.id GROUP BY o.g
+
+-- Cached lookup: cached
+SELECT t.zone, SUM(s.price * t.fee) AS total, AVG(t.fee) AS mean FROM skewed s JOIN tariffs t ON t.tariff = s.tariff GROUP BY t.zone
+
+-- An extreme value in a lookup: cached
+SELECT s.stars, SUM(t.odd_fee) AS total, AVG(t.odd_fee) AS mean FROM skewed s JOIN tariffs t ON t.tariff = s.tariff GROUP BY s.stars
+
+-- An extreme value in a lookup, met more often: cached
+SELECT SUM(t.odd_fee) AS total FROM skewed s JOIN tariffs t ON t.tariff = s.tariff % 2000
+
+-- Pareto values in a lookup: cached
+SELECT s.g, AVG(t.pareto_fee) AS mean FROM skewed s JOIN tariffs t ON t.tariff = s.tariff GROUP BY s.g
+
+-- A huge fan-out in a lookup: cached
+SELECT COUNT(*) AS count, AVG(s.bell * c.fee) AS mean FROM skewed s JOIN surcharges c ON c.tariff = s.tariff
+
+-- Gathered lookup: gathered
+SELECT s.g, SUM(s.price * o.fee) AS total, AVG(o.fee) AS mean FROM skewed s JOIN offers o ON o.tariff = s.tariff WHERE o.id >= 20000 GROUP BY s.g
+
+-- Gathered lookup with a huge fan-out: gathered
+SELECT o.kind, COUNT(*) AS count, AVG(s.bell - o.fee) AS mean FROM skewed s JOIN offers o ON o.tariff = s.tariff GROUP BY o.kind
+
+-- Shuffled join, many to many: shuffled
+SELECT t.g % 4 AS kind, COUNT(*) AS count, AVG(t.amount - b.cost) AS "mean near zero", SUM(t.claim * b.cost) AS "Pareto total"
+FROM trips t JOIN bids b ON b.lane = t.lane AND b.region = t.region GROUP BY t.g % 4
+
+-- Shuffled join, sparse: shuffled
+SELECT t.g, COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids b ON b.parcel + 1 = t.parcel GROUP BY t.g
+
+-- Shuffled join, sparse with 400 hot keys: shuffled
+SELECT COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids b ON b.parcel + 1 = t.warm_parcel
+
+-- Shuffled join, sparse with Zipf keys: shuffled
+SELECT COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids b ON b.parcel + 1 = t.hot_parcel

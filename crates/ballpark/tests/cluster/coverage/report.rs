@@ -1,0 +1,64 @@
+//! The coverage table: a line for each case, column and size of group.
+
+use std::fs;
+
+use anyhow::{Result, ensure};
+use ballpark_referee::{Coverage, Question};
+
+const MOMENTS: [&str; 4] = ["early", "first", "stopping", "last"];
+
+#[derive(Default)]
+pub struct Report {
+    lines: Vec<String>,
+    judged: usize,
+    short: Vec<String>,
+}
+
+impl Report {
+    pub fn of(case: &str, columns: &[Question], coverage: &Coverage) -> Self {
+        let mut report = Self::default();
+        for (column, size) in columns.iter().flat_map(|column| [(column, "large"), (column, "small")]) {
+            let is_shown = MOMENTS.iter().any(|moment| coverage.stated(column, moment, size).is_some());
+            if !is_shown && size == "small" {
+                continue;
+            }
+            let cells = MOMENTS.map(|moment| {
+                let stated = 100.0 * coverage.stated(column, moment, size).unwrap_or(0.0);
+                let Some(verdict) = coverage.verdict(column, moment, size) else {
+                    return if stated > 0.0 { format!("too few ({stated:.1})") } else { "none".into() };
+                };
+                report.judged += 1;
+                report.short.extend(verdict.short.then(|| format!("{case}: {verdict}")));
+                let (covered, width) = (100.0 * verdict.covered, 100.0 * verdict.median_error);
+                let digits = (1.0 - width.log10().floor()).clamp(0.0, 4.0) as usize;
+                let mark = if verdict.short { " **short**" } else { "" };
+                format!("{covered:.1} ±{width:.digits$} ({stated:.0}){mark}")
+            });
+            let case = if report.lines.is_empty() { case } else { "" };
+            report.lines.push(format!("| {case} | {} | {size} | {} |", column.name, cells.join(" | ")));
+        }
+        println!("{}", report.lines.join("\n"));
+        report
+    }
+
+    pub fn and(mut self, other: Self) -> Self {
+        self.lines.extend(other.lines);
+        self.short.extend(other.short);
+        Self { judged: self.judged + other.judged, ..self }
+    }
+
+    pub fn markdown(&self, runs: u64) -> Result<String> {
+        let preface = fs::read_to_string(format!("{}/preface.md", super::cases::FOLDER))?;
+        let (judged, short, lines) = (self.judged, self.short.len(), self.lines.join("\n"));
+        Ok(format!(
+            "{preface}\nEach case ran {runs} times. Of the {judged} entries with intervals, {short} fall short.\n\n\
+             | Case | Column | Groups | Early | First | Stopping | Last |\n|---|---|---|---|---|---|---|\n{lines}\n"
+        ))
+    }
+
+    pub fn must_be_honest(&self) -> Result<()> {
+        ensure!(self.judged >= self.lines.len(), "too few intervals were stated to judge them");
+        ensure!(self.short.is_empty(), "dishonest intervals:\n{}", self.short.join("\n"));
+        Ok(())
+    }
+}

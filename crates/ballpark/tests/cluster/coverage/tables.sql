@@ -1,0 +1,84 @@
+-- After the macros, each paragraph is a table: its name, the flags of its load and how many loads it takes, then a DuckDB
+-- query for the rows of load number $load. Nothing here depends on DuckDB's random().
+
+-- Macros
+CREATE MACRO uniform(i, salt) AS ((hash(hash(i * 101 + salt)) >> 11) + 0.5) / 9007199254740992.0::DOUBLE;
+CREATE MACRO pick(i, salt, n) AS floor(uniform(i, salt) * n)::INTEGER;
+CREATE MACRO normal(i, salt) AS sqrt(-2 * ln(uniform(i, salt))) * cos(2 * pi() * uniform(i, salt + 50));
+CREATE MACRO pareto(i, salt, shape) AS pow(uniform(i, salt), -1 / shape);
+CREATE MACRO zipf(i, salt, n) AS floor(pow(n + 1, uniform(i, salt)))::INTEGER;
+
+-- skewed --shard-key id
+SELECT i AS id, zipf(i, 0, 40) AS g, zipf(i, 1, 20000) AS rare, pick(i, 2, 400) AS alike, uniform(i, 3) AS u,
+  100 + 20 * normal(i, 4) AS bell, exp(normal(i, 5)) AS price, exp(2 * normal(i, 6)) AS wild,
+  pareto(i, 7, 1.1) AS pareto11, pareto(i, 8, 1.5) AS pareto15, pareto(i, 9, 2.5) AS pareto25,
+  10 - pareto(i, 10, 1.5) AS loss, pareto(i, 11, 1.5) - pareto(i, 12, 1.5) AS swing, normal(i, 13) + 0.001 AS noise,
+  IF(uniform(i, 14) < 0.0001, 1e6, 5) AS few_errors, IF(uniform(i, 15) < 0.004, 1e6, 5) AS many_errors,
+  IF(uniform(i, 16) < 0.008, exp(3 * normal(i, 17) + 8), 5) AS mixed_errors,
+  IF(uniform(i, 18) < 0.002, 1e5, 100 + normal(i, 19)) AS noisy_errors,
+  IF(uniform(i, 20) < 0.015, 1000, 100 + normal(i, 21)) AS common_errors,
+  1 + zipf(i, 22, 5) AS stars, pick(i, 23, 20000) AS tariff
+FROM range(300000) r(i)
+
+-- clustered --shard-key id
+SELECT i // 10 AS id, zipf(i // 10, 0, 40) AS g, IF(uniform(i // 10, 1) < 0.015, 1000, 100) + normal(i, 2) AS amount
+FROM range(600000) r(i)
+
+-- by_time --shard-key id --time-column day
+SELECT i // 3 AS id, DATE '2026-01-01' + (i // 1000)::INTEGER AS day, zipf(i // 3, 0, 40) AS g,
+  (1 + i / 30000) * exp(normal(i, 1) / 2) AS amount
+FROM range(300000) r(i)
+
+-- by_group
+SELECT zipf(i, 0, 40) AS g, zipf(i, 0, 40) * exp(normal(i, 1) / 2) AS amount FROM range(300000) r(i) ORDER BY g, amount
+
+-- sharded_by_group --shard-key g
+SELECT zipf(i, 0, 3000) AS g, pick(i, 2, 4) AS kind, sqrt(zipf(i, 0, 3000)) * exp(normal(i, 1) / 2) AS amount
+FROM range(300000) r(i) ORDER BY g
+
+-- drifting --shard-key id, loads: 8
+SELECT $load * 1000000 + i AS id, zipf(i, $load, 5 + 5 * $load) AS g, pow(3, $load) * exp(normal(i, 10 + $load) / 2) AS amount
+FROM range(160000 >> $load) r(i)
+
+-- orders --shard-key id, loads: 3
+SELECT i AS id, zipf(i, 0, 40) AS g, exp(normal(i, 1) / 2) * (1 + $load) AS cost
+FROM range(90000) r(i) WHERE i % 3 = $load
+
+-- items --shard-key id, loads: 4
+SELECT id, exp(normal(id, 2) / 2 + normal(i, 3) / 2) * (4 - $load) AS amount
+FROM (SELECT i, IF(uniform(i, 4) < 0.1, zipf(i, 5, 300), pick(i, 6, 100000)) AS id FROM range(300000) r(i))
+WHERE (id + i % 2) % 4 = $load
+
+-- growing --shard-key id, loads: 20
+SELECT id, zipf(id, 0, 40) AS g, exp(normal(i, 1) / 2) * IF(id < 12, 3, 1) AS amount
+FROM (SELECT i, IF(i % 15000 < 360, i % 12, 12 + i // 2) AS id FROM range(15000 * $load, 15000 * ($load + 1)) r(i))
+
+-- nameless --shard-key id
+SELECT id, zipf(i, 0, 40) AS g, exp(normal(i, 1) / 2) * IF(id IS NULL, 4, 1) AS amount
+FROM (SELECT i, IF(uniform(i, 2) < 0.4, NULL, pick(i, 3, 90000)) AS id FROM range(300000) r(i))
+
+-- busy --shard-key id
+SELECT i AS id, zipf(i, 0, 1500) AS g, 100 + (10 + 2 * (zipf(i, 0, 1500) % 7)) * normal(i, 1) AS amount
+FROM range(1000000) r(i)
+
+-- tariffs
+SELECT i::INTEGER AS tariff, zipf(i, 0, 40) AS zone, 10 + uniform(i, 1) AS fee,
+  IF(i = 77, 1e7, 10 + uniform(i, 1)) AS odd_fee, pareto(i, 2, 1.2) AS pareto_fee
+FROM range(20000) r(i)
+
+-- surcharges
+SELECT IF(i < 20000, i, 77)::INTEGER AS tariff, 1 + uniform(i, 0) AS fee FROM range(29000) r(i)
+
+-- offers --shard-key id
+SELECT i AS id, IF(i < 20000, 77, pick(i, 0, 20000)) AS tariff, pick(i, 1, 4) AS kind, exp(normal(i, 2) / 2) AS fee
+FROM range(80000) r(i)
+
+-- trips --shard-key id
+SELECT i AS id, zipf(i, 0, 40) AS g, pick(i, 1, 1000) AS lane, pick(i, 1, 1000) // 2 AS region, exp(normal(i, 2)) AS amount, pareto(i, 3, 1.5) AS claim,
+  pick(i, 4, 3000000) AS parcel, IF(uniform(i, 5) < 0.2, zipf(i, 6, 1000) * 997, pick(i, 4, 3000000)) AS hot_parcel,
+  IF(uniform(i, 5) < 0.2, pick(i, 6, 400) * 997, pick(i, 4, 3000000)) AS warm_parcel
+FROM range(330000) r(i)
+
+-- bids --shard-key id
+SELECT i AS id, pick(i, 11, 1000) AS lane, pick(i, 11, 1000) // 2 AS region, exp(normal(i, 12)) AS cost, pick(i, 14, 3000000) AS parcel
+FROM range(310000) r(i)

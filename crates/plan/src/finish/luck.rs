@@ -1,0 +1,161 @@
+//! The winner's curse: a group that is shown because its estimate came out high is probably too high.
+//!
+//! Of 400 equal groups, ten lie above their 95% intervals, and `LIMIT 10` shows exactly those. So a group
+//! that was picked from a crowd gets a higher confidence, in proportion to the crowd: with 10 picked of 400,
+//! a miss is allowed 2 × 10 / 400 as often, which is 99.75%. The 2 is because picking favours only one side.
+//!
+//! The crowd is only the groups that the sample cannot tell from this one. A clear winner has none, and is
+//! not widened. HAVING, LIMIT and `max_rows` all pick.
+
+use arrow::array::{Array, Float64Array};
+use arrow::datatypes::DataType;
+use ballpark_error::Result;
+use ballpark_estimate::Estimator;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, cast};
+
+use super::delta::Cell;
+use super::formula::{Formula, Node, holds};
+use super::{Aggregate, View};
+use crate::Scalar;
+use crate::online::{Outline, Scope};
+
+/// Groups within so many half-widths of each other may be equal: the winner of thousands is that far ahead.
+const REACH: f64 = 2.0;
+/// LIMIT picks its number whatever happens, but a group may pass a HAVING by the luck of one run in many.
+const PASSING_BY_LUCK: f64 = 1.5;
+
+/// Picking groups by their size flatters their totals, but not their means.
+#[derive(Clone, Copy)]
+pub struct Confidence {
+    pub of_means: f64,
+    pub of_totals: f64,
+}
+
+/// An estimated number by which groups are picked.
+#[derive(Clone, Debug)]
+pub struct Criterion {
+    value: Scalar,
+    formula: Option<Formula>,
+}
+
+impl Criterion {
+    /// `None` unless `expr` is a number that depends on aggregates.
+    pub fn of(expr: &Expr, outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Option<Self> {
+        let value = scope.bind(expr, &[outline.keys.as_slice(), &outline.aggregates].concat()).ok()?;
+        let is_estimated = value.columns().iter().any(|&at| at >= outline.keys.len());
+        (is_estimated && value.data_type().is_numeric())
+            .then(|| Self { value, formula: Formula::of(expr, outline, aggregates, scope) })
+    }
+
+    /// The difference between the two sides of each comparison in HAVING.
+    pub fn of_having(outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Vec<Self> {
+        let float =
+            |side: &Expr| scope.type_of(side).is_numeric().then(|| cast(side.clone(), DataType::Float64));
+        let mut criteria = Vec::new();
+        let mut note = |expr: &Expr| {
+            if let Expr::BinaryExpr(compare) = expr
+                && holds(compare.op, 0.0).is_some()
+                && let Some((left, right)) = float(&compare.left).zip(float(&compare.right))
+            {
+                criteria.extend(Self::of(&(left - right), outline, aggregates, scope));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        outline.having.iter().for_each(|condition| drop(condition.apply(&mut note)));
+        criteria
+    }
+}
+
+/// The confidence that each of `rows` needs for its intervals to hold as often as `confidence` says.
+/// `shown` are those of the `passing` groups that the answer has room for.
+pub fn confidences(
+    view: &View,
+    estimator: &dyn Estimator,
+    rows: &[u32],
+    (shown, passing): (&[u32], &[u32]),
+    confidence: f64,
+) -> Result<Vec<Confidence>> {
+    let plain = vec![Confidence { of_means: confidence, of_totals: confidence }; rows.len()];
+    let all: Vec<u32> = (0..estimator.groups() as u32).collect();
+    let reaches = |formula: Option<&Formula>| -> Result<Vec<Option<f64>>> {
+        let Some(formula) = formula else { return Ok(vec![None; rows.len()]) };
+        let cells = view.cells(formula, estimator, rows, &plain)?;
+        Ok(cells.iter().map(|cell: &Cell| Some(REACH * (cell.high? - cell.low?) / 2.0)).collect())
+    };
+    let mut misses = vec![1.0 - confidence; rows.len()];
+
+    for criterion in &view.finish.thresholds {
+        let differences = view.floats(&criterion.value, &all)?;
+        let is_above = |group: u32| differences.value(group as usize) > 0.0;
+        let (above, below): (Vec<u32>, _) = all.iter().partition(|&&group| is_above(group));
+        let (above, below) = (Crowd::new(&differences, &above), Crowd::new(&differences, &below));
+        for ((miss, &group), reach) in misses.iter_mut().zip(rows).zip(reaches(criterion.formula.as_ref())?) {
+            let (ours, others) = if is_above(group) { (&above, &below) } else { (&below, &above) };
+            *miss *= ours.odds(others, differences.value(group as usize), reach).powf(PASSING_BY_LUCK);
+        }
+    }
+
+    let before_ranking = misses.clone();
+    let by_size = Formula { root: Node::Aggregate(Aggregate::Count(0)), given: Vec::new() };
+    let ranking = match &view.finish.ranking {
+        _ if shown.len() == passing.len() => None,
+        Some(criterion) => Some((view.floats(&criterion.value, &all)?, criterion.formula.as_ref())),
+        None if view.finish.order.is_empty() => {
+            Some((all.iter().map(|&group| estimator.total(group as usize, 0)).collect(), Some(&by_size)))
+        }
+        None => None,
+    };
+    if let Some((values, formula)) = ranking {
+        let mut is_shown = vec![false; all.len()];
+        shown.iter().for_each(|&group| is_shown[group as usize] = true);
+        let beaten: Vec<u32> = passing.iter().copied().filter(|&group| !is_shown[group as usize]).collect();
+        let (winners, beaten) = (Crowd::new(&values, shown), Crowd::new(&values, &beaten));
+        for ((miss, &group), reach) in misses.iter_mut().zip(rows).zip(reaches(formula)?) {
+            if is_shown[group as usize] {
+                *miss *= winners.odds(&beaten, values.value(group as usize), reach);
+            }
+        }
+    }
+    let of_means = if view.finish.order.is_empty() { &before_ranking } else { &misses };
+    let both = |(mean, total): (&f64, &f64)| Confidence { of_means: 1.0 - mean, of_totals: 1.0 - total };
+    Ok(of_means.iter().zip(&misses).map(both).collect())
+}
+
+/// Some groups' values of a criterion, in order.
+struct Crowd(Vec<f64>);
+
+impl Crowd {
+    fn new(values: &Float64Array, groups: &[u32]) -> Self {
+        let known = groups.iter().filter(|&&group| values.is_valid(group as usize));
+        let mut values: Vec<f64> = known.map(|&group| values.value(group as usize)).collect();
+        values.retain(|value| !value.is_nan());
+        values.sort_unstable_by(f64::total_cmp);
+        Self(values)
+    }
+
+    /// With no reach, nothing can be told apart.
+    fn near(&self, value: f64, reach: Option<f64>) -> f64 {
+        let Some(reach) = reach else { return self.0.len() as f64 };
+        let before = |edge: f64| self.0.partition_point(|&other| other < edge);
+        before(value + reach).saturating_sub(before(value - reach)) as f64
+    }
+
+    /// How much less often an interval may miss, for one of ours that was picked over `others`.
+    fn odds(&self, others: &Self, value: f64, reach: Option<f64>) -> f64 {
+        let picked = self.near(value, reach).max(1.0);
+        (2.0 * picked / (picked + others.near(value, reach))).min(1.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_winner_from_a_crowd_is_doubted() {
+        let (winners, beaten) = (Crowd([vec![101.0; 10], vec![150.0]].concat()), Crowd(vec![100.0; 390]));
+        assert_eq!(winners.odds(&beaten, 101.0, Some(2.0)), 0.05);
+        assert_eq!(winners.odds(&beaten, 150.0, Some(2.0)), 1.0);
+    }
+}
