@@ -12,10 +12,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_plan::{Recipe, Step};
-use ballpark_storage::Rows;
+use ballpark_storage::{KeyRuns, Rows};
 use serde::{Deserialize, Serialize};
 
 use crate::dictionary::key_integers;
@@ -115,7 +116,7 @@ pub struct Chosen {
     /// which cannot match there.
     slots: Vec<i64>,
     multiplier: u64,
-    all_but: bool,
+    pub all_but: bool,
 }
 
 impl Chosen {
@@ -136,6 +137,20 @@ impl Chosen {
 
     pub fn among(&self, rows: &Rows) -> Result<Rows> {
         rows.passing(self.column, |value| self.lists(value) != self.all_but, self.all_but)
+    }
+
+    /// For each row, whether it is chosen.
+    pub fn each(&self, rows: &Rows, types: &[DataType]) -> Result<BooleanBuffer> {
+        let column = rows.read(self.column, &types[self.column])?;
+        let values = key_integers(&column)?;
+        let listed = |row: usize| self.lists(values[row]) && column.is_valid(row);
+        Ok(BooleanBuffer::collect_bool(rows.len(), |row| listed(row) != self.all_but))
+    }
+
+    pub fn count(&self, rows: &Rows, types: &[DataType]) -> Result<u64> {
+        let KeyRuns { starts, firsts } = rows.key_runs(&[self.column])?;
+        let length = |run: usize| starts.get(run + 1).map_or(rows.len() as u32, |&next| next) - starts[run];
+        Ok(self.each(&firsts, types)?.set_indices().map(|run| u64::from(length(run))).sum())
     }
 
     #[inline]

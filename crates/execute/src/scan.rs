@@ -29,9 +29,17 @@ impl Scan<'_> {
     pub fn run(&self, slice: &Slice, at: Option<&Sieve>, fold: Option<Shape>, sink: Sink) -> Result<Counts> {
         let mut counts = Counts::default();
         let mut flush = |mut rows: Rows| {
-            if let Some(chosen) = slice.chosen.as_ref().filter(|chosen| chosen.input == self.input) {
-                rows = chosen.among(&rows)?;
-                counts.covered += rows.len() as u64;
+            let mut sparing = None;
+            match slice.chosen.as_ref().filter(|chosen| chosen.input == self.input) {
+                Some(chosen) if chosen.all_but => {
+                    counts.covered += chosen.count(&rows, self.types)?;
+                    sparing = Some(chosen);
+                }
+                Some(chosen) => {
+                    rows = chosen.among(&rows)?;
+                    counts.covered += rows.len() as u64;
+                }
+                None => {}
             }
             if let Some(sieve) = at {
                 let positions = rows.positions()?;
@@ -45,10 +53,17 @@ impl Scan<'_> {
                 }
             }
             counts.passed += rows.len() as u64;
-            sink(match fold {
-                _ if rows.is_empty() => Frame::EMPTY,
+            let (frame, firsts) = match fold {
+                _ if rows.is_empty() => return sink(Frame::EMPTY),
                 Some(shape) => self.fold_runs(&rows, shape)?,
-                None => self.frame(&rows, self.columns.iter().map(|&column| self.read(&rows, column)))?,
+                None => {
+                    (self.frame(&rows, self.columns.iter().map(|&column| self.read(&rows, column)))?, rows)
+                }
+            };
+            // When most rows stay, it is cheaper to decode them all and drop the few afterwards.
+            sink(match sparing {
+                Some(chosen) => frame.filter(&chosen.each(&firsts, self.types)?)?,
+                None => frame,
             })
         };
         let mut rows = Rows::new();
@@ -82,8 +97,8 @@ impl Scan<'_> {
     }
 
     /// A fold straight off the disk. Its keys are read once for each run of rows that share them, so that
-    /// only the summed columns are decoded row by row.
-    fn fold_runs(&self, rows: &Rows, (keys, sums): Shape) -> Result<Frame> {
+    /// only the summed columns are decoded row by row. With it comes the first row of each run.
+    fn fold_runs(&self, rows: &Rows, (keys, sums): Shape) -> Result<(Frame, Rows)> {
         let evaluate = |rows: &Rows, scalar: &Scalar| {
             let arguments = scalar.columns().iter().map(|&at| self.read(rows, self.columns[at]));
             scalar.evaluate(arguments.collect::<Result<_>>()?, rows.len())
@@ -100,10 +115,8 @@ impl Scan<'_> {
                 Ok(numbers.sum_runs(&runs.starts)?.into_array())
             }
         };
-        self.frame(
-            &runs.firsts,
-            keys.iter().map(|key| evaluate(&runs.firsts, key)).chain(sums.iter().map(sum)),
-        )
+        let columns = keys.iter().map(|key| evaluate(&runs.firsts, key)).chain(sums.iter().map(sum));
+        Ok((self.frame(&runs.firsts, columns)?, runs.firsts))
     }
 
     fn read(&self, rows: &Rows, column: usize) -> Result<ArrayRef> {
