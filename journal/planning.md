@@ -18,8 +18,8 @@ None of these was built both ways, except the last.
   function itself. An inverse written by hand for each function and operator would be a nest of off-by-one errors.
 - **Integer arithmetic is expanded only where stored ranges prove that it cannot overflow.** Expanded, it is
   done in 128 bits, and would give an answer where DuckDB gives an error.
-- **Float sums are split across tables only for many-to-many joins.** `Σa − Σb` can lose digits that `Σ(a − b)`
-  keeps. It is worth that risk only where the alternative is to list every pair.
+- **Float sums are never split across tables.** `Σa − Σb` can lose digits that `Σ(a − b)` keeps. At first that
+  risk was taken where the alternative is to list every pair, and it gave wrong answers (`bugs-execute.md`).
 - **Our own kernels for dates.** They are computed for every row of three queries in the mix.
 
 | Nanoseconds a row, best of 40 batches of 8,192, on a busy machine | DataFusion | Ours |

@@ -118,7 +118,8 @@ impl Program {
     pub fn lookup_key(&self, lookup: usize, segments: &Segments) -> u128 {
         let of = &self.recipe.lookups[lookup];
         let mut hash = Xxh3::new();
-        postcard::to_stdvec(&(&of.rows, &of.keys)).ok().hash(&mut hash);
+        // Two sides with no segments differ in nothing but their types.
+        postcard::to_stdvec(&(&of.rows, &of.keys, of.rows.types(&self.recipe))).ok().hash(&mut hash);
         for input in of.rows.aligned_inputs() {
             segments[input].iter().map(|segment| segment.info().id).collect::<Vec<_>>().hash(&mut hash);
         }

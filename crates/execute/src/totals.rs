@@ -10,7 +10,7 @@ use ballpark_error::{Error, Result};
 use ballpark_estimate::{
     Estimator, Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Tail,
 };
-use ballpark_plan::{Answer, Groups, Measure, OnlinePlan, Recipe, Side};
+use ballpark_plan::{Answer, Extreme, Groups, Measure, OnlinePlan, Recipe, Side};
 use bytes::Bytes;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::{AggregateUDF, EmitTo, GroupsAccumulator};
@@ -327,6 +327,8 @@ impl Total {
         };
         match measure {
             Measure::Sum(polynomial) => Ok(Self::Sum(Sums::new(polynomial))),
+            Measure::Min(of) if of.data_type().is_floating() => extreme(Arc::new(Extreme::Min.into())),
+            Measure::Max(of) if of.data_type().is_floating() => extreme(Arc::new(Extreme::Max.into())),
             Measure::Min(_) => extreme(min_udaf()),
             Measure::Max(_) => extreme(max_udaf()),
         }

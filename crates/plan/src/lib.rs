@@ -18,7 +18,7 @@ mod scalar;
 mod sql;
 mod statement;
 
-pub use dialect::{aggregate_functions, scalar_functions};
+pub use dialect::{Extreme, aggregate_functions, scalar_functions};
 pub use finish::{Answer, Bounds, Finish, Groups};
 pub use online::Surprise;
 pub use recipe::*;

@@ -6,6 +6,7 @@ mod coverage;
 mod exact;
 mod exact_only;
 mod files;
+mod focus;
 mod harness;
 mod loading;
 mod node_protocol;

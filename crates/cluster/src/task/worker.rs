@@ -166,7 +166,10 @@ async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {
     let opened: Vec<_> = stream::iter(opening).buffered(FETCHES_AT_ONCE).try_collect().await?;
     let mut segments = vec![Vec::new(); task.stage.recipe.inputs.len()];
     for (read, segment) in task.layout.reads().zip(opened) {
-        segments[read.input].push(segment);
+        segments
+            .get_mut(read.input)
+            .ok_or_else(|| Error::bug("a task reads an unknown input"))?
+            .push(segment);
     }
     Ok(segments)
 }

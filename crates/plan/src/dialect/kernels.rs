@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
     Volatility,
 };
 
-use super::{Period, TIMESTAMP, calendar};
+use super::{Period, TIMESTAMP, calendar, floats};
 use crate::EXACT_SUM;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,10 +37,12 @@ pub enum Kernel {
     /// `date_trunc`, and `CAST(timestamp AS DATE)`. Only [`quicken`] puts these in.
     Truncate,
     Date,
+    /// A float with one zero and one NaN. Only `floats` puts it in.
+    Comparable,
 }
 
 impl Kernel {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
@@ -52,6 +54,7 @@ impl Kernel {
         Self::Round,
         Self::Truncate,
         Self::Date,
+        Self::Comparable,
     ];
 
     pub fn of(self, args: Vec<Expr>) -> Expr {
@@ -117,6 +120,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Round => "round_float",
             Self::Truncate => "truncate_time",
             Self::Date => "date_of",
+            Self::Comparable => "comparable",
         }
     }
 
@@ -131,7 +135,10 @@ impl ScalarUDFImpl for Kernel {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match (self, &types[0]) {
-            (Self::Add | Self::Subtract | Self::Multiply | Self::Labelled | Self::Round, of) => of.clone(),
+            (
+                Self::Add | Self::Subtract | Self::Multiply | Self::Labelled | Self::Round | Self::Comparable,
+                of,
+            ) => of.clone(),
             (Self::Truncate, _) => TIMESTAMP,
             (Self::Date, _) => DataType::Date32,
             (Self::Quotient, _) => {
@@ -159,6 +166,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Quotient => return Ok(quotient(&arrays()?, call.return_type())?.into()),
             Self::Labelled => return Ok(call.args[0].clone()),
             Self::Round => return Ok(round(&arrays()?)?.into()),
+            Self::Comparable => return Ok(floats::canonical(&arrays()?[0]).into()),
             Self::Date => return Ok(calendar::dates(&arrays()?[0]).into()),
             Self::Truncate => {
                 let ColumnarValue::Scalar(name) = &call.args[0] else {

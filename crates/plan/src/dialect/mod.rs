@@ -7,6 +7,7 @@
 //! | `SUM(integer)` | wraps at 64 bits | 38 digits |
 //! | `CAST(2.6 AS INTEGER)` | 2 | 3 |
 //! | a float beside a decimal | both decimal | both float |
+//! | NaN | below or above all, by its sign bit | above all |
 //! | `date + interval` | a date | a timestamp |
 //!
 //! Both paths plan from the result, so they agree with each other. What changes the type of an expression is
@@ -14,6 +15,7 @@
 
 mod adapt;
 mod calendar;
+mod floats;
 mod kernels;
 mod quantile;
 
@@ -35,6 +37,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
 pub use adapt::adapt;
 pub use calendar::{DAY, Period};
+pub use floats::{Extreme, comparable, order_floats, order_floats_in};
 pub use kernels::{Kernel, arithmetic, quicken};
 pub use quantile::Quantile;
 
@@ -59,7 +62,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
 
 /// As [`scalar_functions`].
 pub fn aggregate_functions() -> Vec<AggregateUDF> {
-    [Quantile::Continuous, Quantile::Discrete].map(AggregateUDF::from).into()
+    vec![Quantile::Continuous.into(), Quantile::Discrete.into(), Extreme::Min.into(), Extreme::Max.into()]
 }
 
 #[derive(Debug)]

@@ -19,6 +19,7 @@ use ballpark_estimate::Estimator;
 use datafusion::logical_expr::utils::conjunction;
 use itertools::Itertools;
 
+use crate::dialect::comparable;
 use crate::online::{Outline, Planned, Scope, obstacle};
 use crate::{Scalar, widen};
 pub(crate) use aggregate::Aggregate;
@@ -126,7 +127,7 @@ impl Finish {
         }
         let order = outline.order.iter().map(|by| {
             Ok((
-                scope.bind(&by.expr, &layout)?,
+                scope.bind(&comparable(by.expr.clone(), scope), &layout)?,
                 SortOptions { descending: !by.asc, nulls_first: by.nulls_first },
             ))
         });

@@ -105,8 +105,6 @@ pub struct Expansion {
 
 pub struct Expander<'a> {
     pub scope: &'a Scope,
-    /// `Σa - Σb` rounds worse than `Σ(a - b)`, so sums of floats are split only to avoid listing pairs.
-    pub split_floats: bool,
 }
 
 impl Expander<'_> {
@@ -176,7 +174,8 @@ impl Expander<'_> {
 
     fn combine(&self, left: &Expr, op: Operator, right: &Expr, of: &DataType) -> Option<Expansion> {
         let (value, a, b) = match op {
-            Operator::Plus | Operator::Minus if self.split_floats || !of.is_floating() => {
+            // In floats, `Σa - Σb` can lose every digit of `Σ(a - b)`, and no stored range tells when.
+            Operator::Plus | Operator::Minus if !of.is_floating() => {
                 let (a, b) = (self.rescaled(left, of)?, self.rescaled(right, of)?);
                 let sign = if op == Operator::Plus { 1 } else { -1 };
                 (a.value.times(&b.present)?.plus(&b.value.times(&a.present)?.scaled(sign)?)?, a, b)

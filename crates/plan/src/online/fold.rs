@@ -154,7 +154,11 @@ impl Fold {
 
     /// Replaces the factors of a term that the fold can compute by their sum.
     fn weigh(&mut self, factors: &mut Vec<Factor>, scope: &mut Scope) -> Planned<()> {
-        let own: Vec<_> = factors.extract_if(.., |factor| self.can_compute(factor.expr(), scope)).collect();
+        let is_own = |factor: &Factor| self.can_compute(factor.expr(), scope);
+        // A sum of no rows is zero, and zero times infinity is not nothing.
+        let distributes = factors.iter().all(is_own)
+            || !factors.iter().any(|factor| scope.may_not_be_finite(factor.expr()));
+        let own: Vec<_> = factors.extract_if(.., |factor| distributes && is_own(factor)).collect();
         for factor in factors.iter_mut() {
             self.key_by(factor.expr_mut(), scope)?;
         }
@@ -166,7 +170,8 @@ impl Fold {
         let terms = Terms::product(own);
         let known = self.sums.iter().find(|(_, sum)| *sum == terms).map(|(column, _)| column.clone());
         factors.push(Factor::Value(known.unwrap_or_else(|| {
-            let column = scope.define(name, if is_float { DataType::Float64 } else { EXACT_SUM }, self.side);
+            let column =
+                scope.define_sum(name, if is_float { DataType::Float64 } else { EXACT_SUM }, self.side);
             self.sums.push((column.clone(), terms));
             column
         })));

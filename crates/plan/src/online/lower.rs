@@ -11,6 +11,7 @@ use super::fold::Fold;
 use super::measures::{self, Sums};
 use super::scope::Scope;
 use super::{Planned, obstacle};
+use crate::dialect::comparable;
 use crate::{
     Distribution, Filter, Input, Join, Lookup, Measure, Polynomial, Reach, Recipe, Right, Scalar, Source,
     Step, Term,
@@ -38,8 +39,12 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
             measures::Measure::Sum(terms) | measures::Measure::Keys(terms) => {
                 Measure::Sum(lowering.polynomial(terms, &layout)?)
             }
-            measures::Measure::Min(value) => Measure::Min(scope.bind(value, &layout)?),
-            measures::Measure::Max(value) => Measure::Max(scope.bind(value, &layout)?),
+            measures::Measure::Min(value) => {
+                Measure::Min(scope.bind(&comparable(value.clone(), scope), &layout)?)
+            }
+            measures::Measure::Max(value) => {
+                Measure::Max(scope.bind(&comparable(value.clone(), scope), &layout)?)
+            }
         });
     }
     let mut distributions = Vec::new();

@@ -15,7 +15,6 @@ use super::ranges::distinct;
 use super::scope::{Scope, scale_of};
 use super::surprise::Surprise;
 use super::{Obstacle, Planned, obstacle};
-use crate::JoinKind;
 use crate::finish::Aggregate;
 
 const MANY_GROUPS: f64 = 100e3;
@@ -50,8 +49,7 @@ impl Sums {
         chain: &Chain,
         scope: &Scope,
     ) -> Planned<(Self, Vec<Aggregate>)> {
-        let split_floats = chain.links.iter().any(|link| link.kind == JoinKind::Inner && link.fans_out);
-        let expander = Expander { scope, split_floats };
+        let expander = Expander { scope };
         if let Some(of) =
             groups.iter().map(|key| scope.type_of(key)).find(|of| of.is_nested() || of.is_null())
         {
@@ -205,5 +203,5 @@ fn centre(argument: &Expr, expander: &Expander) -> Option<(Expansion, Option<u32
         }
     }
     let float = cast(argument.clone(), DataType::Float64) - lit(offset);
-    Some((Expander { scope, split_floats: false }.expand(&float), None))
+    Some((expander.expand(&float), None))
 }

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use super::facts::Facts;
 use super::{Planned, obstacle};
 use crate::Scalar;
-use crate::dialect::{Kernel, arithmetic, digits, quicken};
+use crate::dialect::{Kernel, arithmetic, digits, order_floats, quicken};
 
 /// A set of inputs, one bit for each.
 pub type Inputs = u64;
@@ -33,6 +33,7 @@ struct Known {
     made_from: Inputs,
     /// Its input and its number there, unless it is computed.
     stored: Option<(usize, usize)>,
+    is_sum: bool,
 }
 
 impl ExprSchema for Scope {
@@ -65,6 +66,14 @@ impl Scope {
         self.add(name, data_type, made_from, None)
     }
 
+    /// A new column for one of a fold's sums.
+    pub fn define_sum(&mut self, name: String, data_type: DataType, made_from: Inputs) -> Expr {
+        let column = self.define(name, data_type, made_from);
+        let known = column.try_as_col().and_then(|column| self.columns.get_mut(&column.name));
+        known.expect("it was just defined").is_sum = true;
+        column
+    }
+
     /// Frees the name of a computed column that turned out not to be needed.
     pub fn forget(&mut self, column: &Expr) {
         column.try_as_col().and_then(|column| self.columns.remove(&column.name));
@@ -81,7 +90,7 @@ impl Scope {
             name.push('\'');
         }
         let field = Arc::new(Field::new(&name, of, true));
-        self.columns.insert(name.clone(), Known { field, made_from, stored });
+        self.columns.insert(name.clone(), Known { field, made_from, stored, is_sum: false });
         Expr::Column(Column::new_unqualified(name))
     }
 
@@ -182,6 +191,14 @@ impl Scope {
         expr.exists(|node| Ok(fails(node))).unwrap_or(true)
     }
 
+    /// Whether a factor could be infinite or NaN. A fold's sum has answered for its own factors.
+    pub fn may_not_be_finite(&self, expr: &Expr) -> bool {
+        let known = expr.try_as_col().and_then(|column| self.columns.get(&column.name));
+        self.type_of(expr).is_floating()
+            && !known.is_some_and(|known| known.is_sum)
+            && !self.span(expr).is_some_and(|(low, high)| low.is_finite() && high.is_finite())
+    }
+
     /// Bounds on a number, from the stored ranges.
     pub fn span(&self, expr: &Expr) -> Option<(f64, f64)> {
         if let Some((left, op, right)) = arithmetic(expr) {
@@ -221,7 +238,7 @@ impl Scope {
         fields.sort();
         Ok(match expr {
             Expr::Column(_) => Scalar::column(fields[0].0, fields[0].2.clone()),
-            _ => Scalar::computed(&quicken(expr.clone(), self)?, fields)?,
+            _ => Scalar::computed(&order_floats(quicken(expr.clone(), self)?, self)?, fields)?,
         })
     }
 }

@@ -19,8 +19,8 @@ use datafusion::error::Result as Planned;
 use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableProviderFilterPushDown, TableScan,
-    TableSource, WindowUDF,
+    AggregateUDF, Distinct, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableProviderFilterPushDown,
+    TableScan, TableSource, WindowUDF,
 };
 use datafusion::optimizer::{Analyzer, Optimizer, OptimizerConfig, OptimizerContext};
 use datafusion::sql::planner::SqlToRel;
@@ -61,6 +61,7 @@ pub fn plan(query: Box<ast::Query>, sql: &str, snapshot: &Snapshot) -> Result<St
     let exact = |reason: String| -> Result<ExactPlan> {
         let logical = LIBRARY.all_rules.optimize(typed.clone(), &context, |_, _| ()).map_err(located)?;
         let segments = online::prune(&logical, inputs.len())?;
+        let logical = dialect::order_floats_in(logical).map_err(located)?;
         Ok(ExactPlan { logical, reason, inputs: inputs.clone(), segments, schema: result_schema(&typed) })
     };
 
@@ -84,7 +85,10 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
     }
     // A few nested CTEs, each used twice by the next, stand for a plan of any size.
     let mut nodes = 0;
-    plan.apply_with_subqueries(|_| {
+    plan.apply_with_subqueries(|node| {
+        if matches!(node, LogicalPlan::Distinct(Distinct::On(_))) {
+            return plan_err!("DISTINCT ON is not supported; filter on ROW_NUMBER() instead");
+        }
         nodes += 1;
         if nodes > 1_000 { plan_err!("the query is too large") } else { Ok(TreeNodeRecursion::Continue) }
     })?;

@@ -58,3 +58,8 @@ SELECT a.channel, b.channel, COUNT(*), AVG(a.seconds - b.seconds), MAX(b.seconds
 SELECT o.mode, p.kind, SUM(l.price * v.seconds - o.fee - p.cost) FROM visits v JOIN visits w ON w.id = v.id JOIN visits x ON x.line_id = w.line_id JOIN lines l ON l.id = x.line_id JOIN orders o ON o.id = l.order_id JOIN products p ON p.id = l.product_id GROUP BY 1, 2;
 SELECT l.mode, COUNT(*), COUNT(v.id), SUM(l.price + v.seconds) FROM lines l LEFT JOIN visits v ON v.line_id = l.id GROUP BY 1;
 SELECT l.mode, SUM(l.price) FROM lines l WHERE NOT EXISTS (SELECT 1 FROM visits v WHERE v.line_id = l.id AND v.seconds > l.quantity) GROUP BY 1;
+
+-- Two empty sides are not the same side.
+-- online: cached
+SELECT COUNT(*), COUNT(n.value) FROM lines l LEFT JOIN unnamed n ON n.id = l.id;
+SELECT COUNT(*), SUM(n.value) FROM lines l LEFT JOIN nothing n ON n.id = l.id;

@@ -31,3 +31,6 @@ SELECT mode, price FROM lines GROUP BY mode;
 
 -- error: one inside another
 SELECT COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(COALESCE(id, 1), 1), 1), 1), 1), 1), 1), 1), 1), 1), 1) FROM lines;
+
+-- error: ROW_NUMBER
+SELECT DISTINCT ON (mode) mode, id FROM lines ORDER BY mode, id;

@@ -11,8 +11,9 @@ use ballpark_referee::Oracle;
 
 use crate::harness::Harness;
 
-const FILES: [&str; 7] = [
+const FILES: [&str; 8] = [
     include_str!("aggregates.sql"),
+    include_str!("floats.sql"),
     include_str!("found.sql"),
     include_str!("joins.sql"),
     include_str!("mistakes.sql"),

@@ -37,7 +37,19 @@ FROM range(500) r(i)
 -- nothing --shard-key id
 SELECT i AS id, i::DECIMAL(9, 2) AS value FROM range(0) r(i)
 
+-- unnamed --shard-key id
+SELECT i AS id, i::VARCHAR AS value FROM range(0) r(i)
+
 -- visits --shard-key id
 SELECT i AS id, CASE WHEN i % 61 > 0 THEN (hash(i, 12) % 400000)::BIGINT END AS line_id, i % 4 AS channel,
        CASE WHEN i % 59 > 0 THEN (hash(i, 13) % 600)::INTEGER END AS seconds
 FROM range(700000) r(i)
+
+-- readings --shard-key sensor
+SELECT i // 6 AS sensor, (i % 7)::INTEGER AS kind, (i % 3)::INTEGER AS step, kind / step AS ratio,
+       1.7e9 + i // 6 * 1.37 + (hash(i, 14) % 1000) / 9973 AS began, began + (hash(i, 15) % 1000) / 9973 AS ended,
+       CASE WHEN kind = 1 AND i % 1001 = 1 OR kind = 4 THEN 'NaN'::DOUBLE WHEN kind = 2 THEN '-Infinity'::DOUBLE
+            WHEN kind = 3 THEN 'Infinity'::DOUBLE WHEN kind <> 5 THEN i END AS odd,
+       CASE WHEN sensor % 10 > 0 THEN 1.5e0 END AS gain,
+       CASE WHEN sensor % 10 > 0 THEN 2e0 ELSE 'Infinity'::DOUBLE END AS peak
+FROM range(90000) r(i)

@@ -1,0 +1,103 @@
+//! A query that has read further for some groups than for others still counts every row once.
+
+use anyhow::{Context, Result, ensure};
+use ballpark_referee::{Client, Oracle, State, Update};
+use serde_json::{Value, json};
+
+use crate::harness::Harness;
+
+/// Each joins `facts f` to `partners p` on their shard key, and can be focused.
+const QUERIES: [&str; 6] = [
+    "SELECT f.g, AVG(f.v + p.w), COUNT(p.w) / COUNT(*) FROM facts f JOIN partners p ON p.k = f.k GROUP BY 1",
+    "SELECT f.g, AVG(f.v + COALESCE(p.w, 0)) FROM facts f LEFT JOIN partners p ON p.k = f.k AND p.w > 9 GROUP BY 1",
+    "SELECT f.g, AVG(f.v) FROM facts f WHERE NOT EXISTS (SELECT 1 FROM partners p WHERE p.k = f.k AND p.w > 40) GROUP BY 1",
+    "SELECT f.day, p.w % 2, AVG(f.v) FROM facts f JOIN partners p ON p.k = f.k GROUP BY 1, 2",
+    "SELECT f.of_key, AVG(f.v) FROM facts f LEFT JOIN partners p ON p.k = f.k WHERE p.w IS NULL OR p.w > 5 GROUP BY 1",
+    "SELECT f.g, COUNT(DISTINCT f.k), SUM(p.w) FROM facts f JOIN partners p ON p.k = f.k GROUP BY 1",
+];
+
+/// Group values are skewed, of both signs, and sometimes NULL. `of_key` is stored once for each key. One key
+/// is hot, some are NULL, some have no partner or two, and a few values are extreme. The last load is small.
+fn start() -> Result<Harness> {
+    let harness = Harness::start("--workers 3 --coordinators 2")?;
+    let skewed = |of: &str| {
+        let rank = format!("pow(20000, hash({of}, 1) % 1000000 / 1e6)::INTEGER");
+        format!("CASE WHEN hash({of}, 2) % 2000 > 0 THEN {rank} * (1 - {rank} % 2 * 2) + 1 END")
+    };
+    for (first, end) in [(0, 2_000_000), (2_000_000, 3_500_000), (3_500_000, 3_503_000)] {
+        let facts = format!(
+            "SELECT CASE WHEN i % 50 = 0 THEN 7 WHEN i % 97 > 0 THEN (hash(i) % 600000)::BIGINT END AS k, \
+             {} AS g, DATE '1970-01-01' + g AS day, ({})::BIGINT AS of_key, \
+             CASE WHEN i % 700001 = 0 THEN 90000 ELSE 300 + hash(i, 3) % 200 END::INTEGER AS v \
+             FROM range({first}, {end}) r(i)",
+            skewed("i"),
+            skewed("k"),
+        );
+        harness.load("facts", &facts, "--shard-key k")?;
+    }
+    for keys in ["range(550000)", "range(0, 600000, 11)"] {
+        let partners = format!("SELECT i AS k, (hash(i, 4) % 50)::INTEGER AS w FROM {keys} r(i)");
+        harness.load("partners", &partners, "--shard-key k")?;
+    }
+    Ok(harness)
+}
+
+/// Partners count as read only with the rows that are furthest behind, so a focused round moves `f` alone.
+fn focused(updates: &[Update]) -> Vec<&Update> {
+    let is_focused = |[before, after]: &[&Update; 2]| {
+        after.inputs["f"] > before.inputs["f"] && after.inputs["p"] == before.inputs["p"]
+    };
+    let rounds = updates.iter().zip(&updates[1..]).map(<[_; 2]>::from);
+    rounds.filter(is_focused).map(|[_, after]| after).collect()
+}
+
+fn all_updates(client: &Client, request: Value) -> Result<Vec<Update>> {
+    client.query(request)?.collect()
+}
+
+#[test]
+fn a_focused_query_ends_exact_having_read_each_row_once() -> Result<()> {
+    let harness = start()?;
+    for sql in QUERIES {
+        let question = harness.question("focused", sql)?;
+        for max_step in [None, Some(0.03)] {
+            let updates =
+                all_updates(&harness.client(), json!({"sql": sql, "seed": 1, "max_step": max_step}))?;
+            ensure!(max_step.is_none() || !focused(&updates).is_empty(), "never focused: {sql}");
+            question.must_be_exact(&updates[updates.len() - 1])?;
+        }
+        let request = json!({"sql": format!("EXPLAIN ANALYZE {sql}"), "seed": 1, "max_step": 0.03});
+        let report = Value::from(harness.client().query(request)?.finish()?.table.rows.concat()).to_string();
+        ensure!(
+            report.contains("f: 3503000 rows read") && report.contains("p: 604546 rows read"),
+            "{report}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_query_is_resumed_in_mid_focus() -> Result<()> {
+    let (harness, sql) = (start()?, QUERIES[1]);
+    let (urls, token) = (harness.cluster.urls()?, harness.cluster.token()?);
+    let through = |n: usize| Client::new(vec![urls[n].clone()], &token);
+    let truth = harness.duckdb.answer(sql)?;
+    let updates = all_updates(&through(0)?, json!({"sql": sql, "seed": 2, "max_step": 0.03}))?;
+    let focused = focused(&updates);
+    harness.cluster.kill("coordinator-0")?;
+    harness.cluster.kill("worker-0")?;
+
+    for left in [focused.first(), focused.last()] {
+        let left = left.context("never focused")?;
+        let resumed = all_updates(&through(1)?, json!({"sql": sql, "resume": left.resume}))?;
+        let last = &resumed[resumed.len() - 1];
+        assert_eq!((&resumed[0].inputs, last.state), (&left.inputs, State::Exact));
+        last.table.must_equal(&truth, false)?;
+
+        // It is not made to read everything, merely to get back to where it was.
+        let request = json!({"sql": sql, "resume": left.resume, "until": 0.01, "max_step": 0.03});
+        let stopped = through(1)?.query(request)?.finish()?;
+        assert!(stopped.state == State::Stopped && stopped.states_an_interval());
+    }
+    Ok(())
+}

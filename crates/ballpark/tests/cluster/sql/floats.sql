@@ -1,0 +1,27 @@
+-- NaN, the infinities, and differences of large floats.
+
+-- online
+SELECT kind, MIN(odd), MAX(odd), MIN(odd::FLOAT), MAX(odd::FLOAT) FROM readings GROUP BY 1;
+SELECT MIN(odd), MAX(odd), MIN(kind / step), MAX(kind / step) FROM readings;
+SELECT MAX(odd) FILTER (WHERE kind = 2), MIN(odd) FILTER (WHERE kind = 3) FROM readings;
+SELECT COUNT(*) FROM readings WHERE kind / step > 1;
+SELECT COUNT(*) FROM readings WHERE ratio BETWEEN 1 AND 'NaN'::DOUBLE;
+SELECT COUNT(*) FROM readings WHERE odd - odd < 1;
+SELECT COUNT(*) FROM readings WHERE GREATEST(ratio, 1) = 1;
+SELECT kind, step, SUM(kind) / SUM(step) AS x FROM readings GROUP BY 1, 2 ORDER BY x, 1, 2 LIMIT 3;
+SELECT kind, step, COUNT(*) FROM readings GROUP BY 1, 2 HAVING SUM(kind) / SUM(step) > 1;
+SELECT SUM((a.ended - b.began) * (a.ended - b.began)) FROM readings a JOIN readings b ON a.sensor = b.sensor;
+SELECT a.sensor, AVG(a.ended - b.began) FROM readings a JOIN readings b ON a.sensor = b.sensor WHERE a.sensor < 99 GROUP BY 1;
+SELECT SUM(a.gain * b.peak), SUM(b.peak * a.gain) FROM readings a JOIN readings b ON a.sensor = b.sensor;
+SELECT SUM(b.peak) FILTER (WHERE a.gain > 0), SUM(a.peak) FILTER (WHERE b.gain > 0) FROM readings a JOIN readings b ON a.sensor = b.sensor;
+SELECT COUNT(*) FROM readings WHERE -ratio IN (0, -1, -2, -3, -4);
+
+-- exact
+SELECT SUM(place * kind) FROM (SELECT kind, RANK() OVER (ORDER BY ratio) AS place FROM readings);
+SELECT SUM(near) FROM (SELECT SUM(step) OVER (PARTITION BY gain ORDER BY began RANGE BETWEEN 2 PRECEDING AND CURRENT ROW) AS near FROM readings WHERE sensor < 500);
+SELECT kind, MIN(odd), MAX(odd), MAX(odd::FLOAT), MIN(ratio), COUNT(DISTINCT step), COUNT(DISTINCT gain) FROM readings GROUP BY 1;
+SELECT MIN(ratio), MAX(ratio), COUNT(DISTINCT step) FROM readings;
+SELECT kind, MAX(odd) AS top, MIN(DISTINCT odd), COUNT(DISTINCT step) FROM readings GROUP BY 1 ORDER BY top, 1 LIMIT 4;
+SELECT DISTINCT kind, step FROM readings WHERE ratio > 1;
+SELECT kind, step, ratio FROM readings ORDER BY ratio DESC, 1, 2 LIMIT 5;
+SELECT DISTINCT ratio FROM readings ORDER BY 1;

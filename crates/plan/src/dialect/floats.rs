@@ -1,0 +1,164 @@
+//! The order of floats, in which there is one NaN and it is greater than every number.
+//!
+//! Arrow compares floats by their bits, so the NaN that a processor makes of `0 / 0`, whose sign bit is set,
+//! is less than every number. DataFusion's grouped MIN and MAX forget what they have seen at each NaN, and
+//! start from the largest finite value, which an infinity never replaces.
+//!
+//! These rewrites come after all other planning, so that they hide nothing from it.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, AsArray};
+use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{ExprSchema, Result, internal_err};
+use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, GroupsAccumulator, LogicalPlan,
+    Operator, Signature, Volatility,
+};
+use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
+
+use super::Kernel;
+
+/// `expr`, fit to be compared or sorted by.
+pub fn comparable(expr: Expr, schema: &dyn ExprSchema) -> Expr {
+    if is_float(&expr, schema) { Kernel::Comparable.of(vec![expr]) } else { expr }
+}
+
+fn is_float(expr: &Expr, schema: &dyn ExprSchema) -> bool {
+    expr.get_type(schema).is_ok_and(|of| of.is_floating())
+}
+
+/// Mends every comparison in an expression.
+pub fn order_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    expr.transform_up(|mut node| {
+        let operands: Vec<&mut Expr> = match &mut node {
+            Expr::BinaryExpr(binary) => match binary.op {
+                Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
+                    vec![&mut binary.left, &mut binary.right]
+                }
+                _ => Vec::new(),
+            },
+            Expr::InList(among) => vec![&mut among.expr],
+            Expr::WindowFunction(call) => {
+                let order = call.params.order_by.iter_mut().map(|by| &mut by.expr);
+                order.chain(&mut call.params.partition_by).collect()
+            }
+            Expr::ScalarFunction(call) if ["greatest", "least"].contains(&call.name()) => {
+                call.args.iter_mut().collect()
+            }
+            Expr::AggregateFunction(call) => match Extreme::named(call.func.name()) {
+                Some(extreme) if is_float(&call.params.args[0], schema) => {
+                    call.func = Arc::new(extreme.into());
+                    call.params.args.iter_mut().collect()
+                }
+                _ => Vec::new(),
+            },
+            _ => Vec::new(),
+        };
+        operands.into_iter().for_each(|operand| *operand = comparable(std::mem::take(operand), schema));
+        Ok(Transformed::yes(node))
+    })
+    .data()
+}
+
+/// Mends every comparison and every ORDER BY in a plan.
+pub fn order_floats_in(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| {
+        let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
+        let sorts = matches!(node, LogicalPlan::Sort(_));
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let expr = order_floats(expr, &schema)?;
+            Ok(Transformed::yes(name.restore(if sorts { comparable(expr, &schema) } else { expr })))
+        })
+    })
+    .data()
+}
+
+/// The same floats, with neither a negative zero nor a negative NaN.
+pub(super) fn canonical(floats: &ArrayRef) -> ArrayRef {
+    match floats.data_type() {
+        DataType::Float32 => {
+            let one = |value: f32| if value.is_nan() { f32::NAN } else { value + 0.0 };
+            Arc::new(floats.as_primitive::<Float32Type>().unary::<_, Float32Type>(one))
+        }
+        DataType::Float64 => {
+            let one = |value: f64| if value.is_nan() { f64::NAN } else { value + 0.0 };
+            Arc::new(floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(one))
+        }
+        _ => floats.clone(),
+    }
+}
+
+/// MIN or MAX of [`comparable`] floats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Extreme {
+    Min,
+    Max,
+}
+
+impl Extreme {
+    fn named(name: &str) -> Option<Self> {
+        [Self::Min, Self::Max].into_iter().find(|extreme| extreme.ungrouped().name() == name)
+    }
+
+    fn ungrouped(self) -> Arc<AggregateUDF> {
+        if self == Self::Min { min_udaf() } else { max_udaf() }
+    }
+
+    fn grouped<T: ArrowPrimitiveType + Send>(
+        self,
+        [least, nan]: [T::Native; 2],
+    ) -> Box<dyn GroupsAccumulator> {
+        let keep = move |kept: &mut T::Native, value: T::Native| {
+            if value.is_lt(*kept) == (self == Self::Min) {
+                *kept = value;
+            }
+        };
+        let start = if self == Self::Min { nan } else { least };
+        Box::new(PrimitiveGroupsAccumulator::<T, _>::new(&T::DATA_TYPE, keep).with_starting_value(start))
+    }
+}
+
+impl AggregateUDFImpl for Extreme {
+    fn name(&self) -> &str {
+        if *self == Self::Min { "min_float" } else { "max_float" }
+    }
+
+    fn signature(&self) -> &Signature {
+        static ONE: LazyLock<Signature> = LazyLock::new(|| {
+            Signature::uniform(1, vec![DataType::Float32, DataType::Float64], Volatility::Immutable)
+        });
+        &ONE
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(types[0].clone())
+    }
+
+    fn state_fields(&self, args: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        Ok(vec![args.return_field.as_ref().clone().with_name(format!("{}[value]", args.name)).into()])
+    }
+
+    fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        self.ungrouped().accumulator(args)
+    }
+
+    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
+        true
+    }
+
+    fn create_groups_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        match args.return_type() {
+            DataType::Float32 => Ok(self.grouped::<Float32Type>([f32::NEG_INFINITY, f32::NAN])),
+            DataType::Float64 => Ok(self.grouped::<Float64Type>([f64::NEG_INFINITY, f64::NAN])),
+            other => internal_err!("{other} is not a float"),
+        }
+    }
+}
