@@ -12,6 +12,10 @@ most in `floats.sql`.
 | `SUM(a.x * b.y)` was NaN where every infinite `y` met only NULLs. | A fold's sum of no values is zero, and zero times infinity is NaN. | A product is folded in part only if the stored ranges show that its floats are finite. |
 | `SUM(n.v)` over a left join to an empty table failed with "cannot sum values of type Utf8View". | A worker reused the index of another query's empty side. With no segments, their keys were equal. | The key includes the side's types. |
 | Any `DISTINCT ON` was an internal error. | DataFusion's rule for it unwraps a function registry that our planner does not give it. | It is refused, with advice. |
+| `x>-1` was refused. | The tokenizer reads `>-` as one operator. | It is parted again, as are `>=-` and `<>-`. |
+
+Not mended: for values near 10^12 with a deviation of 2, a `STDDEV` that took the second pass differed from
+DuckDB's by 1 part in 10^5. Both compute it in doubles, and which is nearer the truth was not established.
 
 ## Suspected, and found sound
 

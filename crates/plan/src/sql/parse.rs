@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect, PostgreSqlDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::{errors, shorthand};
 
@@ -46,7 +46,23 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
             "the query has over {MOST_TOKENS} words and operators"
         )));
     }
-    Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()
+    Parser::new(dialect)
+        .with_tokens_with_locations(tokens.into_iter().flat_map(part_sign).collect())
+        .parse_statements()
+}
+
+/// The tokenizer takes the `>-` of `x>-1` for an operator of its own.
+fn part_sign(TokenWithSpan { token, span }: TokenWithSpan) -> impl Iterator<Item = TokenWithSpan> {
+    let (first, second) = match &token {
+        Token::CustomBinaryOperator(both) => match both.as_str() {
+            ">-" => (Token::Gt, Some(Token::Minus)),
+            ">=-" => (Token::GtEq, Some(Token::Minus)),
+            "<>-" => (Token::Neq, Some(Token::Minus)),
+            _ => (token, None),
+        },
+        _ => (token, None),
+    };
+    [Some(first), second].into_iter().flatten().map(move |token| TokenWithSpan { token, span })
 }
 
 #[derive(Default)]

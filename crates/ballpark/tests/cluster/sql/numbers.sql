@@ -29,3 +29,6 @@ SELECT 9223372036854775807 + 1;
 
 -- error: division by zero
 SELECT SUM(id % quantity) FROM lines;
+
+-- online
+SELECT COUNT(*) FROM lines WHERE price>-3 AND quantity>=-1 AND price<>-1;
