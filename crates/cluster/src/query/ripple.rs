@@ -28,6 +28,7 @@ const BLIND_GROWTH: f64 = 2.0;
 const MOST_RIGHT_ROWS: u64 = 2 << 20;
 const USUAL_ROWS: u64 = 4 << 20;
 const USUAL_OWNERS: usize = 32;
+const MOST_OWNERS: usize = 64;
 const MOST_RANGES: u64 = 1024;
 /// A summary that lets more than this share through costs more to ask than it saves.
 const USELESS_PASS_RATE: f64 = 0.8;
@@ -62,7 +63,8 @@ impl Ripple {
             [query.sampling, Sampling::choose(!seed, partitions, rows[1], query.run.request.max_step)];
 
         let workers = workers(query);
-        let busy = ((rows[0] + rows[1]) / USUAL_ROWS).min(query.threads() as u64 / 2);
+        let threads = query.threads() * workers.len() / query.run.snapshot.workers.len().max(1);
+        let busy = ((rows[0] + rows[1]) / USUAL_ROWS).min(threads as u64 / 2);
         let owners = workers.len().clamp(1, USUAL_OWNERS) as u64;
         let ranges =
             busy.max(lookup.expected_rows / MOST_RIGHT_ROWS).max(1).next_multiple_of(owners).min(MOST_RANGES);
@@ -267,7 +269,11 @@ impl Ripple {
     }
 }
 
+/// The workers that may own ranges. Every owner talks to every sender, so in a large cluster they are always
+/// the same few, taken at even steps through the hosts: otherwise connections would grow with its square.
 fn workers(query: &Online<'_>) -> Vec<Address> {
     let known = query.run.coordinator.catalog.known();
-    known.workers.values().map(|worker| worker.address.as_str().into()).collect()
+    let by_host = known.workers.values().sorted_by_key(|worker| &worker.host);
+    let step = known.workers.len().div_ceil(MOST_OWNERS).max(1);
+    by_host.step_by(step).map(|worker| worker.address.as_str().into()).collect()
 }
