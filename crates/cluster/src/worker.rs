@@ -25,6 +25,8 @@ pub struct WorkerOptions {
     pub threads: usize,
     /// The bytes that one exact-only query may hold here before it spills. By default, so many for each thread.
     pub exact_memory: Option<usize>,
+    /// The bytes that all shuffled joins may keep here between rounds. By default, a share of the machine's.
+    pub shuffle_memory: Option<usize>,
 }
 
 pub struct WorkerNode {
@@ -43,11 +45,11 @@ pub struct WorkerNode {
 
 impl WorkerNode {
     pub fn open(options: WorkerOptions, credentials: &Credentials) -> Result<Arc<Self>> {
-        let WorkerOptions { name, host, address, dir, threads, exact_memory } = options;
+        let WorkerOptions { name, host, address, dir, threads, exact_memory, shuffle_memory } = options;
         let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
             store: Store::open(&dir)?,
-            tasks: task::Tasks::new(&peers, threads, &dir),
+            tasks: task::Tasks::new(&peers, threads, &dir, shuffle_memory),
             peers,
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),

@@ -60,6 +60,7 @@ impl Index {
         self.columns.iter().map(|column| column.get_array_memory_size()).sum::<usize>()
             + self.dictionary.bytes()
             + repeats
+            + self.marks.as_ref().map_or(0, |marks| 4 * marks.len())
     }
 
     /// The keys that outweigh the rest the most, by their number of rows or by one of `weights`.

@@ -23,5 +23,5 @@ pub use finish::{Answer, Bounds, Finish, Groups};
 pub use online::Surprise;
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
-pub use sql::{plan, type_name};
+pub use sql::{plan, plan_avoiding, type_name};
 pub use statement::{ExactPlan, OnlinePlan, Statement};

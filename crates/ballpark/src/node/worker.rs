@@ -25,6 +25,9 @@ pub struct WorkerCommand {
     /// MiB that each of up to four exact-only queries may hold before it spills [default: 512 a thread]
     #[arg(long, env = "BALLPARK_EXACT_MEMORY")]
     exact_memory: Option<usize>,
+    /// MiB that shuffled joins may keep between rounds before they spill [default: 1/32 of the machine's]
+    #[arg(long, env = "BALLPARK_SHUFFLE_MEMORY")]
+    shuffle_memory: Option<usize>,
 }
 
 impl WorkerCommand {
@@ -34,7 +37,7 @@ impl WorkerCommand {
     }
 
     pub async fn run(self) -> Result<()> {
-        let Self { node, addresses, host, join, threads, exact_memory } = self;
+        let Self { node, addresses, host, join, threads, exact_memory, shuffle_memory } = self;
         start_logging(&node.name);
         let _folder = occupy(&node.data_dir)?;
         let credentials = Credentials::load(&node.credentials)?;
@@ -46,6 +49,7 @@ impl WorkerCommand {
             dir: node.data_dir,
             threads: threads.max(1),
             exact_memory: exact_memory.map(|mib| mib << 20),
+            shuffle_memory: shuffle_memory.map(|mib| mib << 20),
         };
         let worker = WorkerNode::open(options, &credentials)?;
 

@@ -13,6 +13,7 @@ mod node_protocol;
 mod operating;
 mod random;
 mod rounds;
+mod shuffle;
 mod sql;
 mod stopping;
 mod tables;

@@ -92,9 +92,9 @@ impl Coordinator {
             }
         };
         let urgent = Priority::Urgent { since };
-        let (sql, planned_on) = (request.sql.clone(), snapshot.clone());
-        let statement =
-            self.queries.dispatcher.pool.run(urgent, move || ballpark_plan::plan(&sql, &planned_on));
+        let (avoided, sql, planned_on) = (request.avoided_sources(), request.sql.clone(), snapshot.clone());
+        let plan = move || ballpark_plan::plan_avoiding(&avoided, &sql, &planned_on);
+        let statement = self.queries.dispatcher.pool.run(urgent, plan);
         let query = self.prepare(statement.await?, caller).await?;
 
         let span = tracing::info_span!("query", query_id = bookmark.query_id);

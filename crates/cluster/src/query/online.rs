@@ -183,18 +183,19 @@ impl<'a> Online<'a> {
     async fn round(&mut self, to: Extent) -> Result<()> {
         let (pairs, is_focused) = (self.done.span(&to), to.pairs == self.done.pairs);
         let share = pairs.len() as f64 / f64::from(self.sampling.pairs());
-        let effort = match self.ripple.take() {
+        let (effort, growing) = match self.ripple.take() {
             None => {
                 let job = Job::Round { sampling: self.sampling, from: self.done.clone(), to: to.clone() };
-                self.stage(job, self.cost_if(is_focused) * share).await?
+                let effort = self.stage(job, self.cost_if(is_focused) * share).await?;
+                (effort, effort.cpu)
             }
             Some(mut ripple) => {
-                let effort = ripple.round(self, pairs.clone()).await?;
+                let spent = ripple.round(self, pairs.clone()).await?;
                 self.ripple = Some(ripple);
-                effort
+                spent
             }
         };
-        let cost = effort.cpu.as_secs_f64() / (share * self.sampled_rows() as f64);
+        let cost = growing.as_secs_f64() / (share * self.sampled_rows() as f64);
         if is_focused {
             self.focused_cost = Some(cost);
         } else {

@@ -24,8 +24,7 @@ use crate::task::{Effort, Harvest, Job, Layout, Meeting, Meetings, Met, Owners, 
 /// A right side this many times smaller costs no more than the first round, and is read whole at once.
 const MUCH_SMALLER: u64 = 16;
 const BLIND_GROWTH: f64 = 2.0;
-/// Each range's right side must fit an owner's memory as an index, and its work should fit one task.
-const MOST_RIGHT_ROWS: u64 = 2 << 20;
+/// A range's work should fit one task.
 const USUAL_ROWS: u64 = 4 << 20;
 const USUAL_OWNERS: usize = 32;
 const MOST_OWNERS: usize = 64;
@@ -66,8 +65,11 @@ impl Ripple {
         let threads = query.threads() * workers.len() / query.run.snapshot.workers.len().max(1);
         let busy = ((rows[0] + rows[1]) / USUAL_ROWS).min(threads as u64 / 2);
         let owners = workers.len().clamp(1, USUAL_OWNERS) as u64;
-        let ranges =
-            busy.max(lookup.expected_rows / MOST_RIGHT_ROWS).max(1).next_multiple_of(owners).min(MOST_RANGES);
+        let ranges = busy
+            .max(lookup.expected_rows / KeySummary::MOST_KEYS)
+            .max(1)
+            .next_multiple_of(owners)
+            .min(MOST_RANGES);
 
         // A side that is folded sends one row for each key and slice, so none of its keys can be hot.
         let mut surveys = [Survey::default(), Survey::default()];
@@ -100,8 +102,9 @@ impl Ripple {
         }))
     }
 
-    /// Reads these pairs of the left side, and as many of the right as go with them.
-    pub async fn round(&mut self, query: &mut Online<'_>, left: Range<u32>) -> Result<Effort> {
+    /// Reads these pairs of the left side, and as many of the right as go with them. With the effort comes the
+    /// part of its CPU that grows with those pairs. Pacing by the rest would shrink rounds for no gain.
+    pub async fn round(&mut self, query: &mut Online<'_>, left: Range<u32>) -> Result<(Effort, Duration)> {
         let before = query.harvest.effort();
         if self.is_whole(Side::Right) {
             self.receipts.retain(|receipt| receipt.side == Side::Right);
@@ -113,6 +116,7 @@ impl Ripple {
             let most = query.affordable_of(query.cost * self.rows[1] as f64, self.sampling[1]).max(1);
             self.send(query, Side::Right, from..right_end.min(from.saturating_add(most))).await?;
         }
+        let with_right = query.harvest.effort();
         self.send(query, Side::Left, left).await?;
         self.meet(query, old).await?;
 
@@ -120,7 +124,8 @@ impl Ripple {
         let [asked, passed] = effort.traffic.sifted;
         self.summaries_pay &= passed as f64 <= USELESS_PASS_RATE * asked as f64;
         query.analysis.shuffled(&self.routing, effort.traffic, self.owners.received());
-        Ok(effort - before)
+        let indexing = effort.traffic.indexing - with_right.traffic.indexing;
+        Ok((effort - before, (effort - with_right).cpu.saturating_sub(indexing)))
     }
 
     pub async fn answer(&mut self, query: &Online<'_>) -> Result<Answer> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_plan::Answer;
+use ballpark_plan::{Answer, Source};
 use serde::{Deserialize, Serialize};
 
 /// Reads from the JSON body of a query request.
@@ -34,6 +34,9 @@ pub enum Technique {
     Focus,
     KeySummaries,
     HotKeySplitting,
+    CachedLookups,
+    GatheredLookups,
+    ShuffledJoins,
 }
 
 impl Default for QueryRequest {
@@ -58,6 +61,16 @@ impl QueryRequest {
 
     pub(super) fn uses(&self, technique: Technique) -> bool {
         !self.without.contains(&technique)
+    }
+
+    pub(super) fn avoided_sources(&self) -> Vec<Source> {
+        let source = |technique: &Technique| match technique {
+            Technique::CachedLookups => Some(Source::Cached),
+            Technique::GatheredLookups => Some(Source::Gathered),
+            Technique::ShuffledJoins => Some(Source::Shuffled),
+            _ => None,
+        };
+        self.without.iter().filter_map(source).collect()
     }
 
     pub(super) fn check(&self) -> Result<()> {

@@ -4,23 +4,24 @@
 //! they will need again. An owner that has lost its shelf fetches everything anew; a parcel that its sender
 //! cannot supply is named in the reply, and the coordinator has it made again on another copy.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::{AddAssign, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
-use ballpark_execute::{Border, KeySummary, Parcel, Part, Program, Routing, Segments, Stop};
+use ballpark_execute::{Border, Index, KeySummary, Parcel, Part, Program, Routing, Segments, Stop};
 use ballpark_plan::Side;
-use ballpark_transport::{Peers, Request};
+use ballpark_transport::{Lease, Peers, Request};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::shelf::{Label, Shelf};
+use super::shelf::{Claim, Label, Shelf};
+use super::worker::thread_time;
 use super::{Effort, Output, Stage, size};
 use crate::WorkerNode;
 use crate::pool::Priority;
@@ -71,12 +72,15 @@ pub struct Traffic {
     /// Left rows that a key summary was asked about, and that it let through.
     pub sifted: [u64; 2],
     pub spilled_bytes: u64,
+    /// The CPU that went on indexing whole right sides.
+    pub indexing: Duration,
 }
 
 impl AddAssign for Traffic {
     fn add_assign(&mut self, other: Self) {
         self.sifted = [0, 1].map(|at| self.sifted[at] + other.sifted[at]);
         self.spilled_bytes += other.spilled_bytes;
+        self.indexing += other.indexing;
     }
 }
 
@@ -87,7 +91,9 @@ pub struct Exchange {
     /// By range. An owner's own, and those that a sender has been given.
     summaries: Mutex<HashMap<u32, Arc<KeySummary>>>,
     /// The senders that have been given a range's summary.
-    told: Mutex<Vec<(u32, Address)>>,
+    told: Mutex<HashSet<(u32, Address)>>,
+    /// By range: an owner's index of the whole right side, where there was room to keep it.
+    indexes: Mutex<HashMap<u32, (Arc<Index>, Arc<Claim>)>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,6 +101,8 @@ pub struct Pull {
     run: Uuid,
     priority: Priority,
     labels: Vec<Label>,
+    /// Whether to hold back the rows that the range's summary rules out.
+    sift: bool,
     /// It is sent once. A sender that has lost it lets every row through.
     summary: Option<Arc<KeySummary>>,
 }
@@ -145,7 +153,7 @@ pub async fn supply(node: Arc<WorkerNode>, pull: Pull) -> Result<<Pull as Reques
     let summary = {
         let mut summaries = run.exchange.summaries.lock();
         summaries.extend(pull.summary.map(|summary| (first.range, summary)));
-        summaries.get(&first.range).cloned().filter(|_| first.side == Side::Left)
+        summaries.get(&first.range).cloned().filter(|_| pull.sift)
     };
     let (Some(summary), Some(program)) = (summary, run.program.get().cloned()) else {
         return Ok(Some((parcels, Traffic::default())));
@@ -154,7 +162,7 @@ pub async fn supply(node: Arc<WorkerNode>, pull: Pull) -> Result<<Pull as Reques
         let (mut kept, mut traffic) = (Vec::new(), Traffic::default());
         for parcel in &parcels {
             let (parcel, sifted) = program.sift(parcel, &summary)?;
-            traffic += Traffic { sifted, spilled_bytes: 0 };
+            traffic += Traffic { sifted, ..Traffic::default() };
             kept.push(parcel);
         }
         Ok(Some((kept, traffic)))
@@ -169,6 +177,7 @@ pub struct Collector<'a> {
     pub program: &'a Arc<Program>,
     pub stage: &'a Stage,
     pub meeting: &'a Meeting,
+    pub lease: &'a Lease,
     pub effort: Mutex<Effort>,
 }
 
@@ -176,17 +185,19 @@ impl Collector<'_> {
     /// The border, or else the receipts whose parcels could not be had.
     pub async fn border(&self) -> Result<Result<Border, Vec<usize>>> {
         let Meeting { range, old, right_is_whole, summarize, .. } = *self.meeting;
-        let mut border = Border { right_is_whole, ..Border::default() };
+        let mut border = Border::default();
         let mut summary = None;
         for side in [Side::Right, Side::Left] {
             let (parcels, missing) = self.side(side, summary.take()).await?;
             if !missing.is_empty() {
                 return Ok(Err(missing));
             }
-            if side == Side::Right && summarize {
-                summary = Some(
-                    self.summary(range, parcels.iter().map(|(_, parcel)| parcel.clone()).collect()).await?,
-                );
+            if side == Side::Right && right_is_whole {
+                let right = || parcels.iter().map(|(_, parcel)| parcel.clone()).collect();
+                border.whole_right = Some(self.index(range, right()).await?);
+                if summarize {
+                    summary = Some(self.summary(range, right()).await?);
+                }
             }
             for (receipt, parcel) in parcels {
                 let age = if receipt < old { &mut border.old } else { &mut border.new };
@@ -194,6 +205,25 @@ impl Collector<'_> {
             }
         }
         Ok(Ok(border))
+    }
+
+    async fn index(&self, range: u32, right: Vec<Parcel>) -> Result<Arc<Index>> {
+        if let Some((known, _)) = self.exchange.indexes.lock().get(&range) {
+            return Ok(known.clone());
+        }
+        let (program, lease) = (self.program.clone(), self.lease.clone());
+        let build = move || {
+            let began = thread_time()?;
+            let index = program.index_right(&right, &|| lease.check())?;
+            Ok((Arc::new(index), thread_time()? - began))
+        };
+        let (index, cpu) = self.node.tasks.dispatcher.pool.run(self.stage.priority, build).await?;
+        let traffic = Traffic { indexing: cpu, ..Traffic::default() };
+        *self.effort.lock() += Effort { cpu, traffic, ..Effort::default() };
+        if let Some(claim) = self.node.tasks.room.claim(index.bytes()) {
+            self.exchange.indexes.lock().insert(range, (index.clone(), claim));
+        }
+        Ok(index)
     }
 
     async fn summary(&self, range: u32, right: Vec<Parcel>) -> Result<Arc<KeySummary>> {
@@ -253,8 +283,9 @@ impl Collector<'_> {
         for (done, wanted) in pulls.iter().enumerate() {
             let labels =
                 wanted.iter().map(|&at| self.meeting.receipts[at].label(self.meeting.range)).collect();
+            let sift = summary.is_some();
             let summary = summary.clone().filter(|_| !self.exchange.told.lock().contains(&told));
-            let pull = Pull { run: *run, priority: *priority, labels, summary };
+            let pull = Pull { run: *run, priority: *priority, labels, sift, summary };
             let reply = ask(&self.node.peers, sender, &pull).await?;
             let bytes_moved = size(&pull) + size(&reply);
             let Some((pulled, mut traffic)) = reply else { return Ok((parcels, pulls[done..].concat())) };

@@ -35,6 +35,25 @@ impl Room {
     pub fn new(limit: usize, dir: &Path) -> Arc<Self> {
         Arc::new(Self { limit, used: AtomicUsize::new(0), dir: dir.into() })
     }
+
+    /// `None` if there is not that much left.
+    pub fn claim(self: &Arc<Self>, bytes: usize) -> Option<Arc<Claim>> {
+        let take = |used: usize| Some(used + bytes).filter(|&used| used <= self.limit);
+        self.used.fetch_update(Relaxed, Relaxed, take).ok()?;
+        Some(Arc::new(Claim { room: self.clone(), bytes }))
+    }
+}
+
+/// Gives its bytes back when dropped.
+pub struct Claim {
+    room: Arc<Room>,
+    bytes: usize,
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.room.used.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -50,10 +69,9 @@ impl Shelf {
     /// Returns the parcels as they are now kept, and how many bytes of them went to disk. It may block.
     pub fn put(&self, room: &Arc<Room>, parcels: Vec<(Label, Parcel)>) -> Result<(Vec<Parcel>, u64)> {
         let bytes: usize = parcels.iter().map(|(_, parcel)| parcel.len()).sum();
-        let take = |used: usize| Some(used + bytes).filter(|&used| used <= room.limit);
         let (labels, parcels): (Vec<_>, Vec<_>) = parcels.into_iter().unzip();
-        let (kept, spilled): (Vec<_>, _) = if room.used.fetch_update(Relaxed, Relaxed, take).is_ok() {
-            let held = |parcel| Bytes::from_owner(Held { parcel, room: room.clone() });
+        let (kept, spilled): (Vec<_>, _) = if let Some(claim) = room.claim(bytes) {
+            let held = |parcel| Bytes::from_owner(Held { parcel, _claim: claim.clone() });
             (parcels.into_iter().map(held).collect(), 0)
         } else {
             (spill(&room.dir, &parcels)?, bytes as u64)
@@ -68,21 +86,15 @@ impl Shelf {
     }
 }
 
-/// A parcel in memory, which gives its room back when its last user is done with it.
+/// A parcel in memory. Its room is given back when the last user of those put with it is done.
 struct Held {
     parcel: Parcel,
-    room: Arc<Room>,
+    _claim: Arc<Claim>,
 }
 
 impl AsRef<[u8]> for Held {
     fn as_ref(&self) -> &[u8] {
         &self.parcel
-    }
-}
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        self.room.used.fetch_sub(self.parcel.len(), Relaxed);
     }
 }
 

@@ -45,7 +45,7 @@ pub(super) struct Run {
 }
 
 impl Tasks {
-    pub fn new(peers: &Peers, threads: usize, dir: &Path) -> Self {
+    pub fn new(peers: &Peers, threads: usize, dir: &Path, shuffle_memory: Option<usize>) -> Self {
         let dispatcher = Dispatcher::new(peers, threads, Memory::of_this_machine());
         let room = (dispatcher.memory.limit() >> 10) as u64;
         // In KiB. An index takes about twice what its pieces do.
@@ -57,7 +57,7 @@ impl Tasks {
             .weigher(move |id, run| weigh(id, run) as u32)
             .time_to_idle(FORGET_AFTER);
         Self {
-            room: Room::new(dispatcher.memory.limit() / 4, dir),
+            room: Room::new(shuffle_memory.unwrap_or(dispatcher.memory.limit() / 4), dir),
             indexes: Indexes::new(dispatcher.memory.limit()),
             runs: runs.build(),
             dispatcher,
@@ -127,8 +127,15 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
     let exchange = run.exchange.clone();
     let (mut effort, mut border) = (Effort::default(), Ok(Border::default()));
     if let Job::Meet(meeting) = &stage.job {
-        let collector =
-            Collector { node, exchange: &exchange, program: &program, stage, meeting, effort: effort.into() };
+        let collector = Collector {
+            node,
+            exchange: &exchange,
+            program: &program,
+            stage,
+            meeting,
+            lease: &lease,
+            effort: effort.into(),
+        };
         border = collector.border().await?;
         effort = collector.effort.into_inner();
     }
@@ -175,7 +182,7 @@ async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {
 }
 
 /// Time on the processor. Wall time would make tasks shrink on a crowded host, and crowd it more.
-fn thread_time() -> Result<Duration> {
+pub(super) fn thread_time() -> Result<Duration> {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).map_err(Error::bug)
 }
 

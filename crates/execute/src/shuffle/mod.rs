@@ -36,8 +36,8 @@ pub struct Border {
     /// Parcels that have all met each other in earlier rounds.
     pub old: [Vec<Parcel>; 2],
     pub new: [Vec<Parcel>; 2],
-    /// Once the right side is whole it adds no variance, and its margins need not be kept.
-    pub right_is_whole: bool,
+    /// The index of all right parcels, once that side is whole. It then adds no variance, and has no margins.
+    pub whole_right: Option<Arc<Index>>,
 }
 
 impl Program {
@@ -108,22 +108,26 @@ impl Program {
         Ok((wrap(kept)?, rows))
     }
 
+    /// Some right parcels, ready for left rows to be looked up in.
+    pub fn index_right(&self, right: &[Parcel], stop: Stop) -> Result<Index> {
+        Index::marked(self.opened(Side::Right, right, Side::Left, stop)?, &self.shuffle()?.lookup.keys)
+    }
+
     /// Joins one range's border, and runs the rest of the recipe on the matches.
     pub fn meet(&self, border: &Border, stop: Stop) -> Result<Partial> {
-        let Border { old: [old_left, old_right], new: [new_left, new_right], right_is_whole } = border;
-        let shuffle = self.shuffle()?;
+        let Border { old: [old_left, old_right], new: [new_left, new_right], whole_right } = border;
+        let (shuffle, right_is_whole) = (self.shuffle()?, whole_right.is_some());
         if shuffle.join.kind != JoinKind::Inner && !right_is_whole {
             return Err(Error::bug("only an inner join can do with a sample of its right side"));
         }
         let mut totals = Totals::new(self.recipe())?;
         let all_right = [&old_right[..], new_right].concat();
-        for (left, right) in [(new_left, &all_right), (old_left, new_right)] {
+        for (left, right, index) in [(new_left, &all_right, whole_right), (old_left, new_right, &None)] {
             if left.is_empty() || (right.is_empty() && !shuffle.keeps_unmatched()) {
                 continue;
             }
             // Each side's margins take a pass, in which the other side only needs to say if it was sampled.
-            let index =
-                Index::marked(self.opened(Side::Right, right, Side::Left, stop)?, &shuffle.lookup.keys)?;
+            let index = index.clone().map_or_else(|| self.index_right(right, stop).map(Arc::new), Ok)?;
             let feed = |sink: Sink| shuffle.unwrap_all(Side::Left, left, Side::Left, sink);
             let mut add = |side, frame: Frame| totals.add_rows(self.recipe(), side, &frame);
             let mut counts = self.runner(stop).meet(&feed, &index, &mut |frame| add(Side::Left, frame))?;

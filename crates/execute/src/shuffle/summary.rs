@@ -19,6 +19,8 @@ pub enum KeySummary {
 impl KeySummary {
     /// About what a summary takes for each key.
     pub const BYTES_PER_KEY: f64 = 1.2;
+    /// A range is meant to have no more right rows than this: their index must fit an owner's memory.
+    pub const MOST_KEYS: u64 = 2 << 20;
 
     pub fn of(mut hashes: Vec<u64>) -> Self {
         hashes.sort_unstable();

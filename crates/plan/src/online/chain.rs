@@ -169,11 +169,11 @@ impl Chain {
     }
 
     /// Samples the largest side that would otherwise be gathered, if it is large.
-    pub fn shuffle_largest(&mut self) {
+    pub fn shuffle_largest(&mut self, scope: &Scope) {
         let after_aligned = self.links.iter_mut().rev().take_while(|link| link.shape != Shape::Aligned);
         let large = after_aligned.filter(|link| {
             link.shape == Shape::Lookup(Source::Gathered)
-                && link.right_rows > GATHERED_ROWS
+                && (link.right_rows > GATHERED_ROWS || scope.avoided.contains(&Source::Gathered))
                 && !link.keys.is_empty()
         });
         if let Some(link) = large.max_by(|a, b| a.right_rows.total_cmp(&b.right_rows)) {
@@ -223,7 +223,7 @@ impl Link {
         let bytes: u64 =
             tables().flat_map(|facts| &facts.table.segments).map(|stored| stored.info.bytes).sum();
         let gathers = self.right.links.iter().any(|link| link.shape == Shape::Lookup(Source::Gathered));
-        if gathers || rows > CACHED_ROWS || bytes > CACHED_BYTES {
+        if gathers || rows > CACHED_ROWS || bytes > CACHED_BYTES || scope.avoided.contains(&Source::Cached) {
             return Source::Gathered;
         }
         // An index is kept across queries only if their literals are not in it.

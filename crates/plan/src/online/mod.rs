@@ -35,7 +35,7 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 
 use crate::sql::Reference;
-use crate::{Finish, Input, OnlinePlan};
+use crate::{Finish, Input, OnlinePlan, Source};
 use chain::Chain;
 pub use flatten::Outline;
 use measures::Sums;
@@ -63,16 +63,22 @@ impl From<DataFusionError> for Obstacle {
     }
 }
 
-pub fn plan(logical: &LogicalPlan, inputs: &[Input], schema: SchemaRef) -> Planned<OnlinePlan> {
+pub fn plan(
+    logical: &LogicalPlan,
+    inputs: &[Input],
+    schema: SchemaRef,
+    avoided: &[Source],
+) -> Planned<OnlinePlan> {
     let mut scope = Scope::default();
+    scope.avoided = avoided.to_vec();
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
     ranges::narrow(&mut query.block, &mut scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
     let (mut sums, aggregates) = Sums::of(&query.groups, &query.aggregates, &chain, &scope)?;
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
-    if sums.can_be_shuffled() {
-        chain.shuffle_largest();
+    if sums.can_be_shuffled() && !avoided.contains(&Source::Shuffled) {
+        chain.shuffle_largest(&scope);
         fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
     }
     Ok(OnlinePlan {

@@ -15,8 +15,8 @@ use itertools::Itertools;
 
 use super::facts::Facts;
 use super::{Planned, obstacle};
-use crate::Scalar;
 use crate::dialect::{Kernel, arithmetic, digits, order_floats, quicken};
+use crate::{Scalar, Source};
 
 /// A set of inputs, one bit for each.
 pub type Inputs = u64;
@@ -24,6 +24,8 @@ pub type Inputs = u64;
 #[derive(Debug, Default)]
 pub struct Scope {
     pub inputs: BTreeMap<usize, Facts>,
+    /// Where the right sides of joins should not come from.
+    pub avoided: Vec<Source>,
     columns: HashMap<String, Known>,
 }
 

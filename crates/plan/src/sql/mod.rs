@@ -13,21 +13,31 @@ use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
-use crate::Statement;
+use crate::{Source, Statement};
 pub use definitions::type_name;
 pub(crate) use query::Reference;
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
-    plan_statement(parse::parse(sql)?, sql, snapshot)
+    plan_avoiding(&[], sql, snapshot)
 }
 
-fn plan_statement(statement: ast::Statement, sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+/// Takes a join's right side from an `avoided` source only where no other will do, whatever the sizes.
+pub fn plan_avoiding(avoided: &[Source], sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+    plan_statement(parse::parse(sql)?, sql, snapshot, avoided)
+}
+
+fn plan_statement(
+    statement: ast::Statement,
+    sql: &str,
+    snapshot: &Snapshot,
+    avoided: &[Source],
+) -> Result<Statement> {
     match statement {
-        ast::Statement::Query(query) => query::plan(query, sql, snapshot),
+        ast::Statement::Query(query) => query::plan(query, sql, snapshot, avoided),
         ast::Statement::Explain { analyze, statement, .. }
             if matches!(*statement, ast::Statement::Query(_)) =>
         {
-            let planned = plan_statement(*statement, sql, snapshot)?;
+            let planned = plan_statement(*statement, sql, snapshot, avoided)?;
             if analyze {
                 return Ok(Statement::ExplainAnalyze(Box::new(planned)));
             }

@@ -28,7 +28,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::errors;
 use crate::dialect::{self, Dialect, Kernel};
-use crate::{ExactPlan, Input, Statement, online};
+use crate::{ExactPlan, Input, Source, Statement, online};
 
 /// One use of a table in a query.
 #[derive(Debug)]
@@ -54,7 +54,7 @@ impl TableSource for Reference {
     }
 }
 
-pub fn plan(query: Box<ast::Query>, sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+pub fn plan(query: Box<ast::Query>, sql: &str, snapshot: &Snapshot, avoided: &[Source]) -> Result<Statement> {
     let located = |error| errors::of_planner(error, sql);
     let context = OptimizerContext::new_with_config_options(LIBRARY.options.clone());
     let (typed, inputs) = analyze(query, snapshot).and_then(number_inputs).map_err(located)?;
@@ -68,7 +68,7 @@ pub fn plan(query: Box<ast::Query>, sql: &str, snapshot: &Snapshot) -> Result<St
     let once = OptimizerContext::new_with_config_options(LIBRARY.options.clone()).with_max_passes(1);
     let once = once.with_query_execution_start_time(context.query_execution_start_time().unwrap_or_default());
     let simplified = LIBRARY.online_rules.optimize(typed.clone(), &once, |_, _| ()).map_err(located)?;
-    match online::plan(&simplified, &inputs, result_schema(&typed)) {
+    match online::plan(&simplified, &inputs, result_schema(&typed), avoided) {
         Ok(mut plan) => {
             plan.second_pass = plan.finish.needs_second_pass().map(|why| exact(why.into())).transpose()?;
             Ok(Statement::Online(plan))
