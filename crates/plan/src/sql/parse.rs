@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, Query, SelectItem, SetExpr, Value, VisitMut, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect, PostgreSqlDialect};
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
@@ -15,6 +16,8 @@ use super::{errors, shorthand};
 
 /// Words and operators. Values and commas are not counted, so IN lists may be long.
 const MOST_TOKENS: usize = 5_000;
+/// Tokens that the parser may have to read over again.
+const MOST_REREADINGS: f64 = 1e6;
 const MOST_DEPTH: usize = 200;
 const MOST_DOUBLINGS: usize = 10;
 const MOST_TABLES: usize = 64;
@@ -46,6 +49,9 @@ fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, Par
             "the query has over {MOST_TOKENS} words and operators"
         )));
     }
+    if readings(tokens.iter().map(|token| &token.token)) > MOST_REREADINGS + 16.0 * tokens.len() as f64 {
+        return Err(ParserError::ParserError("calls, CASEs and subqueries are nested too deeply".into()));
+    }
     Parser::new(dialect)
         .with_tokens_with_locations(tokens.into_iter().flat_map(part_sign).collect())
         .parse_statements()
@@ -63,6 +69,45 @@ fn part_sign(TokenWithSpan { token, span }: TokenWithSpan) -> impl Iterator<Item
         _ => (token, None),
     };
     [Some(first), second].into_iter().flatten().map(move |token| TokenWithSpan { token, span })
+}
+
+/// About how many tokens the parser reads at worst. It backtracks, so each call, CASE or subquery multiplies
+/// the cost of all that is inside it, and nothing can interrupt it: forty nested calls would take weeks.
+fn readings<'a>(tokens: impl Iterator<Item = &'a Token>) -> f64 {
+    use Keyword::*;
+    let keyword = |token: &Token| if let Token::Word(word) = token { Some(word.keyword) } else { None };
+    let (mut open, mut total, mut before) = (vec![(&Token::EOF, 1.0)], 0.0, None);
+    for token in tokens.filter(|token| !matches!(token, Token::Whitespace(_))) {
+        let (innermost, times) = open[open.len() - 1];
+        total += times;
+        match (token, keyword(token), before) {
+            (
+                Token::LParen,
+                _,
+                None | Some(AND | OR | ON | FROM | JOIN | SELECT | WHERE | WHEN | THEN | ELSE | AS | IN),
+            ) => open.push((token, times)),
+            // These are tried in their own syntax first, and then as calls.
+            (
+                Token::LParen,
+                _,
+                Some(CAST | TRY_CAST | SAFE_CAST | CONVERT | EXTRACT | CEIL | FLOOR | POSITION),
+            )
+            | (
+                Token::LParen,
+                _,
+                Some(SUBSTRING | SUBSTR | OVERLAY | TRIM | NOT | EXISTS | INTERVAL | ARRAY),
+            ) => open.push((token, 3.0 * times)),
+            (Token::LParen, ..) | (_, Some(CASE), _) => open.push((token, 2.0 * times)),
+            (_, Some(SELECT), None) if *innermost == Token::LParen => {
+                open.last_mut().into_iter().for_each(|(_, times)| *times *= 2.0)
+            }
+            (Token::RParen, ..) if *innermost == Token::LParen => drop(open.pop()),
+            (_, Some(END), _) if keyword(innermost) == Some(CASE) => drop(open.pop()),
+            _ => {}
+        }
+        before = keyword(token);
+    }
+    total
 }
 
 #[derive(Default)]
