@@ -7,8 +7,9 @@ CARGO_FLAGS := --release --workspace --locked
 # Most tests start a whole cluster.
 TEST_THREADS ?= $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 2 : n / 4)))
 EVENTS ?= 40e6,400e6
+FUZZ_SECONDS ?= 3600
 
-.PHONY: build tools lint test faults coverage demo bench
+.PHONY: build tools lint test faults coverage demo bench bench-joins fuzz
 
 build:
 	@scripts/install-tools build
@@ -39,3 +40,12 @@ demo: build
 
 bench: build tools
 	target/release/ballpark bench --events $(EVENTS)
+
+bench-joins: tools
+	cargo build $(CARGO_FLAGS) --bins --example false_positives
+	.tools/venv/bin/python tests/bench_joins.py
+
+# The file readers, a worker's port and the SQL entry point, one after another.
+fuzz: build tools
+	BALLPARK_FUZZ_SECONDS=$(FUZZ_SECONDS) cargo test $(CARGO_FLAGS) -- mutated_files no_damaged_request
+	.tools/venv/bin/python tests/fuzz_sql.py $(FUZZ_SECONDS)

@@ -108,7 +108,8 @@ fn rows_without_a_partner_stay_at_home() -> Result<()> {
     let sql =
         "SELECT SUM(t.v - b.v) FROM trips t JOIN bids b ON b.k = t.k AND b.v < t.v WHERE b.id % 200 = 0";
     let analysis = check(&harness, sql, &[])?;
-    let (passed, asked) = (number_after("key summaries:", &analysis)?, number_after(" of ", &analysis)?);
+    let passed = number_after("key summaries:", &analysis)?;
+    let asked = number_after(&format!("{passed} of"), &analysis)?;
     ensure!(asked > 100_000.0 && passed < 0.03 * asked, "{analysis}");
     ensure!(!check(&harness, sql, &["key_summaries"])?.contains("key summaries"));
     Ok(())
@@ -127,20 +128,23 @@ fn a_join_that_spills_goes_on_estimating_and_ends_exact() -> Result<()> {
     Ok(())
 }
 
-/// Every worker both sends and owns. Harms the cluster while both sides are partly read and parcels are
-/// everywhere, and again once the right side is whole.
+/// Every worker both sends and owns. Harms one while both sides are partly read and parcels are everywhere, and
+/// another once the right side is whole, as that of an outer join is from the first round on.
 fn survive(harm: impl Fn(&Harness, &str) -> Result<()>) -> Result<()> {
     let harness = start("--workers 4 --copies 3")?;
-    let mut request = request(SQL, &[]);
-    // Many small rounds, and a target that is never met, so that the right side is not hurried.
-    (request["max_step"], request["until"]) = (json!(0.004), json!(1e-12));
-    let mut updates = harness.client().query(request)?;
-    for (worker, right_read) in [("worker-0", 0.05), ("worker-1", 1.0)] {
-        let reached = read_until(&mut updates, |update| update.inputs["b"] >= right_read)?;
+    let outer = SQL.replace("JOIN", "LEFT JOIN");
+    for (worker, sql, right_is_whole) in [("worker-0", SQL, false), ("worker-1", &outer, true)] {
+        let mut request = request(sql, &[]);
+        // Many small rounds, and a target that is never met, so that the right side is not hurried.
+        (request["max_step"], request["until"]) = (json!(0.004), json!(1e-12));
+        let mut updates = harness.client().query(request)?;
+        let reached = read_until(&mut updates, |update| update.inputs["t"] >= 0.05)?;
         harm(&harness, worker)?;
+        ensure!((reached.inputs["b"] == 1.0) == right_is_whole, "harmed at {:?}", reached.inputs);
         ensure!(reached.state != State::Exact, "the query was over before {worker} was harmed");
+        harness.question("gaps", sql)?.must_be_exact(&updates.finish()?)?;
     }
-    harness.question("gaps", SQL)?.must_be_exact(&updates.finish()?)
+    Ok(())
 }
 
 #[test]
