@@ -110,9 +110,6 @@ impl Ripple {
             self.receipts.retain(|receipt| receipt.side == Side::Right);
         }
         let old = self.receipts.len();
-        if !query.run.request.uses(Technique::KeptSendings) {
-            self.send_again(query, (0..old).collect()).await?;
-        }
         let right_end = self.right_end(query, left.end);
         while self.pairs_done[1] < right_end {
             let from = self.pairs_done[1];
@@ -194,8 +191,6 @@ impl Ripple {
         let bytes: u64 = self.receipts.iter().map(|receipt| receipt.bytes).sum();
         let cost = Duration::from_secs_f64(COST_PER_BYTE * bytes as f64 / f64::from(ranges));
         let (right_is_whole, summarize) = (self.is_whole(Side::Right), self.should_summarize(query));
-        let [keep_index, keep_parcels] =
-            [Technique::KeptIndexes, Technique::KeptParcels].map(|it| query.run.request.uses(it));
         let mut due: BTreeSet<u32> = (0..ranges).collect();
         for attempt in 0.. {
             let (known, receipts) = (coordinator.catalog.known(), Arc::new(self.receipts.clone()));
@@ -207,8 +202,6 @@ impl Ripple {
                     old,
                     right_is_whole,
                     summarize,
-                    keep_index,
-                    keep_parcels,
                 })
             };
             let stages = due.iter().map(|&range| query.describe(job(range), 0.0)).collect();

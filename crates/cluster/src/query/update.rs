@@ -37,12 +37,6 @@ pub enum Technique {
     CachedLookups,
     GatheredLookups,
     ShuffledJoins,
-    /// Owners index the whole right side anew in each round.
-    KeptIndexes,
-    /// Owners also fetch all parcels anew.
-    KeptParcels,
-    /// Senders also read all parcels anew.
-    KeptSendings,
 }
 
 impl Default for QueryRequest {

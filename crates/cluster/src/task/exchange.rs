@@ -64,8 +64,6 @@ pub struct Meeting {
     pub right_is_whole: bool,
     /// Send the senders of the left side a summary of the right side's keys first.
     pub summarize: bool,
-    pub keep_index: bool,
-    pub keep_parcels: bool,
 }
 
 /// What the owners of a shuffled join saw.
@@ -222,7 +220,7 @@ impl Collector<'_> {
         let (index, cpu) = self.node.tasks.dispatcher.pool.run(self.stage.priority, build).await?;
         let traffic = Traffic { indexing: cpu, ..Traffic::default() };
         *self.effort.lock() += Effort { cpu, traffic, ..Effort::default() };
-        if let Some(claim) = self.node.tasks.room.claim(index.bytes()).filter(|_| self.meeting.keep_index) {
+        if let Some(claim) = self.node.tasks.room.claim(index.bytes()) {
             self.exchange.indexes.lock().insert(range, (index.clone(), claim));
         }
         Ok(index)
@@ -293,11 +291,6 @@ impl Collector<'_> {
             let Some((pulled, mut traffic)) = reply else { return Ok((parcels, pulls[done..].concat())) };
             self.exchange.told.lock().extend(pull.summary.map(|_| told.clone()));
 
-            if !self.meeting.keep_parcels {
-                *self.effort.lock() += Effort { bytes_moved, traffic, ..Effort::default() };
-                parcels.extend(wanted.iter().copied().zip(pulled));
-                continue;
-            }
             let (exchange, room) = (self.exchange.clone(), self.node.tasks.room.clone());
             let labelled = pull.labels.into_iter().zip(pulled).collect();
             let (kept, spilled) =
