@@ -24,5 +24,5 @@ pub use ballpark_estimate::Sampling;
 pub use focus::Extent;
 pub use join::Index;
 pub use program::{Part, Program, Segments, Stop};
-pub use shuffle::{Border, KeySummary, Parcel, Routing, Survey};
+pub use shuffle::{Border, KeySummary, Parcel, Routing, Sent, Survey};
 pub use totals::{Contender, Counts, Partial, Totals};

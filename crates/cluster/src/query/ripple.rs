@@ -47,6 +47,8 @@ pub(super) struct Ripple {
     /// Of every parcel that may be needed again.
     receipts: Vec<Receipt>,
     summaries_pay: bool,
+    /// Whether owners have sent summaries out, and they still pay.
+    is_sifting: bool,
 }
 
 impl Ripple {
@@ -99,6 +101,7 @@ impl Ripple {
             owners: Owners::new(workers, ranges as usize, seed as u16 as usize),
             receipts: Vec::new(),
             summaries_pay: query.run.request.uses(Technique::KeySummaries),
+            is_sifting: false,
         }))
     }
 
@@ -118,11 +121,13 @@ impl Ripple {
         }
         let with_right = query.harvest.effort();
         self.send(query, Side::Left, left).await?;
+        self.is_sifting = self.is_sifting || self.should_summarize(query);
         self.meet(query, old).await?;
 
         let effort = query.harvest.effort();
         let [asked, passed] = effort.traffic.sifted;
         self.summaries_pay &= passed as f64 <= USELESS_PASS_RATE * asked as f64;
+        self.is_sifting &= self.summaries_pay;
         query.analysis.shuffled(&self.routing, effort.traffic, self.owners.received());
         let indexing = effort.traffic.indexing - with_right.traffic.indexing;
         Ok((effort - before, (effort - with_right).cpu.saturating_sub(indexing)))
@@ -173,7 +178,8 @@ impl Ripple {
         let left = self.receipts.iter().filter(|receipt| receipt.side == Side::Left);
         let keep_left_from = left.map(|receipt| receipt.pairs.start).min().unwrap_or(self.pairs_done[0]);
         let (sampling, routing) = (self.sampling[side as usize], self.routing.clone());
-        Job::Send(Sending { side, sampling, pairs, routing, keep_left_from })
+        let sift = self.is_sifting && side == Side::Left;
+        Job::Send(Sending { side, sampling, pairs, routing, keep_left_from, sift })
     }
 
     async fn send(&mut self, query: &mut Online<'_>, side: Side, pairs: Range<u32>) -> Result<()> {
@@ -190,7 +196,7 @@ impl Ripple {
         let ranges = self.routing.ranges() as u32;
         let bytes: u64 = self.receipts.iter().map(|receipt| receipt.bytes).sum();
         let cost = Duration::from_secs_f64(COST_PER_BYTE * bytes as f64 / f64::from(ranges));
-        let (right_is_whole, summarize) = (self.is_whole(Side::Right), self.should_summarize(query));
+        let (right_is_whole, summarize) = (self.is_whole(Side::Right), self.is_sifting);
         let mut due: BTreeSet<u32> = (0..ranges).collect();
         for attempt in 0.. {
             let (known, receipts) = (coordinator.catalog.known(), Arc::new(self.receipts.clone()));

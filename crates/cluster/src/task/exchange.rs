@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
-use ballpark_execute::{Border, Index, KeySummary, Parcel, Part, Program, Routing, Segments, Stop};
+use ballpark_execute::{Border, Index, KeySummary, Parcel, Part, Program, Routing, Segments, Sent, Stop};
 use ballpark_plan::Side;
 use ballpark_transport::{Lease, Peers, Request};
 use futures::{StreamExt, stream};
@@ -40,6 +40,8 @@ pub struct Sending {
     pub routing: Arc<Routing>,
     /// Left parcels of earlier pairs will never be asked for again.
     pub keep_left_from: u32,
+    /// Leave out the rows that the summaries at hand rule out.
+    pub sift: bool,
 }
 
 /// One partition's parcels of one sending are on a sender's shelf.
@@ -90,6 +92,8 @@ pub struct Exchange {
     shelf: Shelf,
     /// By range. An owner's own, and those that a sender has been given.
     summaries: Mutex<HashMap<u32, Arc<KeySummary>>>,
+    /// The parcels that were sifted as they were made.
+    sifted: Mutex<HashSet<Label>>,
     /// The senders that have been given a range's summary.
     told: Mutex<HashSet<(u32, Address)>>,
     /// By range: an owner's index of the whole right side, where there was room to keep it.
@@ -118,21 +122,27 @@ impl Exchange {
         &self,
         node: &WorkerNode,
         program: &Program,
-        Sending { side, sampling, pairs, routing, keep_left_from }: Sending,
+        Sending { side, sampling, pairs, routing, keep_left_from, sift }: Sending,
         (partitions, segments): (&[u32], &Segments),
         traffic: &mut Traffic,
         stop: Stop,
     ) -> Result<Output> {
         self.shelf.clear_left_before(keep_left_from);
+        let summary = |range| self.summaries.lock().get(&range).cloned().filter(|_| sift);
+        let summaries: Vec<_> = (0..routing.ranges() as u32).map(summary).collect();
         let (mut receipts, mut counts) = (Vec::new(), Vec::new());
         for &partition in partitions {
             let part = Part { partition, pairs: pairs.clone() };
-            let (parcels, read) = program.send(side, (sampling, &part), &routing, segments, stop)?;
+            let Sent { parcels, counts: read, sifted } =
+                program.send(side, (sampling, &part), (&routing, &summaries), segments, stop)?;
             let bytes = parcels.iter().map(|parcel| parcel.len() as u64).sum();
             let receipt =
                 Receipt { side, pairs: part.pairs, partition, sender: node.address.as_str().into(), bytes };
             let labelled = (0..).map(|range| receipt.label(range)).zip(parcels).collect();
-            traffic.spilled_bytes += self.shelf.put(&node.tasks.room, labelled)?.1;
+            let spilled_bytes = self.shelf.put(&node.tasks.room, labelled)?.1;
+            *traffic += Traffic { sifted, spilled_bytes, ..Traffic::default() };
+            let summarized = (0..).zip(&summaries).filter(|(_, summary)| summary.is_some());
+            self.sifted.lock().extend(summarized.map(|(range, _)| receipt.label(range)));
             receipts.push(receipt);
             counts.push(read);
         }
@@ -150,10 +160,11 @@ pub async fn supply(node: Arc<WorkerNode>, pull: Pull) -> Result<<Pull as Reques
     let run = node.tasks.run(pull.run);
     let parcels: Option<Vec<_>> = pull.labels.iter().map(|label| run.exchange.shelf.get(label)).collect();
     let (Some(parcels), Some(first)) = (parcels, pull.labels.first()) else { return Ok(None) };
+    let is_sifted = pull.labels.iter().all(|label| run.exchange.sifted.lock().contains(label));
     let summary = {
         let mut summaries = run.exchange.summaries.lock();
         summaries.extend(pull.summary.map(|summary| (first.range, summary)));
-        summaries.get(&first.range).cloned().filter(|_| pull.sift)
+        summaries.get(&first.range).cloned().filter(|_| pull.sift && !is_sifted)
     };
     let (Some(summary), Some(program)) = (summary, run.program.get().cloned()) else {
         return Ok(Some((parcels, Traffic::default())));

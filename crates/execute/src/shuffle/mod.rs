@@ -40,30 +40,44 @@ pub struct Border {
     pub whole_right: Option<Arc<Index>>,
 }
 
+/// What a sender makes of some slices.
+pub struct Sent {
+    /// By range.
+    pub parcels: Vec<Parcel>,
+    pub counts: Vec<Counts>,
+    /// Rows that a summary was asked about, and that it let through.
+    pub sifted: [u64; 2],
+}
+
 impl Program {
-    /// Reads some slices of one side, and gives a parcel for each range.
+    /// Reads some slices of one side into parcels. A range that has a summary gets only the rows that pass it.
     pub fn send(
         &self,
         side: Side,
         (sampling, part): (Sampling, &Part),
-        routing: &Routing,
+        (routing, summaries): (&Routing, &[Option<Arc<KeySummary>>]),
         segments: &Segments,
         stop: Stop,
-    ) -> Result<(Vec<Parcel>, Vec<Counts>)> {
+    ) -> Result<Sent> {
         let (step, keys) = self.shuffle()?.side(side);
         let keeps_unmatched = side == Side::Left && self.shuffle()?.keeps_unmatched();
-        let mut ranges = vec![Vec::new(); routing.ranges()];
+        let (mut ranges, mut sifted) = (vec![Vec::new(); routing.ranges()], [0; 2]);
         let counts = self.marked_rows(side, (sampling, part), segments, stop, &mut |frame| {
             let hashes = key_hashes(&frame.keys(keys)?, frame.rows())?;
-            for (range, rows) in
-                ranges.iter_mut().zip(routing.route(side, &hashes, &frame.origins, keeps_unmatched))
+            for (range, mut rows) in
+                routing.route(side, &hashes, &frame.origins, keeps_unmatched).into_iter().enumerate()
             {
-                range.push(frame.take(&rows.into())?);
+                if let Some(Some(summary)) = summaries.get(range) {
+                    sifted[0] += rows.len() as u64;
+                    rows.retain(|&row| hashes[row as usize].is_some_and(|hash| summary.may_hold(hash)));
+                    sifted[1] += rows.len() as u64;
+                }
+                ranges[range].push(frame.take(&rows.into())?);
             }
             Ok(())
         })?;
         let parcel = |frames: Vec<Frame>| wrap(self.joined_up(step, frames)?);
-        Ok((ranges.into_iter().map(parcel).collect::<Result<_>>()?, counts))
+        Ok(Sent { parcels: ranges.into_iter().map(parcel).collect::<Result<_>>()?, counts, sifted })
     }
 
     /// Looks for hot join keys in the first pair of some partitions of one side.
@@ -98,7 +112,8 @@ impl Program {
         Ok(KeySummary::of(hashes))
     }
 
-    /// The rows of a left parcel that may have a partner, and how many it had before and after.
+    /// For a left parcel that was made before its summary came: the rows that may have a partner, and
+    /// how many it had before and after.
     pub fn sift(&self, left: &Parcel, summary: &KeySummary) -> Result<(Parcel, [u64; 2])> {
         let frame = unwrap(left)?;
         let hashes = key_hashes(&frame.keys(self.shuffle()?.side(Side::Left).1)?, frame.rows())?;
