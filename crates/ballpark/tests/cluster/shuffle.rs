@@ -91,12 +91,14 @@ fn a_hot_key_on_either_side_floods_no_owner() -> Result<()> {
         let sql = format!("SELECT SUM(t.v - b.v) FROM trips t JOIN bids b ON {on} AND b.v < t.v");
         let imbalance = |without| {
             let analysis = check(&harness, &sql, without)?;
-            anyhow::Ok(number_after("busiest received", &analysis)? / number_after("the mean is", &analysis)?)
+            anyhow::Ok(
+                number_after("fullest joined", &analysis)? / number_after("a range averages", &analysis)?,
+            )
         };
         let (split, whole) = (imbalance(&[])?, imbalance(&["hot_key_splitting"])?);
         ensure!(
             split < 2.0 && split < whole,
-            "on {on}, the busiest has {split} times the mean; unsplit, {whole}"
+            "on {on}, the fullest range has {split} times the mean; unsplit, {whole}"
         );
     }
     Ok(())
@@ -105,8 +107,7 @@ fn a_hot_key_on_either_side_floods_no_owner() -> Result<()> {
 #[test]
 fn rows_without_a_partner_stay_at_home() -> Result<()> {
     let harness = start("--workers 3")?;
-    let sql =
-        "SELECT SUM(t.v - b.v) FROM trips t JOIN bids b ON b.k = t.k AND b.v < t.v WHERE b.id % 200 = 0";
+    let sql = "SELECT SUM(t.v - b.v) FROM trips t JOIN bids b ON b.k = t.k AND b.v < t.v WHERE b.id < 1000";
     let analysis = check(&harness, sql, &[])?;
     let passed = number_after("key summaries:", &analysis)?;
     let asked = number_after(&format!("{passed} of"), &analysis)?;

@@ -6,7 +6,7 @@ use ballpark_execute::{Counts, Routing};
 use ballpark_plan::{ExactPlan, OnlinePlan};
 
 use super::run::Ending;
-use crate::task::{Effort, Traffic};
+use crate::task::{Effort, Owners, Traffic};
 
 #[derive(Default)]
 pub(super) struct Analysis {
@@ -33,10 +33,12 @@ impl Analysis {
     }
 
     /// Replaces what was said after the round before.
-    pub fn shuffled(&mut self, routing: &Routing, traffic: Traffic, (most, mean): (u64, u64)) {
+    pub fn shuffled(&mut self, routing: &Routing, traffic: Traffic, owners: &Owners) {
+        let ((most, mean), (fullest, usual)) = (owners.received(), owners.joined());
         let (ranges, hot, spilled) = (routing.ranges(), routing.hot_keys(), traffic.spilled_bytes);
         self.shuffle = vec![
             format!("shuffle: {ranges} key ranges, {hot} hot keys split, {spilled} bytes spilled"),
+            format!("key ranges: the fullest joined {fullest} bytes, a range averages {usual}"),
             format!("owners: the busiest received {most} bytes, the mean is {mean}"),
         ];
         let [asked, passed] = traffic.sifted;

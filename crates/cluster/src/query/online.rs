@@ -156,6 +156,9 @@ impl<'a> Online<'a> {
                 (false, true) => pacing.aim(BEYOND_DOUBT * target, &self.done, error, &contenders),
                 (false, false) => pacing.aim(target, &self.done, error, &contenders),
             };
+            if let Some(ripple) = &self.ripple {
+                wanted = Extent::even(ripple.temper(wanted.pairs));
+            }
             if within(target)
                 && !std::mem::replace(&mut was_within, true)
                 && self.run.request.max_step.is_none()

@@ -128,7 +128,7 @@ impl Ripple {
         let [asked, passed] = effort.traffic.sifted;
         self.summaries_pay &= passed as f64 <= USELESS_PASS_RATE * asked as f64;
         self.is_sifting &= self.summaries_pay;
-        query.analysis.shuffled(&self.routing, effort.traffic, self.owners.received());
+        query.analysis.shuffled(&self.routing, effort.traffic, &self.owners);
         let indexing = effort.traffic.indexing - with_right.traffic.indexing;
         Ok((effort - before, (effort - with_right).cpu.saturating_sub(indexing)))
     }
@@ -149,7 +149,27 @@ impl Ripple {
             // The evidence is thin, and the right side is the cheaper one to have more of.
             self.aspect *= BLIND_GROWTH;
         }
+        // The planner can only guess what a filter leaves. Now it has been seen.
+        let [left, right] =
+            [Side::Left, Side::Right].map(|side| self.bytes(side) as f64 / fractions[side as usize]);
+        if right * MUCH_SMALLER as f64 <= left {
+            self.aspect = f64::INFINITY;
+        }
         Ok(answer)
+    }
+
+    /// How far the left side should go, given how far it would have to on its own. While the right side grows
+    /// with it, matches grow as the square. Falling short costs only one more round.
+    pub fn temper(&self, alone: u32) -> u32 {
+        if self.is_whole(Side::Right) || alone == self.sampling[0].pairs() {
+            return alone;
+        }
+        (f64::from(self.pairs_done[0]) * f64::from(alone)).sqrt().ceil() as u32
+    }
+
+    /// Of the parcels that may be needed again.
+    fn bytes(&self, side: Side) -> u64 {
+        self.receipts.iter().filter(|receipt| receipt.side == side).map(|receipt| receipt.bytes).sum()
     }
 
     fn fractions(&self) -> [f64; 2] {
@@ -263,15 +283,14 @@ impl Ripple {
 
     /// Every sender gets every range's summary, so together they must be well under what they may hold back.
     fn should_summarize(&self, query: &Online<'_>) -> bool {
-        let of = |side| self.receipts.iter().filter(move |receipt| receipt.side == side);
-        let last_left = of(Side::Left).map(|receipt| receipt.pairs.clone()).min_by_key(|pairs| pairs.start);
+        let left = self.receipts.iter().filter(|receipt| receipt.side == Side::Left);
+        let last_left = left.map(|receipt| receipt.pairs.clone()).min_by_key(|pairs| pairs.start);
         let pairs_held = last_left.map_or(1, |pairs| self.pairs_done[0] - pairs.start);
-        let left_bytes = of(Side::Left).map(|receipt| receipt.bytes).sum::<u64>() as f64;
+        let left_bytes = self.bytes(Side::Left) as f64;
         let left_to_come = left_bytes * f64::from(self.sampling[0].pairs() - self.pairs_done[0] + pairs_held)
             / f64::from(pairs_held);
         // No row is smaller than a key and its mark.
-        let right_keys =
-            (of(Side::Right).map(|receipt| receipt.bytes).sum::<u64>() / 8).min(self.rows[1]) as f64;
+        let right_keys = (self.bytes(Side::Right) / 8).min(self.rows[1]) as f64;
         let senders = query.run.snapshot.workers.len().min(self.sampling[0].partitions as usize) as f64;
         self.summaries_pay
             && self.is_whole(Side::Right)

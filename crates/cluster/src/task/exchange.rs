@@ -74,6 +74,8 @@ pub struct Traffic {
     /// Left rows that a key summary was asked about, and that it let through.
     pub sifted: [u64; 2],
     pub spilled_bytes: u64,
+    /// Of parcels, in the round in which each was new.
+    pub joined_bytes: u64,
     /// The CPU that went on indexing whole right sides.
     pub indexing: Duration,
 }
@@ -82,6 +84,7 @@ impl AddAssign for Traffic {
     fn add_assign(&mut self, other: Self) {
         self.sifted = [0, 1].map(|at| self.sifted[at] + other.sifted[at]);
         self.spilled_bytes += other.spilled_bytes;
+        self.joined_bytes += other.joined_bytes;
         self.indexing += other.indexing;
     }
 }
@@ -215,6 +218,7 @@ impl Collector<'_> {
                 age[side as usize].push(parcel);
             }
         }
+        self.effort.lock().traffic.joined_bytes = border.new.iter().flatten().map(|it| it.len() as u64).sum();
         Ok(Ok(border))
     }
 

@@ -21,19 +21,29 @@ pub struct Owners {
     /// For each range, an index into `workers`.
     of_range: Vec<usize>,
     received: Vec<u64>,
+    /// By range, whoever owned it.
+    joined: Vec<u64>,
 }
 
 impl Owners {
     /// `first` spreads the queries that have fewer ranges than there are workers.
     pub fn new(workers: Vec<Address>, ranges: usize, first: usize) -> Self {
         let of_range = (0..ranges).map(|range| (first + range) % workers.len().max(1)).collect();
-        Self { received: vec![0; workers.len()], workers, of_range }
+        Self { received: vec![0; workers.len()], joined: vec![0; ranges], workers, of_range }
     }
 
     /// The most bytes that one owner has fetched, and the mean.
     pub fn received(&self) -> (u64, u64) {
         let owners = self.workers.len().min(self.of_range.len()).max(1);
         (self.received.iter().copied().max().unwrap_or(0), self.received.iter().sum::<u64>() / owners as u64)
+    }
+
+    /// The most bytes that one range has joined, and the mean.
+    pub fn joined(&self) -> (u64, u64) {
+        (
+            self.joined.iter().copied().max().unwrap_or(0),
+            self.joined.iter().sum::<u64>() / self.joined.len() as u64,
+        )
     }
 
     pub fn pass_on(&mut self, range: u32) {
@@ -89,6 +99,7 @@ impl Meetings {
         let range = range_of(stage);
         owners.of_range[range as usize] = worker;
         owners.received[worker] += done.effort.bytes_moved;
+        owners.joined[range as usize] += done.effort.traffic.joined_bytes;
         let met = match &done.output {
             Output::Missing(receipts) => Met::Missing { range, receipts: receipts.clone() },
             _ => Met::Harvested(range),
