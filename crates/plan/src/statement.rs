@@ -66,6 +66,8 @@ pub struct OnlinePlan {
     /// Present when totals are good for estimates but cannot give every digit, as for a median. After the
     /// last round, this gives the exact answer in place of [`Finish::exact`].
     pub second_pass: Option<ExactPlan>,
+    /// Whether a group is likely to be one large shard key, all of whose rows are in one partition.
+    pub groups_are_keys: bool,
     /// What is read and how each join is made, in lines of words.
     pub explanation: Vec<String>,
 }

@@ -220,3 +220,17 @@ fn a_merge_tree_survives_the_loss_of_any_node() -> Result<()> {
     }
     sit_out_an_outage(&harness, 40)
 }
+
+#[test]
+fn a_group_that_is_one_hot_shard_key_gets_an_early_interval() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    let rows = "SELECT CASE WHEN i % 2 = 0 THEN i % 8 ELSE i % 5000 END AS k, (hash(i) % 1000)::INTEGER AS v \
+                FROM range(3000000) r(i)";
+    harness.load("facts", rows, "--shard-key k")?;
+    for sql in ["SELECT k, AVG(v) FROM facts GROUP BY k", "SELECT AVG(v) FROM facts WHERE k = 2"] {
+        let mut updates = harness.client().query(json!({"sql": sql, "seed": 1, "max_step": 0.1}))?;
+        let first = read_until(&mut updates, Update::states_an_interval)?;
+        assert!(first.inputs["facts"] < 0.5, "{sql}: the first interval came at {:?}", first.inputs);
+    }
+    Ok(())
+}

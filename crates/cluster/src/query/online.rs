@@ -37,6 +37,9 @@ const URGENT_BUDGET: Duration = Duration::from_secs(2);
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
 const LONGEST_TASK: Duration = Duration::from_millis(150);
 
+/// A group in one partition has only that partition's pairs as evidence, so they must be many and small.
+const STEP_WITHIN_A_KEY: f64 = 1.0 / 256.0;
+
 /// Seconds for each row read, until a round has shown better.
 const GUESSED_COST: f64 = 10e-9;
 /// What a focus leaves of that, likewise.
@@ -74,8 +77,9 @@ impl<'a> Online<'a> {
             .collect();
         let bookmark = run.publisher.bookmark();
         let driver_rows = rows[plan.recipe.rows.driver()];
+        let steps = run.request.max_step.into_iter().chain(plan.groups_are_keys.then_some(STEP_WITHIN_A_KEY));
         let chosen =
-            Sampling::choose(bookmark.seed, run.snapshot.partitions, driver_rows, run.request.max_step);
+            Sampling::choose(bookmark.seed, run.snapshot.partitions, driver_rows, steps.reduce(f64::min));
         Ok(Self {
             id: Uuid::new_v4(),
             sampling: Sampling { grain: bookmark.grain.unwrap_or(chosen.grain), ..chosen },

@@ -25,6 +25,8 @@ const CACHED_BYTES: u64 = 256 << 20;
 const TRIFLING_ROWS: f64 = 30e3;
 /// With more than this, it is better to sample a side than to send all of it to every worker.
 const GATHERED_ROWS: f64 = 300e3;
+/// Enough for a sample of one key to mean something.
+const LARGE_KEY_ROWS: f64 = 100.0;
 
 #[derive(Clone)]
 pub struct Chain {
@@ -187,6 +189,16 @@ impl Chain {
 
     pub fn is_shard_key(&self, expr: &Expr, scope: &Scope) -> bool {
         self.shard_keys.contains(scope.uncast(expr))
+    }
+
+    /// Whether a group, or a filter, picks out one value of a shard key whose values have many rows each.
+    pub fn singles_out_large_keys(&self, groups: &[Expr], scope: &Scope) -> bool {
+        let facts = scope.facts(self.driver);
+        facts.table.shard_key.is_some_and(|key| {
+            let is_filtered = facts.ranges.get(&key).is_some_and(|(low, high)| low == high);
+            let is_large = facts.table_rows() >= LARGE_KEY_ROWS * facts.distinct(key);
+            is_large && (is_filtered || groups.iter().any(|group| self.is_shard_key(group, scope)))
+        })
     }
 
     fn learn_shard_keys(&mut self, predicates: &[Expr], scope: &Scope) {

@@ -74,6 +74,7 @@ pub fn plan(
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
     ranges::narrow(&mut query.block, &mut scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
+    let groups_are_keys = chain.singles_out_large_keys(&query.groups, &scope);
     let (mut sums, aggregates) = Sums::of(&query.groups, &query.aggregates, &chain, &scope)?;
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
@@ -89,6 +90,7 @@ pub fn plan(
         surprises: sums.surprises,
         schema,
         second_pass: None,
+        groups_are_keys,
     })
 }
 
