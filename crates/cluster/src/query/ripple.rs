@@ -84,8 +84,7 @@ impl Ripple {
             }
         }
         let seen = [0, 1].map(|side| (&surveys[side], 1.0 / f64::from(sampling[side].pairs())));
-        // A fold's rows are expected as of the whole side, but each slice is folded alone.
-        let sent = if is_folded(&steps[1]) { rows[1] } else { rows[1].min(lookup.expected_rows) };
+        let sent = rows[1].min(lookup.expected_rows);
         let whole_at_once = join.kind != JoinKind::Inner || sent * MUCH_SMALLER <= rows[0];
         Ok(Some(Self {
             kind: join.kind,

@@ -9,6 +9,7 @@ use super::algebra::{Factor, Terms};
 use super::chain::{Chain, Link, Shape};
 use super::fold::Fold;
 use super::measures::{self, Sums};
+use super::ranges::expected_rows;
 use super::scope::Scope;
 use super::{Planned, obstacle};
 use crate::dialect::comparable;
@@ -121,7 +122,12 @@ impl Lowering<'_> {
                 return obstacle("it joins two very large tables on a key that they are not sharded by");
             }
             Shape::Lookup(source) => {
-                self.lookups.push(Lookup { rows, keys, source, expected_rows: link.right_rows as u64 });
+                // A shuffled side is folded slice by slice, which may merge nothing.
+                let expected = match source {
+                    Source::Shuffled => expected_rows(link.right.driver, self.scope),
+                    _ => link.right_rows,
+                };
+                self.lookups.push(Lookup { rows, keys, source, expected_rows: expected as u64 });
                 Right::Lookup(self.lookups.len() - 1)
             }
         };
