@@ -12,3 +12,10 @@ Each was found by comparing with DuckDB. The cases in `crates/ballpark/tests/clu
 | `CASE WHEN free THEN 0 ELSE price END` could lose its cents | Until it is coerced, DataFusion gives a CASE the type of its first branch. | Branches are unified first. |
 | A key named twice in GROUP BY | It has only one column in DataFusion's schema. | Keys are made unique. |
 | `a LEFT JOIN b … JOIN c ON c.k = b.k` could cross `a` with all of `c` | `c` could reach `a` only by way of `b`, which was attached later. | Such a left join becomes inner. |
+
+## Found by fuzzing
+
+`tests/fuzz_sql.py` hung a coordinator's thread 21 times in its first 13,000 queries, each time with forty nested
+calls. The parser backtracks: 16 levels of `abs(` took 0.2 s and 20 took 3.9 s, and a syntax error inside nested
+CASTs triples with each level. The limit on depth was checked only after parsing. The cost is now forecast from the
+tokens, and a query is refused if the parser might read a million of them again.

@@ -100,7 +100,12 @@ pub struct Exchange {
     /// The senders that have been given a range's summary.
     told: Mutex<HashSet<(u32, Address)>>,
     /// By range: an owner's index of the whole right side, where there was room to keep it.
-    indexes: Mutex<HashMap<u32, (Arc<Index>, Arc<Claim>)>>,
+    indexes: Mutex<HashMap<u32, KeptIndex>>,
+}
+
+struct KeptIndex {
+    index: Arc<Index>,
+    _claim: Arc<Claim>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -223,8 +228,8 @@ impl Collector<'_> {
     }
 
     async fn index(&self, range: u32, right: Vec<Parcel>) -> Result<Arc<Index>> {
-        if let Some((known, _)) = self.exchange.indexes.lock().get(&range) {
-            return Ok(known.clone());
+        if let Some(kept) = self.exchange.indexes.lock().get(&range) {
+            return Ok(kept.index.clone());
         }
         let (program, lease) = (self.program.clone(), self.lease.clone());
         let build = move || {
@@ -236,7 +241,7 @@ impl Collector<'_> {
         let traffic = Traffic { indexing: cpu, ..Traffic::default() };
         *self.effort.lock() += Effort { cpu, traffic, ..Effort::default() };
         if let Some(claim) = self.node.tasks.room.claim(index.bytes()) {
-            self.exchange.indexes.lock().insert(range, (index.clone(), claim));
+            self.exchange.indexes.lock().insert(range, KeptIndex { index: index.clone(), _claim: claim });
         }
         Ok(index)
     }
