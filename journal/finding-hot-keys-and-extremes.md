@@ -16,7 +16,7 @@ A value is extreme when it lies over 10 winsorised standard deviations (1% each 
 - A load of three rows has no scale, and may be nothing but extremes. It borrows that of the largest earlier
   segment. The cost: a column that only grows, such as a row id, can look extreme in a small load.
 - A list holds 0.1% of the rows, from 8 to 512. Beyond that only the farthest half of that many are listed,
-  and the rest are counted in `unlisted_extremes`.
+  and the rest are left to sampling, which is warned of them (see `breaking-the-intervals.md`).
 
 ## Hot keys
 

@@ -17,6 +17,9 @@ use crate::dictionary::ABSENT;
 const FEW: f64 = 0.005;
 /// Sightings of keys this many times lighter say nothing of the heavier.
 const OUTCLASSED: f64 = 16.0;
+/// Rows that join a heavy key are often extreme themselves, and so read in full. That is taken to be so if the
+/// sample has met none, where at the rate of those rows it would have met this many.
+const NO_COINCIDENCE: u64 = 50;
 
 #[derive(Debug)]
 pub struct Heavy {
@@ -54,10 +57,13 @@ impl Heavy {
     }
 
     /// `ids` are the keys that some rows of the other side found.
-    pub fn sight(&self, ids: &[u32]) -> Sightings {
+    pub fn sight(&self, ids: &[u32], are_certain: bool) -> Sightings {
         let found = || ids.iter().filter(|&&id| id != ABSENT);
         let heavy = found().filter(|&&id| self.keys.value(id as usize)).count() as u64;
-        Sightings { weight: self.weight, heavy, matches: found().count() as u64 }
+        let mut sightings = Sightings { weight: self.weight, ..Sightings::default() };
+        let by = usize::from(are_certain);
+        (sightings.heavy[by], sightings.matches[by]) = (heavy, found().count() as u64);
+        sightings
     }
 }
 
@@ -65,14 +71,17 @@ impl Heavy {
 pub struct Sightings {
     /// Zero while no key is known to be heavy.
     weight: f64,
-    heavy: u64,
-    matches: u64,
+    /// By sampled rows, then by rows that are read in full.
+    heavy: [u64; 2],
+    matches: [u64; 2],
 }
 
 impl Sightings {
-    /// The share of matches that were with heavy keys, if there are such keys.
+    /// The share of sampled matches that were with heavy keys, if there are such keys and a sample may meet them.
     pub fn rate(&self) -> Option<f64> {
-        (self.weight > 0.0).then(|| self.heavy as f64 / self.matches.max(1) as f64)
+        let ([sampled, certain], matches) = (self.heavy, self.matches.map(|matches| matches.max(1)));
+        let are_set_aside = sampled == 0 && certain * matches[0] >= NO_COINCIDENCE * matches[1];
+        (self.weight > 0.0 && !are_set_aside).then(|| sampled as f64 / matches[0] as f64)
     }
 }
 
@@ -80,9 +89,10 @@ impl Sightings {
 impl AddAssign for Sightings {
     fn add_assign(&mut self, other: Self) {
         let weight = self.weight.max(other.weight);
-        let counted = |of: &Self| if of.weight * OUTCLASSED >= weight { of.heavy } else { 0 };
-        *self =
-            Self { weight, heavy: counted(self) + counted(&other), matches: self.matches + other.matches };
+        let counted = |of: &Self| if of.weight * OUTCLASSED >= weight { of.heavy } else { [0; 2] };
+        let add = |a: [u64; 2], b: [u64; 2]| [a[0] + b[0], a[1] + b[1]];
+        let (heavy, matches) = (add(counted(self), counted(&other)), add(self.matches, other.matches));
+        *self = Self { weight, heavy, matches };
     }
 }
 
@@ -96,7 +106,13 @@ mod tests {
             |odd_one: f64| (0..10_000).map(move |key| if key == 7 { odd_one } else { f64::from(key % 10) });
         assert!(Heavy::among(fees(50.0)).is_none());
         let heavy = Heavy::among(fees(5000.0)).unwrap();
-        assert_eq!(heavy.sight(&[1, 2, ABSENT]).rate(), Some(0.0));
-        assert_eq!(heavy.sight(&[1, 7, 2, 3, ABSENT]).rate(), Some(0.25));
+        assert_eq!(heavy.sight(&[1, 2, ABSENT], false).rate(), Some(0.0));
+        assert_eq!(heavy.sight(&[1, 7, 2, 3, ABSENT], false).rate(), Some(0.25));
+
+        let mut sightings = heavy.sight(&[1, 7], true);
+        sightings += heavy.sight(&[1; 20], false);
+        assert_eq!(sightings.rate(), Some(0.0));
+        sightings += heavy.sight(&[1; 80], false);
+        assert_eq!(sightings.rate(), None);
     }
 }

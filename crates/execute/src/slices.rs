@@ -40,6 +40,7 @@ pub struct Slice {
     pub covered: Vec<(usize, u64)>,
     /// Absent if it is read for all of the driver's rows.
     pub chosen: Option<Chosen>,
+    pub is_certain: bool,
 }
 
 impl Slice {
@@ -176,7 +177,7 @@ impl Cut {
 
     /// The rows that are read in full.
     pub fn certain(&self) -> Slice {
-        let mut slice = Slice::default();
+        let mut slice = Slice { is_certain: true, ..Slice::default() };
         for share in self.driver.iter().chain(&self.partners) {
             share.certain.iter().for_each(|rows| slice.cover(share.input, &share.segment, rows.clone()));
         }

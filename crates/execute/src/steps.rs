@@ -117,21 +117,28 @@ impl<'a> Runner<'a> {
                 Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Shuffled => {
                     let (left, index) =
                         self.meeting.ok_or_else(|| Error::bug("a shuffled join has no sides"))?;
-                    left(&mut |frame| self.look_up(join, (*lookup, index), frame, sink))
+                    left(&mut |frame| self.look_up(join, (*lookup, index), wanted.slice, frame, sink))
                 }
                 Right::Lookup(lookup) => {
                     let index = self.lookups[*lookup]
                         .as_ref()
                         .ok_or_else(|| Error::bug("a lookup was not prepared"))?;
                     self.push(&join.left, wanted, &mut |frame| {
-                        self.look_up(join, (*lookup, index), frame, sink)
+                        self.look_up(join, (*lookup, index), wanted.slice, frame, sink)
                     })
                 }
             },
         }
     }
 
-    fn look_up(&self, join: &Join, (lookup, index): (usize, &Index), frame: Frame, sink: Sink) -> Result<()> {
+    fn look_up(
+        &self,
+        join: &Join,
+        (lookup, index): (usize, &Index),
+        slice: &Slice,
+        frame: Frame,
+        sink: Sink,
+    ) -> Result<()> {
         if frame.rows() == 0 {
             return sink(frame);
         }
@@ -139,7 +146,7 @@ impl<'a> Runner<'a> {
         let passes_weight = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
         if let Some(heavy) = passes_weight.then(|| index.heaviest(&self.weights[lookup])).flatten() {
             self.counts.borrow_mut()[self.recipe.lookups[lookup].rows.driver()].sightings +=
-                heavy.sight(&ids);
+                heavy.sight(&ids, slice.is_certain);
         }
         index.probe(join, &frame, ids, sink)
     }

@@ -166,7 +166,9 @@ impl Program {
         let Shuffle { join, lookup } = self.shuffle()?;
         let index = Index::marked(left.clone(), &join.left_keys)?;
         let heavy = index.heaviest(&Weights::of(self.recipe(), &self.summed, &join.left));
-        heavy.map_or(Ok(Sightings::default()), |heavy| Ok(heavy.sight(&index.find(right, &lookup.keys)?)))
+        heavy.map_or(Ok(Sightings::default()), |heavy| {
+            Ok(heavy.sight(&index.find(right, &lookup.keys)?, false))
+        })
     }
 
     /// The rows of some parcels, as one frame.
