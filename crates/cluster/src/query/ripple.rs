@@ -280,21 +280,16 @@ impl Ripple {
         Ok(())
     }
 
-    /// Every sender gets every range's summary, so together they must be well under what they may hold back.
+    /// Every sender gets every range's summary, so together they must be less than the left rows at hand. Those
+    /// still to come do not count, since most queries stop first.
     fn should_summarize(&self, query: &Online<'_>) -> bool {
-        let left = self.receipts.iter().filter(|receipt| receipt.side == Side::Left);
-        let last_left = left.map(|receipt| receipt.pairs.clone()).min_by_key(|pairs| pairs.start);
-        let pairs_held = last_left.map_or(1, |pairs| self.pairs_done[0] - pairs.start);
-        let left_bytes = self.bytes(Side::Left) as f64;
-        let left_to_come = left_bytes * f64::from(self.sampling[0].pairs() - self.pairs_done[0] + pairs_held)
-            / f64::from(pairs_held);
         // No row is smaller than a key and its mark.
         let right_keys = (self.bytes(Side::Right) / 8).min(self.rows[1]) as f64;
         let senders = query.run.snapshot.workers.len().min(self.sampling[0].partitions as usize) as f64;
         self.summaries_pay
             && self.is_whole(Side::Right)
             && matches!(self.kind, JoinKind::Inner | JoinKind::Semi)
-            && right_keys * KeySummary::BYTES_PER_KEY * senders < left_to_come / 2.0
+            && right_keys * KeySummary::BYTES_PER_KEY * senders < self.bytes(Side::Left) as f64
     }
 }
 
