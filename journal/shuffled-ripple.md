@@ -82,3 +82,6 @@ failed when a slow worker's range moved to its neighbour; it now counts by range
   and slow for the hundreds that a small `max_step` asks for.
 - A shuffled row costs five times the CPU of one that is looked up.
 - A worker keeps an ended query's parcels for 15 to 30 s, so the next query may spill needlessly.
+- With 20 million events sharded by `lane_id`, three of the seven Larkspur queries state no interval before exact:
+  `one_lane_spot_or_contract`, `one_carriers_market` and `price_against_market`. Sharded by `event_id`, the first two.
+  Exact answers are right in both layouts, and the stated intervals covered 96.7% or more in 60 runs.
