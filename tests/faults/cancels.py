@@ -79,6 +79,7 @@ def _trial(client: Client, faults: Faults, way: str, plans: list[str], postponab
         for query in queries:
             harm.callback(query.hang_up)
         if postponable and min(before[worker] for worker in client.cluster.names("worker")) < BUSY_CORES:
+            client.record("cancel_put_off", way=way, before=before)
             return False
         if fault:
             harm.enter_context(faults.strike(*fault))

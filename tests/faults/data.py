@@ -39,7 +39,7 @@ SHAPES = {
     # Never asked: it gives the variance that naive merging would see in `regions`.
     "squares": Shape("aligned ripple", "e.lane % 4", f"pow({MARGIN}, 2)", BY_QUOTE),
     "cached": Shape("cached", "e.lane", "e.revenue - l.toll", "events e JOIN lanes l ON e.lane = l.lane"),
-    "gathered": Shape("gathered", "e.lane", MARGIN, "events e JOIN quotes q ON e.route = q.route AND q.carrier < 10"),
+    "gathered": Shape("gathered", "e.lane", MARGIN, "events e JOIN quotes q ON e.route = q.route AND q.carrier = 3"),
     "shuffled": Shape("shuffled ripple", "e.lane", MARGIN, "events e JOIN quotes q ON e.route = q.route"),
     "exact_only": Shape("exact only", "e.batch", MARGIN, f"{BY_QUOTE} AND q.carrier < 4", "COUNT(DISTINCT e.lane)"),
     # One quote in 500 has a tag of its own, so the number of groups seen measures the share really read.
@@ -69,7 +69,7 @@ class Data:
 
     def quotes(self, rows: int = QUOTES) -> Batch:
         select = """SELECT i AS quote, floor(600000 * u(i, 1))::BIGINT AS route, (i % 50)::INTEGER AS carrier,
-            CASE WHEN u(i, 2) < 0.002 THEN i ELSE 0 END AS tag, (40 + 40 * u(i, 3))::DECIMAL(12, 2) AS cost"""
+            CASE WHEN u(i, 2) < 0.002 THEN i ELSE 0 END AS tag, (50 * pow(u(i, 3), -0.2))::DECIMAL(12, 2) AS cost"""
         return self._batch("quotes", select, rows, [shape for shape in self._shapes if shape == "ruler"])
 
     def lanes(self) -> Batch:

@@ -137,19 +137,30 @@ class Storm:
         self.settle()
 
     def retire(self, leaving: str, meanwhile_do: Callable[[], None]) -> None:
-        """A worker that is no longer listed is destroyed. Until its snapshots are history, it may stay."""
-        deadline = time.monotonic() + HISTORY + REPAIR
+        """Its copies must move as fast as lost ones. It may stay listed until its snapshots are history."""
+        began = time.monotonic()
         self.client.call(self.coordinators[0], "DELETE", f"/v1/workers/{leaving}")
-        meanwhile_do()
 
-        def is_gone() -> bool:
-            return all(worker["name"] != leaving for worker in self.status().get("workers", [{"name": leaving}]))
+        def within(seconds: float, is_done: Callable[[list[dict]], bool]) -> bool:
+            def anyone_says_so() -> bool:
+                return any(
+                    is_done([worker for worker in status["workers"] if worker["name"] == leaving])
+                    for status in (self.status(name, timeout=1) for name in self.coordinators)
+                    if status.get("catalog_answers")
+                )
 
-        if wait_for(is_gone, deadline - time.monotonic(), every=0.3):
+            if not (done := wait_for(anyone_says_so, began + seconds - time.monotonic(), every=0.3)):
+                self.record("unretired", node=leaving, seconds=seconds, status=self.status())
+            return done
+
+        with ThreadPoolExecutor(1) as pool:
+            harm = pool.submit(meanwhile_do)
+            within(REPAIR, lambda listed: not any(worker["segments"] for worker in listed))
+            unlisted = within(HISTORY + REPAIR, lambda listed: not listed)
+            harm.result()
+        if unlisted:
             self.retired.append(leaving)
             self.cluster.kill([leaving])
-        else:
-            self.record("unrepaired", status=self.status())
 
     def audit(self, pairs) -> None:
         with ExitStack() as stack:
@@ -172,8 +183,8 @@ class Storm:
         if not wait_for(self._is_whole, REPAIR, every=0.3):
             self.record("unrepaired", status=self.status() | {"members": self.cluster.members_that("has_leader")})
 
-    def status(self) -> dict:
-        status, body = self.client.call(self.coordinators[0], "GET", "/v1/status")
+    def status(self, coordinator: str = "coordinator-0", timeout: float = 10) -> dict:
+        status, body = self.client.call(coordinator, "GET", "/v1/status", timeout=timeout)
         return json.loads(body) if status == 200 else {}
 
     def _is_whole(self) -> bool:

@@ -90,6 +90,11 @@ def repair_never_ends(history):
     append(history, "unrepaired", status={})
 
 
+@caught_by("copied_again")
+def a_retired_worker_keeps_its_copies(history):
+    append(history, "unretired", node="worker-0", seconds=60, status={})
+
+
 @caught_by("includes_acknowledged_loads")
 def a_query_reads_a_stale_snapshot(history):
     for _, update in history.queries[-1].updates():
@@ -185,6 +190,14 @@ def a_fraction_is_clamped(history):
     move_bounds(query.answers()[2][1], scale=3)
 
 
+@caught_by("fractions_are_true")
+def a_resumed_query_stops_with_no_rows(history):
+    query = next(it for it in history.queries if it["shape"] == "ruler" and it.all("update")[-1]["update"]["groups"] > 99)
+    empty = query.all("update")[-1]["update"] | {"state": "stopped", "rows": [], "groups": 0, "relative_error": None}
+    append(history, "sent", query=query["query"], resumes=True)
+    append(history, "update", query=query["query"], update=empty)
+
+
 @caught_by("no_narrowing_on_missing_data")
 def bounds_narrow_in_an_outage(history):
     move_bounds(late_in_the_outage(history, lambda it: intervals(it) and min(it["inputs"].values()) < 0.9), scale=0.99)
@@ -212,6 +225,11 @@ def a_cut_off_worker_goes_on(history):
 @caught_by("a_line_each_second")
 def a_stream_falls_silent(history):
     until_exact(history)[4]["event"] = "silence"
+
+
+@caught_by("a_line_each_second")
+def a_stream_is_late_to_begin(history):
+    until_exact(history)[2]["event"] = "silence"
 
 
 @caught_by("nodes_stay_up")

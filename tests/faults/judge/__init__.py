@@ -58,6 +58,7 @@ def _counts(history: History) -> list[str]:
     events, averages = history.events, [event["load_average"] for event in history.events]
     states = [event["update"]["state"] for event in history.all("update")]
     mishaps = ("load_failed", "load_torn", "refused", "silence", "broken", "died", "needed_wiping", "suite_stalled")
+    mishaps += ("cancel_put_off",)
     counts = {
         "faults": tally(map(str, history.faults)),
         "loads": tally(load["manner"] for load in history.loads),

@@ -39,9 +39,7 @@ class Query(Story):
         for event in self.events:
             catching_up = catching_up or event["event"] == "sent" and event["resumes"]
             if event["event"] == "update" and (update := event["update"])["state"] != "failed":
-                catching_up = (
-                    catching_up and bool(kept) and not update["rows"] and update["inputs"] == kept[-1][1]["inputs"]
-                )
+                catching_up = catching_up and bool(kept) and _claims_nothing_since(kept[-1][1], update)
                 if not catching_up:
                     kept.append((event, update))
         return kept
@@ -111,6 +109,15 @@ def intervals(update: dict) -> dict[tuple[int, int], tuple[float, float]]:
         for column, cell in enumerate(row[1:])
         if isinstance(cell, dict) and cell["low"] is not None and cell["high"] is not None
     }
+
+
+def _claims_nothing_since(before: dict, update: dict) -> bool:
+    return (
+        update["state"] not in ("exact", "stopped")
+        and not (update["rows"] or update["groups"])
+        and update.get("relative_error") is None
+        and (update["inputs"], update["snapshot"]) == (before["inputs"], before["snapshot"])
+    )
 
 
 def close(a: float, b: float) -> bool:

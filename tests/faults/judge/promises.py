@@ -4,7 +4,7 @@ import math
 from decimal import Decimal
 from itertools import pairwise
 
-from .history import History, close, intervals
+from .history import Fault, History, close, intervals
 
 CANCEL_SECONDS = 2
 # An idle node's heartbeats stay far below this share of a core, and one task left running far above.
@@ -14,7 +14,7 @@ BUSY_CORES = 0.3
 IN_FLIGHT_SECONDS = 1
 # By when a query must have said that it is waiting.
 NOTICE_SECONDS = 3
-LEFT_RUNNING = ("cut", "deaf", "mute", "half_cut", "fill")
+CUTS = ("cut", "deaf", "mute", "half_cut")
 DISK_FAULTS = ("wipe", "roll_back", "corrupt", "truncate")
 
 
@@ -57,6 +57,9 @@ def copied_again(history: History):
             event,
             f"not whole after a minute: {event['status'].get('upkeep')}, down: {down}, members: {event['status'].get('members')}",
         )
+    for event in history.all("unretired"):
+        held = [it["segments"] for it in event["status"].get("workers", []) if it["name"] == event["node"]]
+        yield event, f"{event['node']} is still listed {event['seconds']} s after it was retired, with {held} segments"
 
 
 def includes_acknowledged_loads(history: History):
@@ -198,13 +201,20 @@ def cancel_stops_the_work(history: History):
 
 
 def a_line_each_second(history: History):
-    """A coordinator that is left running never leaves a stream silent for 1.5 seconds."""
+    """A coordinator that is left running never leaves a stream silent for 1.5 seconds, nor is so late to begin it."""
     for query in history.queries:
         for before, event in pairwise(it for it in query.events if not it["event"].startswith("cancel")):
-            if (before["event"], event["event"]) == ("update", "silence"):
-                faults = history.faults_during(before["at"], event["at"])
-                if not any(event["coordinator"] in it["nodes"] and it["kind"] not in LEFT_RUNNING for it in faults):
-                    yield event, f"{query} heard nothing from {event['coordinator']}"
+            if event["event"] != "silence":
+                continue
+            span = (before["at"], event["at"])
+            faults = history.faults_during(*span)
+            own = [it for it in faults if event["coordinator"] in it["nodes"]]
+            if any(_stops_the_process(it, *span) for it in own):
+                continue
+            # A first line names a snapshot, which only the catalog can give.
+            no_catalog = any(it["kind"] in CUTS for it in own) or any("catalog" in str(it) for it in faults)
+            if before["event"] == "update" or not no_catalog:
+                yield event, f"{query} heard nothing from {event['coordinator']} after its last {before['event']}"
 
 
 def nodes_stay_up(history: History):
@@ -254,6 +264,11 @@ def the_test_was_real(history: History):
                     trial,
                     f"there was too little to cancel {trial['way']}: {trial['running']} queries on {trial[moment]}",
                 )
+
+
+def _stops_the_process(fault: Fault, start: float, end: float) -> bool:
+    """A harmed disk takes a restart, as the fault begins or lifts. In between, the node runs."""
+    return fault["kind"] in ("kill", "pause") or fault["kind"] in DISK_FAULTS and not fault.spans(start, end)
 
 
 def _needs_much(update: dict) -> bool:
