@@ -19,7 +19,7 @@ promises needed a judge that knows only the promises. What it checks is in [prom
 | With five of six workers paused, queries said `running` throughout. | Fixed in 71ab86e: [bugs-rounds.md](bugs-rounds.md). |
 | A resumed stream begins with no rows. | The clients pass over those lines. |
 | Truncating a worker's files kills it. | Accepted: it repairs them when started again. |
-| At 3e75c8e, a join that sums a heavy-tailed column of the partner, or matches 4% of the rows, stated its first interval late or never: in none of 2,400 straggler runs, and none of 218 gathered joins. | Honest, but useless. The suite's costs were made uniform and that join wider, so that it has intervals to judge. That fixes nothing. |
+| At 3e75c8e, a join that sums a heavy-tailed column of the partner, or matches 4% of the rows, stated its first interval late or never: in none of 2,400 straggler runs, and none of 218 gathered joins. | Honest, but useless. The suite's costs were made uniform and that join wider, which fixed nothing. The engine has since been mended, and the data restored. |
 | At a load average of 330 on 32 cores, seven shuffled joins were still advancing, but not exact, after 60 s. At 400 to 640, 43 queries missed their limit. | Open. The limit stands. |
 | With the leader of upkeep harmed four times, a retired worker that held nothing was unlisted after more than 120 s, at a load average of 600. | Open. |
 
@@ -32,3 +32,32 @@ promises needed a judge that knows only the promises. What it checks is in [prom
 - It gave a retired worker 60 s to be unlisted, with 60 s of history that still named it. The limit now counts
   from the end of that history.
 - It took the silence of a coordinator that it was killing for a missed line.
+
+## Those corrections, checked by someone else
+
+A test that is changed after it fails must have been wrong, and must stay as strict. Each change was held against
+the promises by someone who had written neither it nor the engine, and who read only the suite and its records.
+
+| Change | Was the old test wrong? | Was the new one as strict? | Now |
+|---|---|---|---|
+| The outage spares a host with one worker. | Yes. In one record, queries reached exact on the two-worker host alone, so nothing was missing. | Yes: five workers fail, not four. The old case stays, for loads. | Kept. |
+| A retired worker has the history plus 60 s. | Yes. No promise says when it is unlisted, and the limit left no time after the history: with no fault it takes 65 s. | **No.** The one limit also covered moving its copies, and was not looked at until the faults were over. | It must be empty in 60 s and unlisted in 120 s, watched during the faults. |
+| A coordinator that is being killed may be silent. | Yes. | **No.** It also excused one that was only slow, or running on a harmed disk. And a late *first* line was never judged. | Only a kill, a pause or a restart excuses silence. A first line may be late only while the catalog is harmed or cut off. |
+| A resumed stream may begin with empty lines. | Only given the design. A first line is due at once with fractions no lower, and a token holds no sums. Read strictly, those lines do not "stand alone", and their fractions are the token's. | **No.** A query could have *stopped* on such a line. | They may claim no group and no error, and may not be an answer. It is listed as a departure. |
+| A cancel trial waits until every worker is busy. | Yes: cutting off an idle worker shows nothing. | Yes. It is put off before any cancel, at most five times, and the limits are the same. | Kept. Each delay is now recorded. |
+| Uniform costs, and a gathered join five times as wide. | **No.** The test had found a real weakness. | **No.** Heavy tails and thin joins are where intervals fail to cover. | Both restored. |
+
+The tighter rules for silence and for empty lines find nothing new in the records of the run at 3e75c8e.
+
+## Were the 43 late queries stalled?
+
+No record shows a stall, though a query that was given up cannot prove that it would have ended.
+
+- 32 had advanced in their last 9 s.
+- Four had stood still for 33 to 50 s, each across an outage that took 16 s or more of that. One was exact-only,
+  and so had to start again. The other three were shuffled, and shuffled joins that did end had gaps of up to 37 s.
+- Five shuffled joins had stood still for 11 to 16 s. Gaps of 10 s were common in those that ended.
+- Query 34 of `coordinators`, exact-only, stood at fractions of 1 for 10.7 s. The next such queries stood there for
+  3.6 to 13.9 s and then ended exact, and its own coordinator was not the one that was harmed.
+- Query 92 of `replacement`, exact-only, stood at 0.86 for 20 s while another coordinator was cut off. It is the
+  least well explained. Its neighbour, asked 8 s later, ended exact in 36 s.

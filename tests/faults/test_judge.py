@@ -192,8 +192,9 @@ def a_fraction_is_clamped(history):
 
 @caught_by("fractions_are_true")
 def a_resumed_query_stops_with_no_rows(history):
-    query = next(it for it in history.queries if it["shape"] == "ruler" and it.all("update")[-1]["update"]["groups"] > 99)
-    empty = query.all("update")[-1]["update"] | {"state": "stopped", "rows": [], "groups": 0, "relative_error": None}
+    rulers = (it for it in history.queries if it["shape"] == "ruler" and it.answers())
+    query = next(it for it in rulers if it.answers()[-1][1]["groups"] > 99)
+    empty = query.answers()[-1][1] | {"state": "stopped", "rows": [], "groups": 0, "relative_error": None}
     append(history, "sent", query=query["query"], resumes=True)
     append(history, "update", query=query["query"], update=empty)
 
