@@ -19,3 +19,10 @@ Each was found by comparing with DuckDB. The cases in `crates/ballpark/tests/clu
 calls. The parser backtracks: 16 levels of `abs(` took 0.2 s and 20 took 3.9 s, and a syntax error inside nested
 CASTs triples with each level. The limit on depth was checked only after parsing. The cost is now forecast from the
 tokens, and a query is refused if the parser might read a million of them again.
+
+The next 230,000 queries found two more, which are **still open**:
+
+- `WHERE a OR EXISTS (SELECT FROM t WHERE ...)`, with an empty select list, panics. The panic is contained, and the
+  query is refused as `internal`.
+- A 7 KB query, with `WITH w AS (...) SELECT * FROM w` nested deeply and a long `UNION ALL` inside an `EXISTS`, got
+  no answer and left the coordinator dead or over 2 GB. The fuzzer does not record which.
