@@ -26,3 +26,10 @@ The next 230,000 queries found two more, which are **still open**:
   query is refused as `internal`.
 - A 7 KB query, with `WITH w AS (...) SELECT * FROM w` nested deeply and a long `UNION ALL` inside an `EXISTS`, got
   no answer and left the coordinator dead or over 2 GB. The fuzzer does not record which.
+
+## A query that killed its coordinator
+
+The SQL fuzzer sent 40 nested CTEs beside 300 UNIONs, and the coordinator died while planning. Either alone
+was survived, so a stack overflow is the likely cause. Only expressions had a bound on their depth. Now queries
+nest at most 16 deep, and a statement has at most 100 SELECTs. An empty select list inside `OR EXISTS` panicked,
+harmlessly, and is now refused.

@@ -21,6 +21,8 @@ const MOST_REREADINGS: f64 = 1e6;
 const MOST_DEPTH: usize = 200;
 const MOST_DOUBLINGS: usize = 10;
 const MOST_TABLES: usize = 64;
+const MOST_NESTED_QUERIES: usize = 16;
+const MOST_SELECTS: usize = 100;
 
 pub fn parse(sql: &str) -> Result<ast::Statement> {
     // DuckDB's grammar adds what its numbers make necessary, such as `//` to divide integers.
@@ -115,6 +117,8 @@ struct Prepare {
     depth: usize,
     doublings: usize,
     tables: usize,
+    nested_queries: usize,
+    selects: usize,
 }
 
 impl VisitorMut for Prepare {
@@ -158,7 +162,29 @@ impl VisitorMut for Prepare {
     }
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        name_columns(&mut query.body);
+        self.nested_queries += 1;
+        within(self.nested_queries, MOST_NESTED_QUERIES, "levels of subqueries")?;
+        let mut bodies = vec![&mut *query.body];
+        while let Some(body) = bodies.pop() {
+            match body {
+                SetExpr::SetOperation { left, right, .. } => bodies.extend([&mut **left, right]),
+                SetExpr::Select(select) if select.projection.is_empty() => {
+                    return ControlFlow::Break(Error::user("bad_sql", "a SELECT needs at least one column"));
+                }
+                other => {
+                    self.selects += 1;
+                    within(self.selects, MOST_SELECTS, "SELECTs")?;
+                    if let SetExpr::Select(select) = other {
+                        name_columns(select);
+                    }
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.nested_queries -= 1;
         ControlFlow::Continue(())
     }
 }
@@ -182,14 +208,7 @@ fn within(count: usize, most: usize, what: &str) -> ControlFlow<Error> {
 
 /// Names each computed column as it was written. DataFusion would name it by what it is rewritten to, and
 /// refuses two columns of one name.
-fn name_columns(body: &mut SetExpr) {
-    let select = match body {
-        SetExpr::Select(select) => select,
-        SetExpr::SetOperation { left, right, .. } => {
-            return [left, right].into_iter().for_each(|s| name_columns(s));
-        }
-        _ => return,
-    };
+fn name_columns(select: &mut ast::Select) {
     let mut taken = HashSet::new();
     for item in &mut select.projection {
         let SelectItem::UnnamedExpr(expr) = item else { continue };
