@@ -164,7 +164,8 @@ class Query:
 
     def _updates(self, request: dict[str, Any]) -> Generator[Update, None, None]:
         repeatable = not CHANGES_TABLES.match(request["sql"])
-        resume, give_up_at, failures = None, None, 0
+        resume: str | None = None
+        give_up_at, failures = None, 0
         while True:
             laps = failures // len(self._coordinators)
             # Patience grows while nobody answers, so that a busy cluster is not asked over and over.
