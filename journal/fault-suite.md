@@ -20,8 +20,10 @@ promises needed a judge that knows only the promises. What it checks is in [prom
 | A resumed stream begins with no rows. | The clients pass over those lines. |
 | Truncating a worker's files kills it. | Accepted: it repairs them when started again. |
 | At 3e75c8e, a join that sums a heavy-tailed column of the partner, or matches 4% of the rows, stated its first interval late or never: in none of 2,400 straggler runs, and none of 218 gathered joins. | Honest, but useless. The suite's costs were made uniform and that join wider, which fixed nothing. The engine has since been mended, and the data restored. |
-| At a load average of 330 on 32 cores, seven shuffled joins were still advancing, but not exact, after 60 s. At 400 to 640, 43 queries missed their limit. | Open. The limit stands. |
-| With the leader of upkeep harmed four times, a retired worker that held nothing was unlisted after more than 120 s, at a load average of 600. | Open. |
+| At a load average of 330 on 32 cores, seven shuffled joins were still advancing, but not exact, after 60 s. At 400 to 640, 43 queries missed their limit. | The limit stands. None missed it at db1c50d, at a load average of up to 245. |
+| With the leader of upkeep harmed four times, a retired worker that held nothing was unlisted after more than 120 s, at a load average of 600. | It was in time at db1c50d. |
+| At db1c50d, intervals covered 92.3% where one key has half the rows. | Open: see below. |
+| At db1c50d, one of three workers stayed idle through six attempts at one cancel trial, with four aligned joins running. | Open. The trial is void, and the cause unknown. |
 
 ## Where the suite itself was wrong
 
@@ -61,3 +63,21 @@ No record shows a stall, though a query that was given up cannot prove that it w
   3.6 to 13.9 s and then ended exact, and its own coordinator was not the one that was harmed.
 - Query 92 of `replacement`, exact-only, stood at 0.86 for 20 s while another coordinator was cut off. It is the
   least well explained. Its neighbour, asked 8 s later, ended exact in 36 s.
+
+## One hot key covers 92%
+
+In `every_copy_slow` at db1c50d, half of the events have one key. These are the twelve cells of the first interval,
+at 6% read, over 1,000 runs.
+
+| | One hot key | Four hot keys | One, at 3e75c8e with uniform costs |
+|---|---|---|---|
+| Coverage | 85.8% to 96.8% | 94.0% to 97.6% | 98.1% to 100% |
+| Largest bias | 0.04% | 0.04% | 0.03% |
+| Stated half-width ÷ 1.96, over the true deviation | about 1.1 | about 1.15 | about 1.9 |
+| How much the width varies between runs | 18% to 44% | 11% to 23% | 15% to 47% |
+
+So the stragglers bias nothing, and the width is right on average. But a width that varies by 40% rests on about
+three degrees of freedom, where the 95% point is 3.2 deviations. The likely cause is that the key lies in one
+partition, whose few pairs make most of the variance, while the pairs of all partitions are counted as evidence. That
+is an inference from the record, and has not been tried. The same unsteadiness was there at 3e75c8e, hidden by
+intervals nearly twice as wide as they needed to be.
