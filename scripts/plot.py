@@ -1,0 +1,50 @@
+"""Draws the plots of docs/performance.md from the figures below, which `scripts/measure` printed."""
+
+from pathlib import Path
+
+DOCS = Path(__file__).parent.parent / "docs"
+LEFT, WIDTH, ROW = 250, 400, 22
+
+
+def bars(name, title, target, values):
+    """One bar for each value, red where it passes the dashed target."""
+    scale, bottom = WIDTH / max(values.values()), 40 + ROW * len(values)
+    parts = ['<rect width="100%" height="100%" fill="white"/>', f'<text x="10" y="20" font-weight="bold">{title}</text>']
+    for place, (label, value) in enumerate(values.items()):
+        y, length, colour = 40 + ROW * place, value * scale, "#c44" if value > target else "#47a"
+        parts += [
+            f'<text x="{LEFT - 8}" y="{y + 12}" text-anchor="end">{label}</text>',
+            f'<rect x="{LEFT}" y="{y}" width="{length:.0f}" height="16" fill="{colour}"/>',
+            f'<text x="{LEFT + length + 5:.0f}" y="{y + 12}">{value:.2f}</text>',
+        ]
+    x = round(LEFT + target * scale)
+    parts += [
+        f'<path d="M{x} 34V{bottom}" stroke="black" stroke-dasharray="4"/>',
+        f'<text x="{x}" y="{bottom + 14}" text-anchor="middle">target</text>',
+    ]
+    size = f'width="{LEFT + WIDTH + 50}" height="{bottom + 24}"'
+    opening = f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="13">'
+    (DOCS / name).write_text("\n".join([opening, *parts, "</svg>\n"]))
+
+
+P99 = {"calm": (1.936, 1.409, 0.822), "faults": (3.193, 3.796, 4.199)}
+bars(
+    "p99.svg",
+    "200 analysts: p99 seconds to usable, whole mix",
+    2,
+    {f"{condition}, run {run}": p99 for condition, runs in P99.items() for run, p99 in enumerate(runs, 1)},
+)
+bars(
+    "cpu-to-exact.svg",
+    "CPU to exact, as a multiple of DuckDB's (run 1)",
+    1.5,
+    {
+        "margin_per_lane": 11.970 / 51.301,
+        "revenue_by_month": 0.977 / 1.271,
+        "margin_share_by_region": 6.595 / 53.293,
+        "one_lane_spot_or_contract": 0.647 / 2.069,
+        "top_carriers": 1.542 / 0.848,
+        "price_against_market": 17.636 / 6.929,
+        "one_carriers_market": 5.454 / 3.094,
+    },
+)
