@@ -16,11 +16,15 @@ use serde::{Deserialize, Serialize};
 use crate::interval::{self, Evidence, contributions};
 use crate::{Estimator, Histograms, Percentile, Rarity, Sampling, raw};
 
+/// A group is lopsided when its pairs are worth less than this share of as many equal ones.
+const LOPSIDED: f64 = 0.125;
+
 /// For each group, what the pairs read so far add up to. Measure 0 counts joined rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Moments {
     measures: usize,
-    /// For each group: each measure's total, then the upper triangle of `Σ (a - b)(a - b)ᵀ`.
+    /// For each group: each measure's total, then the upper triangle of `Σ (a - b)(a - b)ᵀ`, then for each
+    /// measure the sum of the pairs' sizes `|a| + |b|` and of their squares.
     #[serde(with = "raw")]
     sums: Vec<f64>,
     /// For each group: the slices in which each measure was not zero; its keys; and for each two measures,
@@ -64,11 +68,15 @@ impl Moments {
         let (measures, sums_each, counts_each) = (self.measures, self.sums_each(), self.counts_each());
         let (totals, products) = self.sums[group * sums_each..][..sums_each].split_at_mut(measures);
         let (present, varied) = self.counts[group * counts_each..][..counts_each].split_at_mut(measures);
+        let (products, sizes) = products.split_at_mut(products.len() - 2 * measures);
         let mut products = products.iter_mut();
         varied[0] += keys;
         let mut varied = varied[1..].iter_mut();
         for m in 0..measures {
             totals[m] += a[m] + b[m];
+            let size = a[m].abs() + b[m].abs();
+            sizes[2 * m] += size;
+            sizes[2 * m + 1] += size * size;
             present[m] += f32::from(u8::from(a[m] != 0.0) + u8::from(b[m] != 0.0));
             for (other, product) in (m..measures).zip(&mut products) {
                 *product += (a[m] - b[m]) * (a[other] - b[other]);
@@ -83,7 +91,7 @@ impl Moments {
     }
 
     fn sums_each(&self) -> usize {
-        self.measures * (self.measures + 3) / 2
+        self.measures * (self.measures + 7) / 2
     }
 
     fn counts_each(&self) -> usize {
@@ -169,6 +177,17 @@ impl PairedSample<'_> {
         if spread > 1e-12 * magnitude { spread } else { 0.0 }
     }
 
+    /// How many pairs a measure's variance really rests on, of the `present` that have any of it. A hot key can
+    /// put most of a group in one partition, whose few pairs then decide. That is judged by their sizes and not
+    /// by their differences, since it is just when those come out small that the interval is wrong.
+    fn freedom(&self, group: usize, measure: usize, present: f64) -> f64 {
+        let products = self.sums(group).1;
+        let sizes = &products[products.len() - 2 * (self.moments.measures - measure)..];
+        let effective = sizes[0] * sizes[0] / sizes[1];
+        // Large pairs hold an even greater share of the variance than of the total.
+        if effective < LOPSIDED * present { effective / 2.0 } else { effective }
+    }
+
     /// A group's keys are its evidence, unless what is asked about rests on fewer: a measure that is zero
     /// for most of them, a ratio that is the same for most of them, or extreme values.
     fn evidence(&self, group: usize, gradient: &[f64]) -> Evidence {
@@ -178,7 +197,7 @@ impl PairedSample<'_> {
         let used = (0..gradient.len()).filter(|&m| gradient[m] != 0.0);
 
         let keys = f64::from(varied[0]);
-        let slices = used.map(|m| f64::from(present[m])).fold(f64::INFINITY, f64::min);
+        let slices = used.clone().map(|m| f64::from(present[m])).fold(f64::INFINITY, f64::min);
         let mut seen = keys.min(contributions(slices, 2.0 * pairs));
         // Two measures may be in proportion by their nature, but then the doubt must lie between others.
         let couples =
@@ -188,7 +207,9 @@ impl PairedSample<'_> {
             seen = seen.min(contributions(fewest.into(), pairs));
         }
         let carriers = Rarity::carriers(self.rarities, gradient, self.sums(group).0[0], keys);
-        Evidence { freedom: pairs.min(slices / 2.0), seen, fraction: self.fraction(group), carriers }
+        let freedom =
+            used.map(|m| self.freedom(group, m, pairs.min(slices))).fold(pairs.min(slices / 2.0), f64::min);
+        Evidence { freedom, seen, fraction: self.fraction(group), carriers }
     }
 }
 
