@@ -81,3 +81,9 @@ three degrees of freedom, where the 95% point is 3.2 deviations. The likely caus
 partition, whose few pairs make most of the variance, while the pairs of all partitions are counted as evidence. That
 is an inference from the record, and has not been tried. The same unsteadiness was there at 3e75c8e, hidden by
 intervals nearly twice as wide as they needed to be.
+
+**Mended in 42e1ce0.** Satterthwaite's rule on the pairs' *differences* was the obvious fix, and was not used: it sees
+few degrees of freedom only when the hot partition's differences come out large, and the intervals that miss are
+those where they come out small. The degrees of freedom are now judged by the pairs' *sizes*, which luck hardly
+moves, and halved for a lopsided group. With the same seed, coverage went from 92.3% to 98.6% at the first interval
+and from 92.8% to 97.4% at the stopping one. The price is that such a group's first interval comes later.
