@@ -43,3 +43,20 @@ Whatever the route, 300 workers take in 3.6 GB to read a 256th of it each.
 A table with a time column is now partitioned from 262,144 rows, where it used to stay whole up to 4,096 rows a
 partition. That takes this case away, and cuts the worst one to a quarter. It has not been measured at scale. The
 cure would be to fetch only the pages that a partition needs.
+
+## Blank lines that were rows
+
+The csv crate skips blank lines, and a table of one column writes NULL as just that, so such a load was
+acknowledged with fewer rows than its file had. DuckDB 2.0 reads a blank line as NULL where there is one column and
+skips it elsewhere, with any of the three line endings. We now do the same, which meant going down to csv-core. A
+pipe is refused too: a load opens its files more than once.
+
+## A worker killed by its own file
+
+Segments are mapped, and touching a page of a truncated file, or of a bad sector, raises SIGBUS. For a bad sector
+that is a crash at every query, and no repair. Reading with `pread` would cost a system call for each 256 values, and
+was not built. A handler now maps zeros over the file, and the checksums do the rest.
+
+That showed an older hole. A page was checked and *then* unpacked, so damage that landed in between gave wrong values
+with no error; with the handler, it would have given zeros. Pages are now unpacked first and checked afterwards,
+which costs nothing for numbers and one copy for text.

@@ -12,6 +12,7 @@ mod build;
 mod file;
 mod format;
 mod info;
+mod mapping;
 mod position;
 mod rows;
 mod schema;

@@ -16,7 +16,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 
 use crate::format::{self, Column, Footer, Runs};
-use crate::{Position, Rows, SegmentInfo};
+use crate::{Position, Rows, SegmentInfo, mapping};
 
 const BATCH_ROWS: u32 = 1 << 16;
 const REMEMBERED_SEEKS: usize = 1024;
@@ -44,10 +44,7 @@ impl Segment {
     }
 
     pub(crate) fn map(file: &File) -> Result<Self> {
-        // SAFETY: Ballpark never changes a segment's file once it is written. If something else does, the
-        // checksums refuse the bytes; if it shortens the file, the process ends, like any other crash.
-        let mapped = unsafe { memmap2::Mmap::map(file)? };
-        Self::from_bytes(Bytes::from_owner(mapped))
+        Self::from_bytes(mapping::map(file)?)
     }
 
     pub fn info(&self) -> &SegmentInfo {

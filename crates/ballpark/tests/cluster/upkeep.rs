@@ -63,6 +63,23 @@ fn corrupt_copies_are_never_read_and_are_replaced() -> Result<()> {
 }
 
 #[test]
+fn a_worker_outlives_the_truncation_of_files_that_it_has_open() -> Result<()> {
+    let harness = loaded("--workers 2")?;
+    harness.cluster.kill("worker-1")?;
+    harness.check(TOTALS)?;
+    let files = files_of(&harness, "worker-0")?;
+    let sound = files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    files.iter().try_for_each(|file| fs::write(file, "cut"))?;
+    harness.cluster.start("worker-1")?;
+    harness.check(TOTALS)?;
+
+    let is_sound = |(file, sound)| fs::read(file).is_ok_and(|bytes| &bytes == sound);
+    eventually("the copies are whole", || Ok(files.iter().zip(&sound).all(is_sound)))?;
+    harness.cluster.kill("worker-1")?;
+    harness.check(TOTALS)
+}
+
+#[test]
 fn copies_that_all_look_corrupt_are_not_destroyed() -> Result<()> {
     let harness = Harness::start(&format!("--workers 2 {HASTY}"))?;
     harness.load("t", &rows(0..100_000), LAYOUT)?;

@@ -48,8 +48,14 @@ pub struct Progress {
 pub fn read_file(path: impl AsRef<Path>, schema: Option<SchemaRef>) -> Result<FileReader> {
     let path = path.as_ref();
     guarded(path, || {
-        let file = File::open(path).map_err(bad_file)?;
-        let file_bytes = file.metadata().map_err(bad_file)?.len();
+        let metadata = path.metadata().map_err(bad_file)?;
+        // A load reads its files more than once, and a pipe would give each reading different rows.
+        if !metadata.is_file() {
+            return Err(bad_file(
+                "it is not a plain file; name the files themselves, not a folder or a pipe",
+            ));
+        }
+        let (file, file_bytes) = (File::open(path).map_err(bad_file)?, metadata.len());
         let mut file = BufReader::with_capacity(1 << 16, file);
         let is_parquet = file.fill_buf().map_err(bad_file)?.starts_with(b"PAR1")
             || path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("parquet"));
@@ -58,7 +64,7 @@ pub fn read_file(path: impl AsRef<Path>, schema: Option<SchemaRef>) -> Result<Fi
             (parquet.table.clone(), Source::Parquet(parquet))
         } else {
             let csv = CsvFile::open(file, schema)?;
-            (csv.table.clone(), Source::Csv(Box::new(csv)))
+            (csv.table(), Source::Csv(Box::new(csv)))
         };
         let progress = Progress { bytes_read: Arc::default(), file_bytes };
         Ok(FileReader { path: path.into(), schema, source: Some(source), progress })

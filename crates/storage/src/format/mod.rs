@@ -70,10 +70,10 @@ impl Footer {
                 "it claims format version {version}, and this Ballpark reads only version {VERSION}"
             )));
         }
-        let footer = body.len().checked_sub(length as usize).map(|start| &body[start..]);
+        let footer = body.len().checked_sub(length as usize).map(|start| body[start..].to_vec());
         let footer = footer.filter(|footer| crc32fast::hash(footer) == checksum);
         let footer = footer.ok_or_else(|| corrupt("its footer fails its checksum"))?;
-        let footer = postcard::from_bytes::<Self>(footer).ok().filter(Self::is_consistent);
+        let footer = postcard::from_bytes::<Self>(&footer).ok().filter(Self::is_consistent);
         let mut footer = footer.ok_or_else(|| corrupt("its footer is malformed"))?;
         footer.info.bytes = file.len() as u64;
         Ok(footer)

@@ -117,7 +117,7 @@ pub(super) struct Cursor<'a> {
     file: &'a [u8],
     page: usize,
     least: i64,
-    validity: Option<&'a [u8]>,
+    validity: Option<[u8; PAGE_VALUES / 8]>,
     low: [u32; PAGE_VALUES],
     high: Option<Box<[u32; PAGE_VALUES]>>,
 }
@@ -131,7 +131,7 @@ impl Cursor<'_> {
 
     /// Of an index on the page that was read last.
     pub fn is_valid(&self, index: u32) -> bool {
-        self.validity.is_none_or(|validity| get_bit(validity, index as usize % PAGE_VALUES))
+        self.validity.as_ref().is_none_or(|validity| get_bit(validity, index as usize % PAGE_VALUES))
     }
 
     /// In a sorted stream of 32-bit numbers, how many of this page's values are less than `value`.
@@ -153,7 +153,7 @@ impl Cursor<'_> {
             let first = start as usize % PAGE_VALUES;
             let slots = first..PAGE_VALUES.min(first + (end - start) as usize);
             start += slots.len() as u32;
-            if let Some(validity) = self.validity {
+            if let Some(validity) = &self.validity {
                 out.validity().append_packed_range(slots.clone(), validity);
             }
             if let Some(value_of) = self.short_cut() {
@@ -176,7 +176,7 @@ impl Cursor<'_> {
             let here = count_on_page(list, self.page);
             let slots = list[..here].iter().map(|&index| index as usize % PAGE_VALUES);
             list = &list[here..];
-            if let Some(validity) = self.validity {
+            if let Some(validity) = &self.validity {
                 let builder = out.validity();
                 slots.clone().for_each(|slot| builder.append(get_bit(validity, slot)));
             }
@@ -217,24 +217,24 @@ impl Cursor<'_> {
     }
 
     fn unpack(&mut self, page: usize) -> Result<()> {
-        let malformed = || corrupt("a page is malformed");
-        let content = self.numbers.pages.read(self.file, page)?;
-        let (&[least @ .., bits, has_nulls], rest) =
-            content.split_first_chunk::<10>().ok_or_else(malformed)?;
-        let validity_bytes = usize::from(has_nulls != 0) * PAGE_VALUES / 8;
-        if bits > 64 || rest.len() != validity_bytes + usize::from(bits) * PAGE_VALUES / 8 {
-            return Err(malformed());
-        }
-        let (validity, packed) = rest.split_at(validity_bytes);
-        let low_bytes = BitPacker8x::new().decompress(packed, &mut self.low, bits.min(32));
-        if bits > 32 {
-            let high = self.high.get_or_insert_with(|| Box::new([0; PAGE_VALUES]));
-            BitPacker8x::new().decompress(&packed[low_bytes..], high.as_mut(), bits - 32);
-        } else {
-            self.high = None;
-        }
-        self.validity = (has_nulls != 0).then_some(validity);
-        self.least = i64::from_le_bytes(least);
+        self.page = usize::MAX;
+        self.numbers.pages.read(self.file, page, |content| {
+            let (&[least @ .., bits, has_nulls], rest) = content.split_first_chunk::<10>()?;
+            let (validity, packed) = rest.split_at_checked(usize::from(has_nulls != 0) * PAGE_VALUES / 8)?;
+            if bits > 64 || packed.len() != usize::from(bits) * PAGE_VALUES / 8 {
+                return None;
+            }
+            let low_bytes = BitPacker8x::new().decompress(packed, &mut self.low, bits.min(32));
+            if bits > 32 {
+                let high = self.high.get_or_insert_with(|| Box::new([0; PAGE_VALUES]));
+                BitPacker8x::new().decompress(&packed[low_bytes..], high.as_mut(), bits - 32);
+            } else {
+                self.high = None;
+            }
+            self.validity = validity.try_into().ok();
+            self.least = i64::from_le_bytes(least);
+            Some(())
+        })?;
         self.page = page;
         Ok(())
     }

@@ -8,6 +8,8 @@
 //! its own: each CRC starts from the page's number and a random seed, so a damaged directory that points
 //! at some other sound page is caught as well.
 
+use std::sync::atomic::{Ordering, fence};
+
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -50,16 +52,20 @@ impl Writer {
 }
 
 impl Pages {
-    pub fn read<'a>(&self, file: &'a [u8], page: usize) -> Result<&'a [u8]> {
+    /// Has `copy` take what it needs from the page, and only then checks it. A mapped file can be damaged at
+    /// any moment, and bytes that were sound a moment ago prove nothing.
+    pub fn read(&self, file: &[u8], page: usize, copy: impl FnOnce(&[u8]) -> Option<()>) -> Result<()> {
         let offset = |page: usize| {
             let entry = file.get(self.directory as usize + 4 * page..)?.first_chunk()?;
             Some(u32::from_le_bytes(*entry) as usize)
         };
-        let checked = || {
+        let copied = || {
             let (content, stated) = file.get(offset(page)?..offset(page + 1)?)?.split_last_chunk()?;
-            (checksum(self.seed, page, content) == *stated).then_some(content)
+            copy(content)?;
+            fence(Ordering::Acquire);
+            (checksum(self.seed, page, content) == *stated).then_some(())
         };
-        checked().ok_or_else(|| corrupt("a page fails its checksum"))
+        copied().ok_or_else(|| corrupt("a page is malformed, or fails its checksum"))
     }
 }
 

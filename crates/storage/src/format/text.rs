@@ -34,13 +34,17 @@ impl Text {
     pub fn read(&self, file: &[u8], at: &Selection, out: &mut Strings) -> Result<()> {
         let mut lengths = self.lengths.cursor(file);
         let mut long_strings: Vec<u8> = Vec::new();
-        let (mut page, mut bytes) = (usize::MAX, &[][..]);
+        let (mut page, mut bytes) = (usize::MAX, Vec::new());
         // The string that the cursor has reached, where it lies in its page, and its view.
         let (mut next, mut place, mut view): (u32, Range<usize>, u128) = (0, 0..0, 0);
         for index in (0..at.len()).map(|offset| at.get(offset)) {
             if index as usize / PAGE_VALUES != page {
                 page = index as usize / PAGE_VALUES;
-                (bytes, next, place) = (self.bytes.read(file, page)?, (page * PAGE_VALUES) as u32, 0..0);
+                (next, place) = ((page * PAGE_VALUES) as u32, 0..0);
+                self.bytes.read(file, page, |content| {
+                    content.clone_into(&mut bytes);
+                    Some(())
+                })?;
             }
             if next <= index {
                 for passed in next..=index {

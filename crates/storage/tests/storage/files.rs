@@ -120,6 +120,29 @@ fn csv_types_are_guessed_without_losing_anything() {
 }
 
 #[test]
+fn a_blank_line_is_a_null_only_where_there_is_one_column() {
+    for newline in ["\n", "\r\n", "\r"] {
+        let text =
+            |file: &str| as_text(&read("f.csv", file.replace('\n', newline).as_bytes(), None).unwrap());
+        assert_eq!(text("\n\na\n\n1\n\n\"\"\n2\n\n"), "a\n~\n1\n~\n~\n2\n~\n");
+        assert_eq!(text("a\n1\n"), "a\n1\n");
+        assert_eq!(text("\na;b\n1;2\n\n;\n\n"), "a,b\n1,2\n~,~\n");
+    }
+}
+
+#[test]
+fn csv_rows_of_any_shape_arrive_whole_and_in_order() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut note = |row: usize| -> String {
+        let length = if row % 50_000 == 7 { 200_000 } else { random.random_range(1..9) };
+        (0..length).map(|_| *['a', 'é', '"', ',', '\n', '\r'].choose(random).unwrap()).collect()
+    };
+    let notes = StringViewArray::from_iter_values((0..400_000).map(&mut note));
+    let rows = RecordBatch::try_from_iter([("n", integers(0..400_000)), ("note", Arc::new(notes))]).unwrap();
+    assert!(read("f.csv", as_text(&rows).as_bytes(), None).unwrap().columns() == rows.columns());
+}
+
+#[test]
 fn csv_decimals_are_exact_or_refused() {
     let table = || schema(&[("price", DataType::Decimal128(5, 2))]);
     let rows = read("f.csv", b"price\n999.99\n-.5\n+7\n1.2300\n1.5e2\n1500e-3\n", table()).unwrap();
@@ -136,6 +159,8 @@ fn malformed_csv_is_refused_with_its_row() {
     assert_refused("f.csv", b"a,b\n1,2\n3", None, "row 2: it has 1 fields");
     assert_refused("f.csv", b"a,b\n1,\"two\nlines\"\n3,\"cut sh", None, "row 2: a quote is never closed");
     assert_refused("f.csv", b"a,b\n1,\xff\n", None, "row 1: it is not UTF-8");
+    assert_refused("f.csv", b"a,b\n1,2\n\xc3,\xa9\n", None, "row 2: it is not UTF-8");
+    assert!(read_file("/dev/null", None).err().unwrap().message.contains("not a plain file"));
     assert_refused("f.csv", b"a\n2026-04-01 08:30:00\n", schema(&[("a", DataType::Date32)]), "row 1");
     let late = format!("a,b\n{}x,1\n", "1,2\n".repeat(100_000));
     assert_refused("f.csv", late.as_bytes(), None, "row 100001: column \"a\": \"x\" does not fit Int64");

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 
+use arrow::datatypes::DataType;
 use ballpark_storage::*;
 use bytes::Bytes;
 
@@ -52,6 +53,32 @@ fn damaged_and_misnamed_segments_are_not_taken_in() {
         assert_eq!(store.cache(id, &bad).err().unwrap().code, "corrupt");
     }
     assert!(store.get(id).unwrap().is_none());
+}
+
+#[test]
+fn a_file_that_is_cut_short_under_its_readers_gives_right_rows_or_an_error() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = Store::open(dir.path()).unwrap();
+    let built = &build(&table(vec![integers(0..50_000)]), KEYED, &[])[0];
+    let (id, bytes) = (built.info().id, built.bytes());
+    let sound = all_rows(std::slice::from_ref(built)).positions().unwrap();
+    for length in (0..bytes.len() as u64 / 4).step_by(499) {
+        store.put(id, bytes).unwrap();
+        let rows = all_rows(&[store.get(id).unwrap().unwrap()]);
+        let read_until_refused = || loop {
+            match rows.positions().and_then(|positions| rows.read(0, &DataType::Int64).map(|_| positions)) {
+                Ok(positions) => assert!(positions == sound),
+                Err(error) => return assert_eq!(error.code, "corrupt"),
+            }
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(read_until_refused);
+            let file =
+                fs::File::options().write(true).open(dir.path().join(format!("segments/{id}.segment")));
+            file.unwrap().set_len(length).unwrap();
+            read_until_refused();
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,70 @@
+//! Mapped files that can be cut short, or lose a sector, without ending the process.
+//!
+//! Touching a mapped page that the kernel cannot fill raises SIGBUS. Left alone, one bad sector would kill a
+//! worker at every query that came near it. The handler here puts zeros in place of the whole file instead, and
+//! the read goes on to fail its checksum like any other damage. That is sound only because a checksum is taken
+//! *after* the bytes that it vouches for have been read: see `format::pages`.
+
+use std::collections::BTreeMap;
+use std::ffi::{c_int, c_void};
+use std::fs::File;
+use std::io;
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use memmap2::Mmap;
+use nix::libc;
+use nix::sys::signal::{SaFlags, SigAction, SigHandler, SigSet, Signal, sigaction};
+
+/// The start and length of each mapping. The handler may wait for this lock: a fault is raised in the thread
+/// that caused it, and no thread reads a mapping while it holds the lock.
+static MAPPED: Mutex<BTreeMap<usize, usize>> = Mutex::new(BTreeMap::new());
+
+static HANDLER: LazyLock<nix::Result<SigAction>> = LazyLock::new(|| {
+    let action = SigAction::new(SigHandler::SigAction(blank_out), SaFlags::SA_ONSTACK, SigSet::empty());
+    // SAFETY: the handler neither allocates nor unwinds.
+    unsafe { sigaction(Signal::SIGBUS, &action) }
+});
+
+struct Mapping(Mmap);
+
+pub(crate) fn map(file: &File) -> io::Result<Bytes> {
+    (*HANDLER)?;
+    // SAFETY: Ballpark never changes a file that it maps. If something else does, the checksums refuse it.
+    let bytes = unsafe { Mmap::map(file)? };
+    mapped().insert(bytes.as_ptr().addr(), bytes.len());
+    Ok(Bytes::from_owner(Mapping(bytes)))
+}
+
+impl AsRef<[u8]> for Mapping {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        mapped().remove(&self.0.as_ptr().addr());
+    }
+}
+
+fn mapped() -> MutexGuard<'static, BTreeMap<usize, usize>> {
+    MAPPED.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// On return the faulting read is tried again. A fault anywhere else then ends the process as usual.
+extern "C" fn blank_out(signal: c_int, fault: *mut libc::siginfo_t, _: *mut c_void) {
+    // SAFETY: the kernel passes a valid description of the fault.
+    let address = unsafe { (*fault).si_addr() }.addr();
+    let nearest = mapped().range(..=address).next_back().map(|(&start, &length)| (start, length));
+    let zeros = libc::MAP_FIXED | libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
+    let blanked = nearest.is_some_and(|(start, length)| {
+        // SAFETY: the range is a mapping of ours, which the faulting thread keeps alive.
+        address - start < length
+            && unsafe { libc::mmap(start as _, length, libc::PROT_READ, zeros, -1, 0) } != libc::MAP_FAILED
+    });
+    if !blanked {
+        // SAFETY: it restores the default, and may be called from a handler.
+        unsafe { libc::signal(signal, libc::SIG_DFL) };
+    }
+}
