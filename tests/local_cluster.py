@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import duckdb
+import psutil
 
 ROOT = Path(__file__).parents[1]
 BINARY = os.environ.get("BALLPARK_BINARY", ROOT / "target/release/ballpark")
@@ -42,9 +43,21 @@ class LocalCluster:
         file = self.folder / f"{table}.parquet"
         self.duckdb.execute(f"COPY ({select}) TO '{file}' (COMPRESSION zstd)")
         self.duckdb.execute(f"CREATE OR REPLACE VIEW {table} AS FROM '{file}'")
+        self.run("load", table, file, *flags.split())
+
+    def run(self, *words: str | Path) -> None:
+        """One of the binary's client commands."""
         environment = {**os.environ, "BALLPARK_URL": self.url, "BALLPARK_TOKEN": self.token}
-        command = [BINARY, "load", table, file, *flags.split()]
-        subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([BINARY, *words], env=environment, check=True, stdout=subprocess.DEVNULL)
+
+    def status(self) -> dict:
+        request = urllib.request.Request(self.url + "/v1/status", headers={"Authorization": f"Bearer {self.token}"})
+        with urllib.request.urlopen(request, timeout=60) as reply:
+            return json.load(reply)
+
+    def cpu(self) -> float:
+        """The core-seconds that the nodes have used."""
+        return sum(sum(psutil.Process(node["pid"]).cpu_times()[:2]) for node in self.nodes)
 
     def updates(self, sql: str, **fields) -> Iterator[dict]:
         """Raises TimeoutError after a minute of silence. Leaving the loop cancels the query."""
