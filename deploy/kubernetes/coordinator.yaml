@@ -27,6 +27,7 @@ spec:
     metadata: {labels: {app: coordinator}}
     spec:
       enableServiceLinks: false
+      terminationGracePeriodSeconds: 600  # it finishes its queries and loads first
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       topologySpreadConstraints:
         - maxSkew: 1
@@ -46,6 +47,8 @@ spec:
             - {name: BALLPARK_TLS_KEY, value: /credentials/tls.key}
             - {name: BALLPARK_ETCD, value: "catalog-0.catalog:2379,catalog-1.catalog:2379,catalog-2.catalog:2379"}
           readinessProbe: {httpGet: {path: /readyz, port: 7700, scheme: HTTPS}}
+          # For the service to stop sending clients here, before they would be refused.
+          lifecycle: {preStop: {exec: {command: [sleep, "5"]}}}
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: credentials, mountPath: /credentials, readOnly: true}

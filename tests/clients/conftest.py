@@ -18,7 +18,7 @@ import duckdb
 import pytest
 
 ROOT = Path(__file__).parents[2]
-BINARY = ROOT / "target/release/ballpark"
+BINARY = os.environ.get("BALLPARK_BINARY", ROOT / "target/release/ballpark")
 
 HOSTILE = "<img src=x onerror=alert(1)>\x1b[2J='\""
 TABLES = {
@@ -78,6 +78,9 @@ class Cluster:
     def coordinator_of(self, query_id):
         names = [node["name"] for node in self.nodes if node["role"] == "coordinator"]
         return eventually(lambda: [name for name in names if query_id in self.log(name)])[0]
+
+    def pid(self, name):
+        return next(node["pid"] for node in self.nodes if node["name"] == name)
 
     def log(self, name):
         return (self.folder / f"logs/{name}.log").read_text()

@@ -132,8 +132,6 @@ def test_a_query_carries_on_once_its_coordinator_is_back(page, cluster):
     with cluster.paused("worker"):
         run(page, BY_REGION)
         expect_state(page, "Waiting for a machine")
-        os.kill(
-            next(node["pid"] for node in cluster.nodes if node["name"] == "coordinator-0"), signal.SIGKILL
-        )
+        os.kill(cluster.pid("coordinator-0"), signal.SIGKILL)
     cluster.manage("start", "coordinator-0")
     expect_state(page, "Exact")

@@ -99,8 +99,8 @@ def test_health_metrics_and_status(cluster):
     ballpark.Client(cluster.urls[0], cluster.token).query(BY_REGION).until(0.01)
     assert "ballpark_time_to_usable_seconds_bucket" in cluster.get("/metrics")
     with cluster.paused("worker-1"):
-        eventually(lambda: 'ballpark_workers{state="down"} 1' in cluster.get("/metrics"))
-        assert "2 of 3 workers up" in cluster.run("status", BALLPARK_URL=cluster.urls[0])
+        assert "2 of 3 workers up" in cluster.run("status", BALLPARK_URL=cluster.urls[1])
+        assert 'ballpark_workers{state="down"} 1' in cluster.get("/metrics")
     eventually(lambda: "Every segment has all its copies" in cluster.run("status"))
 
 

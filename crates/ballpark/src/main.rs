@@ -14,7 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Join-and-aggregate SQL over a cluster: estimates with honest bounds, until the exact answer lands.
 #[derive(Parser)]
-#[command(name = "ballpark", version)]
+#[command(name = "ballpark", version, args_override_self = true)]
 enum Command {
     #[command(flatten)]
     Client(ballpark::client::Command),

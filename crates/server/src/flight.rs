@@ -27,6 +27,8 @@ use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use tonic::metadata::MetadataMap;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
 use tonic::{Code, Request, Response, Status};
 
 use crate::gateway::Gateway;
@@ -41,6 +43,7 @@ type Rows = Result<Response<BoxStream<'static, Result<FlightData, Status>>>, Sta
 type Asked = Request<FlightDescriptor>;
 type Upload = Request<PeekableFlightDataStream>;
 
+#[derive(Clone)]
 pub struct Flight(Arc<Gateway>);
 
 /// A prepared statement's handle.
@@ -65,8 +68,14 @@ impl Prepared {
 }
 
 impl Flight {
-    pub fn service(gateway: Arc<Gateway>) -> FlightServiceServer<Self> {
-        FlightServiceServer::new(Self(gateway))
+    /// Every call needs a token, which is checked before any of the call's messages is read.
+    pub fn service(
+        gateway: Arc<Gateway>,
+    ) -> InterceptedService<FlightServiceServer<Self>, impl Interceptor + Clone + Send + Sync + use<>> {
+        let flight = Self(gateway);
+        FlightServiceServer::with_interceptor(flight.clone(), move |request: Request<()>| {
+            flight.caller(request.metadata()).map(|_| request)
+        })
     }
 
     fn caller(&self, headers: &MetadataMap) -> Result<Caller, Status> {
@@ -74,7 +83,6 @@ impl Flight {
     }
 
     async fn plan(&self, sql: String, request: Asked) -> Info {
-        self.caller(request.metadata())?;
         let schema = self.0.describe(&sql, precision(request.metadata())?).await.map_err(status)?;
         self.info(&schema, sql::TicketStatementQuery { statement_handle: sql.into() }, request)
     }
@@ -84,7 +92,6 @@ impl Flight {
     }
 
     fn info(&self, schema: &Schema, ticket: impl ProstMessageExt, request: Asked) -> Info {
-        self.caller(request.metadata())?;
         let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(ticket.as_any().encode_to_vec()));
         let info = FlightInfo::new().try_with_schema(schema).map_err(status)?;
         Ok(Response::new(info.with_endpoint(endpoint).with_descriptor(request.into_inner())))
@@ -117,7 +124,6 @@ impl FlightSqlService for Flight {
         action: sql::ActionCreatePreparedStatementRequest,
         request: Request<Action>,
     ) -> Result<sql::ActionCreatePreparedStatementResult, Status> {
-        self.caller(request.metadata())?;
         // With parameters, the columns are known only once their values are.
         let mut dataset_schema = Bytes::new();
         if text::parameter_count(&action.query) == 0 {
@@ -139,7 +145,6 @@ impl FlightSqlService for Flight {
         command: sql::CommandPreparedStatementQuery,
         request: Upload,
     ) -> Result<sql::DoPutPreparedStatementResult, Status> {
-        self.caller(request.metadata())?;
         let mut batches =
             FlightRecordBatchStream::new_from_flight_data(request.into_inner().map_err(Into::into));
         let row = match (batches.try_next().await?, batches.try_next().await?) {
@@ -156,7 +161,6 @@ impl FlightSqlService for Flight {
         command: sql::CommandPreparedStatementQuery,
         request: Asked,
     ) -> Info {
-        self.caller(request.metadata())?;
         self.plan(Prepared::read(&command.prepared_statement_handle)?.bound()?, request).await
     }
 
@@ -182,8 +186,7 @@ impl FlightSqlService for Flight {
         self.info(&command.into_builder().schema(), command, request)
     }
 
-    async fn do_get_catalogs(&self, command: sql::CommandGetCatalogs, request: Request<Ticket>) -> Rows {
-        self.caller(request.metadata())?;
+    async fn do_get_catalogs(&self, command: sql::CommandGetCatalogs, _: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
         listing.append(CATALOG);
         Ok(send(listing.build()?, String::new()))
@@ -193,8 +196,7 @@ impl FlightSqlService for Flight {
         self.info(&command.clone().into_builder().schema(), command, request)
     }
 
-    async fn do_get_schemas(&self, command: sql::CommandGetDbSchemas, request: Request<Ticket>) -> Rows {
-        self.caller(request.metadata())?;
+    async fn do_get_schemas(&self, command: sql::CommandGetDbSchemas, _: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
         listing.append(CATALOG, SCHEMA);
         Ok(send(listing.build()?, String::new()))
@@ -204,8 +206,7 @@ impl FlightSqlService for Flight {
         self.info(&command.clone().into_builder().schema(), command, request)
     }
 
-    async fn do_get_tables(&self, command: sql::CommandGetTables, request: Request<Ticket>) -> Rows {
-        self.caller(request.metadata())?;
+    async fn do_get_tables(&self, command: sql::CommandGetTables, _: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
         for table in self.0.coordinator.catalog.latest().await.map_err(status)?.tables.values() {
             let fields = table.schema.fields().iter();
@@ -226,8 +227,7 @@ impl FlightSqlService for Flight {
         self.info(&server_facts().schema(), command, request)
     }
 
-    async fn do_get_sql_info(&self, command: sql::CommandGetSqlInfo, request: Request<Ticket>) -> Rows {
-        self.caller(request.metadata())?;
+    async fn do_get_sql_info(&self, command: sql::CommandGetSqlInfo, _: Request<Ticket>) -> Rows {
         Ok(send(command.into_builder(&server_facts()).build()?, String::new()))
     }
 

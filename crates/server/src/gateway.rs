@@ -8,6 +8,7 @@ use ballpark_cluster::{Caller, Coordinator, LoadRequest, Loaded, QueryRequest, U
 use ballpark_error::{Error, Result};
 use futures::stream::BoxStream;
 
+use crate::door::{Door, Visitor};
 use crate::metrics::Metrics;
 use crate::tokens::Tokens;
 
@@ -16,12 +17,21 @@ pub const MAX_SQL_BYTES: usize = 1 << 20;
 pub struct Gateway {
     pub coordinator: Arc<Coordinator>,
     pub metrics: Metrics,
+    pub door: Arc<Door>,
     tokens: Tokens,
 }
 
 impl Gateway {
-    pub fn new(coordinator: Arc<Coordinator>, tokens: Tokens) -> Self {
-        Self { metrics: Metrics::new(&coordinator), coordinator, tokens }
+    pub fn new(coordinator: Arc<Coordinator>, tokens: Tokens, door: Arc<Door>) -> Self {
+        Self { metrics: Metrics::new(&coordinator), coordinator, door, tokens }
+    }
+
+    /// Makes a guest of a stranger with a valid token. One without is left for `authenticate` to refuse.
+    pub fn greet(&self, visitor: &Visitor, token: &str) -> Result<()> {
+        if visitor.is_guest() || self.tokens.authenticate(token).is_err() {
+            return Ok(());
+        }
+        visitor.welcome()
     }
 
     pub fn authenticate(&self, token: &str) -> Result<Caller> {

@@ -5,6 +5,7 @@
 //! Each of them only translates. None plans a query or talks to a worker, and none outlives its client:
 //! a closed connection drops the query's stream, which is what cancels it.
 
+mod door;
 mod flight;
 mod gateway;
 mod http;

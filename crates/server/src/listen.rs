@@ -1,15 +1,15 @@
 //! One port for every client. The first byte tells them apart: PostgreSQL opens with a small big-endian
 //! length, so with a zero, and nothing else does. The rest is HTTP, and Flight SQL is a route of that.
 //!
-//! Anyone can connect, so there are bounds on the number of connections, on the time to say something, and on
-//! the time for which a client may vanish, or stop reading, before its query is dropped. A stranger who sets
-//! out to fill every connection is a matter for a firewall.
+//! Anyone can connect, so there are bounds on the number of connections (see `door`), on the time to say
+//! something, and on the time for which a client may vanish, or stop reading, before its query is dropped.
 
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Extension, Router};
 use ballpark_cluster::Coordinator;
 use ballpark_error::{Error, Result};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -24,21 +24,22 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tower::Layer;
 
+use crate::door::{Door, Visitor};
 use crate::gateway::Gateway;
 use crate::http;
 use crate::postgres::Postgres;
 use crate::tokens::Tokens;
 
-const MAX_CONNECTIONS: usize = 10_000;
 pub const GREETING: Duration = Duration::from_secs(30);
 /// A client that acknowledges nothing, or reads nothing, for this long has disconnected.
 const DEAF: Duration = Duration::from_secs(30);
 /// Closing a socket on unread data resets it, which can destroy a reply on its way: the refusal of a load
 /// that is still being sent, say. So what the client sends is read for this long after the last reply.
 const LINGER: Duration = Duration::from_secs(2);
-/// How long requests may run on after shutdown is asked for. Ballpark's own clients then resume elsewhere.
-const DRAIN: Duration = Duration::from_secs(5);
+/// The most that a stranger can make us hold, as the head of a request.
+const BUFFER_BYTES: usize = 128 << 10;
 
 /// The certificate that clients are shown. With one, no client is served in the clear.
 #[derive(Clone)]
@@ -67,10 +68,9 @@ struct Server {
     routes: Router,
     postgres: Postgres,
     tls: Option<TlsAcceptor>,
-    shutdown: CancellationToken,
 }
 
-/// Serves clients until `shutdown`, and then for a few seconds more those that are in mid-request.
+/// Serves clients until `shutdown`, and then until every query and load under way has ended, however long that is.
 pub async fn serve(
     listener: TcpListener,
     coordinator: Arc<Coordinator>,
@@ -78,41 +78,41 @@ pub async fn serve(
     tls: Option<Tls>,
     shutdown: CancellationToken,
 ) -> Result<()> {
-    let gateway = Arc::new(Gateway::new(coordinator, tokens));
+    let door = Door::new(shutdown);
+    let gateway = Arc::new(Gateway::new(coordinator, tokens, door.clone()));
     let server = Arc::new(Server {
         routes: http::routes(&gateway),
         postgres: Postgres::new(gateway),
         tls: tls.map(|tls| tls.0),
-        shutdown,
     });
-    let mut connections = JoinSet::new();
+    let (mut connections, mut closed) = (JoinSet::new(), pin!(door.closed()));
     loop {
         tokio::select! {
-            () = server.shutdown.cancelled() => break,
+            () = &mut closed => return Ok(()),
             Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
+            accepted = listener.accept() => match accepted {
                 Ok((socket, peer)) => {
-                    let server = server.clone();
+                    let (server, visitor) = (server.clone(), Arc::new(door.arrive(peer.ip())));
                     connections.spawn(async move {
-                        if let Err(error) = server.connection(socket).await {
+                        let serving = server.connection(socket, &visitor);
+                        if let Some(Err(error)) = visitor.evicted.run_until_cancelled(serving).await {
                             tracing::debug!(%peer, %error, "a client's connection broke");
                         }
                     });
                 }
                 Err(error) => {
+                    // Most likely there are no file descriptors left.
                     tracing::warn!(%error, "cannot accept a client");
-                    sleep(Duration::from_millis(100)).await;
+                    door.evict_a_stranger();
+                    sleep(Duration::from_millis(10)).await;
                 }
             },
         }
     }
-    drop(listener);
-    let _ = timeout(DRAIN, async { while connections.join_next().await.is_some() {} }).await;
-    Ok(())
 }
 
 impl Server {
-    async fn connection(&self, socket: TcpStream) -> std::io::Result<()> {
+    async fn connection(&self, socket: TcpStream, visitor: &Arc<Visitor>) -> std::io::Result<()> {
         socket.set_nodelay(true)?;
         let options = SockRef::from(&socket);
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(DEAF / 3).with_interval(DEAF / 10))?;
@@ -122,12 +122,12 @@ impl Server {
         let mut first = [0xff];
         timeout(GREETING, socket.peek(&mut first)).await??;
         if first == [0] {
-            return self.postgres.serve(socket, self.tls.clone(), &self.shutdown).await;
+            return self.postgres.serve(socket, self.tls.clone(), visitor).await;
         }
         let lingering = options.try_clone()?;
         match &self.tls {
-            Some(tls) => self.http(timeout(GREETING, tls.accept(socket)).await??).await?,
-            None => self.http(socket).await?,
+            Some(tls) => self.http(timeout(GREETING, tls.accept(socket)).await??, visitor).await?,
+            None => self.http(socket, visitor).await?,
         }
         let (mut unread, mut nowhere) = (TcpStream::from_std(lingering.into())?, tokio::io::sink());
         timeout(LINGER, tokio::io::copy(&mut unread, &mut nowhere)).await?.map(drop)
@@ -136,16 +136,17 @@ impl Server {
     async fn http(
         &self,
         socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        visitor: &Arc<Visitor>,
     ) -> std::io::Result<()> {
         let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING).max_buf_size(1 << 20);
+        builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING).max_buf_size(BUFFER_BYTES);
         builder.http2().timer(TokioTimer::new()).adaptive_window(true).keep_alive_interval(DEAF);
-        let service = TowerToHyperService::new(self.routes.clone());
-        let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(socket), service));
-        if let Some(ended) = self.shutdown.run_until_cancelled(connection.as_mut()).await {
-            return ended.map_err(std::io::Error::other);
+        let service = TowerToHyperService::new(Extension(visitor.clone()).layer(self.routes.clone()));
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
+        tokio::select! {
+            ended = connection.as_mut() => return ended.map_err(std::io::Error::other),
+            () = visitor.asked_to_leave() => connection.as_mut().graceful_shutdown(),
         }
-        connection.as_mut().graceful_shutdown();
         connection.await.map_err(std::io::Error::other)
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_cluster::{Caller, Coordinator, RunningQuery, UpkeepStatus};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -63,7 +64,8 @@ pub struct ColumnStatus {
 
 impl Status {
     pub(crate) async fn gather(coordinator: &Coordinator, caller: &Caller) -> Self {
-        let (latest, upkeep, queries) = tokio::join!(
+        let (down, latest, upkeep, queries) = tokio::join!(
+            down(coordinator),
             timeout(PATIENCE, coordinator.catalog.latest()),
             timeout(PATIENCE, coordinator.upkeep_status()),
             coordinator.running(caller)
@@ -73,7 +75,7 @@ impl Status {
         let node = |name: &String, address: &String| NodeStatus {
             name: name.clone(),
             address: address.clone(),
-            up: !coordinator.peers.is_silent(address),
+            up: !down.contains(address),
             ..NodeStatus::default()
         };
         let mut held = HashMap::<&str, (usize, u64)>::new();
@@ -104,6 +106,18 @@ impl Status {
             queries,
         }
     }
+}
+
+/// The addresses that do not answer. Nodes send no heartbeats, so the only way to know is to ask.
+async fn down(Coordinator { catalog, peers, .. }: &Coordinator) -> HashSet<String> {
+    let snapshot = catalog.known();
+    let addresses = snapshot.workers.values().map(|worker| &worker.address);
+    let asked = addresses.chain(snapshot.coordinators.values()).map(async |address| {
+        let answers =
+            !peers.is_silent(address) && matches!(timeout(PATIENCE, peers.ping(address)).await, Ok(Ok(())));
+        (!answers).then(|| address.clone())
+    });
+    join_all(asked.collect::<Vec<_>>()).await.into_iter().flatten().collect()
 }
 
 fn wanted_copies(snapshot: &Snapshot) -> usize {

@@ -32,7 +32,7 @@ pub enum ClusterCommand {
     Up(Up),
     /// Start one stopped node again, on whatever its folder now holds
     Start(OneNode),
-    /// Stop one node gracefully
+    /// Stop one node, once the queries and loads that it has taken have ended
     Stop(OneNode),
     /// Stop and start every node in turn, while the cluster serves
     Restart(Folder),
@@ -44,7 +44,7 @@ pub enum ClusterCommand {
         #[arg(long)]
         host: Option<String>,
     },
-    /// Stop every node. The data stays
+    /// Stop every node at once. The data stays
     Down(Folder),
 }
 
@@ -112,7 +112,7 @@ impl ClusterCommand {
             },
             Self::Stop(OneNode { folder, name }) => {
                 let cluster = Manifest::read(&folder.dir)?;
-                process::stop(&cluster, &[&cluster.nodes[cluster.find(&name)?]]).await
+                process::drain(&cluster, &cluster.nodes[cluster.find(&name)?]).await
             }
             Self::Restart(Folder { dir }) => restart(&dir).await,
             Self::Add { folder, host } => {
@@ -247,7 +247,7 @@ async fn claim_port(claims: &mut Claims, node: &Node) -> Result<u16> {
 async fn restart(dir: &Path) -> Result<()> {
     let cluster = Manifest::read(dir)?;
     for node in cluster.nodes.iter().filter(|node| process::is_running(&cluster, node)) {
-        process::stop(&cluster, &[node]).await?;
+        process::drain(&cluster, node).await?;
         start(dir, &node.name, UP_WITHIN).await?;
         eprintln!("{} is back.", node.name);
     }

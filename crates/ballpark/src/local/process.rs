@@ -19,8 +19,10 @@ use super::manifest::{Manifest, Node, Role};
 use crate::node::{answers_with_quorum, catalog_access, cores};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
-/// How long a node has to finish its requests before it is killed.
+/// How long a node has to end before it is killed.
 const GRACE: Duration = Duration::from_secs(15);
+/// The same, for one that first lets its clients' queries and loads run to their end.
+const DRAIN: Duration = Duration::from_secs(600);
 
 fn lock_file(cluster: &Manifest, node: &Node) -> Result<File> {
     fs::create_dir_all(cluster.dir.join("run"))?;
@@ -89,16 +91,29 @@ pub async fn ended(cluster: &Manifest, nodes: &[&Node], within: Duration) -> boo
     true
 }
 
-/// Asks the nodes to stop, waking any that are paused, and kills those that do not.
+/// Stops a node without failing any query.
+pub async fn drain(cluster: &Manifest, node: &Node) -> Result<()> {
+    end(cluster, &[node], true).await
+}
+
+/// Stops the nodes without waiting for their clients.
 pub async fn stop(cluster: &Manifest, nodes: &[&Node]) -> Result<()> {
-    for signals in [&[Signal::SIGTERM, Signal::SIGCONT][..], &[Signal::SIGKILL]] {
+    end(cluster, nodes, false).await
+}
+
+/// Asks the nodes to end, waking any that are paused, and kills those that do not.
+async fn end(cluster: &Manifest, nodes: &[&Node], drains: bool) -> Result<()> {
+    for (signal, patience) in
+        [(Signal::SIGTERM, if drains { DRAIN } else { GRACE }), (Signal::SIGKILL, GRACE)]
+    {
         for node in nodes.iter().filter(|node| node.pid > 0 && is_running(cluster, node)) {
-            for &signal in signals {
+            let hurry = (node.role == Role::Coordinator && !drains).then_some(Signal::SIGINT);
+            for signal in [Some(signal), hurry, Some(Signal::SIGCONT)].into_iter().flatten() {
                 // It may have ended this instant.
                 let _ = kill(Pid::from_raw(node.pid as i32), signal);
             }
         }
-        if ended(cluster, nodes, GRACE).await {
+        if ended(cluster, nodes, patience).await {
             return Ok(());
         }
     }

@@ -85,7 +85,11 @@ impl CoordinatorCommand {
         let (shutdown, drained) = (CancellationToken::new(), CancellationToken::new());
         let serving_clients = async {
             let _then = drained.drop_guard_ref();
-            ballpark_server::serve(clients, coordinator.clone(), tokens, tls, shutdown.clone()).await
+            // SIGTERM waits for queries and loads to end. Ctrl-C does not.
+            tokio::select! {
+                served = ballpark_server::serve(clients, coordinator.clone(), tokens, tls, shutdown.clone()) => served,
+                interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
+            }
         };
         let serving_nodes = coordinator.run(nodes, &credentials, drained.clone());
         until_stopped(&shutdown, async { tokio::try_join!(serving_clients, serving_nodes).map(drop) }).await

@@ -10,18 +10,20 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use axum::body::{Body, Bytes};
-use axum::extract::{FromRequestParts, Path, State};
+use axum::extract::{FromRequestParts, Path, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use ballpark_cluster::{Backup, Caller, QueryRequest, Role};
 use ballpark_error::{Error, Kind};
 use futures::StreamExt;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use crate::door::Visitor;
 use crate::flight::Flight;
 use crate::gateway::{Gateway, MAX_SQL_BYTES};
 use crate::status::Status;
@@ -47,8 +49,26 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .method_not_allowed_fallback(async || {
             Refusal(Error::user("bad_method", "this path takes another method"))
         })
+        .layer(middleware::from_fn_with_state(gateway.clone(), greet))
         .with_state(gateway.clone())
         .merge(console::routes())
+}
+
+/// Whoever cannot be a guest may start no work, but may still watch, cancel, and close a Flight statement.
+async fn greet(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(visitor): Extension<Arc<Visitor>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let starts_work = request.method() == Method::POST && !request.uri().path().ends_with("/DoAction");
+    match gateway.greet(&visitor, bearer(request.headers())) {
+        Err(error) if starts_work => {
+            gateway.metrics.refused(&error);
+            Refusal(error).into_response()
+        }
+        _ => next.run(request).await,
+    }
 }
 
 async fn query(
@@ -128,6 +148,9 @@ async fn metrics(State(gateway): State<Arc<Gateway>>, Authenticated(caller): Aut
 
 /// Ready means that a query could start: the catalog answers, with a quorum behind it.
 async fn ready(State(gateway): State<Arc<Gateway>>) -> (StatusCode, &'static str) {
+    if gateway.door.is_closing() {
+        return (StatusCode::SERVICE_UNAVAILABLE, "stopping\n");
+    }
     match timeout(Duration::from_secs(2), gateway.coordinator.catalog.latest()).await {
         Ok(Ok(_)) => (StatusCode::OK, "ok\n"),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "the catalog does not answer\n"),

@@ -25,8 +25,8 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
 
+use crate::door::{self, Visitor};
 use crate::gateway::Gateway;
 use crate::text;
 use session::{Reply, Session};
@@ -51,9 +51,9 @@ impl Postgres {
         &self,
         socket: TcpStream,
         tls: Option<TlsAcceptor>,
-        shutdown: &CancellationToken,
+        visitor: &Visitor,
     ) -> io::Result<()> {
-        let greeting = tokio::time::timeout(crate::listen::GREETING, wire::greet(socket, tls, self));
+        let greeting = tokio::time::timeout(crate::listen::GREETING, wire::greet(socket, tls, self, visitor));
         let Some((wire, token, key)) = greeting.await?? else { return Ok(()) };
         let (cancels, _registered) = self.connections.register(key.pid, key.secret_key);
         let mut conversation = Conversation {
@@ -64,9 +64,19 @@ impl Postgres {
             portals: HashMap::new(),
         };
         // After an error in the extended protocol, everything up to the next Sync is skipped.
-        let mut skipping = false;
-        while let Some(Some(message)) = shutdown.run_until_cancelled(conversation.wire.receive()).await {
-            let ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
+        let (mut skipping, mut ends_exchange) = (false, true);
+        loop {
+            let may_leave = ends_exchange && !conversation.owes_rows();
+            let message = tokio::select! {
+                biased;
+                () = visitor.asked_to_leave(), if may_leave => {
+                    conversation.wire.send(wire::error("FATAL", &door::stopping())).await?;
+                    return conversation.wire.flush().await;
+                }
+                message = conversation.wire.receive() => message,
+            };
+            let Some(message) = message else { return Ok(()) };
+            ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
             if !skipping && let Err(error) = conversation.answer(message).await {
                 conversation.wire.send(wire::error("ERROR", &error)).await?;
                 conversation.wire.flush().await?;
@@ -77,7 +87,6 @@ impl Postgres {
                 conversation.ready().await?;
             }
         }
-        Ok(())
     }
 }
 
@@ -126,6 +135,12 @@ impl Conversation {
             _ => return Err(Error::user("unsupported", "this message has no use here")),
         };
         Ok(self.wire.send(reply).await?)
+    }
+
+    /// Whether the client is part of the way through fetching a result.
+    fn owes_rows(&self) -> bool {
+        let mut unsent = self.portals.values().filter_map(|portal| portal.reply.as_ref()?.rows.as_ref());
+        unsent.any(|rows| rows.num_rows() > 0)
     }
 
     async fn ready(&mut self) -> io::Result<()> {

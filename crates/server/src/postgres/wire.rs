@@ -18,11 +18,13 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::codec::{Decoder, Encoder, Framed};
 
 use super::Postgres;
+use crate::door::Visitor;
 use crate::gateway::MAX_SQL_BYTES;
 
 /// Clients choose their catalog queries by this, so it names the version whose catalog is imitated.
 pub const SERVER_VERSION: &str = "15.0";
 const READ_AHEAD: usize = 32;
+const MAX_PASSWORD_BYTES: usize = 4096;
 
 pub struct Wire {
     framed: Framed<MaybeTls, Bounded>,
@@ -36,6 +38,7 @@ pub async fn greet(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
     server: &Postgres,
+    visitor: &Visitor,
 ) -> io::Result<Option<(Wire, String, CancelRequest)>> {
     let must_be_secure = tls.is_some();
     let Some(mut client) = negotiate_tls::<()>(socket, tls).await? else { return Ok(None) };
@@ -56,14 +59,14 @@ pub async fn greet(
 
     client.set_state(PgWireConnectionState::AuthenticationInProgress);
     client.send(Out::Authentication(Authentication::CleartextPassword)).await?;
-    let mut client = client.map_codec(Bounded);
+    let mut client = client.map_codec(|codec| Bounded(codec, MAX_PASSWORD_BYTES));
     let Some(In::PasswordMessageFamily(password)) = client.next().await.transpose()? else { return Ok(None) };
     let token = password.into_password()?.password;
-    if let Err(refusal) = server.gateway.authenticate(&token) {
+    if let Err(refusal) = server.gateway.authenticate(&token).and_then(|_| visitor.welcome()) {
         return client.send(error("FATAL", &refusal)).await.map(|()| None);
     }
 
-    let mut client = client.map_codec(|Bounded(codec)| codec);
+    let mut client = client.map_codec(|Bounded(codec, _)| codec);
     let (_, secret) = RandomPidSecretKeyGenerator::default().generate(&client);
     let key = CancelRequest::new(rand::random_range(1..i32::MAX), secret.clone());
     client.set_pid_and_secret_key(key.pid, secret);
@@ -71,7 +74,8 @@ pub async fn greet(
     parameters.server_version = format!("{SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"));
     parameters.is_superuser = false;
     finish_authentication(&mut client, &parameters).await?;
-    Ok(Some((Wire { framed: client.map_codec(Bounded), early: VecDeque::new() }, token, key)))
+    let framed = client.map_codec(|codec| Bounded(codec, 2 * MAX_SQL_BYTES));
+    Ok(Some((Wire { framed, early: VecDeque::new() }, token, key)))
 }
 
 impl Wire {
@@ -107,16 +111,17 @@ impl Wire {
     }
 }
 
-struct Bounded(PgWireMessageServerCodec<()>);
+/// Refuses a message of more than so many bytes.
+struct Bounded(PgWireMessageServerCodec<()>, usize);
 
 impl Decoder for Bounded {
     type Item = In;
     type Error = PgWireError;
 
     fn decode(&mut self, received: &mut BytesMut) -> Result<Option<In>, PgWireError> {
-        const LIMIT: usize = 2 * MAX_SQL_BYTES;
-        match self.0.decode(received)? {
-            None if received.len() > LIMIT => Err(PgWireError::MessageTooLarge(LIMIT, received.len())),
+        let Self(codec, limit) = self;
+        match codec.decode(received)? {
+            None if received.len() > *limit => Err(PgWireError::MessageTooLarge(*limit, received.len())),
             message => Ok(message),
         }
     }
@@ -135,6 +140,8 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "unauthenticated") => "28P01",
         (_, "forbidden") => "42501",
         (_, "cancelled") => "57014",
+        // The one code on which libpq and JDBC go on to the next host.
+        (_, "stopping") => "57P03",
         (_, "bad_sql") => "42601",
         (_, "unknown_table") => "42P01",
         (_, "unknown_column") => "42703",

@@ -1,0 +1,105 @@
+"""Connections: what a stopping coordinator does for those that it has, and what strangers cannot do to it."""
+
+import os
+import resource
+import selectors
+import signal
+import socket
+import subprocess
+import urllib.error
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from select import select
+
+import psycopg
+import pytest
+from conftest import BINARY, BY_REGION, eventually
+from test_flight import connect as flight
+from test_http import ask
+from test_postgres import address
+
+
+def is_ready(cluster):
+    try:
+        return cluster.get("/readyz")
+    except urllib.error.HTTPError:
+        return False
+
+
+@contextmanager
+def stopping(cluster):
+    """Asks the first coordinator to stop. On leaving, it must end by itself, and is started again."""
+    stop = subprocess.Popen([BINARY, "cluster", "stop", "--dir", cluster.folder, "coordinator-0"])
+    try:
+        eventually(lambda: not is_ready(cluster))
+        yield
+        assert stop.wait(60) == 0
+    finally:
+        stop.kill()
+        if stop.wait() != 0:
+            os.kill(cluster.pid("coordinator-0"), signal.SIGKILL)
+        cluster.manage("start", "coordinator-0")
+
+
+def test_a_stopping_coordinator_finishes_what_it_has_begun(cluster, means):
+    def ask_postgres():
+        with psycopg.connect(address(cluster), autocommit=True) as db:
+            return db.execute(BY_REGION, binary=True).fetchall()
+
+    def ask_flight():
+        with flight(cluster) as cursor:
+            return cursor.execute(BY_REGION).fetchall()
+
+    def ask_http():
+        return list(map(tuple, ask(cluster, "POST", "/v1/query", f'{{"sql": "{BY_REGION}"}}')[1]["rows"]))
+
+    idle, regretted = (psycopg.connect(address(cluster), autocommit=True) for _ in range(2))
+    with ThreadPoolExecutor(4) as pool, ExitStack() as hold:
+        hold.enter_context(cluster.paused("worker"))
+        answers = [pool.submit(asking) for asking in (ask_postgres, ask_flight, ask_http)]
+        cancelled = pool.submit(regretted.execute, BY_REGION)
+        eventually(lambda: len(cluster.queries()) == 4)
+        with stopping(cluster):
+            status, reply = ask(cluster, "POST", "/v1/query", '{"sql": "SELECT 1"}')
+            assert (status, reply["error"]["code"]) == (503, "stopping")
+            eventually(lambda: select([idle], [], [], 0)[0])
+            with pytest.raises(psycopg.OperationalError, match="stopping"):
+                idle.execute("SELECT 1")
+            ports = ",".join(url.rsplit(":", 1)[1] for url in cluster.urls)
+            with psycopg.connect(host="127.0.0.1,127.0.0.1", port=ports, password=cluster.token) as db:
+                assert db.info.port != cluster.port
+
+            regretted.cancel_safe()
+            assert isinstance(cancelled.exception(), psycopg.errors.QueryCanceled)
+            hold.close()
+            assert [answer.result() for answer in answers] == [means] * 3
+
+
+def test_a_rolling_restart_fails_no_postgres_query(cluster, means):
+    ports = ",".join(url.rsplit(":", 1)[1] for url in cluster.urls)
+    restart = subprocess.Popen([BINARY, "cluster", "restart", "--dir", cluster.folder])
+
+    def analyst(_):
+        while restart.poll() is None:
+            with psycopg.connect(host="127.0.0.1,127.0.0.1", port=ports, password=cluster.token) as db:
+                assert db.execute(BY_REGION, binary=True).fetchall() == means
+
+    try:
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(analyst, range(2)))
+    finally:
+        assert restart.wait() == 0
+        cluster.manage("up")
+
+
+def test_strangers_cannot_take_up_the_connections(cluster, means):
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with ExitStack() as stack, selectors.DefaultSelector() as closed:
+        earlier = stack.enter_context(psycopg.connect(address(cluster)))
+        for _ in range(11_000):
+            stranger = stack.enter_context(socket.create_connection(("127.0.0.1", cluster.port)))
+            closed.register(stranger, selectors.EVENT_READ)
+        with psycopg.connect(address(cluster)) as later:
+            assert earlier.execute(BY_REGION).fetchall() == later.execute(BY_REGION).fetchall() == means
+        assert 4000 < 11_000 - len(closed.select(0)) <= 4096
