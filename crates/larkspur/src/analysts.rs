@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use ballpark_referee::{Client, Coverage, Oracle, Question, State, Updates};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -20,6 +21,8 @@ use serde_json::json;
 use crate::{HEADLINE, MIX};
 
 const SHARE_RUN_TO_EXACT: f64 = 0.1;
+/// So many of the longest waits are named, to be looked up in the coordinators' logs.
+const LONGEST_NAMED: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Workload {
@@ -112,7 +115,8 @@ impl Office<'_> {
             Ok(_) => {}
             Err(error) => {
                 let mut report = self.report.lock();
-                report.waits.push(Wait { query: question.name.clone(), seconds: f64::INFINITY, share: 0.0 });
+                let query = question.name.clone();
+                report.waits.push(Wait { query, seconds: f64::INFINITY, ..Wait::default() });
                 report.errors.push(format!("{}: {error:#}", question.name));
             }
         }
@@ -132,7 +136,8 @@ impl Office<'_> {
         let (seconds, share) = (sent.elapsed().as_secs_f64(), question.share_within_error(&update));
         let verdict = (update.state == State::Exact).then(|| question.must_be_exact(&update));
         let mut report = self.report.lock();
-        report.waits.push(Wait { query: question.name.clone(), seconds, share });
+        let (query, query_id) = (question.name.clone(), update.query_id.clone());
+        report.waits.push(Wait { query, query_id, sent: sent - self.began, seconds, share });
         report.coverage.record(question, "usable", &update);
         match verdict {
             Some(verdict) => report.count_exact(verdict),
@@ -156,8 +161,12 @@ impl Office<'_> {
     }
 }
 
+#[derive(Default)]
 struct Wait {
     query: String,
+    query_id: String,
+    /// Since the analysts began.
+    sent: Duration,
     seconds: f64,
     /// Of the joined rows, the share in groups that were shown to within 1%.
     share: f64,
@@ -215,6 +224,10 @@ impl fmt::Display for Report {
         for verdict in self.coverage.verdicts() {
             writeln!(f, "{verdict}")?;
         }
+        let longest = self.waits.iter().k_largest_by(LONGEST_NAMED, |a, b| a.seconds.total_cmp(&b.seconds));
+        for Wait { query, query_id, sent, seconds, .. } in longest {
+            writeln!(f, "{seconds:.3} s for {query_id}, {query}, sent after {sent:.1?}")?;
+        }
         writeln!(f, "{:<26} queries    p50 s    p99 s    max s  rows within 1% (median)", "to usable")?;
         for name in MIX.iter().map(|query| query.name) {
             let count = self.waits.iter().filter(|wait| wait.query == name).count();
@@ -231,6 +244,8 @@ impl fmt::Display for Report {
         let (queries, errors) = (self.waits.len(), self.errors.len());
         let rate = queries as f64 / self.elapsed.as_secs_f64();
         let (mix, headline) = (seconds(None, 0.99), seconds(Some(HEADLINE.name), 0.99));
+        let [p50, p90, p95] = [0.5, 0.9, 0.95].map(|share| seconds(None, share));
+        writeln!(f, "the mix: p50 {p50:.3} s, p90 {p90:.3} s, p95 {p95:.3} s")?;
         writeln!(f, "load: {queries} queries, {rate:.1} a second, {errors} errors")?;
         write!(f, "p99 to usable: mix {mix:.3} s, headline {headline:.3} s")
     }

@@ -22,7 +22,7 @@ use tracing::Instrument;
 pub use self::roster::Address;
 use self::roster::{Roster, Time};
 pub use self::schedule::TASK_COST;
-use self::schedule::{AttemptId, Schedule};
+use self::schedule::{AttemptId, Launch, Schedule};
 
 /// How often the owner hears of items that stay stranded, which is its chance to find them new holders.
 const REMINDER: Duration = Duration::from_millis(250);
@@ -141,14 +141,14 @@ impl<W: Work> Scatter<W> {
             self.crew.hedges.inc_by(launch.is_hedge.into());
             let reply = self.work.attempt(&launch.worker, &launch.items);
             let (attempt, epoch) = (launch.attempt, self.crew.epoch);
+            let Launch { worker, items, is_hedge, .. } = launch;
+            tracing::debug!(attempt, %worker, ?items, is_hedge, "task sent");
             let outcome = async move {
                 let result = reply.await;
-                if let Err(error) = &result {
-                    tracing::debug!(worker = %launch.worker, %error, "a task failed");
-                }
+                tracing::debug!(attempt, error = result.as_ref().err().map(display), "task ended");
                 Outcome { attempt, result, at: epoch.elapsed() }
             };
-            self.attempts.insert(attempt, (self.running.spawn(outcome.in_current_span()), launch.items));
+            self.attempts.insert(attempt, (self.running.spawn(outcome.in_current_span()), items));
         }
     }
 
