@@ -23,6 +23,8 @@ from ._update import Update
 
 #: A live coordinator writes at least once a second.
 SILENCE = 1.5
+#: One that takes longer to show that it is alive is not given a query, which would wait out a silence.
+GLANCE = 0.3
 #: Sending a load again is dear, and a busy cluster takes it slowly.
 LOAD_SILENCE = 30.0
 #: How long a query that has begun waits for some coordinator to carry it on.
@@ -173,7 +175,7 @@ class Query:
             resumed_from = resume
             try:
                 body = json.dumps({**request, "resume": resume}).encode()
-                url = self._coordinators.choose() if repeatable else self._coordinators.choose_alive(SILENCE)
+                url = self._coordinators.choose_alive(GLANCE if repeatable else SILENCE)
                 with self._coordinators.post(url, "/v1/query", body, patience) as reply:
                     for line in reply:
                         fields = json.loads(line)

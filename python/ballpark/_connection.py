@@ -43,7 +43,7 @@ class Coordinators:
         return min(self._failed_at, key=lambda url: (max(self._failed_at[url], forgiven), random.random()))
 
     def choose_alive(self, patience: float) -> str:
-        """For a request that gets only one attempt."""
+        """One that answers within `patience` seconds, or else the last that is left."""
         for _ in range(len(self) - 1):
             try:
                 self._require_alive(url := self.choose(), patience)

@@ -1,15 +1,18 @@
 //! The threads that compute, kept apart from those that serve the network, so that a busy node still
 //! renews leases and hears cancels.
 //!
-//! Jobs of queries that are not yet usable go first, the oldest query's before the others. The rest go in
-//! order of arrival, and have a reserved share of the time. A job is never interrupted: jobs are short.
+//! There are two lanes, each with threads of its own. Jobs of queries that are not yet usable take the
+//! urgent lane, the oldest query's first. The rest take the background lane, whose threads the kernel sets
+//! aside whenever an urgent one wants their core, and leaves about a tenth of it. A shared queue with a
+//! priority would not do: a job cannot be interrupted, and on a slow machine one lasts for seconds.
+//!
 //! Threads start when there is work for them and end when there has been none, since a thousand idle
 //! workers may share a host.
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ballpark_error::{Error, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -18,9 +21,6 @@ use tokio::sync::oneshot;
 
 const MAX_QUEUED: usize = 16_384;
 const IDLE_LIFE: Duration = Duration::from_secs(20);
-
-/// The share of the time that background jobs get while urgent ones are waiting too.
-const RESERVED: f64 = 0.15;
 
 /// Sorts in the order of service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,11 +39,12 @@ impl Priority {
 
 pub struct Pool {
     threads: usize,
-    shared: Arc<Shared>,
+    urgent: Arc<Lane>,
+    background: Arc<Lane>,
 }
 
 #[derive(Default)]
-struct Shared {
+struct Lane {
     queue: Mutex<Queue>,
     arrival: Condvar,
 }
@@ -56,13 +57,11 @@ struct Queue {
     jobs: BTreeMap<Ticket, Job>,
     tickets: u64,
     threads: usize,
-    /// Seconds of the reserved share that background jobs have not had. Negative if they have had more.
-    owed: f64,
 }
 
 impl Pool {
     pub fn new(threads: usize) -> Self {
-        Self { threads: threads.max(1), shared: Arc::default() }
+        Self { threads: threads.max(1), urgent: Arc::default(), background: Arc::default() }
     }
 
     pub fn threads(&self) -> usize {
@@ -81,43 +80,48 @@ impl Pool {
     }
 
     fn enqueue(&self, priority: Priority, job: Job) -> Result<Place<'_>> {
-        let mut queue = self.shared.queue.lock();
+        let is_background = priority == Priority::Background && !crate::trial("one-lane");
+        let lane = if is_background { &self.background } else { &self.urgent };
+        let mut queue = lane.queue.lock();
         if queue.jobs.len() >= MAX_QUEUED {
             return Err(Error::transient("overloaded", "this node has too many tasks waiting"));
         }
-        if !self.shared.arrival.notify_one() && queue.threads < self.threads {
-            let shared = self.shared.clone();
-            std::thread::Builder::new().name("compute".into()).spawn(move || shared.serve())?;
+        if !lane.arrival.notify_one() && queue.threads < self.threads {
+            let lane = lane.clone();
+            std::thread::Builder::new().name("compute".into()).spawn(move || {
+                if is_background {
+                    give_way();
+                }
+                lane.serve();
+            })?;
             queue.threads += 1;
         }
         queue.tickets += 1;
         let ticket = (priority, queue.tickets);
         queue.jobs.insert(ticket, job);
-        Ok(Place { shared: &self.shared, ticket })
+        Ok(Place { lane, ticket })
     }
 }
 
 /// A job's place in the queue, given up when dropped.
 struct Place<'a> {
-    shared: &'a Shared,
+    lane: &'a Lane,
     ticket: Ticket,
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let job = self.shared.queue.lock().jobs.remove(&self.ticket);
+        let job = self.lane.queue.lock().jobs.remove(&self.ticket);
         drop(job);
     }
 }
 
-impl Shared {
+impl Lane {
     fn serve(&self) {
         let mut queue = self.queue.lock();
         loop {
-            if let Some((job, owed_per_second)) = queue.take() {
-                let began = Instant::now();
+            if let Some((_, job)) = queue.jobs.pop_first() {
                 MutexGuard::unlocked(&mut queue, job);
-                queue.owed += owed_per_second * began.elapsed().as_secs_f64();
             } else if self.arrival.wait_for(&mut queue, IDLE_LIFE).timed_out() && queue.jobs.is_empty() {
                 queue.threads -= 1;
                 return;
@@ -126,22 +130,12 @@ impl Shared {
     }
 }
 
-impl Queue {
-    /// The next job, and what each second of it adds to `owed`. Only a job that keeps one of the other
-    /// kind waiting is counted.
-    fn take(&mut self) -> Option<(Job, f64)> {
-        let first = *self.jobs.keys().next()?;
-        let background = self.jobs.range((Priority::Background, 0)..).next().map(|(&ticket, _)| ticket);
-        let (ticket, owed_per_second) = match background.filter(|&background| background != first) {
-            None => (first, 0.0),
-            Some(background) if self.owed > 0.0 => {
-                // Forgiven at once, or every thread that comes free would pay the same debt.
-                self.owed = 0.0;
-                (background, RESERVED - 1.0)
-            }
-            Some(_) => (first, RESERVED),
-        };
-        Some((self.jobs.remove(&ticket)?, owed_per_second))
+/// Leaves this thread about a tenth of a contended core. Only Linux gives each thread its own niceness.
+pub fn give_way() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: it takes and returns plain integers.
+    unsafe {
+        nix::libc::nice(10);
     }
 }
 
@@ -187,18 +181,18 @@ mod tests {
         assert_eq!(*order.lock(), [1, 3, 4]);
     }
 
-    #[test]
-    fn background_jobs_get_their_share_of_a_busy_thread() {
-        let mut queue = Queue::default();
-        for ticket in 0..1000 {
-            queue.jobs.insert((Priority::FIRST, ticket), Box::new(|| ()));
-            queue.jobs.insert((Priority::Background, ticket), Box::new(|| ()));
+    #[tokio::test]
+    async fn neither_kind_of_job_waits_for_the_other_kind() {
+        let kinds = [Priority::FIRST, Priority::Background];
+        for (holder, other) in kinds.into_iter().zip(kinds.into_iter().rev()) {
+            let pool = Pool::new(1);
+            let ((begun, has_begun), (release, held)) = (mpsc::channel(), mpsc::channel());
+            let hold = move || Ok(begun.send(()).map(|()| held.recv_timeout(Duration::from_secs(20))));
+            let mut holding = pool.run(holder, hold).boxed();
+            assert!((&mut holding).now_or_never().is_none());
+            has_begun.recv().unwrap();
+            pool.run(other, move || Ok(release.send(()))).await.unwrap().expect("it had to wait");
         }
-        for _ in 0..1000 {
-            queue.owed += queue.take().unwrap().1 * 0.05;
-        }
-        let served = 1000 - queue.jobs.range((Priority::Background, 0)..).count();
-        assert!((130..=160).contains(&served), "{served} of 1000");
     }
 
     #[tokio::test]

@@ -15,6 +15,8 @@ use crate::{Oracle, State, Table, Update};
 
 /// The silence after which a client takes its query to another coordinator.
 const SILENCE: Duration = Duration::from_millis(1500);
+/// How long a coordinator has to show that it is alive, before a query goes to the next one instead.
+const GLANCE: Duration = Duration::from_millis(300);
 
 /// The server's account of a request that could not start, or of a query that failed.
 #[derive(Clone, Debug, Deserialize)]
@@ -52,7 +54,8 @@ impl Client {
         Ok(Self { http: http(limit)?, urls, token: token.into(), limit, resumes: false })
     }
 
-    /// Carries a silent or broken stream on at the next coordinator, as the contract lets a client do.
+    /// Carries a silent or broken stream on at the next coordinator, as the contract lets a client do, and
+    /// glances at a coordinator before asking it, as Ballpark's own clients do.
     pub fn resuming(self) -> Result<Self> {
         Ok(Self { http: http(SILENCE)?, resumes: true, ..self })
     }
@@ -152,7 +155,20 @@ impl Updates {
         Ok(BufReader::new(accepted(post.send()?)?).lines())
     }
 
+    fn find_a_live_coordinator(&mut self) {
+        let Client { http, urls, .. } = &self.client;
+        for _ in 1..urls.len() {
+            if http.get(format!("{}/healthz", urls[self.url])).timeout(GLANCE).send().is_ok() {
+                return;
+            }
+            self.url = (self.url + 1) % urls.len();
+        }
+    }
+
     fn read_line(&mut self) -> Result<String> {
+        if self.lines.is_none() {
+            self.find_a_live_coordinator();
+        }
         let lines = match &mut self.lines {
             Some(lines) => lines,
             None => self.lines.insert(self.connect()?),

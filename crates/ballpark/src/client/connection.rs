@@ -19,6 +19,8 @@ use super::update::{Failure, Query, State, Update};
 
 /// A live coordinator writes at least once a second.
 const SILENCE: Duration = Duration::from_millis(1500);
+/// A coordinator that takes longer to show that it is alive is not given a query, which would wait out a silence.
+const GLANCE: Duration = Duration::from_millis(300);
 /// How long work that has begun waits for some coordinator to carry it on.
 pub(super) const OUTAGE: Duration = Duration::from_secs(60);
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -95,7 +97,7 @@ impl Client {
         Box::pin(try_stream! {
             let (mut heard_at, mut failures) = (None, 0);
             loop {
-                let coordinator = if repeatable { client.choose() } else { client.choose_alive().await };
+                let coordinator = client.choose_alive(if repeatable { GLANCE } else { SILENCE }).await;
                 // Patience grows while nobody answers, so that a busy cluster is not asked over and over.
                 let laps = failures / client.coordinators.len();
                 let patience = if repeatable { SILENCE * (1 << laps.min(4)) } else { OUTAGE };
@@ -220,11 +222,11 @@ impl Client {
         ranked.expect("a client has a coordinator")
     }
 
-    /// For a request that gets only one attempt.
-    async fn choose_alive(&self) -> &Coordinator {
+    /// One that answers within `patience`, or else the last that is left.
+    async fn choose_alive(&self, patience: Duration) -> &Coordinator {
         for _ in 1..self.coordinators.len() {
             let coordinator = self.choose();
-            if self.is_alive(coordinator, SILENCE).await {
+            if self.is_alive(coordinator, patience).await {
                 return coordinator;
             }
             coordinator.note_failure();

@@ -19,6 +19,8 @@ use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::pool::give_way;
+
 const MEMORY_PER_THREAD: usize = 512 << 20;
 /// Spilled runs merged at once. Unbounded, the first sort to merge takes all the memory and the rest fail.
 const MERGE_FAN_IN: usize = 4;
@@ -126,15 +128,6 @@ fn record_panics() {
             }
         }));
     });
-}
-
-/// Leaves this thread about a tenth of a contended core. Only Linux gives each thread its own niceness.
-fn give_way() {
-    #[cfg(target_os = "linux")]
-    // SAFETY: it takes and returns plain integers.
-    unsafe {
-        nix::libc::nice(10);
-    }
 }
 
 #[cfg(test)]

@@ -19,7 +19,9 @@ use super::online::Online;
 use super::update::Technique;
 use crate::pool::Priority;
 use crate::scatter::Address;
-use crate::task::{Effort, Harvest, Job, Layout, Meeting, Meetings, Met, Owners, Receipt, Sending};
+use crate::task::{
+    Dispatcher, Effort, Harvest, Job, Layout, Meeting, Meetings, Met, Owners, Receipt, Sending,
+};
 
 /// A right side this many times smaller costs no more than the first round, and is read whole at once.
 const MUCH_SMALLER: u64 = 16;
@@ -295,9 +297,14 @@ impl Ripple {
 
 /// The workers that may own ranges. Every owner talks to every sender, so in a large cluster they are always
 /// the same few, taken at even steps through the hosts: otherwise connections would grow with its square.
+/// Every round waits for every owner, so the slow and the silent are left out, as long as they are few.
 fn workers(query: &Online<'_>) -> Vec<Address> {
     let known = query.run.coordinator.catalog.known();
     let by_host = known.workers.values().sorted_by_key(|worker| &worker.host);
     let step = known.workers.len().div_ceil(MOST_OWNERS).max(1);
-    by_host.step_by(step).map(|worker| worker.address.as_str().into()).collect()
+    let all: Vec<Address> = by_host.step_by(step).map(|worker| worker.address.as_str().into()).collect();
+    let Dispatcher { crew, peers, .. } = &query.run.coordinator.queries.dispatcher;
+    let is_well = |worker: &&Address| !crew.is_shunned(worker) && !peers.is_silent(worker);
+    let well: Vec<_> = all.iter().filter(is_well).cloned().collect();
+    if 2 * well.len() > all.len() { well } else { all }
 }

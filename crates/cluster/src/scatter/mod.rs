@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tracing::Instrument;
@@ -23,12 +23,15 @@ pub use self::roster::Address;
 use self::roster::{Roster, Time};
 pub use self::schedule::TASK_COST;
 use self::schedule::{AttemptId, Launch, Schedule};
+use crate::pool::Priority;
 
 /// How often the owner hears of items that stay stranded, which is its chance to find them new holders.
 const REMINDER: Duration = Duration::from_millis(250);
 
 pub trait Work {
     type Reply: Send + 'static;
+
+    fn priority(&self) -> Priority;
 
     /// How long each item should take on one thread. A rough guess will do.
     fn costs(&self) -> Vec<Duration>;
@@ -46,7 +49,10 @@ pub trait Work {
 /// What all the scatters of one node share.
 pub struct Crew {
     epoch: Instant,
-    roster: Mutex<Roster>,
+    /// Background tasks are late whenever urgent ones run, and hold none of those up. So what is learnt
+    /// from them, and the hedges that they use, are kept apart.
+    urgent: Mutex<Roster>,
+    background: Mutex<Roster>,
     pub tasks: Counter,
     pub hedges: Counter,
     pub failures: Counter,
@@ -55,19 +61,30 @@ pub struct Crew {
 impl Default for Crew {
     fn default() -> Self {
         let [tasks, hedges, failures] = Default::default();
-        Self { epoch: Instant::now(), roster: Mutex::default(), tasks, hedges, failures }
+        let [urgent, background] = Default::default();
+        Self { epoch: Instant::now(), urgent, background, tasks, hedges, failures }
     }
 }
 
 impl Crew {
     /// Notes how many tasks a worker says it can run at once.
     pub fn set_threads(&self, worker: &Address, threads: usize) {
-        self.roster.lock().set_threads(worker, threads);
+        self.urgent.lock().set_threads(worker, threads);
+        self.background.lock().set_threads(worker, threads);
     }
 
     /// How many tasks a typical worker can run at once.
     pub fn usual_threads(&self) -> usize {
-        self.roster.lock().usual_threads()
+        self.urgent.lock().usual_threads()
+    }
+
+    /// Whether a worker has lately been far slower than the others.
+    pub fn is_shunned(&self, worker: &Address) -> bool {
+        self.urgent.lock().is_shunned(worker, self.epoch.elapsed())
+    }
+
+    fn roster(&self, priority: Priority) -> MutexGuard<'_, Roster> {
+        if priority == Priority::Background { self.background.lock() } else { self.urgent.lock() }
     }
 }
 
@@ -135,7 +152,7 @@ impl<W: Work> Scatter<W> {
 
     fn launch(&mut self, now: Time) {
         let holders = |item| self.work.holders(item);
-        let launches = self.schedule.advance(now, &mut self.crew.roster.lock(), &holders);
+        let launches = self.schedule.advance(now, &mut self.crew.roster(self.work.priority()), &holders);
         for launch in launches {
             self.crew.tasks.inc();
             self.crew.hedges.inc_by(launch.is_hedge.into());
@@ -169,7 +186,7 @@ impl<W: Work> Scatter<W> {
             Err(error) => return Err(Error::bug(error)),
         };
         let Some((_, items)) = self.attempts.remove(&attempt) else { return Ok(None) };
-        let roster = &mut self.crew.roster.lock();
+        let roster = &mut self.crew.roster(self.work.priority());
         match result {
             Ok(reply) => {
                 let Some(withdrawn) = self.schedule.replied(attempt, at, roster) else { return Ok(None) };
@@ -188,6 +205,6 @@ impl<W: Work> Scatter<W> {
 
 impl<W: Work> Drop for Scatter<W> {
     fn drop(&mut self) {
-        self.schedule.abandon(&mut self.crew.roster.lock());
+        self.schedule.abandon(&mut self.crew.roster(self.work.priority()));
     }
 }

@@ -12,9 +12,17 @@ pub type Address = Arc<str>;
 /// Time since any fixed moment. The schedule never reads a clock, so that it can be simulated.
 pub type Time = Duration;
 
-/// A slow worker is given no tasks and so cannot show that it has recovered. Its record fades instead:
-/// one that was 16 times slower is taken for 4 times slower after this long.
-const FADING: Duration = Duration::from_secs(8);
+/// A worker this many times slower than another is *shunned*: it gets only what nobody else can do.
+pub const SHUNNED: f64 = 2.5;
+
+/// A shunned worker cannot show that it has recovered, so its record fades: one that was 16 times slower is
+/// taken for 4 times slower after a half-life. That is as long as it has been seen to be slow, within these
+/// bounds. So a pause or a cut is forgiven almost at once, and a machine that stays slow is seldom tried.
+const SHORTEST_HALF_LIFE: Duration = Duration::from_secs(1);
+const LONGEST_HALF_LIFE: Duration = Duration::from_secs(8);
+
+/// A worker that is less slow than this is as good as any.
+const WELL: f64 = 1.5;
 
 /// One observation cannot make a worker look slower than this, or it would be shunned for too long.
 const SLOWEST: f64 = 50.0;
@@ -40,17 +48,26 @@ struct Record {
     /// The logarithm of how many times longer than its peers it takes, as of `observed`.
     lag: f64,
     observed: Time,
+    /// Since when it has been found slow every time.
+    slow_since: Option<Time>,
 }
 
 impl Default for Record {
     fn default() -> Self {
-        Self { tasks: 0, threads: 2, lag: 0.0, observed: Time::ZERO }
+        Self { tasks: 0, threads: 2, lag: 0.0, observed: Time::ZERO, slow_since: None }
     }
 }
 
 impl Record {
     fn lag(&self, now: Time) -> f64 {
-        self.lag * 0.5_f64.powf(now.saturating_sub(self.observed).div_duration_f64(FADING))
+        let slow_for = self.observed.saturating_sub(self.slow_since.unwrap_or(self.observed));
+        let half_life = slow_for.clamp(SHORTEST_HALF_LIFE, LONGEST_HALF_LIFE);
+        self.lag * 0.5_f64.powf(now.saturating_sub(self.observed).div_duration_f64(half_life))
+    }
+
+    fn set_lag(&mut self, lag: f64, now: Time) {
+        (self.lag, self.observed) = (lag.min(SLOWEST.ln()), now);
+        self.slow_since = self.slow_since.or(Some(now)).filter(|_| lag > WELL.ln());
     }
 }
 
@@ -83,6 +100,10 @@ impl Roster {
         self.get(worker).lag(now).exp()
     }
 
+    pub fn is_shunned(&self, worker: &Address, now: Time) -> bool {
+        self.slowness(worker, now) >= SHUNNED
+    }
+
     pub fn set_threads(&mut self, worker: &Address, threads: usize) {
         self.entry(worker).threads = threads.max(1);
     }
@@ -108,15 +129,13 @@ impl Roster {
     /// A task took `slowness` times longer than the others of its round. The record moves half way there.
     pub fn observe(&mut self, worker: &Address, slowness: f64, now: Time) {
         let record = self.entry(worker);
-        record.lag = record.lag(now).midpoint(slowness.clamp(1.0, SLOWEST).ln());
-        record.observed = now;
+        record.set_lag(record.lag(now).midpoint(slowness.clamp(1.0, SLOWEST).ln()), now);
     }
 
     /// A task was overtaken after `slowness` times the usual wait, and who knows how long it would have taken.
     pub fn overtaken(&mut self, worker: &Address, slowness: f64, now: Time) {
         let record = self.entry(worker);
-        record.lag = (record.lag(now) + slowness.max(1.0).ln()).min(SLOWEST.ln());
-        record.observed = now;
+        record.set_lag(record.lag(now) + slowness.max(1.0).ln(), now);
     }
 }
 

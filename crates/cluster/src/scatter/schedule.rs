@@ -17,7 +17,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::roster::{Address, Roster, Time};
+use super::roster::{Address, Roster, SHUNNED, Time};
 
 /// The work of one thread that a task is packed up to.
 pub const TASK_COST: Duration = Duration::from_millis(60);
@@ -34,8 +34,8 @@ const BLIND_SLACK: Duration = Duration::from_millis(150);
 /// The wait is far longer while most workers have not replied: see [`Schedule::has_stragglers`].
 const COMMON_SLACK: Duration = Duration::from_secs(10);
 
-/// A holder this many times slower than another of the same item is used only to hedge.
-const SHUNNED: f64 = 2.5;
+/// So many late workers are always taken for stragglers, however few others a small round has.
+const FAILING_AT_ONCE: usize = 2;
 
 /// After a failure, the same worker is not asked for the same item for this long, doubling each time.
 const FIRST_RETRY: Duration = Duration::from_millis(50);
@@ -101,6 +101,12 @@ impl Attempt {
     }
 }
 
+/// An attempt on a worker that has fallen silent, or is known to be slow, is as good as failed once it is late.
+/// Replacing it is no gamble.
+fn is_promising(attempt: &Attempt, holders: &[Address], now: Time, roster: &Roster) -> bool {
+    holders.contains(&attempt.worker) && !roster.is_shunned(&attempt.worker, now)
+}
+
 impl Schedule {
     /// `costs` guesses how long each item takes on one thread.
     pub fn new(costs: impl IntoIterator<Item = Duration>, patience: f64) -> Self {
@@ -127,11 +133,15 @@ impl Schedule {
     pub fn advance(&mut self, now: Time, roster: &mut Roster, holders: Holders) -> Vec<Launch> {
         let first_new = self.launched;
         let (mut idle, mut late) = (Vec::new(), Vec::new());
-        let slack = if self.has_stragglers() { Duration::ZERO } else { COMMON_SLACK };
+        let slack = if self.has_stragglers(now, roster) { Duration::ZERO } else { COMMON_SLACK };
         for (index, item) in self.items.iter().enumerate().filter(|(_, item)| !item.done) {
+            let is_late = |attempt: &AttemptId| {
+                let (attempt, due) = (&self.live[attempt], self.due(&self.live[attempt]));
+                due + slack <= now || (due <= now && !is_promising(attempt, &holders(index), now, roster))
+            };
             if item.attempts.is_empty() {
                 idle.push(index);
-            } else if item.attempts.iter().all(|attempt| self.due(&self.live[attempt]) + slack <= now) {
+            } else if item.attempts.iter().all(is_late) {
                 late.push(index);
             }
         }
@@ -205,22 +215,28 @@ impl Schedule {
         Some(attempt)
     }
 
-    /// The median, so that a cluster that is slow all over, or a wrong guess of costs, makes nobody late.
+    /// The lower median, so that a cluster that is slow all over, or a wrong guess of costs, makes nobody late.
     fn usual_stretch(&self) -> f64 {
-        self.stretches.get(self.stretches.len() / 2).map_or(1.0, |median| median.max(0.01))
+        self.stretches.get(self.stretches.len().saturating_sub(1) / 2).map_or(1.0, |median| median.max(0.01))
     }
 
     /// Whether those that have not replied are the exception. If most have not, the cause is common to them,
     /// such as cold caches that all fill from one holder, and bringing in more workers makes it worse.
-    fn has_stragglers(&self) -> bool {
+    fn has_stragglers(&self, now: Time, roster: &Roster) -> bool {
         let replied: BTreeSet<_> = self.finishers.iter().map(|(worker, _)| worker).collect();
         let awaited: BTreeSet<_> = self.live.values().map(|attempt| &attempt.worker).collect();
-        awaited.difference(&replied).count() <= replied.len().max(1)
+        let unexplained = awaited.difference(&replied).filter(|worker| !roster.is_shunned(worker, now));
+        unexplained.count() <= replied.len().max(FAILING_AT_ONCE)
     }
 
     fn due(&self, attempt: &Attempt) -> Time {
         let slack = if self.stretches.is_empty() { BLIND_SLACK } else { SLACK };
-        attempt.sent + attempt.expected().mul_f64(self.patience * self.usual_stretch()) + slack
+        let (patience, slack) = match () {
+            () if crate::trial("eager") => (0.65 * self.patience, slack / 2),
+            () if crate::trial("patient") => (2.5 * self.patience, slack * 2),
+            () => (self.patience, slack),
+        };
+        attempt.sent + attempt.expected().mul_f64(patience * self.usual_stretch()) + slack
     }
 
     /// Adds the item to an attempt from `first_new` on, which have not been sent yet, or begins one.
@@ -234,18 +250,17 @@ impl Schedule {
     ) {
         let Item { attempts, failures, stranded, .. } = &mut self.items[item];
         *stranded |= attempts.is_empty() && holders.iter().all(|holder| failures.contains_key(holder));
-        // An attempt on a worker that has fallen silent is as good as failed, and replacing it is no gamble.
-        let is_gamble = attempts.iter().any(|attempt| holders.contains(&self.live[attempt].worker));
+        let is_gamble = attempts.iter().any(|id| is_promising(&self.live[id], &holders, now, roster));
         let mut candidates = self.candidates(item, holders, now, roster);
         if is_gamble && self.stretches.is_empty() {
             // With no reply yet, lateness may only mean that all are busy.
             candidates.retain(|holder| roster.load(holder) < 1.0);
         }
 
-        let open = self
-            .live
-            .range(first_new..)
-            .find(|(_, attempt)| candidates.contains(&attempt.worker) && self.can_share(item, attempt));
+        let open = self.live.range(first_new..).find(|(_, attempt)| {
+            candidates.contains(&attempt.worker)
+                && self.can_share(item, attempt, roster.slowness(&attempt.worker, now))
+        });
         let id = match open {
             Some((&id, _)) => id,
             None => match self.soonest(&candidates, now, roster) {
@@ -273,9 +288,11 @@ impl Schedule {
         holders
     }
 
-    /// A stranded item travels alone, since it may be what makes its tasks fail.
-    fn can_share(&self, item: usize, attempt: &Attempt) -> bool {
-        attempt.cost + self.items[item].cost <= TASK_COST
+    /// A slow worker's tasks are smaller, so that more of its threads work on them. A stranded item travels
+    /// alone, since it may be what makes its tasks fail.
+    fn can_share(&self, item: usize, attempt: &Attempt, slowness: f64) -> bool {
+        (attempt.cost + self.items[item].cost).mul_f64(slowness)
+            <= TASK_COST / if crate::trial("small-tasks") { 3 } else { 1 }
             && !self.items[item].stranded
             && !self.items[attempt.items[0]].stranded
     }

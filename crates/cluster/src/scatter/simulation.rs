@@ -238,6 +238,36 @@ fn a_worker_that_was_slow_is_used_again_in_time() {
 }
 
 #[test]
+fn a_worker_that_was_cut_off_is_used_again_as_soon_as_it_is_back() {
+    let mut world = World::calm(3, 16, 32, 3);
+    let back = Duration::from_secs(5);
+    world.workers[0].faults.push((Fault::Paused, Time::ZERO..back));
+    while world.now < back {
+        world.round(&[ms(20); 32]);
+    }
+    assert!(world.round(&[ms(20); 32]).launches.iter().any(|launch| &*launch.worker == "0"));
+}
+
+#[test]
+fn a_worker_that_stays_slow_is_seldom_tried() {
+    let mut world = World::calm(6, 2, 32, 3);
+    world.workers[0].slowness = 10;
+    let mut tries = 0;
+    while world.now < Duration::from_secs(120) {
+        tries += u32::from(world.round(&[ms(20); 32]).launches.iter().any(|launch| &*launch.worker == "0"));
+    }
+    assert!(tries <= 20, "it was tried in {tries} rounds");
+}
+
+#[test]
+fn two_stragglers_in_a_small_round_are_both_overtaken() {
+    let mut world = World::calm(3, 2, 3, 3);
+    world.workers.iter_mut().take(2).for_each(|worker| worker.faults.push((Fault::Paused, Time::ZERO..CALM)));
+    let round = world.round(&[ms(40); 3]);
+    assert!(round.took < DETECTION, "{:?}", round.took);
+}
+
+#[test]
 fn little_is_hedged_when_most_workers_are_late_together() {
     let mut world = World::calm(16, 1, 16, 3);
     world.workers.iter_mut().skip(2).for_each(|worker| worker.slowness = 30);

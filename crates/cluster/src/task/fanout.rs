@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Done, Harvest, Layout, Memory, Reply, Stage, Supply, Task, size};
-use crate::pool::Pool;
+use crate::pool::{Pool, Priority};
 use crate::scatter::{Address, Crew, Event, Scatter, TASK_COST, Work};
 
 /// With more workers than this to talk to, and more partitions, a node delegates.
@@ -145,6 +145,10 @@ impl Assignment {
 
 impl Work for Assignment {
     type Reply = Done;
+
+    fn priority(&self) -> Priority {
+        self.stage.priority
+    }
 
     /// A branch takes as long as its longest task, and is never packed with another.
     fn costs(&self) -> Vec<Duration> {

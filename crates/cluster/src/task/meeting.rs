@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 
 use super::fanout::send;
 use super::{Dispatcher, Done, Harvest, Job, Layout, Meeting, Output, Stage, Supplies, Task};
+use crate::pool::Priority;
 use crate::scatter::{Address, Event, Scatter, TASK_COST, Work};
 
 /// A new owner must fetch all that the old one has, so an owner is given longer than a scan would be.
@@ -123,6 +124,10 @@ struct Appointments {
 impl Work for Appointments {
     /// With the worker that gave it.
     type Reply = (usize, Done);
+
+    fn priority(&self) -> Priority {
+        self.stages.first().map_or(Priority::Background, |stage| stage.priority)
+    }
 
     /// Never so little that two would share a task.
     fn costs(&self) -> Vec<Duration> {
