@@ -49,7 +49,7 @@ bench-joins: tools
 bench-trickle: build tools
 	.tools/venv/bin/python tests/bench_trickle.py
 
-# The file readers, a worker's port and the SQL entry point, one after another.
+# The file readers, the nodes' ports and the SQL entry point, one after another.
 fuzz: build tools
 	BALLPARK_FUZZ_SECONDS=$(FUZZ_SECONDS) cargo test $(CARGO_FLAGS) -- mutated_files no_damaged_request
 	.tools/venv/bin/python tests/fuzz_sql.py $(FUZZ_SECONDS)

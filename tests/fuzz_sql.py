@@ -1,7 +1,8 @@
 """Fuzzes the SQL entry point of a real cluster: `fuzz_sql.py SECONDS [SEED]`.
 
 Sound queries are damaged a token at a time, nested deeply, or given absurd literals. The cluster may answer or
-refuse. A dead node, a minute of silence, a 5xx or an `internal` error is a finding, printed with its SQL.
+refuse. A dead node, a node over the 2 GiB that it was told to keep within, a minute of silence, a 5xx or an
+`internal` error is a finding, printed with its SQL.
 """
 
 import json
@@ -22,15 +23,17 @@ CORPUS = ROOT / "crates/ballpark/tests/cluster/sql"
 TOKEN = re.compile(r"'[^']*'|[\w.]+|[<>!=:|]+|\S")
 #: A mutation easily makes a cross product. One that goes on reporting for this long is cancelled.
 PATIENCE = 3
+MEBIBYTES = 2048
 TPCH_TABLES = {"r": "region", "n": "nation", "s": "supplier", "c": "customer", "p": "part",
                "ps": "partsupp", "o": "orders", "l": "lineitem"}  # fmt: skip
 NUMBERS = ["0", "-1", "0.0", "1e308", "1e999", "1e-320", "2147483648", "9223372036854775807", "-9223372036854775808",
            "18446744073709551616", "9" * 38, "9" * 80, "0." + "0" * 40 + "1", "NULL", "'NaN'::DOUBLE"]  # fmt: skip
 STRINGS = ["''", "'\0'", "'é💥'", "'%_\\'", "'0000-00-00'", "'9999-12-31'", "'-290000-01-01'", "'99999999999'",
-           "'" + "x" * 100_000 + "'", "NULL"]  # fmt: skip
+           "'" + "x" * 100_000 + "'", "'" + "x" * 4000 + "'", "NULL"]  # fmt: skip
 NESTINGS = [("(", ")"), ("- ", ""), ("NOT ", ""), ("abs(", ")"), ("(SELECT ", ")"), ("", " + 1"), ("", " * 2.5"),
             ("", " OR true"), ("", " || 'x'"), ("", "::BIGINT"), ("", " IS NULL"), ("coalesce(", ", 1)"),
-            ("CASE WHEN true THEN ", " END"), ("nullif(", ", 1)"), ("[", "]")]  # fmt: skip
+            ("CASE WHEN true THEN ", " END"), ("nullif(", ", 1)"), ("[", "]"), ("repeat(", "::TEXT, 9)"),
+            ("repeat('x', ", ")"), ("lpad(", "::TEXT, 4000)"), ("replace(", "::TEXT, '1', '1111')")]  # fmt: skip
 QUERY_NESTINGS = [("SELECT * FROM (", ") q"), ("WITH w AS (", ") SELECT * FROM w"), ("EXPLAIN ", ""),
                   ("EXPLAIN ANALYZE ", ""), ("", " UNION ALL SELECT 1"), ("SELECT EXISTS (", ")")]  # fmt: skip
 
@@ -115,16 +118,19 @@ def outcome(cluster: LocalCluster, sql: str) -> tuple[str, str | None]:
 
 def main(seconds: int, seed: int = 1) -> int:
     rng, counts, deadline = random.Random(seed), Counter(), time.monotonic() + seconds
-    with LocalCluster("--workers 2 --copies 1 --partitions 4") as cluster:
+    limits = f"--worker-flag=--memory={MEBIBYTES} --coordinator-flag=--memory={MEBIBYTES}"
+    with LocalCluster(f"--workers 2 --copies 1 --partitions 4 {limits}") as cluster:
         corpus = [TOKEN.findall(sql) for sql in load_corpus(cluster) + load_tpch(cluster)]
         while time.monotonic() < deadline:
             sql = mutated(corpus, rng)
             state, wrong = outcome(cluster, sql)
             counts[state] += 1
             # A node that is left busy or bloated by a query would be blamed on the next ones.
-            broken = [node for node in cluster.nodes if not 0 < (cluster.memory(node) or 0) < 2 << 30]
+            held = [(node, cluster.memory(node)) for node in cluster.nodes]
+            broken = [(node, size) for node, size in held if size is None or size >= MEBIBYTES << 20]
             if broken:
-                wrong = f"{broken[0]['name']} died or holds over 2 GB: {cluster.log(broken[0])[-300:]}"
+                node, size = broken[0]
+                wrong = f"{node['name']} {f'holds {size >> 20} MiB' if size else 'died'}: {cluster.log(node)[-300:]}"
             if wrong:
                 counts["findings"] += 1
                 print(json.dumps({"finding": wrong[:500], "sql": sql}), flush=True)

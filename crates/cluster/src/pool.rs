@@ -121,6 +121,7 @@ impl Lane {
         let mut queue = self.queue.lock();
         loop {
             if let Some((_, job)) = queue.jobs.pop_first() {
+                ballpark_memory::begin_work();
                 MutexGuard::unlocked(&mut queue, job);
             } else if self.arrival.wait_for(&mut queue, IDLE_LIFE).timed_out() && queue.jobs.is_empty() {
                 queue.threads -= 1;

@@ -83,8 +83,8 @@ impl Margins {
             && self.registers.len() == groups * 2 * REGISTERS
     }
 
-    pub fn bytes(&self) -> usize {
-        size_of_val(&*self.cells) + self.registers.len()
+    pub fn bytes_of_a_group(&self) -> usize {
+        size_of::<f64>() * self.measures * CELLS + 2 * REGISTERS
     }
 
     /// Adds joined rows that carry one side's marks. Every joined row is added once for each side.

@@ -60,8 +60,8 @@ impl Moments {
         raw::merge(&mut self.counts, &other.counts, other.counts_each(), into, |a, b| a + b);
     }
 
-    pub fn bytes(&self) -> usize {
-        size_of_val(&*self.sums) + size_of_val(&*self.counts)
+    pub fn bytes_of_a_group(&self) -> usize {
+        size_of::<f64>() * self.sums_each() + size_of::<f32>() * self.counts_each()
     }
 
     fn add_pair(&mut self, group: usize, a: &[f64], b: &[f64], keys: f32) {

@@ -46,7 +46,9 @@ impl Frame {
 
     /// Values to compare, which need their declared type.
     pub fn key(&self, scalar: &Scalar) -> Result<ArrayRef> {
-        widen(&self.evaluate(scalar)?, scalar.data_type())
+        let key = widen(&self.evaluate(scalar)?, scalar.data_type())?;
+        ballpark_memory::afford(shown_bytes(&key))?;
+        Ok(key)
     }
 
     pub fn keys(&self, scalars: &[Scalar]) -> Result<Vec<ArrayRef>> {
@@ -105,11 +107,19 @@ pub fn compact(column: &ArrayRef) -> ArrayRef {
     column.as_string_view_opt().map_or_else(|| column.clone(), |strings| std::sync::Arc::new(strings.gc()))
 }
 
+/// What a copy of a column takes. Views may show one text many times, or little of their buffers.
+pub fn shown_bytes(column: &ArrayRef) -> usize {
+    let texts = column.as_string_view_opt().filter(|texts| !texts.data_buffers().is_empty());
+    texts.map_or(0, |texts| texts.total_buffer_bytes_used())
+        + column.len() * column.data_type().primitive_width().unwrap_or(size_of::<u128>())
+}
+
 /// Columns as bytes for another node.
 pub fn pack(columns: &[ArrayRef], rows: usize) -> Result<Bytes> {
     let fields: Vec<_> =
         columns.iter().map(|column| Field::new("", column.data_type().clone(), true)).collect();
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    ballpark_memory::afford(columns.iter().map(shown_bytes).sum())?;
     let columns = columns.iter().map(compact).collect();
     let batch = RecordBatch::try_new_with_options(Schema::new(fields).into(), columns, &options)?;
     let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;

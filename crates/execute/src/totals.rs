@@ -160,13 +160,18 @@ impl Totals {
     }
 
     pub fn bytes(&self) -> usize {
+        let distributions: usize = self.distributions.iter().map(Histograms::bytes).sum();
+        self.keys.bytes() + distributions + self.bytes_of_a_group() * self.groups()
+    }
+
+    /// Its key and its histograms aside.
+    fn bytes_of_a_group(&self) -> usize {
         let spread = match &self.spread {
-            Spread::OneSide(moments) => moments.bytes(),
-            Spread::TwoSides(margins) => margins.bytes(),
+            Spread::OneSide(moments) => moments.bytes_of_a_group(),
+            Spread::TwoSides(margins) => margins.bytes_of_a_group(),
             Spread::Needless => 0,
         };
-        let distributions: usize = self.distributions.iter().map(Histograms::bytes).sum();
-        self.keys.bytes() + distributions + spread + 16 * self.measures.len() * self.groups()
+        spread + size_of::<i128>() * self.measures.len()
     }
 
     /// For each input.
@@ -268,7 +273,9 @@ impl Totals {
 
     /// Each row's group, which is made if it is new.
     pub(crate) fn intern(&mut self, keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
+        let before = self.groups();
         let (ids, _) = self.keys.intern(keys, rows)?;
+        ballpark_memory::afford((self.groups() - before) * self.bytes_of_a_group())?;
         match &mut self.spread {
             Spread::OneSide(moments) => moments.grow(self.keys.len()),
             Spread::TwoSides(margins) => margins.grow(self.keys.len()),

@@ -7,6 +7,7 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use ballpark_error::Result;
 use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{Expr, ExprSchemable};
@@ -14,6 +15,9 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::prelude::SessionContext;
 use datafusion_proto::bytes::Serializeable;
 use serde::{Deserialize, Serialize};
+
+/// Of a decimal, or a view of a text.
+const VALUE_BYTES: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scalar {
@@ -28,6 +32,8 @@ struct Formula {
     /// One field for each of `columns`.
     fields: Vec<(String, DataType)>,
     expr: Vec<u8>,
+    /// The bytes of its longest text, which it may copy to every row.
+    longest_literal: usize,
     #[serde(skip)]
     compiled: OnceLock<Result<(SchemaRef, Arc<dyn PhysicalExpr>)>>,
 }
@@ -43,7 +49,14 @@ impl Scalar {
         let (columns, fields): (_, Vec<_>) =
             fields.into_iter().map(|(at, name, of)| (at, (name, of))).unzip();
         let data_type = expr.get_type(&DFSchema::try_from(schema_of(&fields))?)?;
-        let formula = Formula { fields, expr: expr.to_bytes()?.into(), compiled: OnceLock::new() };
+        let mut longest_literal = 0;
+        expr.apply(|node| {
+            let text = node.as_literal().and_then(|value| value.try_as_str()?);
+            longest_literal = longest_literal.max(text.map_or(0, str::len));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let formula =
+            Formula { fields, expr: expr.to_bytes()?.into(), longest_literal, compiled: OnceLock::new() };
         Ok(Self { columns, data_type, formula: Some(formula) })
     }
 
@@ -63,6 +76,8 @@ impl Scalar {
     /// Takes one array for each of [`Self::columns`]. Arrays may be narrower than their declared type (see
     /// [`widen`]); a bare column comes back as narrow as it went in.
     pub fn evaluate(&self, mut arguments: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef> {
+        let longest_literal = self.formula.as_ref().map_or(0, |formula| formula.longest_literal);
+        ballpark_memory::afford(rows.saturating_mul(VALUE_BYTES + longest_literal))?;
         let Some(formula) = &self.formula else { return Ok(arguments.swap_remove(0)) };
         let (schema, expr) = formula.compiled.get_or_init(|| formula.compile()).clone()?;
         let arguments = arguments.iter().zip(&formula.fields).map(|(array, (_, of))| widen(array, of));

@@ -83,6 +83,8 @@ pub struct ExactPlan {
     /// For each input, the segments that its predicates do not rule out.
     pub segments: Vec<Vec<Arc<Stored>>>,
     pub schema: SchemaRef,
+    /// About the most that any step holds for one row.
+    pub row_bytes: usize,
 }
 
 impl ExactPlan {

@@ -13,8 +13,8 @@ use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    AddressFlags, NodeFlags, announce_ready, catalog_access, cores, listen, occupy, start_logging,
-    until_stopped,
+    AddressFlags, MemoryFlag, NodeFlags, announce_ready, catalog_access, cores, listen, occupy,
+    start_logging, until_stopped,
 };
 
 #[derive(clap::Args)]
@@ -23,6 +23,8 @@ pub struct CoordinatorCommand {
     node: NodeFlags,
     #[command(flatten)]
     addresses: AddressFlags,
+    #[command(flatten)]
+    memory: MemoryFlag,
     /// Where to listen for clients
     #[arg(long, env = "BALLPARK_CLIENTS", default_value = "127.0.0.1:7700")]
     clients: SocketAddr,
@@ -68,6 +70,7 @@ impl CoordinatorCommand {
 
     pub async fn run(self) -> Result<()> {
         start_logging(&self.node.name);
+        self.memory.apply();
         let _folder = occupy(&self.node.data_dir)?;
         let credentials = Credentials::load(&self.node.credentials)?;
         let tokens = Tokens::open(&self.tokens.clone().unwrap_or(self.node.credentials.join("tokens")))?;

@@ -43,6 +43,21 @@ struct NodeFlags {
 }
 
 #[derive(clap::Args)]
+struct MemoryFlag {
+    /// MiB that queries must keep this node within. Every other budget is a share of it [default: the machine's]
+    #[arg(long, env = "BALLPARK_MEMORY")]
+    memory: Option<u32>,
+}
+
+impl MemoryFlag {
+    fn apply(&self) {
+        if let Some(mebibytes) = self.memory {
+            ballpark_memory::limit_to((mebibytes as usize) << 20);
+        }
+    }
+}
+
+#[derive(clap::Args)]
 struct AddressFlags {
     /// Where to listen for other nodes [default: loopback, port 7701 for a coordinator and 7702 for a worker]
     #[arg(long, env = "BALLPARK_LISTEN")]

@@ -5,7 +5,9 @@ use ballpark_error::Result;
 use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
-use super::{AddressFlags, NodeFlags, announce_ready, cores, occupy, start_logging, until_stopped};
+use super::{
+    AddressFlags, MemoryFlag, NodeFlags, announce_ready, cores, occupy, start_logging, until_stopped,
+};
 
 #[derive(clap::Args)]
 pub struct WorkerCommand {
@@ -13,6 +15,8 @@ pub struct WorkerCommand {
     node: NodeFlags,
     #[command(flatten)]
     addresses: AddressFlags,
+    #[command(flatten)]
+    memory: MemoryFlag,
     /// The machine that this runs on. Copies go to different hosts, so the workers of one machine must agree
     #[arg(long, env = "BALLPARK_HOST")]
     host: String,
@@ -22,7 +26,8 @@ pub struct WorkerCommand {
     /// How many threads may compute at once
     #[arg(long, env = "BALLPARK_THREADS", default_value_t = cores())]
     threads: usize,
-    /// MiB that each of up to four exact-only queries may hold before it spills [default: 512 a thread]
+    /// MiB that each of up to four exact-only queries may hold before it spills [default: 512 a thread, up
+    /// to an eighth of --memory]
     #[arg(long, env = "BALLPARK_EXACT_MEMORY")]
     exact_memory: Option<usize>,
     /// MiB that shuffled joins may keep between rounds before they spill [default: 1/32 of the machine's]
@@ -37,8 +42,9 @@ impl WorkerCommand {
     }
 
     pub async fn run(self) -> Result<()> {
-        let Self { node, addresses, host, join, threads, exact_memory, shuffle_memory } = self;
+        let Self { node, addresses, memory, host, join, threads, exact_memory, shuffle_memory } = self;
         start_logging(&node.name);
+        memory.apply();
         let _folder = occupy(&node.data_dir)?;
         let credentials = Credentials::load(&node.credentials)?;
         let (listener, address) = addresses.bind(7702)?;

@@ -7,6 +7,7 @@ mod exact;
 mod exact_only;
 mod files;
 mod focus;
+mod greedy;
 mod harness;
 mod loading;
 mod node_protocol;

@@ -7,10 +7,11 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options, concat_batches};
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
+use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::ExactPlan;
 use ballpark_transport::Peers;
-use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DataFusionError, ScalarValue};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Subquery, TableScan, lit};
@@ -25,7 +26,7 @@ use super::host::{Host, Report};
 use super::interrupt::with_stoppable_condition;
 use super::pieces::{Pieces, Tally};
 use super::read::{Reader, compacted};
-use super::sandbox::{Allowance, OUT_OF_MEMORY, Sandbox};
+use super::sandbox::{Allowance, Sandbox};
 use super::scan::Source;
 use super::session::{Joins, Planner, Setting};
 
@@ -47,9 +48,11 @@ impl Attempt<'_> {
         let id = Uuid::new_v4();
         let sandbox = Sandbox::open(allowance)?;
         let reader = Reader::new(self.peers, None);
-        let planner = Setting::new(id, self.peers, &reader, &sandbox).into_planner(self.members, joins)?;
+        let row_bytes = self.plan.row_bytes;
+        let planner =
+            Setting::new(id, row_bytes, self.peers, &reader, &sandbox).into_planner(self.members, joins)?;
 
-        let host = Host { attempt: id };
+        let host = Host { attempt: id, row_bytes };
         let hosted = async {
             try_join_all(self.members.iter().map(|member| self.peers.run(member, &host))).await?;
             std::future::pending().await
@@ -160,7 +163,7 @@ async fn collect(planner: &Planner, logical: &LogicalPlan) -> Result<RecordBatch
     let (physical, session) = planner.plan(logical).await?;
     let mut stream = execute_stream(physical, session.task_ctx())?;
     let (mut batches, mut bytes) = (Vec::new(), 0);
-    while let Some(batch) = stream.try_next().await.map_err(|error| explained(error.into()))? {
+    while let Some(batch) = stream.try_next().await.map_err(explained)? {
         let batch = compacted(&batch)?;
         for column in batch.columns() {
             bytes += column.to_data().get_slice_memory_size()?;
@@ -177,10 +180,8 @@ async fn collect(planner: &Planner, logical: &LogicalPlan) -> Result<RecordBatch
     Ok(concat_batches(&stream.schema(), &batches)?)
 }
 
-fn explained(error: Error) -> Error {
-    if error.code != "too_large" {
-        return error;
-    }
+fn explained(error: DataFusionError) -> Error {
+    let DataFusionError::ResourcesExhausted(error) = error.find_root() else { return error.into() };
     let advice = "filter its inputs, or raise the workers' --exact-memory";
     Error::user(OUT_OF_MEMORY, format!("the query needs more memory than it may have; {advice} ({error})"))
 }

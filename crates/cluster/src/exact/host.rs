@@ -25,6 +25,7 @@ pub const BUSY: &str = "busy";
 #[derive(Serialize, Deserialize)]
 pub struct Host {
     pub attempt: Uuid,
+    pub row_bytes: usize,
 }
 
 impl Request for Host {
@@ -75,18 +76,18 @@ impl Hosted {
 pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     let [hosts, reports, reads, stages] = std::array::from_fn(|_| node.clone());
     router
-        .task(move |task: Host, _| host(hosts.clone(), task.attempt))
+        .task(move |task: Host, _| host(hosts.clone(), task))
         .call(move |call: Report| std::future::ready(reports.exact.report(call.attempt)))
         .task(move |read: Read, _| read.answer(reads.clone()))
         .stages(move |attempt| stages.exact.stage_host(attempt))
 }
 
-async fn host(node: Arc<WorkerNode>, attempt: Uuid) -> Result<()> {
+async fn host(node: Arc<WorkerNode>, Host { attempt, row_bytes }: Host) -> Result<()> {
     let allowance = node.exact.allowance.clone();
     let sandbox = tokio::task::spawn_blocking(move || Sandbox::open(allowance));
     let sandbox = sandbox.await.map_err(Error::bug)??;
     let reader = Reader::new(&node.peers, Some(node.clone()));
-    let worker = Setting::new(attempt, &node.peers, &reader, &sandbox).into_worker();
+    let worker = Setting::new(attempt, row_bytes, &node.peers, &reader, &sandbox).into_worker();
 
     let _closing = {
         let mut attempts = node.exact.attempts.lock();

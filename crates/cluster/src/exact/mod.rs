@@ -28,6 +28,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Kind, Result};
+use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::ExactPlan;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
@@ -146,7 +147,7 @@ impl Tactics {
                     self.members = members / 2;
                 }
             }
-            Kind::User if error.code == sandbox::OUT_OF_MEMORY && self.joins == Joins::Hash => {
+            Kind::User if error.code == OUT_OF_MEMORY && self.joins == Joins::Hash => {
                 self.joins = Joins::SortMerge;
             }
             // Some plans that DataFusion can run cannot be distributed.
@@ -184,7 +185,7 @@ mod tests {
     #[test]
     fn other_errors_end_the_query_once_there_is_nothing_left_to_try() {
         assert!(tactics().learn(Error::overflow("a sum"), 4).is_err());
-        for error in [Error::user(sandbox::OUT_OF_MEMORY, ""), Error::bug("")] {
+        for error in [Error::user(OUT_OF_MEMORY, ""), Error::bug("")] {
             let mut tactics = tactics();
             assert_eq!(tactics.learn(error.clone(), tactics.members), Ok(()));
             assert_eq!(tactics.learn(error.clone(), tactics.members), Err(error));

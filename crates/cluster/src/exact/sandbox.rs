@@ -14,9 +14,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once, OnceLock};
 
 use ballpark_error::{Error, Result};
+use ballpark_memory::Watch;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::pool::give_way;
@@ -26,9 +28,6 @@ const MEMORY_PER_THREAD: usize = 512 << 20;
 const MERGE_FAN_IN: usize = 4;
 /// Plans and expressions are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
-
-/// The code of the error for a query that needs more memory than spilling can save it.
-pub const OUT_OF_MEMORY: &str = "out_of_memory";
 
 thread_local! {
     static CONDITION: OnceCell<Arc<Condition>> = const { OnceCell::new() };
@@ -53,7 +52,8 @@ impl Allowance {
     pub fn new(dir: &Path, threads: usize, memory: Option<usize>) -> Self {
         let spill = dir.join("exact-spill");
         std::fs::remove_dir_all(&spill).ok();
-        Self { threads, memory: memory.unwrap_or(threads * MEMORY_PER_THREAD), spill }
+        let usual = (threads * MEMORY_PER_THREAD).min(ballpark_memory::total() / 8);
+        Self { threads, memory: memory.unwrap_or(usual), spill }
     }
 }
 
@@ -62,6 +62,8 @@ pub struct Sandbox {
     pub handle: Handle,
     pub environment: Arc<RuntimeEnv>,
     condition: Arc<Condition>,
+    /// For what DataFusion does not count, such as the rows that a window holds.
+    growth: Mutex<Watch>,
 }
 
 impl Sandbox {
@@ -90,11 +92,18 @@ impl Sandbox {
                 give_way();
             })
             .build()?;
-        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime), environment, condition })
+        Ok(Self {
+            handle: runtime.handle().clone(),
+            runtime: Some(runtime),
+            environment,
+            condition,
+            growth: Mutex::default(),
+        })
     }
 
-    /// Whether the streams that have ended here can be believed to be whole.
+    /// Whether the attempt may go on, and the streams that have ended here can be believed to be whole.
     pub fn check(&self) -> Result<()> {
+        self.growth.lock().check(0)?;
         self.condition.panic.get().map_or(Ok(()), |panic| Err(Error::bug(panic)))
     }
 

@@ -3,7 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::array::RecordBatch;
+use arrow::datatypes::{FieldRef, SchemaRef};
 use async_trait::async_trait;
 use ballpark_error::Error;
 use datafusion::catalog::{Session, TableProvider};
@@ -100,6 +101,11 @@ impl ScanExec {
         self.pieces().iter().map(|piece| piece.rows.len()).sum()
     }
 
+    fn row_bytes(&self) -> usize {
+        let width = |field: &FieldRef| field.data_type().primitive_width().unwrap_or(STRING_BYTES);
+        self.schema().fields().iter().map(width).sum()
+    }
+
     /// The same scan over other pieces.
     pub fn over(&self, pieces: Vec<Piece>) -> Result<Arc<dyn ExecutionPlan>> {
         Scan { table: self.scan.table.clone(), columns: self.scan.columns.clone(), pieces, ..self.scan }
@@ -133,12 +139,9 @@ impl ExecutionPlan for ScanExec {
 
     /// Never exact, so that the planner may choose by them but not answer from them.
     fn statistics_from_inputs(&self, _: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
-        let schema = self.schema();
-        let widths =
-            schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(STRING_BYTES));
-        let statistics = Statistics::new_unknown(&schema)
+        let statistics = Statistics::new_unknown(&self.schema())
             .with_num_rows(Precision::Inexact(self.rows()))
-            .with_total_byte_size(Precision::Inexact(self.rows() * widths.sum::<usize>()));
+            .with_total_byte_size(Precision::Inexact(self.rows() * self.row_bytes()));
         Ok(Arc::new(statistics))
     }
 
@@ -149,12 +152,23 @@ impl ExecutionPlan for ScanExec {
         let read =
             |piece: &Piece| Read { piece: piece.clone(), table: table.clone(), columns: columns.clone() };
         let reads: Vec<Read> = pieces.iter().skip(stream).step_by(*streams).map(read).collect();
+        let (batch_rows, row_bytes) = (context.session_config().batch_size(), self.row_bytes());
         let batches = stream::iter(reads).then(move |read| {
-            let reader = reader.clone();
-            async move { Ok::<_, DataFusionError>(stream::iter(reader.read(read).await?).map(Ok)) }
+            let (reader, bytes) = (reader.clone(), read.piece.rows.len() * row_bytes);
+            async move {
+                let batches = reader.read(read).await?;
+                ballpark_memory::afford(bytes)?;
+                let batches = batches.into_iter().flat_map(move |batch| cut(batch, batch_rows));
+                Ok::<_, DataFusionError>(stream::iter(batches).map(Ok))
+            }
         });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches.try_flatten())))
     }
+}
+
+fn cut(batch: RecordBatch, most: usize) -> impl Iterator<Item = RecordBatch> {
+    let rows = batch.num_rows();
+    (0..rows).step_by(most).map(move |first| batch.slice(first, most.min(rows - first)))
 }
 
 impl DisplayAs for ScanExec {

@@ -34,6 +34,9 @@ use super::scan::{ScanCodec, ScanExec};
 const STREAMS: usize = 4;
 /// What a task may have received from one other task and not yet used.
 const BUFFER_BYTES: usize = 8 << 20;
+const BATCH_ROWS: usize = 8192;
+/// DataFusion does not count the batches on their way between operators, dozens to a stream.
+const BATCH_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Joins {
@@ -49,7 +52,13 @@ pub struct Setting {
 }
 
 impl Setting {
-    pub fn new(attempt: Uuid, peers: &Peers, reader: &Arc<Reader>, sandbox: &Sandbox) -> Self {
+    pub fn new(
+        attempt: Uuid,
+        row_bytes: usize,
+        peers: &Peers,
+        reader: &Arc<Reader>,
+        sandbox: &Sandbox,
+    ) -> Self {
         let mut distributed = DistributedConfig::default();
         distributed.collect_metrics = false;
         distributed.worker_connection_buffer_budget_bytes = BUFFER_BYTES;
@@ -57,6 +66,7 @@ impl Setting {
         distributed.children_isolator_unions = false;
         let mut config = SessionConfig::new()
             .with_target_partitions(STREAMS)
+            .with_batch_size((BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS))
             .with_extension(reader.clone())
             .with_distributed_option_extension(distributed)
             .with_distributed_user_codec(ScanCodec)

@@ -28,9 +28,7 @@ impl Memory {
 
     /// An eighth of it, since finishing and sending an answer take a few times what its totals do.
     pub fn of_this_machine() -> Self {
-        let total = nix::sys::sysinfo::sysinfo().map_or(4 << 30, |machine| machine.ram_total());
-        let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").unwrap_or_default();
-        Self::new(total.min(container.trim().parse().unwrap_or(u64::MAX)) as usize / 8)
+        Self::new(ballpark_memory::total() / 8)
     }
 
     pub fn limit(&self) -> usize {

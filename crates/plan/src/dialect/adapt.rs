@@ -12,7 +12,8 @@ use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit, when,
 };
 
-use super::{Kernel, TIMESTAMP, digits};
+use super::text::with_short_lists;
+use super::{Kernel, Lengthening, TIMESTAMP, digits};
 use crate::EXACT_SUM;
 
 pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -27,6 +28,7 @@ pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
         .map_data(LogicalPlan::recompute_schema)
     })
     .data()
+    .and_then(with_short_lists)
 }
 
 struct Typed(DFSchema);
@@ -47,6 +49,12 @@ impl Typed {
             return Ok(cast(value, expr.get_type(&self.0)?));
         }
         match &mut expr {
+            Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. }) => {
+                return Ok(Kernel::Short.of(vec![expr]));
+            }
+            Expr::ScalarFunction(call) if let Some(bounded) = Lengthening::of(&call.func) => {
+                call.func = bounded.into()
+            }
             Expr::BinaryExpr(binary) if !binary.op.is_logic_operator() => {
                 let kernel = match binary.op {
                     Operator::Plus => Some(Kernel::Add),
@@ -59,9 +67,7 @@ impl Typed {
                 {
                     return Ok(checked);
                 }
-                if binary.op != Operator::StringConcat {
-                    self.unify(vec![&mut binary.left, &mut binary.right]);
-                }
+                self.unify(vec![&mut binary.left, &mut binary.right]);
             }
             Expr::Negative(value) if !matches!(**value, Expr::Literal(..)) => {
                 return Ok(self.checked(Kernel::Subtract, &lit(0i64), value).unwrap_or(expr));

@@ -22,7 +22,7 @@ use datafusion::logical_expr::{
 };
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
-use super::Kernel;
+use super::{Kernel, Variance};
 
 /// `expr`, fit to be compared or sorted by.
 pub fn comparable(expr: Expr, schema: &dyn ExprSchema) -> Expr {
@@ -33,7 +33,7 @@ fn is_float(expr: &Expr, schema: &dyn ExprSchema) -> bool {
     expr.get_type(schema).is_ok_and(|of| of.is_floating())
 }
 
-/// Mends every comparison in an expression.
+/// Mends every comparison and every variance in an expression.
 pub fn order_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
     use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
     expr.transform_up(|mut node| {
@@ -62,6 +62,11 @@ pub fn order_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
             _ => Vec::new(),
         };
         operands.into_iter().for_each(|operand| *operand = comparable(std::mem::take(operand), schema));
+        if let Expr::AggregateFunction(call) = &mut node
+            && let Some(steady) = Variance::instead_of(call.func.name()).filter(|_| !call.params.distinct)
+        {
+            call.func = Arc::new(steady.into());
+        }
         Ok(Transformed::yes(node))
     })
     .data()

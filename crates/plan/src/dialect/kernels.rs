@@ -13,7 +13,7 @@ use datafusion::logical_expr::{
     Volatility,
 };
 
-use super::{Period, TIMESTAMP, calendar, floats};
+use super::{Period, TIMESTAMP, calendar, floats, text};
 use crate::EXACT_SUM;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -39,10 +39,12 @@ pub enum Kernel {
     Date,
     /// A float with one zero and one NaN. Only `floats` puts it in.
     Comparable,
+    /// Its argument, unless that is a longer text than a query may make.
+    Short,
 }
 
 impl Kernel {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
@@ -55,6 +57,7 @@ impl Kernel {
         Self::Truncate,
         Self::Date,
         Self::Comparable,
+        Self::Short,
     ];
 
     pub fn of(self, args: Vec<Expr>) -> Expr {
@@ -121,6 +124,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Truncate => "truncate_time",
             Self::Date => "date_of",
             Self::Comparable => "comparable",
+            Self::Short => "short",
         }
     }
 
@@ -136,7 +140,13 @@ impl ScalarUDFImpl for Kernel {
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match (self, &types[0]) {
             (
-                Self::Add | Self::Subtract | Self::Multiply | Self::Labelled | Self::Round | Self::Comparable,
+                Self::Add
+                | Self::Subtract
+                | Self::Multiply
+                | Self::Labelled
+                | Self::Round
+                | Self::Comparable
+                | Self::Short,
                 of,
             ) => of.clone(),
             (Self::Truncate, _) => TIMESTAMP,
@@ -165,6 +175,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Multiply => numeric::mul,
             Self::Quotient => return Ok(quotient(&arrays()?, call.return_type())?.into()),
             Self::Labelled => return Ok(call.args[0].clone()),
+            Self::Short => return text::short(call.args[0].clone()),
             Self::Round => return Ok(round(&arrays()?)?.into()),
             Self::Comparable => return Ok(floats::canonical(&arrays()?[0]).into()),
             Self::Date => return Ok(calendar::dates(&arrays()?[0]).into()),

@@ -18,6 +18,8 @@ mod calendar;
 mod floats;
 mod kernels;
 mod quantile;
+mod text;
+mod variance;
 
 use std::sync::Arc;
 
@@ -40,6 +42,9 @@ pub use calendar::{DAY, Period};
 pub use floats::{Extreme, comparable, order_floats, order_floats_in};
 pub use kernels::{Kernel, arithmetic, quicken};
 pub use quantile::Quantile;
+use text::Lengthening;
+pub use text::{lists_text, row_bytes, within_limit};
+use variance::Variance;
 
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
@@ -57,12 +62,14 @@ pub fn digits(of: &DataType) -> Option<(i32, i32)> {
 
 /// Ballpark's own functions, which a session must know to decode or run a plan.
 pub fn scalar_functions() -> Vec<ScalarUDF> {
-    Kernel::ALL.map(ScalarUDF::from).into()
+    Kernel::ALL.map(ScalarUDF::from).into_iter().chain(Lengthening::all()).collect()
 }
 
 /// As [`scalar_functions`].
 pub fn aggregate_functions() -> Vec<AggregateUDF> {
-    vec![Quantile::Continuous.into(), Quantile::Discrete.into(), Extreme::Min.into(), Extreme::Max.into()]
+    let quantiles = [Quantile::Continuous, Quantile::Discrete].map(AggregateUDF::from);
+    let extremes = [Extreme::Min, Extreme::Max].map(AggregateUDF::from);
+    itertools::chain!(quantiles, extremes, Variance::ALL.map(AggregateUDF::from)).collect()
 }
 
 #[derive(Debug)]

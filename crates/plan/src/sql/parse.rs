@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::{errors, shorthand};
+use crate::dialect::within_limit;
 
 /// Words and operators. Values and commas are not counted, so IN lists may be long.
 const MOST_TOKENS: usize = 5_000;
@@ -23,6 +24,8 @@ const MOST_DOUBLINGS: usize = 10;
 const MOST_TABLES: usize = 64;
 const MOST_NESTED_QUERIES: usize = 16;
 const MOST_SELECTS: usize = 100;
+/// One tuple may hold another, from a subquery, so their widths multiply.
+const MOST_TUPLE_FIELDS: usize = 4096;
 
 pub fn parse(sql: &str) -> Result<ast::Statement> {
     // DuckDB's grammar adds what its numbers make necessary, such as `//` to divide integers.
@@ -119,6 +122,7 @@ struct Prepare {
     tables: usize,
     nested_queries: usize,
     selects: usize,
+    tuple_fields: usize,
 }
 
 impl VisitorMut for Prepare {
@@ -136,6 +140,17 @@ impl VisitorMut for Prepare {
         self.doublings -= usize::from(doubles(expr));
         shorthand::label_cast(expr);
         shorthand::spell_out(expr);
+        match expr {
+            Expr::Tuple(fields) => {
+                let computed = fields.iter().filter(|field| !is_constant(field)).count();
+                self.tuple_fields = self.tuple_fields.max(1).saturating_mul(computed.max(1));
+                within(self.tuple_fields, MOST_TUPLE_FIELDS, "fields in tuples, were they nested")?;
+            }
+            Expr::Struct { .. } | Expr::Dictionary(_) => {
+                return ControlFlow::Break(Error::user("unsupported", "structs are not supported"));
+            }
+            _ => {}
+        }
         if let Expr::BinaryOp { op: ast::BinaryOperator::BitwiseXor, .. } = expr {
             return ControlFlow::Break(Error::user(
                 "unsupported",
@@ -154,6 +169,11 @@ impl VisitorMut for Prepare {
             });
         }
         ControlFlow::Continue(())
+    }
+
+    fn pre_visit_value(&mut self, value: &mut ast::ValueWithSpan) -> ControlFlow<Error> {
+        let bytes = value.value.clone().into_string().map_or(0, |text| text.len());
+        within_limit(bytes).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn pre_visit_relation(&mut self, _: &mut ast::ObjectName) -> ControlFlow<Error> {
@@ -196,6 +216,13 @@ fn doubles(expr: &Expr) -> bool {
             ["coalesce", "ifnull", "nvl"].contains(&call.name.to_string().to_lowercase().as_str())
         }
         other => matches!(other, Expr::Between { .. } | Expr::InList { .. }),
+    }
+}
+
+fn is_constant(expr: &Expr) -> bool {
+    match expr {
+        Expr::UnaryOp { expr, .. } | Expr::Cast { expr, .. } => is_constant(expr),
+        other => matches!(other, Expr::Value(_) | Expr::TypedString(_)),
     }
 }
 

@@ -26,7 +26,7 @@ use datafusion::optimizer::{Analyzer, Optimizer, OptimizerConfig, OptimizerConte
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
-use super::errors;
+use super::{bulk, errors};
 use crate::dialect::{self, Dialect, Kernel};
 use crate::{ExactPlan, Input, Source, Statement, online};
 
@@ -62,7 +62,15 @@ pub fn plan(query: Box<ast::Query>, sql: &str, snapshot: &Snapshot, avoided: &[S
         let logical = LIBRARY.all_rules.optimize(typed.clone(), &context, |_, _| ()).map_err(located)?;
         let segments = online::prune(&logical, inputs.len())?;
         let logical = dialect::order_floats_in(logical).map_err(located)?;
-        Ok(ExactPlan { logical, reason, inputs: inputs.clone(), segments, schema: result_schema(&typed) })
+        let row_bytes = dialect::row_bytes(&logical)?;
+        Ok(ExactPlan {
+            logical,
+            reason,
+            row_bytes,
+            inputs: inputs.clone(),
+            segments,
+            schema: result_schema(&typed),
+        })
     };
 
     let once = OptimizerContext::new_with_config_options(LIBRARY.options.clone()).with_max_passes(1);
@@ -83,14 +91,17 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
     if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
         return plan_err!("a query cannot write; to add rows, use `ballpark load`");
     }
-    // A few nested CTEs, each used twice by the next, stand for a plan of any size.
-    let mut nodes = 0;
+    bulk::check(&plan)?;
     plan.apply_with_subqueries(|node| {
         if matches!(node, LogicalPlan::Distinct(Distinct::On(_))) {
             return plan_err!("DISTINCT ON is not supported; filter on ROW_NUMBER() instead");
         }
-        nodes += 1;
-        if nodes > 1_000 { plan_err!("the query is too large") } else { Ok(TreeNodeRecursion::Continue) }
+        if let LogicalPlan::Window(window) = node
+            && window.window_expr.iter().any(dialect::lists_text)
+        {
+            return plan_err!("STRING_AGG over a window is not supported");
+        }
+        Ok(TreeNodeRecursion::Continue)
     })?;
     LIBRARY.analyzer.execute_and_check(dialect::adapt(plan)?, &LIBRARY.options, |_, _| ())
 }
@@ -161,10 +172,13 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Dialect)];
     planners.extend(SessionStateDefaults::default_expr_planners());
     let mut scalars = SessionStateDefaults::default_scalar_functions();
+    scalars.retain(|function| !["struct", "named_struct"].contains(&function.name()));
     scalars.push(Arc::new(Kernel::Labelled.into()));
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     // These would be estimates marked exact.
     aggregates.retain(|function| !function.name().starts_with("approx_"));
+    // Lists are not supported, and this one would have no bound.
+    aggregates.retain(|function| function.name() != "array_agg");
     aggregates.extend(dialect::aggregate_functions().into_iter().map(Arc::new));
     let mut online_rules = Optimizer::new();
     online_rules.rules.retain(|rule| ONLINE_RULES.contains(&rule.name()));

@@ -4,7 +4,6 @@
 //! An exact result can be of any size. It is still one line, but it is rendered a piece at a time as the
 //! client takes it, so the line is never whole in memory.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, StringViewArray};
@@ -21,7 +20,8 @@ use serde::Serialize;
 use serde_json::{Map, Value, json};
 
 const END: &[u8] = b"]}\n";
-const ROWS_IN_A_PIECE: usize = 4096;
+const PIECE_BYTES: usize = 512 << 10;
+const FEW_ROWS: usize = 4096;
 /// Beyond this, a JSON number is not read back exactly.
 const MAX_SAFE_INTEGER: u128 = 1 << 53;
 
@@ -37,11 +37,11 @@ pub fn lines(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Byte
                 }
             };
             let (mut piece, rows) = (head(&update), update.answer.rows.num_rows());
-            for start in (0..rows).step_by(ROWS_IN_A_PIECE) {
-                if start > 0 {
+            for row in 0..rows {
+                if piece.len() >= PIECE_BYTES {
                     yield std::mem::take(&mut piece).into();
                 }
-                write_rows(&columns, start..rows.min(start + ROWS_IN_A_PIECE), &mut piece);
+                write_row(&columns, row, &mut piece);
             }
             piece.extend(END);
             yield piece.into();
@@ -49,18 +49,15 @@ pub fn lines(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Byte
     }
 }
 
-fn write_rows(columns: &[Column], rows: Range<usize>, out: &mut Vec<u8>) {
-    out.reserve(rows.len() * columns.len() * 48);
-    for row in rows {
-        out.extend(if row == 0 { &b"["[..] } else { b",[" });
-        for (at, column) in columns.iter().enumerate() {
-            if at > 0 {
-                out.push(b',');
-            }
-            column.write(row, out);
+fn write_row(columns: &[Column], row: usize, out: &mut Vec<u8>) {
+    out.extend(if row == 0 { &b"["[..] } else { b",[" });
+    for (at, column) in columns.iter().enumerate() {
+        if at > 0 {
+            out.push(b',');
         }
-        out.push(b']');
+        column.write(row, out);
     }
+    out.push(b']');
 }
 
 pub fn error(error: &Error) -> Value {
@@ -111,7 +108,7 @@ enum Column {
 
 /// Converting a large answer takes long enough to hold up other clients, so it has a thread of its own.
 async fn columns(answer: &Arc<Answer>) -> Result<Vec<Column>> {
-    let (is_small, answer) = (answer.rows.num_rows() <= ROWS_IN_A_PIECE, answer.clone());
+    let (is_small, answer) = (answer.rows.num_rows() <= FEW_ROWS, answer.clone());
     let convert = move || {
         let arrays = answer.rows.columns().iter().enumerate();
         arrays.map(|(at, array)| Column::new(array, answer.bounds.get(at).and_then(Option::as_ref))).collect()

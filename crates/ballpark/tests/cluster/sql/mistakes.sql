@@ -48,3 +48,6 @@ SELECT 1 UNION ALL SELECT 1 UNION ALL SELECT 1 UNION ALL SELECT 1 UNION ALL SELE
 
 -- error: at least one column
 SELECT COUNT(*) FROM lines WHERE id > 40 OR EXISTS (SELECT FROM lines WHERE id = 1);
+
+-- error: texts of up to
+SELECT MAX(length(repeat(mode, 5000))) FROM lines;

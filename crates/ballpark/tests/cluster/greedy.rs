@@ -1,0 +1,84 @@
+//! Queries that would take all the memory there is. Each may be answered or refused, but costs no node.
+
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ballpark_referee::Oracle;
+use itertools::Itertools;
+
+use crate::harness::Harness;
+
+const MEBIBYTES: u64 = 1024;
+
+fn queries() -> Vec<String> {
+    let long = |bytes| format!("'{}'", "x".repeat(bytes));
+    let many = |count, item: &str| (0..count).map(|n| item.replace('#', &n.to_string())).join(", ");
+    let chain = |first: &str, next: &str, last: &str| {
+        let links = (1..60).map(|n| format!("w{n} AS (SELECT {next} AS v FROM w{})", n - 1)).join(", ");
+        format!("WITH w0 AS (SELECT {first} AS v FROM t), {links} SELECT {last}")
+    };
+    vec![
+        format!("SELECT COUNT(*) FROM t a LEFT JOIN t b ON 1e308 = {}", long(100_000)),
+        format!("SELECT CASE WHEN k > 0 THEN {} END, id, COUNT(*) FROM t GROUP BY 1, 2", long(4000)),
+        format!(
+            "SELECT COUNT(*) FROM (SELECT {} FROM t ORDER BY id OFFSET 1) s",
+            many(200, "lpad(name, 4000, '#')")
+        ),
+        format!("SELECT DISTINCT {} FROM t", many(200, "lpad(name, 4000, '#')")),
+        "SELECT repeat('x', 2000000000)".into(),
+        "SELECT MAX(length(repeat(name, id))), SUM(length(lpad(name, id * 1000))) FROM t".into(),
+        "SELECT SUM(length(replace(repeat(name, 100), 'a', repeat(name, 100)))) FROM t".into(),
+        "SELECT rpad(id::TEXT, 4000), COUNT(*) FROM t GROUP BY 1".into(),
+        "SELECT COUNT(*) FROM t a JOIN t b ON rpad(a.id::TEXT, 4000) = rpad(b.id::TEXT, 4000)".into(),
+        "SELECT a.id, b.id, COUNT(*) FROM t a JOIN t b ON a.k = b.k GROUP BY 1, 2".into(),
+        format!("SELECT id, {} FROM t GROUP BY id", many(300, "SUM(k % (# + 1))")),
+        "SELECT MAX(s || id) FROM t, (SELECT string_agg(name, ',') AS s FROM t) l".into(),
+        "SELECT DISTINCT id, (SELECT string_agg(name, ',') FROM t) FROM t".into(),
+        "SELECT MAX(n) FROM (SELECT SUM(a.id + b.id) OVER () AS n FROM t a JOIN t b ON a.k = b.k) s".into(),
+        "WITH RECURSIVE r(s) AS (SELECT 'x' UNION ALL SELECT s || s FROM r) SELECT MAX(s) FROM r".into(),
+        chain("name", "v || v", "DISTINCT v FROM w59"),
+        chain("id", "v + v", "DISTINCT v FROM w59 WHERE v > 0"),
+        chain("id", "(v, v)", "DISTINCT v FROM w59"),
+    ]
+}
+
+#[test]
+fn no_query_takes_a_node_down() -> Result<()> {
+    let limits = format!("--worker-flag=--memory={MEBIBYTES} --coordinator-flag=--memory={MEBIBYTES}");
+    let harness = Harness::start(&format!("--workers 2 {limits}"))?;
+    let rows = "SELECT i AS id, i % 5 AS k, 'a name and a half ' || i AS name FROM range(400000) r(i)";
+    harness.load("t", rows, "--shard-key id")?;
+    let nodes = ["coordinator-0", "worker-0", "worker-1"];
+    let pids: Vec<_> =
+        nodes.iter().map(|name| harness.cluster.node(name).map(|node| node.pid)).try_collect()?;
+    for pid in &pids {
+        // A node that breaks its limit should end, and not the machine.
+        let limit = Command::new("prlimit").arg(format!("--pid={pid}")).arg("--data=8000000000").status()?;
+        ensure!(limit.success());
+    }
+    for sql in queries() {
+        let shown = &sql[..sql.len().min(100)];
+        let outcome = harness
+            .client()
+            .within(Duration::from_secs(60))
+            .answer(&sql)
+            .map(drop)
+            .map_err(|error| format!("{error:#}"));
+        let peaks: Vec<_> =
+            pids.iter().map(|&pid| peak_mebibytes(pid)).try_collect().context(shown.to_owned())?;
+        println!("{shown}\n    {peaks:?} MiB, {outcome:?}");
+        ensure!(peaks.iter().all(|&peak| peak < MEBIBYTES), "{peaks:?} MiB after {shown}");
+        let is_clear =
+            |error: &str| ["too_large", "out_of_memory", "unsupported"].iter().any(|it| error.contains(it));
+        ensure!(outcome.as_ref().err().is_none_or(|error| is_clear(error)), "{shown}: {outcome:?}");
+        harness.check("SELECT k, SUM(id) FROM t GROUP BY k")?;
+    }
+    Ok(())
+}
+
+fn peak_mebibytes(pid: impl std::fmt::Display) -> Result<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("a node is dead")?;
+    Ok(peak.trim_end_matches("kB").trim().parse::<u64>()? >> 10)
+}
