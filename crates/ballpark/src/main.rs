@@ -2,6 +2,7 @@
 
 use std::io::{IsTerminal, stdout};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use ballpark::local::ClusterCommand;
 use ballpark::node::{CoordinatorCommand, CredentialsCommand, MemberCommand, WorkerCommand};
@@ -65,7 +66,10 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn on_threads(threads: usize, command: impl Future<Output = Result<()>>) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    // Threads that block take jobs in turn, so a few jobs a second would keep dozens alive, each with its memory.
+    let runtime =
+        runtime.worker_threads(threads).thread_keep_alive(Duration::from_millis(200)).enable_all().build()?;
     let outcome = runtime.block_on(command);
     // Whatever still blocks a thread has nobody left to report to.
     runtime.shutdown_background();

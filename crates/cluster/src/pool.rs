@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 const MAX_QUEUED: usize = 16_384;
-const IDLE_LIFE: Duration = Duration::from_secs(20);
+const IDLE_LIFE: Duration = Duration::from_secs(10);
 
 /// Sorts in the order of service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

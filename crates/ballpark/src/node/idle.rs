@@ -13,8 +13,9 @@ use tokio::task::JoinSet;
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 /// A node that used less processor time than this since the last look is idle.
 const IDLE: Duration = Duration::from_millis(30);
-/// Threads that compute end some time after their last job, and what they held is free only then.
-const LOOKS_AFTER_WORK: u32 = 10;
+/// Threads that compute end, and queries are forgotten, some time after their last job. What they held is
+/// free only then.
+const LOOKS_AFTER_WORK: u32 = 20;
 
 pub async fn return_memory() -> Infallible {
     let used = || ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from);

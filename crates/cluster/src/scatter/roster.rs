@@ -21,7 +21,8 @@ pub const SHUNNED: f64 = 2.5;
 const SHORTEST_HALF_LIFE: Duration = Duration::from_secs(1);
 const LONGEST_HALF_LIFE: Duration = Duration::from_secs(8);
 
-/// A worker that is less slow than this is as good as any.
+/// A worker that is less slow than this is as good as any. Heeding less would heed noise, and move partitions
+/// from one holder to another for nothing.
 const WELL: f64 = 1.5;
 
 /// One observation cannot make a worker look slower than this, or it would be shunned for too long.
@@ -97,7 +98,7 @@ impl Roster {
 
     /// How many times longer than its peers the worker is expected to take. At least 1.
     pub fn slowness(&self, worker: &Address, now: Time) -> f64 {
-        self.get(worker).lag(now).exp()
+        Some(self.get(worker).lag(now).exp()).filter(|&slowness| slowness > WELL).unwrap_or(1.0)
     }
 
     pub fn is_shunned(&self, worker: &Address, now: Time) -> bool {

@@ -27,6 +27,8 @@ use crate::copies::with;
 
 /// Nobody tells a worker that a query has ended. It forgets one that has sent no task for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(15);
+/// Far more often, because the cache frees what it evicts only some calls later.
+const TIDY_EVERY: Duration = Duration::from_secs(2);
 const FETCHES_AT_ONCE: usize = 8;
 
 /// What a worker keeps between tasks. All of it can be made again.
@@ -67,7 +69,7 @@ impl Tasks {
     /// Frees what ended queries held, even if no other query comes. Runs for as long as the worker does.
     pub async fn tidy(&self) {
         loop {
-            tokio::time::sleep(FORGET_AFTER).await;
+            tokio::time::sleep(TIDY_EVERY).await;
             self.runs.run_pending_tasks();
         }
     }
