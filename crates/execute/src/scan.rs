@@ -2,7 +2,6 @@
 //! first, and only those that are left are decoded.
 
 use arrow::array::ArrayRef;
-use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_plan::{Filter, Polynomial, Scalar};
@@ -42,9 +41,7 @@ impl Scan<'_> {
                 None => {}
             }
             if let Some(sieve) = at {
-                let positions = rows.positions()?;
-                rows = rows
-                    .filter(&BooleanBuffer::collect_bool(rows.len(), |row| sieve.may_hold(positions[row])));
+                rows = rows.at(|position| sieve.may_hold(position))?;
             }
             counts.read += rows.len() as u64;
             for filter in self.filters {

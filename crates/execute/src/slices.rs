@@ -68,6 +68,11 @@ impl Slice {
         }
     }
 
+    /// One segment's ranges are read together if they are in order.
+    fn sort_from(&mut self, first: usize) {
+        self.rows[first..].sort_unstable_by_key(|(_, _, rows)| rows.start);
+    }
+
     fn cover(&mut self, input: usize, segment: &Arc<Segment>, rows: Range<u32>) {
         match self.covered.last_mut() {
             Some((last, covered)) if *last == input => *covered += rows.len() as u64,
@@ -195,19 +200,22 @@ impl Cut {
         let positions = first as Position..=(first + width - 1) as Position;
         let mut slice = Slice::default();
         for Share { input, segment, dealt, certain, aside } in &self.driver {
+            let first = slice.rows.len();
             let mut cover = |rows| slice.cover(*input, segment, rows);
             without(segment.rows_at(positions.clone())?, aside, &mut cover);
             for rows in dealt {
                 let salt = segment.info().id.as_u128() as u32;
                 without(piece(rows, salt, index, self.grain), certain, &mut cover);
             }
+            slice.sort_from(first);
         }
         for Share { input, segment, dealt, certain, .. } in &self.partners {
-            let home = segment.rows_at(positions.clone())?;
+            let (first, home) = (slice.rows.len(), segment.rows_at(positions.clone())?);
             without(home.clone(), certain, |rows| slice.cover(*input, segment, rows));
             for rows in dealt.iter().filter(|rows| !home.contains(&rows.start)) {
                 slice.read(*input, segment, rows.clone());
             }
+            slice.sort_from(first);
         }
         Ok(slice)
     }

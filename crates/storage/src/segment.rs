@@ -70,6 +70,11 @@ impl Segment {
         remembered(&self.rows_of_keys, key, || self.rows_at(key..=key))
     }
 
+    /// The rows at each of these ascending positions.
+    pub fn rows_of_each(&self, positions: &[Position]) -> Result<Vec<Range<u32>>> {
+        self.runs().rows_of_each(&self.file, positions).map_err(|error| self.blame(error))
+    }
+
     pub fn position_of(&self, row: u32) -> Result<Position> {
         remembered(&self.keys_of_rows, row, || {
             self.runs().position_of(&self.file, row).map_err(|error| self.blame(error))

@@ -38,7 +38,8 @@ impl FanOut {
         let mut sample: Vec<_> = counts.iter().copied().take_while(|(at, _)| window.contains(at)).collect();
         for segment in earlier {
             sample.extend(keys_at(segment, window.clone(), key, rows.schema().field(key).data_type())?);
-            segment.runs().add_rows(segment.bytes(), &mut counts).map_err(|error| segment.blame(error))?;
+            let rows = segment.rows_of_each(&Vec::from_iter(counts.iter().map(|&(at, _)| at)))?;
+            counts.iter_mut().zip(rows).for_each(|((_, count), rows)| *count += rows.len() as u64);
         }
         let mut sample: Vec<u64> = add_up(sample).into_iter().map(|(_, rows)| rows).collect();
         sample.sort_unstable();

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use column::{Column, Encoding, Scale, stored_integers};
 pub(crate) use numbers::{Decoded, Numbers};
 pub(crate) use pages::Writer;
-pub(crate) use runs::Runs;
+pub(crate) use runs::{Runs, repeat_runs};
 pub(crate) use selection::Selection;
 pub(crate) use text::Strings;
 

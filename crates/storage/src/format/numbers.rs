@@ -22,6 +22,9 @@ use super::{Selection, corrupt};
 
 /// One block of the packer: 256 values.
 pub(super) const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
+/// A range no longer than this is read as a block of just this length, and the excess is dropped. That spares
+/// it a loop whose length the processor cannot predict.
+const BLOCK: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Numbers {
@@ -53,7 +56,7 @@ impl Numbers {
     }
 
     pub(super) fn cursor<'a>(&'a self, file: &'a [u8]) -> Cursor<'a> {
-        let (low, high) = ([0; PAGE_VALUES], None);
+        let (low, high) = ([0; PAGE_VALUES + BLOCK], None);
         Cursor { numbers: self, file, page: usize::MAX, least: 0, validity: None, low, high }
     }
 
@@ -64,18 +67,16 @@ impl Numbers {
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T,
     ) -> Result<()> {
-        if let Some(value) = self.pinned_at(at) {
-            (0..at.len()).for_each(|_| out.push(convert(value), true));
-            return Ok(());
-        }
+        let mut cursor = self.cursor(file);
         match at {
-            Selection::Range(range) => self.cursor(file).read_range(range.clone(), out, convert),
-            Selection::List(list) => self.cursor(file).read_list(list, out, convert),
+            Selection::Ranges(ranges) => {
+                ranges.iter().try_for_each(|range| cursor.read_range(range.clone(), out, &convert))
+            }
+            Selection::List(list) => cursor.read_list(list, out, convert),
         }
     }
 
-    fn pinned_at(&self, at: &Selection) -> Option<i64> {
-        let index = Some(at.span()).filter(|span| span.len() == 1)?.start;
+    fn pinned_at(&self, index: u32) -> Option<i64> {
         let found = self.pinned.binary_search_by_key(&index, |&(index, _)| index).ok()?;
         Some(self.pinned[found].1)
     }
@@ -90,7 +91,7 @@ pub(crate) struct Decoded<T> {
 
 impl<T> Decoded<T> {
     pub fn with_capacity(capacity: usize) -> Self {
-        Self { values: Vec::with_capacity(capacity), validity: BooleanBufferBuilder::new(0) }
+        Self { values: Vec::with_capacity(capacity + BLOCK), validity: BooleanBufferBuilder::new(0) }
     }
 
     pub fn finish(mut self) -> (Vec<T>, Option<NullBuffer>) {
@@ -118,7 +119,7 @@ pub(super) struct Cursor<'a> {
     page: usize,
     least: i64,
     validity: Option<[u8; PAGE_VALUES / 8]>,
-    low: [u32; PAGE_VALUES],
+    low: [u32; PAGE_VALUES + BLOCK],
     high: Option<Box<[u32; PAGE_VALUES]>>,
 }
 
@@ -142,12 +143,19 @@ impl Cursor<'_> {
         Ok(low.partition_point(|&distance| self.at_distance(distance.into()) < value) as u32)
     }
 
+    #[inline]
     pub fn read_range<T>(
         &mut self,
         Range { mut start, end }: Range<u32>,
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T,
     ) -> Result<()> {
+        if end.wrapping_sub(start) == 1
+            && let Some(value) = self.pinned_elsewhere(start)
+        {
+            out.push(convert(value), true);
+            return Ok(());
+        }
         while start < end {
             self.turn_to(start)?;
             let first = start as usize % PAGE_VALUES;
@@ -156,10 +164,14 @@ impl Cursor<'_> {
             if let Some(validity) = &self.validity {
                 out.validity().append_packed_range(slots.clone(), validity);
             }
-            if let Some(value_of) = self.short_cut() {
-                out.values.extend(self.low[slots].iter().map(|&low| convert(value_of(low))));
-            } else {
-                out.values.extend(slots.map(|slot| convert(self.value(slot))));
+            match self.short_cut() {
+                Some(value_of) if slots.len() <= BLOCK => {
+                    let len = out.values.len() + slots.len();
+                    out.values.extend(self.low[first..][..BLOCK].iter().map(|&low| convert(value_of(low))));
+                    out.values.truncate(len);
+                }
+                Some(value_of) => out.values.extend(self.low[slots].iter().map(|&low| convert(value_of(low)))),
+                None => out.values.extend(slots.map(|slot| convert(self.value(slot)))),
             }
         }
         Ok(())
@@ -172,8 +184,15 @@ impl Cursor<'_> {
         convert: impl Fn(i64) -> T,
     ) -> Result<()> {
         while let Some(&first) = list.first() {
-            self.turn_to(first)?;
-            let here = count_on_page(list, self.page);
+            let here = count_on_page(list, first as usize / PAGE_VALUES);
+            if list[here - 1] == first
+                && let Some(value) = self.pinned_elsewhere(first)
+            {
+                (0..here).for_each(|_| out.push(convert(value), true));
+                list = &list[here..];
+                continue;
+            }
+            self.turn_to(list[here - 1])?;
             let slots = list[..here].iter().map(|&index| index as usize % PAGE_VALUES);
             list = &list[here..];
             if let Some(validity) = &self.validity {
@@ -187,6 +206,12 @@ impl Cursor<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A pinned value that is not on the page at hand.
+    #[inline]
+    fn pinned_elsewhere(&self, index: u32) -> Option<i64> {
+        if index as usize / PAGE_VALUES == self.page { None } else { self.numbers.pinned_at(index) }
     }
 
     /// Most pages need only a 32-bit multiplication and an addition, which vectorise.
@@ -224,7 +249,7 @@ impl Cursor<'_> {
             if bits > 64 || packed.len() != usize::from(bits) * PAGE_VALUES / 8 {
                 return None;
             }
-            let low_bytes = BitPacker8x::new().decompress(packed, &mut self.low, bits.min(32));
+            let low_bytes = BitPacker8x::new().decompress(packed, &mut self.low[..PAGE_VALUES], bits.min(32));
             if bits > 32 {
                 let high = self.high.get_or_insert_with(|| Box::new([0; PAGE_VALUES]));
                 BitPacker8x::new().decompress(&packed[low_bytes..], high.as_mut(), bits - 32);

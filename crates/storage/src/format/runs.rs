@@ -19,6 +19,8 @@ use crate::Position;
 
 const LEAST_PINNED_ROWS: usize = 32;
 const MOST_PINNED: usize = 128;
+/// With fewer than one row in this many, it is quicker to find the run of each than to list those of all.
+const SPARSE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Runs {
@@ -98,70 +100,88 @@ impl Runs {
         &self.positions.numbers
     }
 
-    /// Adds to each count the rows at its position, reading only the pages that may hold one. The
-    /// positions ascend.
-    pub fn add_rows(&self, file: &[u8], counts: &mut [(Position, u64)]) -> Result<()> {
+    /// The rows at each of these ascending positions. Reads only the pages that may hold one.
+    pub fn rows_of_each(&self, file: &[u8], sought: &[Position]) -> Result<Vec<Range<u32>>> {
         let mut positions = self.positions.numbers.cursor(file);
         let mut starts = self.starts.as_ref().map(|starts| starts.numbers.cursor(file));
-        let mut run = 0;
-        for (position, count) in counts {
-            let next_page = self.positions.firsts.get(run as usize / PAGE_VALUES + 1);
-            if next_page.is_some_and(|first| first < position) {
-                run = self.positions.count_below(&mut positions, i64::from(*position))?;
+        let (mut found, mut run) = (Vec::with_capacity(sought.len()), 0);
+        for &position in sought {
+            if self.positions.firsts.get(run as usize / PAGE_VALUES + 1).is_some_and(|&next| next < position)
+                || sought.len() * SPARSE < self.len() as usize
+            {
+                run = self.positions.count_below(&mut positions, position.into())?;
             }
-            while run < self.len() && positions.get(run)? < i64::from(*position) {
+            while run < self.len() && positions.get(run)? < position.into() {
                 run += 1;
             }
-            while run < self.len() && positions.get(run)? == i64::from(*position) {
-                *count += self.rows_of(starts.as_mut(), run..run + 1)?.len() as u64;
+            let first = run;
+            while run < self.len() && positions.get(run)? == i64::from(position) {
                 run += 1;
             }
+            found.push(if first < run { self.rows_of(starts.as_mut(), first..run)? } else { 0..0 });
         }
-        Ok(())
+        Ok(found)
     }
 
-    /// The runs that meet a range of rows, which is not empty, and the first of those rows in each.
-    pub fn within(&self, file: &[u8], rows: Range<u32>) -> Result<(Range<u32>, Vec<u32>)> {
-        let Some(starts) = &self.starts else { return Ok((rows.clone(), rows.collect())) };
-        if let Some(run) = self.pinned_around(&rows) {
-            return Ok((run..run + 1, vec![rows.start]));
-        }
+    /// Cuts ascending ranges of rows where runs begin. Returns the run of each part, and the parts.
+    pub fn cut(&self, file: &[u8], ranges: &[Range<u32>]) -> Result<(Selection, Vec<Range<u32>>)> {
+        let Some(starts) = &self.starts else {
+            let rows = Selection::Ranges(ranges.to_vec());
+            let parts = rows.iter().map(|row| row..row + 1).collect();
+            return Ok((rows, parts));
+        };
         let mut cursor = starts.numbers.cursor(file);
-        let last = starts.last_at_most(&mut cursor, rows.end - 1)?;
-        let runs = starts.last_at_most(&mut cursor, rows.start)?..last + 1;
-        let mut firsts = Decoded::with_capacity(runs.len());
-        cursor.read_range(runs.clone(), &mut firsts, |row| row as u32)?;
-        let mut firsts = firsts.values;
-        if let Some(first) = firsts.first_mut() {
-            *first = rows.start;
+        let (mut runs, mut parts) = (Vec::with_capacity(ranges.len()), Vec::new());
+        let mut bounds = Decoded::with_capacity(0);
+        for rows in ranges {
+            if let Some(run) = self.pinned_around(rows) {
+                runs.push(run..run + 1);
+                parts.push(rows.clone());
+                continue;
+            }
+            let first = starts.last_at_most(&mut cursor, rows.start)?;
+            bounds.values.clear();
+            bounds.values.push(rows.start);
+            // Page after page, so that the last one is not read twice.
+            let last_page = starts.firsts.partition_point(|&start| start < rows.end);
+            let end = self.len().min((last_page * PAGE_VALUES) as u32);
+            cursor.read_range(first + 1..end, &mut bounds, |row| row as u32)?;
+            let bounds = &mut bounds.values;
+            bounds.truncate(bounds.partition_point(|&start| start < rows.end));
+            runs.push(first..first + bounds.len() as u32);
+            bounds.push(rows.end);
+            let pairs = || bounds.iter().zip(&bounds[1..]);
+            if bounds.len() < 2 || !pairs().fold(true, |ascend, (start, end)| ascend & (start < end)) {
+                return Err(out_of_order());
+            }
+            parts.extend(pairs().map(|(&start, &end)| start..end));
         }
-        let ascending = firsts.iter().zip(firsts.iter().skip(1)).fold(true, |all, (a, b)| all & (a < b));
-        if !ascending || firsts.last().is_none_or(|&last| last >= rows.end) {
-            return Err(out_of_order());
-        }
-        Ok((runs, firsts))
+        // Two ranges may meet the same run.
+        let repeats = runs.windows(2).any(|pair| pair[1].start < pair[0].end);
+        let runs = if repeats { Selection::List(flatten(&runs)?) } else { Selection::Ranges(runs) };
+        Ok((runs, parts))
     }
 
-    /// The run of each row. There is at least one.
-    pub fn of_each(&self, file: &[u8], rows: &Selection) -> Result<Vec<u32>> {
-        let span = rows.span();
-        let (runs, mut firsts) = self.within(file, span.clone())?;
-        firsts.push(span.end);
-        Ok(match rows {
-            Selection::List(list) if list.len() * 16 < span.len() => {
-                let mut run = 0;
-                let find = |&row: &u32| {
-                    run += firsts[run + 1..].iter().take_while(|&&next| next <= row).count();
-                    runs.start + run as u32
-                };
-                list.iter().map(find).collect()
+    /// The run of each of these ascending rows.
+    pub fn of_each(&self, file: &[u8], rows: &[u32]) -> Result<Vec<u32>> {
+        let mut found = Vec::with_capacity(rows.len());
+        let clusters: Vec<&[u32]> = clusters(rows).collect();
+        let spans: Vec<_> = clusters.iter().map(|rows| rows[0]..rows[rows.len() - 1] + 1).collect();
+        let (runs, parts) = self.cut(file, &spans)?;
+        if rows.len() * SPARSE < spans.iter().map(Range::len).sum() {
+            let mut parts = runs.iter().zip(&parts).peekable();
+            for row in rows {
+                while parts.next_if(|(_, part)| part.end <= *row).is_some() {}
+                found.push(parts.peek().ok_or_else(out_of_order)?.0);
             }
-            Selection::List(list) => {
-                let of_span = repeat_runs(runs, &firsts);
-                list.iter().map(|row| of_span[(row - span.start) as usize]).collect()
+        } else {
+            let (of_spans, mut before) = (repeat_runs(runs.iter(), &parts), 0);
+            for (rows, span) in clusters.iter().zip(spans) {
+                found.extend(rows.iter().map(|row| of_spans[before + (row - span.start) as usize]));
+                before += span.len();
             }
-            Selection::Range(_) => repeat_runs(runs, &firsts),
-        })
+        }
+        Ok(found)
     }
 
     fn pinned_around(&self, rows: &Range<u32>) -> Option<u32> {
@@ -181,22 +201,48 @@ impl Runs {
     }
 }
 
-/// Each run's number, once for each of its rows. Writing a fixed block and letting the next run overwrite
+/// Each run's number, once for each row of its part. Writing a fixed block and letting the next run overwrite
 /// the excess spares short runs a loop whose length the processor cannot predict.
-fn repeat_runs(runs: Range<u32>, bounds: &[u32]) -> Vec<u32> {
+pub(crate) fn repeat_runs(runs: impl Iterator<Item = u32>, parts: &[Range<u32>]) -> Vec<u32> {
     const BLOCK: usize = 24;
-    let offset = |row: u32| (row - bounds[0]) as usize;
-    let len = offset(bounds[bounds.len() - 1]);
-    let mut repeated = vec![0; len + BLOCK];
-    for (run, rows) in runs.zip(bounds.windows(2)) {
-        let (start, end) = (offset(rows[0]), offset(rows[1]));
+    let len = |part: &Range<u32>| (part.end - part.start) as usize;
+    let mut repeated = vec![0; parts.iter().map(len).sum::<usize>() + BLOCK];
+    let (mut parts, mut start) = (parts.iter(), 0);
+    runs.for_each(|run| {
+        let end = start + parts.next().map_or(0, len);
         repeated[start..start + BLOCK].fill(run);
         if end > start + BLOCK {
             repeated[start + BLOCK..end].fill(run);
         }
-    }
-    repeated.truncate(len);
+        start = end;
+    });
+    repeated.truncate(start);
     repeated
+}
+
+/// Splits ascending rows at each gap so wide that it is cheaper to seek than to read on.
+fn clusters(mut rows: &[u32]) -> impl Iterator<Item = &[u32]> {
+    const GAP: u32 = 4096;
+    std::iter::from_fn(move || {
+        let mut len = 1;
+        // In leaps, so that a dense list is hardly looked at.
+        while rows.get(len).is_some_and(|&next| next - rows[len - 1] < GAP) {
+            let ahead = &rows[len..rows.len().min(len + GAP as usize)];
+            len += ahead.partition_point(|&row| row - rows[len - 1] < GAP);
+        }
+        rows.split_off(..len)
+    })
+}
+
+fn flatten(runs: &[Range<u32>]) -> Result<Vec<u32>> {
+    let mut all = Vec::with_capacity(runs.iter().map(Range::len).sum());
+    for runs in runs {
+        if all.last().is_some_and(|&last| last > runs.start) {
+            return Err(out_of_order());
+        }
+        all.extend(runs.clone());
+    }
+    Ok(all)
 }
 
 fn out_of_order() -> ballpark_error::Error {

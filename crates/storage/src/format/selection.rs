@@ -2,33 +2,32 @@
 
 use std::ops::Range;
 
+use itertools::Either;
+
 #[derive(Clone, Debug)]
 pub(crate) enum Selection {
-    Range(Range<u32>),
+    /// In ascending order. None is empty, and no two overlap.
+    Ranges(Vec<Range<u32>>),
     /// In ascending order. An index may repeat.
     List(Vec<u32>),
 }
 
 impl Selection {
+    pub fn range(range: Range<u32>) -> Self {
+        Self::Ranges(Some(range).into_iter().filter(|range| !range.is_empty()).collect())
+    }
+
     pub fn len(&self) -> usize {
         match self {
-            Self::Range(range) => range.len(),
+            Self::Ranges(ranges) => ranges.iter().map(|range| (range.end - range.start) as usize).sum(),
             Self::List(list) => list.len(),
         }
     }
 
-    /// The shortest range that holds every index.
-    pub fn span(&self) -> Range<u32> {
+    pub fn iter(&self) -> impl Iterator<Item = u32> {
         match self {
-            Self::Range(range) => range.clone(),
-            Self::List(list) => list.first().zip(list.last()).map_or(0..0, |(&first, &last)| first..last + 1),
-        }
-    }
-
-    pub fn get(&self, offset: usize) -> u32 {
-        match self {
-            Self::Range(range) => range.start + offset as u32,
-            Self::List(list) => list[offset],
+            Self::Ranges(ranges) => Either::Left(ranges.iter().cloned().flatten()),
+            Self::List(list) => Either::Right(list.iter().copied()),
         }
     }
 
@@ -36,7 +35,16 @@ impl Selection {
     pub fn pick(&self, offsets: &[u32]) -> Self {
         match self {
             _ if offsets.len() == self.len() => self.clone(),
-            Self::Range(range) => Self::List(offsets.iter().map(|offset| range.start + offset).collect()),
+            Self::Ranges(ranges) => {
+                let (mut picked, mut rest, mut before) = (Vec::with_capacity(offsets.len()), offsets, 0);
+                for range in ranges {
+                    let through = before + (range.end - range.start);
+                    let here = rest[..rest.len().min(range.len())].partition_point(|&offset| offset < through);
+                    picked.extend(rest[..here].iter().map(|offset| range.start + (offset - before)));
+                    (rest, before) = (&rest[here..], through);
+                }
+                Self::List(picked)
+            }
             Self::List(list) => Self::List(offsets.iter().map(|&offset| list[offset as usize]).collect()),
         }
     }

@@ -37,7 +37,7 @@ impl Text {
         let (mut page, mut bytes) = (usize::MAX, Vec::new());
         // The string that the cursor has reached, where it lies in its page, and its view.
         let (mut next, mut place, mut view): (u32, Range<usize>, u128) = (0, 0..0, 0);
-        for index in (0..at.len()).map(|offset| at.get(offset)) {
+        for index in at.iter() {
             if index as usize / PAGE_VALUES != page {
                 page = index as usize / PAGE_VALUES;
                 (next, place) = ((page * PAGE_VALUES) as u32, 0..0);
@@ -72,7 +72,7 @@ impl Text {
 
     pub fn read_dictionary(&self, file: &[u8]) -> Result<Dictionary> {
         let mut entries = Strings::with_capacity(0);
-        self.read(file, &Selection::Range(0..self.lengths.len().min(MAX_ROWS as u32)), &mut entries)?;
+        self.read(file, &Selection::range(0..self.lengths.len().min(MAX_ROWS as u32)), &mut entries)?;
         Ok(Dictionary { views: entries.views.values, long_strings: entries.buffers.pop() })
     }
 }

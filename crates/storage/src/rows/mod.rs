@@ -1,7 +1,7 @@
 //! Some rows of some segments of one table: what a query narrows down before it decodes anything else.
 //!
 //! A slice is a long range in each of a partition's segments, and some hundreds of short ones, its share
-//! of the hot keys. Filters turn ranges into lists of rows. Only [`Rows::read`] makes Arrow arrays, one
+//! of the hot keys. Filters cut them down. Only [`Rows::read`] makes Arrow arrays, one
 //! column at a time and only of the rows that are left.
 
 mod piece;
@@ -39,9 +39,19 @@ impl Rows {
         Self::default()
     }
 
+    /// Ranges of one segment are cheapest when they come one after another, in order.
     pub fn push(&mut self, segment: &Arc<Segment>, rows: Range<u32>) {
         assert!(u64::from(rows.end) <= segment.info().rows, "rows {rows:?} are not in the segment");
-        self.push_piece(Piece { segment: segment.clone(), rows: Selection::Range(rows), runs: None });
+        match self.pieces.last_mut() {
+            _ if rows.is_empty() => {}
+            Some(Piece { segment: last, rows: Selection::Ranges(ranges), runs: None })
+                if Arc::ptr_eq(last, segment) && ranges.last().is_some_and(|last| last.end <= rows.start) =>
+            {
+                self.len += rows.len();
+                ranges.push(rows);
+            }
+            _ => self.push_piece(Piece { segment: segment.clone(), rows: Selection::range(rows), runs: None }),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -136,7 +146,7 @@ impl Rows {
                 Some((least, greatest)) if low <= least && greatest <= high && stats.nulls == 0 => {
                     kept.push_piece(piece.clone());
                 }
-                Some(_) => kept.push_piece(piece.passing(stored, stored.encoding.narrow()?, test, false)?),
+                Some(_) => kept.push_piece(piece.passing((stored.encoding.narrow()?, stored.per_run), test, false)?),
             }
             Ok(())
         })?;
@@ -153,7 +163,18 @@ impl Rows {
         let mut kept = Rows::new();
         self.each_piece(|piece| {
             let stored = piece.segment.column(column)?;
-            kept.push_piece(piece.passing(stored, stored.encoding.narrow()?, test, null_passes)?);
+            kept.push_piece(piece.passing((stored.encoding.narrow()?, stored.per_run), test, null_passes)?);
+            Ok(())
+        })?;
+        Ok(kept)
+    }
+
+    /// The rows whose position passes a test.
+    pub fn at(&self, test: impl Fn(Position) -> bool + Copy) -> Result<Rows> {
+        let mut kept = Rows::new();
+        self.each_piece(|piece| {
+            let positions = (piece.segment.runs().positions(), true);
+            kept.push_piece(piece.passing(positions, move |at| test(at as Position), false)?);
             Ok(())
         })?;
         Ok(kept)
@@ -169,8 +190,8 @@ impl Rows {
         }
     }
 
-    /// Cuts the rows into runs within which the shard key and `columns` do not change. A pushed range
-    /// always begins a run, and so does each NULL key.
+    /// Cuts the rows into runs within which the shard key and `columns` do not change. Each NULL key
+    /// begins a run.
     ///
     /// With no `columns`, nothing else does. Otherwise runs may be shorter than they could be: no values
     /// are compared, so where a segment does not store a column once for each run, every row is a run.
@@ -221,7 +242,8 @@ impl Rows {
             let (codes, entries) = &entries_of[&piece.segment.info().id];
             let (null_passes, passes) = (passes[0], &passes[entries.clone()]);
             let test = |code: i64| passes.get(code as usize) == Some(&true);
-            kept.push_piece(piece.passing(piece.segment.column(column)?, codes, test, null_passes)?);
+            let per_run = piece.segment.column(column)?.per_run;
+            kept.push_piece(piece.passing((codes, per_run), test, null_passes)?);
         }
         Ok(Some(kept))
     }
@@ -232,8 +254,8 @@ impl Rows {
     }
 
     fn push_piece(&mut self, piece: Piece) {
-        if piece.rows.len() > 0 {
-            self.len += piece.rows.len();
+        if let len @ 1.. = piece.rows.len() {
+            self.len += len;
             self.pieces.push(piece);
         }
     }

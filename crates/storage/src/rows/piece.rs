@@ -1,6 +1,11 @@
-//! The rows that are left of one range of one segment.
+//! The rows that are left of one segment.
+//!
+//! They stay ranges for as long as they can. A test of a column that is stored once for each run cuts them at
+//! the runs and keeps whole ranges, so its cost follows the keys and not the rows. Only a test of single
+//! rows makes them a list.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use ballpark_error::Result;
@@ -12,14 +17,19 @@ use crate::format::{Column, Decoded, Numbers, Selection};
 pub(super) struct Piece {
     pub segment: Arc<Segment>,
     pub rows: Selection,
-    /// The run of each row, if that has been looked up already.
+    /// The run of each listed row or of each range, if that has been looked up already.
     pub runs: Option<Selection>,
 }
 
 impl Piece {
     /// The rows at these ascending offsets.
     pub fn pick(&self, offsets: &[u32]) -> Self {
-        self.with(self.rows.pick(offsets), self.runs.as_ref().map(|runs| runs.pick(offsets)))
+        let runs = match &self.rows {
+            _ if offsets.len() == self.rows.len() => return self.clone(),
+            Selection::Ranges(_) => None,
+            Selection::List(_) => self.runs.as_ref().map(|runs| runs.pick(offsets)),
+        };
+        self.with(self.rows.pick(offsets), runs)
     }
 
     /// Where in the column's streams the value of each row lies.
@@ -27,70 +37,93 @@ impl Piece {
         if column.per_run { self.run_of_each() } else { Ok(Cow::Borrowed(&self.rows)) }
     }
 
-    /// The rows whose number in `stream`, which belongs to `column`, passes `test`.
+    /// The rows whose number in `stream` passes `test`. The stream has one for each run, or else for each row.
     pub fn passing(
         &self,
-        column: &Column,
-        stream: &Numbers,
+        (stream, per_run): (&Numbers, bool),
         test: impl Fn(i64) -> bool + Copy,
         null_passes: bool,
     ) -> Result<Self> {
-        let file = self.segment.bytes();
         let passing = |at: &Selection| -> Result<Vec<u32>> {
             let mut passes = Decoded::with_capacity(at.len());
-            stream.read(file, at, &mut passes, test)?;
+            stream.read(self.segment.bytes(), at, &mut passes, test)?;
             let (mut passes, nulls) = passes.finish();
             if let Some(nulls) = nulls {
                 (!nulls.inner()).set_indices().for_each(|offset| passes[offset] = null_passes);
             }
-            Ok(offsets_where(passes.into_iter()))
+            Ok(offsets_where(&passes))
         };
-        let (Selection::Range(range), true) = (&self.rows, column.per_run) else {
-            return Ok(self.pick(&passing(self.values_of(column)?.as_ref())?));
-        };
-        // Whole runs pass or fail together.
-        let (runs, mut bounds) = self.segment.runs().within(file, range.clone())?;
-        bounds.push(range.end);
-        let (mut kept_rows, mut kept_runs) = (Vec::new(), Vec::new());
-        for offset in passing(&Selection::Range(runs.clone()))? {
-            kept_rows.extend(bounds[offset as usize]..bounds[offset as usize + 1]);
-            kept_runs.resize(kept_rows.len(), runs.start + offset);
+        if !per_run || self.segment.runs().are_rows() {
+            return Ok(self.pick(&passing(&self.rows)?));
         }
-        Ok(self.with(Selection::List(kept_rows), Some(Selection::List(kept_runs))))
+        let Selection::Ranges(ranges) = &self.rows else {
+            let listed = self.with(self.rows.clone(), Some(self.run_of_each()?.into_owned()));
+            return Ok(listed.pick(&passing(listed.run_of_each()?.as_ref())?));
+        };
+        let (runs, ranges) = self.cut(ranges)?;
+        let kept = passing(&runs)?;
+        if kept.len() == ranges.len() {
+            return Ok(self.clone());
+        }
+        let rows = kept.iter().map(|&offset| ranges[offset as usize].clone()).collect();
+        Ok(self.with(Selection::Ranges(rows), Some(runs.pick(&kept))))
     }
 
     /// The offset at which each run starts, and the rows there.
     pub fn key_runs(&self, columns: &[usize]) -> Result<(Vec<u32>, Self)> {
         let index = self.segment.runs();
+        let mut follow_keys = !index.are_rows();
         for &column in columns {
-            if !self.segment.column(column)?.per_run {
-                return Ok(((0..self.rows.len() as u32).collect(), self.clone()));
-            }
+            follow_keys &= self.segment.column(column)?.per_run;
         }
         let rejoins_keys = columns.is_empty() && index.splits_keys();
-        if let (Selection::Range(range), false) = (&self.rows, rejoins_keys) {
-            let (runs, firsts) = index.within(self.segment.bytes(), range.clone())?;
-            let offsets = firsts.iter().map(|row| row - range.start).collect();
-            return Ok((offsets, self.with(Selection::List(firsts), Some(Selection::Range(runs)))));
+        if !follow_keys && !rejoins_keys {
+            return Ok(((0..self.rows.len() as u32).collect(), self.clone()));
+        }
+        if let (Selection::Ranges(ranges), false) = (&self.rows, rejoins_keys) {
+            let (runs, ranges) = self.cut(ranges)?;
+            let mut before = 0;
+            let offset = |range: &Range<u32>| {
+                let through = before + (range.end - range.start);
+                std::mem::replace(&mut before, through)
+            };
+            let firsts = Selection::List(ranges.iter().map(|range| range.start).collect());
+            return Ok((ranges.iter().map(offset).collect(), self.with(firsts, Some(runs.into_owned()))));
         }
         let runs = self.run_of_each()?;
         let offsets = match runs.as_ref() {
-            _ if rejoins_keys => offsets_of_changes((0..runs.len()).map(|row| index.key_of(runs.get(row)))),
-            Selection::Range(runs) => offsets_of_changes(runs.clone()),
-            Selection::List(runs) => offsets_of_changes(runs.iter().copied()),
+            Selection::List(runs) if !rejoins_keys => offsets_of_changes(runs),
+            _ => offsets_of_changes(&Vec::from_iter(
+                runs.iter().map(|run| if rejoins_keys { index.key_of(run) } else { run }),
+            )),
         };
-        let firsts = self.with(self.rows.pick(&offsets), Some(runs.pick(&offsets)));
+        let firsts = match self.rows.pick(&offsets) {
+            Selection::Ranges(_) => self.clone(),
+            firsts => self.with(firsts, Some(runs.pick(&offsets))),
+        };
         Ok((offsets, firsts))
     }
 
     pub fn run_of_each(&self) -> Result<Cow<'_, Selection>> {
-        Ok(match &self.runs {
-            Some(runs) => Cow::Borrowed(runs),
-            None if self.segment.runs().are_rows() => Cow::Borrowed(&self.rows),
-            None => {
-                Cow::Owned(Selection::List(self.segment.runs().of_each(self.segment.bytes(), &self.rows)?))
+        let (index, file) = (self.segment.runs(), self.segment.bytes());
+        Ok(match (&self.rows, &self.runs) {
+            _ if index.are_rows() => Cow::Borrowed(&self.rows),
+            (Selection::List(_), Some(runs)) => Cow::Borrowed(runs),
+            (Selection::List(rows), None) => Cow::Owned(Selection::List(index.of_each(file, rows)?)),
+            (Selection::Ranges(ranges), _) => {
+                let (runs, ranges) = self.cut(ranges)?;
+                Cow::Owned(Selection::List(crate::format::repeat_runs(runs.iter(), &ranges)))
             }
         })
+    }
+
+    /// This piece's `ranges`, cut so that each lies in one run, after those runs.
+    fn cut<'a>(&'a self, ranges: &'a [Range<u32>]) -> Result<(Cow<'a, Selection>, Cow<'a, [Range<u32>]>)> {
+        if let Some(runs) = &self.runs {
+            return Ok((Cow::Borrowed(runs), Cow::Borrowed(ranges)));
+        }
+        let (runs, ranges) = self.segment.runs().cut(self.segment.bytes(), ranges)?;
+        Ok((Cow::Owned(runs), Cow::Owned(ranges)))
     }
 
     fn with(&self, rows: Selection, runs: Option<Selection>) -> Self {
@@ -98,18 +131,28 @@ impl Piece {
     }
 }
 
-fn offsets_of_changes(values: impl ExactSizeIterator<Item = u32>) -> Vec<u32> {
-    let mut last = None;
-    offsets_where(values.map(|value| last.replace(value) != Some(value)))
+fn offsets_of_changes(values: &[u32]) -> Vec<u32> {
+    let mut changes = vec![true; values.len()];
+    let pairs = values.iter().zip(values.iter().skip(1));
+    changes.iter_mut().skip(1).zip(pairs).for_each(|(changes, (before, value))| *changes = before != value);
+    offsets_where(&changes)
 }
 
-/// Writes every offset and keeps only some, because a branch here would be mispredicted half the time.
-fn offsets_where(tests: impl Iterator<Item = bool>) -> Vec<u32> {
-    let (mut offsets, mut kept) = (vec![0; tests.size_hint().0], 0);
-    for (offset, passes) in tests.enumerate() {
-        offsets[kept] = offset as u32;
-        kept += usize::from(passes);
+/// Goes by words of 64 tests, so that those which fail cost next to nothing.
+fn offsets_where(tests: &[bool]) -> Vec<u32> {
+    // Gathers the low bit of each byte in the top byte.
+    const GATHER: u64 = 0x0102_0408_1020_4080;
+    let bits = |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(GATHER) >> 56;
+    let (words, rest) = bytemuck::cast_slice::<bool, u8>(tests).as_chunks::<64>();
+    let words = words.iter().map(|word| word.as_chunks().0.iter().rfold(0, |all, eight| all << 8 | bits(eight)));
+    let words: Vec<u64> = words.chain([rest.iter().rfold(0, |all, &bit| all << 1 | u64::from(bit))]).collect();
+    let mut offsets = Vec::with_capacity(words.iter().map(|word| word.count_ones() as usize).sum());
+    for (first, mut word) in (0..).step_by(64).zip(words) {
+        offsets.extend((0..word.count_ones()).map(|_| {
+            let offset = first + word.trailing_zeros();
+            word &= word - 1;
+            offset
+        }));
     }
-    offsets.truncate(kept);
     offsets
 }
