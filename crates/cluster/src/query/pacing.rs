@@ -27,6 +27,9 @@ const MARGIN: f64 = 0.95;
 /// might overshoot by more than this share, the round goes only as far as is surely needed, and aims again.
 const TOLERABLE_WASTE: f64 = 0.3;
 
+/// A focused value aims this far inside the target, so that it need not be come back for.
+const AMPLY: f64 = 0.7;
+
 const MOST_GROWTH: f64 = 32.0;
 const LEAST_GROWTH: f64 = 1.1;
 /// While there is no interval to go by.
@@ -71,17 +74,33 @@ impl Pacing {
         if wanted > (1.0 - REMNANT) * all { self.sampling.pairs() } else { wanted.ceil() as u32 }
     }
 
-    /// Where to be after the next round. Each contender goes as far as it needs, and no other row is read.
-    /// With no contenders, or none that needs more, all rows go as far as the worst group needs.
+    /// Where to be after the next round. Only the contenders' rows are read, if any of them needs more.
+    /// Otherwise all rows go as far as the worst group needs.
+    ///
+    /// Most of what a focused pair costs is the search for its chosen rows, however few they are. So a pair
+    /// should be searched once: each value goes generously beyond its need, up to a common *horizon*, and
+    /// the next round carries on from there.
     pub fn aim(&self, target: f64, done: &Extent, error: Option<f64>, contenders: &[Contender]) -> Extent {
+        let pairs_of = |contender: &Contender| done.of(Some(contender.value));
+        let wanting: Vec<_> = contenders
+            .iter()
+            .filter(|it| it.error.is_none_or(|error| error > target) && pairs_of(it) < self.sampling.pairs())
+            .collect();
+        let mut needs: Vec<_> =
+            wanting.iter().map(|it| self.toward(target, pairs_of(it), it.error)).collect();
+        needs.sort_unstable();
+        // The first errors are rough, so that the greatest of them is too great.
+        let passed_over = if done.ahead.is_empty() { needs.len() / 4 } else { 0 };
+        let Some(&horizon) = needs.iter().rev().nth(passed_over) else {
+            return Extent::even(self.toward(target, done.pairs, error));
+        };
         let mut wanted = done.clone();
-        for &Contender { value, error } in contenders {
-            let pairs = done.of(Some(value));
-            if error.is_none_or(|error| error > target) && pairs < self.sampling.pairs() {
-                wanted.ahead.insert(value, self.toward(target, pairs, error));
-            }
+        for it in wanting {
+            let ample =
+                it.error.map_or(horizon, |error| self.toward(AMPLY * target, pairs_of(it), Some(error)));
+            wanted.ahead.insert(it.value, ample.min(horizon).max(pairs_of(it)));
         }
-        if wanted == *done { Extent::even(self.toward(target, done.pairs, error)) } else { wanted }
+        wanted
     }
 
     /// The next round on the way to `wanted`.

@@ -170,7 +170,9 @@ impl Cursor<'_> {
                     out.values.extend(self.low[first..][..BLOCK].iter().map(|&low| convert(value_of(low))));
                     out.values.truncate(len);
                 }
-                Some(value_of) => out.values.extend(self.low[slots].iter().map(|&low| convert(value_of(low)))),
+                Some(value_of) => {
+                    out.values.extend(self.low[slots].iter().map(|&low| convert(value_of(low))))
+                }
                 None => out.values.extend(slots.map(|slot| convert(self.value(slot)))),
             }
         }

@@ -39,7 +39,8 @@ impl Selection {
                 let (mut picked, mut rest, mut before) = (Vec::with_capacity(offsets.len()), offsets, 0);
                 for range in ranges {
                     let through = before + (range.end - range.start);
-                    let here = rest[..rest.len().min(range.len())].partition_point(|&offset| offset < through);
+                    let here =
+                        rest[..rest.len().min(range.len())].partition_point(|&offset| offset < through);
                     picked.extend(rest[..here].iter().map(|offset| range.start + (offset - before)));
                     (rest, before) = (&rest[here..], through);
                 }

@@ -50,7 +50,9 @@ impl Rows {
                 self.len += rows.len();
                 ranges.push(rows);
             }
-            _ => self.push_piece(Piece { segment: segment.clone(), rows: Selection::range(rows), runs: None }),
+            _ => {
+                self.push_piece(Piece { segment: segment.clone(), rows: Selection::range(rows), runs: None })
+            }
         }
     }
 
@@ -146,7 +148,11 @@ impl Rows {
                 Some((least, greatest)) if low <= least && greatest <= high && stats.nulls == 0 => {
                     kept.push_piece(piece.clone());
                 }
-                Some(_) => kept.push_piece(piece.passing((stored.encoding.narrow()?, stored.per_run), test, false)?),
+                Some(_) => kept.push_piece(piece.passing(
+                    (stored.encoding.narrow()?, stored.per_run),
+                    test,
+                    false,
+                )?),
             }
             Ok(())
         })?;

@@ -144,8 +144,10 @@ fn offsets_where(tests: &[bool]) -> Vec<u32> {
     const GATHER: u64 = 0x0102_0408_1020_4080;
     let bits = |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(GATHER) >> 56;
     let (words, rest) = bytemuck::cast_slice::<bool, u8>(tests).as_chunks::<64>();
-    let words = words.iter().map(|word| word.as_chunks().0.iter().rfold(0, |all, eight| all << 8 | bits(eight)));
-    let words: Vec<u64> = words.chain([rest.iter().rfold(0, |all, &bit| all << 1 | u64::from(bit))]).collect();
+    let words =
+        words.iter().map(|word| word.as_chunks().0.iter().rfold(0, |all, eight| all << 8 | bits(eight)));
+    let words: Vec<u64> =
+        words.chain([rest.iter().rfold(0, |all, &bit| all << 1 | u64::from(bit))]).collect();
     let mut offsets = Vec::with_capacity(words.iter().map(|word| word.count_ones() as usize).sum());
     for (first, mut word) in (0..).step_by(64).zip(words) {
         offsets.extend((0..word.count_ones()).map(|_| {
