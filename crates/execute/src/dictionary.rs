@@ -253,7 +253,11 @@ pub fn key_hashes(keys: &[ArrayRef], rows: usize) -> Result<Vec<Option<u64>>> {
     Ok(hashes.into_iter().enumerate().map(|(row, hash)| valid(row).then_some(hash)).collect())
 }
 
-/// The stored integers of a column of integers or dates.
+pub fn is_integer(of: &DataType) -> bool {
+    of.is_signed_integer() || matches!(of, DataType::Date32 | DataType::Timestamp(..))
+}
+
+/// The stored integers of a column of such a type.
 pub fn key_integers(key: &ArrayRef) -> Result<ScalarBuffer<i64>> {
     Ok(cast(key, &DataType::Int64)?.as_primitive::<Int64Type>().values().clone())
 }

@@ -15,11 +15,12 @@ use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::{Recipe, Step};
+use ballpark_plan::Recipe;
 use ballpark_storage::{KeyRuns, Rows};
 use serde::{Deserialize, Serialize};
 
-use crate::dictionary::key_integers;
+use crate::dictionary::{is_integer, key_integers};
+use crate::lineage::stored_column;
 
 /// With more values than this ahead of the rest, testing for them costs more than it saves.
 pub const MOST_VALUES: usize = 64;
@@ -75,9 +76,8 @@ impl Focus {
     /// The first key that is a stored integer or date of the driver, unchanged.
     pub fn of(recipe: &Recipe) -> Option<Self> {
         let focus = |(key, scalar): (usize, &ballpark_plan::Scalar)| {
-            let is_integer =
-                scalar.data_type().is_signed_integer() || *scalar.data_type() == DataType::Date32;
-            let column = stored_column(recipe, &recipe.rows, scalar.as_column().filter(|_| is_integer)?)?;
+            let column =
+                stored_column(recipe, &recipe.rows, scalar).filter(|_| is_integer(scalar.data_type()))?;
             Some(Self { key, column })
         };
         recipe.groups.iter().enumerate().find_map(focus).filter(|_| recipe.shuffled().is_none())
@@ -91,20 +91,6 @@ impl Focus {
             .enumerate()
             .map(|(row, &value)| key.is_valid(row).then_some(value))
             .collect())
-    }
-}
-
-fn stored_column(recipe: &Recipe, step: &Step, at: usize) -> Option<usize> {
-    match step {
-        Step::Scan { columns, .. } => Some(columns[at]),
-        Step::Filter { input, .. } => stored_column(recipe, input, at),
-        Step::Project { input, columns: scalars } | Step::Fold { input, keys: scalars, .. } => {
-            stored_column(recipe, input, scalars.get(at)?.as_column()?)
-        }
-        Step::Join(join) => {
-            let left = Some(join.columns[at]).filter(|&at| at < join.left.types(recipe).len());
-            stored_column(recipe, &join.left, left?)
-        }
     }
 }
 

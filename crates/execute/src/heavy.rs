@@ -59,7 +59,9 @@ impl Heavy {
     /// `ids` are the keys that some rows of the other side found.
     pub fn sight(&self, ids: &[u32], are_certain: bool) -> Sightings {
         let found = || ids.iter().filter(|&&id| id != ABSENT);
-        let heavy = found().filter(|&&id| self.keys.value(id as usize)).count() as u64;
+        let heavy = found()
+            .filter(|&&id| (id as usize) < self.keys.len() && self.keys.value(id as usize))
+            .count() as u64;
         let mut sightings = Sightings { weight: self.weight, ..Sightings::default() };
         let by = usize::from(are_certain);
         (sightings.heavy[by], sightings.matches[by]) = (heavy, found().count() as u64);

@@ -7,11 +7,12 @@ use arrow::compute::take;
 use ballpark_error::Result;
 use ballpark_plan::{Join, JoinKind, Scalar, widen};
 
-use crate::dictionary::{ABSENT, Dictionary};
+use crate::dictionary::{ABSENT, Dictionary, is_integer};
 use crate::frame::{FRAME_ROWS, Frame, pick, truths};
 use crate::heavy::Heavy;
 use crate::lineage::Weights;
 use crate::numbers::Numbers;
+use crate::sieve::Sieve;
 use crate::steps::Sink;
 
 /// The rows of a join's right side, by key.
@@ -23,6 +24,8 @@ pub struct Index {
     /// In a shuffled join, each row's mark, which its matches inherit.
     marks: Option<Vec<u32>>,
     dictionary: Dictionary,
+    /// For each key that is an integer, if they were asked for.
+    pub(crate) sieves: Vec<Option<Sieve>>,
     /// Absent where no key repeats, since a key's id is then its row.
     repeats: Option<Repeats>,
     /// By each column, and last by the number of rows. Worked out when a query first sums it.
@@ -38,15 +41,29 @@ struct Repeats {
 
 impl Index {
     pub(crate) fn new(columns: Vec<ArrayRef>, rows: usize, keys: &[Scalar]) -> Result<Self> {
-        let key = |scalar: &Scalar| {
-            let arguments = scalar.columns().iter().map(|&at| columns[at].clone()).collect();
-            widen(&scalar.evaluate(arguments, rows)?, scalar.data_type())
-        };
+        let key = |scalar| key_of(&columns, rows, scalar);
         let mut dictionary = Dictionary::new(keys.len(), rows);
         let ids = dictionary.intern(&keys.iter().map(key).collect::<Result<Vec<_>>>()?, rows)?;
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
         let heavy = (0..=columns.len()).map(|_| OnceLock::new()).collect();
-        Ok(Self { heavy, identity: rand::random(), columns, marks: None, dictionary, repeats })
+        Ok(Self {
+            heavy,
+            identity: rand::random(),
+            columns,
+            marks: None,
+            sieves: Vec::new(),
+            dictionary,
+            repeats,
+        })
+    }
+
+    /// An index that a scan can sift its rows by.
+    pub(crate) fn sifting(columns: Vec<ArrayRef>, rows: usize, keys: &[Scalar]) -> Result<Self> {
+        let sieve = |key: &Scalar| {
+            is_integer(key.data_type()).then(|| Sieve::of_keys(&key_of(&columns, rows, key)?)).transpose()
+        };
+        let sieves = keys.iter().map(sieve).collect::<Result<_>>()?;
+        Ok(Self { sieves, ..Self::new(columns, rows, keys)? })
     }
 
     pub(crate) fn marked(Frame { columns, origins }: Frame, keys: &[Scalar]) -> Result<Self> {
@@ -181,6 +198,11 @@ impl Index {
         }
         Ok(Frame { columns, origins })
     }
+}
+
+fn key_of(columns: &[ArrayRef], rows: usize, key: &Scalar) -> Result<ArrayRef> {
+    let arguments = key.columns().iter().map(|&at| columns[at].clone()).collect();
+    widen(&key.evaluate(arguments, rows)?, key.data_type())
 }
 
 struct Pairs {

@@ -76,6 +76,28 @@ pub fn needs_whole_keys(step: &Step) -> bool {
     }
 }
 
+/// A value of a step's rows, as one of the rows of its driver's scan, unless something else goes into it.
+pub fn at_scan<'a>(recipe: &Recipe, step: &'a Step, value: &Scalar) -> Option<(Scalar, &'a [usize])> {
+    match step {
+        Step::Scan { columns, .. } => Some((value.clone(), columns)),
+        Step::Filter { input, .. } => value.as_column().and_then(|_| at_scan(recipe, input, value)),
+        Step::Project { input, columns: scalars } | Step::Fold { input, keys: scalars, .. } => {
+            at_scan(recipe, input, scalars.get(value.as_column()?)?)
+        }
+        Step::Join(join) => {
+            let at =
+                Some(join.columns[value.as_column()?]).filter(|&at| at < join.left.types(recipe).len())?;
+            at_scan(recipe, &join.left, &Scalar::column(at, value.data_type().clone()))
+        }
+    }
+}
+
+/// The column of the driver's table that a value is, unchanged.
+pub fn stored_column(recipe: &Recipe, step: &Step, value: &Scalar) -> Option<usize> {
+    let (value, columns) = at_scan(recipe, step, value)?;
+    Some(columns[value.as_column()?])
+}
+
 /// The lookups that a tree probes.
 pub fn lookups_of(step: &Step) -> Vec<usize> {
     match step {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Sampling;
-use ballpark_plan::{Recipe, Side, Step};
+use ballpark_plan::{Recipe, Side, Source, Step};
 use ballpark_storage::{Position, Segment, positions_of_partition};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::lineage::{Sources, Weights, lookups_of, summed_columns};
 use crate::slices::{Cut, Slice};
 use crate::steps::Runner;
 use crate::tally::Tally;
-use crate::{Extent, Index, Partial, Totals};
+use crate::{Extent, Index, Partial, Totals, seek};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
 pub type Segments = Vec<Vec<Arc<Segment>>>;
@@ -78,7 +78,7 @@ impl Program {
         segments: &Segments,
         stop: Stop,
     ) -> Result<Partial> {
-        let (step, runner) = (&self.recipe.rows, self.runner(stop));
+        let (step, runner) = (&self.recipe.rows, self.runner(segments, stop));
         let each_slice = |read: Reader| {
             partitions.iter().try_for_each(|&partition| {
                 let part = Part { partition, pairs: from.span(to) };
@@ -119,9 +119,14 @@ impl Program {
         let of = &self.recipe.lookups[lookup];
         let mut hash = Xxh3::new();
         // Two sides with no segments differ in nothing but their types.
-        postcard::to_stdvec(&(&of.rows, &of.keys, of.rows.types(&self.recipe))).ok().hash(&mut hash);
+        postcard::to_stdvec(&(&of.rows, &of.keys, of.source, of.rows.types(&self.recipe)))
+            .ok()
+            .hash(&mut hash);
         for input in of.rows.aligned_inputs() {
             segments[input].iter().map(|segment| segment.info().id).collect::<Vec<_>>().hash(&mut hash);
+        }
+        if of.source == Source::Sought {
+            self.summed.hash(&mut hash);
         }
         // An index that was itself built with another is as fresh as that one.
         lookups_of(&of.rows)
@@ -130,10 +135,14 @@ impl Program {
         hash.digest128()
     }
 
-    /// Reads a small side whole and indexes it. The lookups that it probes are already set.
+    /// Indexes a side whose segments the worker keeps: all of a small one, or the witness of one that is
+    /// sought. The lookups that it probes are already set.
     pub fn index_cached(&self, lookup: usize, segments: &Segments, stop: Stop) -> Result<Arc<Index>> {
-        let of = &self.recipe.lookups[lookup];
-        let (runner, slice) = (self.runner(stop), Slice::plain(&of.rows, segments, &(0..=Position::MAX))?);
+        let (of, runner) = (&self.recipe.lookups[lookup], self.runner(segments, stop));
+        let slice = match of.source {
+            Source::Sought => seek::witness(of, &self.summed, segments)?,
+            _ => Slice::plain(&of.rows, segments, &(0..=Position::MAX))?,
+        };
         let (columns, rows) = runner.collect(&of.rows, |sink| runner.run(&of.rows, &slice, sink))?;
         Ok(Arc::new(Index::new(columns, rows, &of.keys)?))
     }
@@ -148,7 +157,7 @@ impl Program {
         stop: Stop,
     ) -> Result<Bytes> {
         let step = &self.recipe.lookups[lookup].rows;
-        let runner = self.runner(stop);
+        let runner = self.runner(segments, stop);
         let (columns, rows) = runner.collect(step, |sink| {
             for &partition in which {
                 let all = step.aligned_inputs().into_iter().flat_map(|input| &segments[input]);
@@ -172,7 +181,7 @@ impl Program {
         let of = &self.recipe.lookups[lookup];
         let (columns, rows): (Vec<_>, Vec<_>) = pieces.iter().map(unpack).collect::<Result<_>>()?;
         let columns = concatenate(&columns, &of.rows.types(&self.recipe))?;
-        Ok(Arc::new(Index::new(columns, rows.iter().sum(), &of.keys)?))
+        Ok(Arc::new(Index::sifting(columns, rows.iter().sum(), &of.keys)?))
     }
 
     /// The first index to be set stays. Any other holds the same rows.
@@ -202,11 +211,12 @@ impl Program {
             .try_for_each(|drawn| read(cut.slice(order[drawn as usize])?, Some(drawn)))
     }
 
-    pub(crate) fn runner<'a>(&'a self, stop: Stop<'a>) -> Runner<'a> {
+    pub(crate) fn runner<'a>(&'a self, segments: &'a Segments, stop: Stop<'a>) -> Runner<'a> {
         Runner::new(
             &self.recipe,
             self.lookups.iter().map(|index| index.get().cloned()).collect(),
             &self.weights,
+            segments,
             stop,
         )
     }

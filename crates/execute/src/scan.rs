@@ -2,15 +2,18 @@
 //! first, and only those that are left are decoded.
 
 use arrow::array::ArrayRef;
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_plan::{Filter, Polynomial, Scalar};
-use ballpark_storage::{Position, Rows};
+use ballpark_storage::Rows;
 
 use crate::Counts;
+use crate::dictionary::key_integers;
 use crate::fold::{self, Shape};
 use crate::frame::{FRAME_ROWS, Frame, truths};
 use crate::numbers::Numbers;
+use crate::sieve::{KeyTest, Sieve};
 use crate::slices::Slice;
 use crate::steps::Sink;
 
@@ -22,6 +25,8 @@ pub struct Scan<'a> {
     pub columns: &'a [usize],
     /// Whether anything above looks at [`Frame::origins`].
     pub origins: bool,
+    /// Rows that fail one may be left out.
+    pub tests: &'a [KeyTest<'a>],
 }
 
 impl Scan<'_> {
@@ -41,7 +46,7 @@ impl Scan<'_> {
                 None => {}
             }
             if let Some(sieve) = at {
-                rows = rows.at(|position| sieve.may_hold(position))?;
+                rows = rows.at(|position| sieve.may_hold(position.into()))?;
             }
             counts.read += rows.len() as u64;
             for filter in self.filters {
@@ -50,6 +55,9 @@ impl Scan<'_> {
                 }
             }
             counts.passed += rows.len() as u64;
+            for test in self.tests {
+                rows = self.sifted(rows, test)?;
+            }
             let (frame, firsts) = match fold {
                 _ if rows.is_empty() => return sink(Frame::EMPTY),
                 Some(shape) => self.fold_runs(&rows, shape)?,
@@ -93,13 +101,24 @@ impl Scan<'_> {
         }
     }
 
+    fn sifted(&self, rows: Rows, KeyTest { key, sieve, record }: &KeyTest) -> Result<Rows> {
+        if rows.is_empty() || !record.may_pay() {
+            return Ok(rows);
+        }
+        let kept = match key.as_column() {
+            Some(at) => rows.passing(self.columns[at], |value| sieve.may_hold(value), false)?,
+            None => {
+                let values = key_integers(&self.evaluate(&rows, key)?)?;
+                rows.filter(&BooleanBuffer::collect_bool(rows.len(), |row| sieve.may_hold(values[row])))
+            }
+        };
+        record.note(rows.len(), kept.len());
+        Ok(kept)
+    }
+
     /// A fold straight off the disk. Its keys are read once for each run of rows that share them, so that
     /// only the summed columns are decoded row by row. With it comes the first row of each run.
     fn fold_runs(&self, rows: &Rows, (keys, sums): Shape) -> Result<(Frame, Rows)> {
-        let evaluate = |rows: &Rows, scalar: &Scalar| {
-            let arguments = scalar.columns().iter().map(|&at| self.read(rows, self.columns[at]));
-            scalar.evaluate(arguments.collect::<Result<_>>()?, rows.len())
-        };
         let key_columns: Vec<usize> =
             keys.iter().flat_map(Scalar::columns).map(|&at| self.columns[at]).collect();
         let runs = rows.key_runs(&key_columns)?;
@@ -108,12 +127,17 @@ impl Scan<'_> {
                 Ok(fold::lengths(&runs.starts, rows.len()))
             }
             _ => {
-                let numbers = Numbers::evaluate(sum, rows.len(), |factor| evaluate(rows, factor))?;
+                let numbers = Numbers::evaluate(sum, rows.len(), |factor| self.evaluate(rows, factor))?;
                 Ok(numbers.sum_runs(&runs.starts)?.into_array())
             }
         };
-        let columns = keys.iter().map(|key| evaluate(&runs.firsts, key)).chain(sums.iter().map(sum));
+        let columns = keys.iter().map(|key| self.evaluate(&runs.firsts, key)).chain(sums.iter().map(sum));
         Ok((self.frame(&runs.firsts, columns)?, runs.firsts))
+    }
+
+    fn evaluate(&self, rows: &Rows, scalar: &Scalar) -> Result<ArrayRef> {
+        let arguments = scalar.columns().iter().map(|&at| self.read(rows, self.columns[at]));
+        scalar.evaluate(arguments.collect::<Result<_>>()?, rows.len())
     }
 
     fn read(&self, rows: &Rows, column: usize) -> Result<ArrayRef> {
@@ -123,22 +147,5 @@ impl Scan<'_> {
     fn frame(&self, rows: &Rows, columns: impl Iterator<Item = Result<ArrayRef>>) -> Result<Frame> {
         let origins = if self.origins { rows.positions()? } else { vec![0; rows.len()] };
         Ok(Frame { columns: columns.collect::<Result<_>>()?, origins })
-    }
-}
-
-/// A set of positions that may hold a few more. Positions are hashes already, so their low bits index it.
-pub struct Sieve(Box<[u64; Self::WORDS]>);
-
-impl Sieve {
-    const WORDS: usize = 4096;
-
-    pub fn of<'a>(positions: impl Iterator<Item = &'a Position>) -> Self {
-        let mut words = Box::new([0; Self::WORDS]);
-        positions.for_each(|&position| words[position as usize / 64 % Self::WORDS] |= 1 << (position % 64));
-        Self(words)
-    }
-
-    fn may_hold(&self, position: Position) -> bool {
-        self.0[position as usize / 64 % Self::WORDS] >> (position % 64) & 1 == 1
     }
 }

@@ -62,7 +62,7 @@ impl Slice {
         self.chosen = Some(chosen);
     }
 
-    fn read(&mut self, input: usize, segment: &Arc<Segment>, rows: Range<u32>) {
+    pub fn read(&mut self, input: usize, segment: &Arc<Segment>, rows: Range<u32>) {
         if !rows.is_empty() {
             self.rows.push((input, segment.clone(), rows));
         }

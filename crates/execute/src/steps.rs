@@ -6,18 +6,24 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Join, JoinKind, Reach, Recipe, Right, Scalar, Source, Step};
+use itertools::izip;
 
+use crate::dictionary::ABSENT;
 use crate::fold::{self, HashFold};
 use crate::frame::{Frame, concatenate, truths};
-use crate::lineage::Weights;
-use crate::scan::{Scan, Sieve};
+use crate::lineage::{Weights, at_scan};
+use crate::scan::Scan;
+use crate::sieve::{KeyTest, Record, Sieve};
 use crate::slices::Slice;
-use crate::{Counts, Index, Stop};
+use crate::{Counts, Index, Segments, Stop, seek};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
 pub type Feed<'a> = &'a dyn Fn(Sink) -> Result<()>;
 
-/// An aligned join holds this many left rows, which is nearly always all of a slice's, before it reads their
+/// The id of a key that is there, but in no list of heavy ones.
+const USUAL: u32 = ABSENT - 1;
+
+/// An aligned or sought join holds this many left rows, which is nearly always all of a slice's, before it reads their
 /// partners.
 const HELD_ROWS: usize = 256 << 10;
 
@@ -27,6 +33,9 @@ pub struct Runner<'a> {
     lookups: Vec<Option<Arc<Index>>>,
     /// For each lookup.
     weights: &'a [Weights],
+    /// For each lookup, for each of its keys.
+    records: Vec<Vec<Record>>,
+    segments: &'a Segments,
     stop: Stop<'a>,
     /// At the owner of a key range, the two sides of the shuffled join.
     meeting: Option<(Feed<'a>, &'a Index)>,
@@ -39,7 +48,15 @@ struct Wanted<'a> {
     slice: &'a Slice,
     /// Rows at other positions may be left out.
     at: Option<&'a Sieve>,
+    /// So may rows that fail one of these.
+    tests: &'a [KeyTest<'a>],
     origins: bool,
+}
+
+impl<'a> Wanted<'a> {
+    fn all_of(slice: &'a Slice) -> Self {
+        Self { slice, at: None, tests: &[], origins: false }
+    }
 }
 
 impl<'a> Runner<'a> {
@@ -47,10 +64,12 @@ impl<'a> Runner<'a> {
         recipe: &'a Recipe,
         lookups: Vec<Option<Arc<Index>>>,
         weights: &'a [Weights],
+        segments: &'a Segments,
         stop: Stop<'a>,
     ) -> Self {
         let counts = vec![Counts::default(); recipe.inputs.len()].into();
-        Self { recipe, lookups, weights, stop, meeting: None, counts }
+        let records = recipe.lookups.iter().map(|of| vec![Record::default(); of.keys.len()]).collect();
+        Self { recipe, lookups, weights, records, segments, stop, meeting: None, counts }
     }
 
     pub fn into_counts(self) -> Vec<Counts> {
@@ -61,7 +80,7 @@ impl<'a> Runner<'a> {
         for &(input, rows) in &slice.covered {
             self.counts.borrow_mut()[input].covered += rows;
         }
-        self.push(step, Wanted { slice, at: None, origins: true }, sink)
+        self.push(step, Wanted { origins: true, ..Wanted::all_of(slice) }, sink)
     }
 
     /// Runs the recipe from its shuffled join upward.
@@ -119,16 +138,35 @@ impl<'a> Runner<'a> {
                         self.meeting.ok_or_else(|| Error::bug("a shuffled join has no sides"))?;
                     left(&mut |frame| self.look_up(join, (*lookup, index), wanted.slice, frame, sink))
                 }
+                Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Sought => {
+                    self.sought_join(join, *lookup, wanted, sink)
+                }
                 Right::Lookup(lookup) => {
-                    let index = self.lookups[*lookup]
-                        .as_ref()
-                        .ok_or_else(|| Error::bug("a lookup was not prepared"))?;
-                    self.push(&join.left, wanted, &mut |frame| {
+                    let (index, tests) = (self.index(*lookup)?, self.tests(join, *lookup, wanted.tests)?);
+                    self.push(&join.left, Wanted { tests: &tests, ..wanted }, &mut |frame| {
                         self.look_up(join, (*lookup, index), wanted.slice, frame, sink)
                     })
                 }
             },
         }
+    }
+
+    fn index(&self, lookup: usize) -> Result<&Index> {
+        self.lookups[lookup].as_deref().ok_or_else(|| Error::bug("a lookup was not prepared"))
+    }
+
+    /// Those of the joins above, and what this one adds. The one that has dropped most comes first.
+    fn tests<'b>(&'b self, join: &Join, lookup: usize, above: &[KeyTest<'b>]) -> Result<Vec<KeyTest<'b>>> {
+        let mut tests = above.to_vec();
+        if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) {
+            let keys = izip!(&join.left_keys, &self.index(lookup)?.sieves, &self.records[lookup]);
+            tests.extend(keys.filter_map(|(key, sieve, record)| {
+                let (key, _) = at_scan(self.recipe, &join.left, key)?;
+                Some(KeyTest { key, sieve: sieve.as_ref()?, record })
+            }));
+        }
+        tests.sort_by(|a, b| a.record.pass_rate().total_cmp(&b.record.pass_rate()));
+        Ok(tests)
     }
 
     fn look_up(
@@ -143,12 +181,16 @@ impl<'a> Runner<'a> {
             return sink(frame);
         }
         let ids = index.find(&frame, &join.left_keys)?;
+        self.sight(join, (lookup, index), &ids, slice);
+        index.probe(join, &frame, ids, sink)
+    }
+
+    fn sight(&self, join: &Join, (lookup, index): (usize, &Index), ids: &[u32], slice: &Slice) {
         let passes_weight = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
         if let Some(heavy) = passes_weight.then(|| index.heaviest(&self.weights[lookup])).flatten() {
             self.counts.borrow_mut()[self.recipe.lookups[lookup].rows.driver()].sightings +=
-                heavy.sight(&ids, slice.is_certain);
+                heavy.sight(ids, slice.is_certain);
         }
-        index.probe(join, &frame, ids, sink)
     }
 
     /// The left side goes first, so that the right is decoded only at positions where something is left.
@@ -159,25 +201,57 @@ impl<'a> Runner<'a> {
         wanted: Wanted,
         sink: Sink,
     ) -> Result<()> {
-        let mut flush = |held: Vec<Frame>| {
-            let sieve = Sieve::of(held.iter().flat_map(|frame| &frame.origins));
-            let partners = Wanted { slice: wanted.slice, at: Some(&sieve), origins: false };
-            let (columns, rows) = self.collect(right, |sink| self.push(right, partners, sink))?;
-            let index = Index::new(columns, rows, keys)?;
+        self.hold_left(join, Wanted { origins: true, ..wanted }, &mut |held| {
+            let origins = held.iter().flat_map(|frame| &frame.origins);
+            let sieve = Sieve::of(origins.map(|&at| at.into()), held.iter().map(Frame::rows).sum());
+            let index =
+                self.index_of((right, keys), Wanted { at: Some(&sieve), ..Wanted::all_of(wanted.slice) })?;
             held.iter()
                 .try_for_each(|frame| index.probe(join, frame, index.find(frame, &join.left_keys)?, sink))
-        };
+        })
+    }
+
+    fn sought_join(&self, join: &Join, lookup: usize, wanted: Wanted, sink: Sink) -> Result<()> {
+        let (of, witness) = (&self.recipe.lookups[lookup], self.index(lookup)?);
+        self.hold_left(join, wanted, &mut |held| {
+            let keys = held.iter().map(|frame| frame.key(&join.left_keys[0])).collect::<Result<Vec<_>>>()?;
+            let mut partners = seek::partners(self.recipe, of, &keys, self.segments)?;
+            partners.is_certain = wanted.slice.is_certain;
+            let index = self.index_of((&of.rows, &of.keys), Wanted::all_of(&partners))?;
+            held.iter().try_for_each(|frame| {
+                let ids = index.find(frame, &join.left_keys)?;
+                // A key that the witness lacks is a usual one.
+                let witnessed = witness.find(frame, &join.left_keys)?.into_iter().zip(&ids);
+                let witnessed = witnessed.map(|(seen, &id)| if id == ABSENT { id } else { seen.min(USUAL) });
+                self.sight(join, (lookup, witness), &witnessed.collect::<Vec<_>>(), wanted.slice);
+                index.probe(join, frame, ids, sink)
+            })
+        })
+    }
+
+    /// Gives `each` the left side's frames, many at a time, so that their partners can be read together.
+    fn hold_left(
+        &self,
+        join: &Join,
+        wanted: Wanted,
+        each: &mut dyn FnMut(&[Frame]) -> Result<()>,
+    ) -> Result<()> {
         let (mut held, mut rows) = (Vec::new(), 0);
-        self.push(&join.left, Wanted { origins: true, ..wanted }, &mut |frame| {
+        self.push(&join.left, wanted, &mut |frame| {
             rows += frame.rows();
             held.push(frame);
             if rows < HELD_ROWS {
                 return Ok(());
             }
             rows = 0;
-            flush(std::mem::take(&mut held))
+            each(&std::mem::take(&mut held))
         })?;
-        if held.is_empty() { Ok(()) } else { flush(held) }
+        if held.is_empty() { Ok(()) } else { each(&held) }
+    }
+
+    fn index_of(&self, (step, keys): (&Step, &[Scalar]), wanted: Wanted) -> Result<Index> {
+        let (columns, rows) = self.collect(step, |sink| self.push(step, wanted, sink))?;
+        Index::new(columns, rows, keys)
     }
 
     fn scan(&self, step: &Step, wanted: Wanted, fold: Option<fold::Shape>, sink: Sink) -> Result<()> {
@@ -188,6 +262,7 @@ impl<'a> Runner<'a> {
             filters,
             columns,
             origins: wanted.origins,
+            tests: wanted.tests,
         };
         let counts = scan.run(wanted.slice, wanted.at, fold, sink)?;
         self.counts.borrow_mut()[*input] += counts;

@@ -139,6 +139,9 @@ pub struct Lookup {
 pub enum Source {
     /// Its tables are small. Each worker keeps their segments, and the index, across queries.
     Cached,
+    /// Its tables are too large to index, and its first key is their shard key. Each worker keeps their
+    /// segments, and seeks in them the keys of each slice.
+    Sought,
     /// Its tables are large, but few rows are left. They are read where they lie and sent to all.
     Gathered,
     /// It stays large. It is sampled like the driver, and both meet at the owners of their keys.

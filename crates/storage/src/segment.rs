@@ -70,6 +70,11 @@ impl Segment {
         remembered(&self.rows_of_keys, key, || self.rows_at(key..=key))
     }
 
+    /// Its least and its greatest position.
+    pub fn span(&self) -> Result<RangeInclusive<Position>> {
+        Ok(self.position_of(0)?..=self.position_of(self.runs().rows().saturating_sub(1))?)
+    }
+
     /// The rows at each of these ascending positions.
     pub fn rows_of_each(&self, positions: &[Position]) -> Result<Vec<Range<u32>>> {
         self.runs().rows_of_each(&self.file, positions).map_err(|error| self.blame(error))

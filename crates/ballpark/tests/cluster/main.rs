@@ -14,6 +14,7 @@ mod node_protocol;
 mod operating;
 mod random;
 mod rounds;
+mod seek;
 mod shuffle;
 mod sql;
 mod stopping;

@@ -35,6 +35,7 @@ pub enum Technique {
     KeySummaries,
     HotKeySplitting,
     CachedLookups,
+    SoughtLookups,
     GatheredLookups,
     ShuffledJoins,
 }
@@ -66,6 +67,7 @@ impl QueryRequest {
     pub(super) fn avoided_sources(&self) -> Vec<Source> {
         let source = |technique: &Technique| match technique {
             Technique::CachedLookups => Some(Source::Cached),
+            Technique::SoughtLookups => Some(Source::Sought),
             Technique::GatheredLookups => Some(Source::Gathered),
             Technique::ShuffledJoins => Some(Source::Shuffled),
             _ => None,

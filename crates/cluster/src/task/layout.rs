@@ -21,7 +21,7 @@ const WELL_STOCKED: f64 = 0.9;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
-    /// What every task needs: the segments of cached lookups, and those that span all partitions.
+    /// What every task needs: the segments of cached and sought lookups, and those that span all partitions.
     common: Arc<Vec<Read>>,
     /// Partitions with no rows are left out.
     shares: BTreeMap<u32, Arc<Share>>,
@@ -58,7 +58,7 @@ impl Layout {
     pub fn new(plan: &OnlinePlan, job: &Job, newest: &Snapshot) -> Self {
         let mut common = Vec::new();
         for lookup in job.lookups(&plan.recipe).map(|lookup| &plan.recipe.lookups[lookup]) {
-            if lookup.source == Source::Cached {
+            if matches!(lookup.source, Source::Cached | Source::Sought) {
                 for input in lookup.rows.aligned_inputs() {
                     common.extend(locate(plan, input, newest).map(|(_, read)| read));
                 }

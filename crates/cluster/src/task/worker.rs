@@ -161,7 +161,7 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
             (Job::Send(sending), _) => {
                 exchange.send(&worker, &program, sending, (&which, &segments), &mut traffic, stop)?
             }
-            (Job::Meet(_), Ok(border)) => Output::Totals(program.meet(&border, stop)?),
+            (Job::Meet(_), Ok(border)) => Output::Totals(program.meet(&border, &segments, stop)?),
             (Job::Meet(_), Err(missing)) => Output::Missing(missing),
         };
         effort += Effort { tasks: 1, cpu: thread_time()? - began, bytes_moved: 0, traffic };

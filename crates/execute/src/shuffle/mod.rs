@@ -129,7 +129,7 @@ impl Program {
     }
 
     /// Joins one range's border, and runs the rest of the recipe on the matches.
-    pub fn meet(&self, border: &Border, stop: Stop) -> Result<Partial> {
+    pub fn meet(&self, border: &Border, segments: &Segments, stop: Stop) -> Result<Partial> {
         let Border { old: [old_left, old_right], new: [new_left, new_right], whole_right } = border;
         let (shuffle, right_is_whole) = (self.shuffle()?, whole_right.is_some());
         if shuffle.join.kind != JoinKind::Inner && !right_is_whole {
@@ -145,7 +145,8 @@ impl Program {
             let index = index.clone().map_or_else(|| self.index_right(right, stop).map(Arc::new), Ok)?;
             let feed = |sink: Sink| shuffle.unwrap_all(Side::Left, left, Side::Left, sink);
             let mut add = |side, frame: Frame| totals.add_rows(self.recipe(), side, &frame);
-            let mut counts = self.runner(stop).meet(&feed, &index, &mut |frame| add(Side::Left, frame))?;
+            let mut counts =
+                self.runner(segments, stop).meet(&feed, &index, &mut |frame| add(Side::Left, frame))?;
             if !right_is_whole {
                 let (left, right) = (
                     self.opened(Side::Left, left, Side::Right, stop)?,
@@ -154,7 +155,7 @@ impl Program {
                 counts[shuffle.join.left.driver()].sightings = self.heavy_left_keys(&left, &right)?;
                 let index = Index::marked(right, &shuffle.lookup.keys)?;
                 let feed = |sink: Sink| sink(left.clone());
-                self.runner(stop).meet(&feed, &index, &mut |frame| add(Side::Right, frame))?;
+                self.runner(segments, stop).meet(&feed, &index, &mut |frame| add(Side::Right, frame))?;
             }
             totals.count(&counts);
         }
@@ -197,7 +198,7 @@ impl Program {
         sink: Sink,
     ) -> Result<Vec<Counts>> {
         let (step, _) = self.shuffle()?.side(side);
-        let runner = self.runner(stop);
+        let runner = self.runner(segments, stop);
         self.each_slice(step, sampling, part, segments, |slice, drawn| {
             runner.run(step, &slice, &mut |mut frame| {
                 frame

@@ -2,8 +2,8 @@
 //!
 //! The largest table drives: it is the one that is sampled. The others are linked on one at a time, always the
 //! one that is likely to leave the fewest rows. A link is aligned if both sides are sharded by its key.
-//! Otherwise its right side is read whole, by each worker or by all of them together; or, if it is
-//! large, it is sampled too, and both sides are shuffled.
+//! Otherwise its right side is read whole, by each worker or by all of them together. If it is large, it is sought
+//! by key where that is its shard key; or else it is sampled too, and both sides are shuffled.
 
 use arrow::datatypes::DataType;
 use ballpark_storage::positions_agree;
@@ -21,6 +21,8 @@ use crate::{JoinKind, Source};
 /// The most that each worker keeps of one table, across queries.
 const CACHED_ROWS: f64 = 8e6;
 const CACHED_BYTES: u64 = 256 << 20;
+/// The most that each worker keeps of one table that it does not index.
+const SOUGHT_BYTES: u64 = 2 << 30;
 /// So few that each worker may as well index them afresh for each query.
 const TRIFLING_ROWS: f64 = 30e3;
 /// With more than this, it is better to sample a side than to send all of it to every worker.
@@ -144,7 +146,11 @@ impl Chain {
             right_rows,
         };
         if aligned.is_none() {
-            link.shape = Shape::Lookup(link.choose_source(inside, scope));
+            let mut source = link.choose_source(inside, scope);
+            if source == Source::Gathered && link.seek_by_shard_key(self.driver, scope) {
+                source = Source::Sought;
+            }
+            link.shape = Shape::Lookup(source);
         }
         Ok(link)
     }
@@ -231,11 +237,13 @@ impl Chain {
 impl Link {
     fn choose_source(&mut self, inside: Inputs, scope: &mut Scope) -> Source {
         let tables = || scope.facts_of(inside);
-        let rows: f64 = tables().map(|facts| facts.table_rows()).sum();
-        let bytes: u64 =
-            tables().flat_map(|facts| &facts.table.segments).map(|stored| stored.info.bytes).sum();
-        let gathers = self.right.links.iter().any(|link| link.shape == Shape::Lookup(Source::Gathered));
-        if gathers || rows > CACHED_ROWS || bytes > CACHED_BYTES || scope.avoided.contains(&Source::Cached) {
+        let (rows, bytes) =
+            (tables().map(|facts| facts.table_rows()).sum::<f64>(), stored_bytes(inside, scope));
+        if self.gathers()
+            || rows > CACHED_ROWS
+            || bytes > CACHED_BYTES
+            || scope.avoided.contains(&Source::Cached)
+        {
             return Source::Gathered;
         }
         // An index is kept across queries only if their literals are not in it.
@@ -245,6 +253,28 @@ impl Link {
         } else {
             Source::Gathered
         }
+    }
+
+    /// Puts the right side's shard key first, if its rows are better sought by that than sent. Copying its
+    /// tables to every worker, which is done once for all queries, must cost less than one shuffle of the driver.
+    fn seek_by_shard_key(&mut self, driver: usize, scope: &Scope) -> bool {
+        let Some(shard_key) = scope.facts(self.right.driver).shard_key() else { return false };
+        let by = self.keys.iter().position(|(left, right)| {
+            scope.uncast(right) == shard_key
+                && positions_agree(&scope.type_of(left), &scope.type_of(shard_key))
+        });
+        let bytes = stored_bytes(self.right.inputs(), scope);
+        let pays = self.right_rows > GATHERED_ROWS
+            && !self.fans_out
+            && bytes * scope.readers <= stored_bytes(1 << driver, scope);
+        let avoids = |source| scope.avoided.contains(&source);
+        let is_last_resort = avoids(Source::Gathered) && avoids(Source::Shuffled);
+        let fits = bytes <= SOUGHT_BYTES && !self.gathers() && !avoids(Source::Sought);
+        by.filter(|_| fits && (pays || is_last_resort)).map(|by| self.keys.swap(0, by)).is_some()
+    }
+
+    fn gathers(&self) -> bool {
+        self.right.links.iter().any(|link| link.shape == Shape::Lookup(Source::Gathered))
     }
 
     /// Moves the right table's predicates to the joined rows, if they are cheap enough to ask of each.
@@ -274,6 +304,10 @@ impl Link {
         self.right_rows = facts.table_rows();
         true
     }
+}
+
+fn stored_bytes(inputs: Inputs, scope: &Scope) -> u64 {
+    scope.facts_of(inputs).flat_map(|facts| &facts.table.segments).map(|stored| stored.info.bytes).sum()
 }
 
 /// The first of them, if several are as large.

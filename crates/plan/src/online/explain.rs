@@ -50,6 +50,7 @@ fn heading(link: &Link) -> String {
     let shape = match link.shape {
         Shape::Aligned => "aligned ripple: no row moves".into(),
         Shape::Lookup(Source::Cached) => "lookup ripple: cached on each worker".into(),
+        Shape::Lookup(Source::Sought) => "lookup ripple: sought by key in each worker's copy".into(),
         Shape::Lookup(Source::Shuffled) => "shuffled ripple: both sides are sampled and meet by key".into(),
         Shape::Lookup(Source::Gathered) => {
             format!("lookup ripple: about {} rows gathered and sent to each worker", link.right_rows as u64)
@@ -69,7 +70,7 @@ fn heading(link: &Link) -> String {
 
 /// The key with the most values spreads rows best.
 fn advice(chain: &Chain, link: &Link, scope: &Scope) -> Option<String> {
-    if matches!(link.shape, Shape::Aligned | Shape::Lookup(Source::Cached)) {
+    if matches!(link.shape, Shape::Aligned | Shape::Lookup(Source::Cached | Source::Sought)) {
         return None;
     }
     let stored = |key: &Expr, input: usize| scope.stored(scope.uncast(key)).filter(|(of, _)| *of == input);

@@ -28,7 +28,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::Stored;
+use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Error;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
@@ -67,10 +67,12 @@ pub fn plan(
     logical: &LogicalPlan,
     inputs: &[Input],
     schema: SchemaRef,
+    snapshot: &Snapshot,
     avoided: &[Source],
 ) -> Planned<OnlinePlan> {
     let mut scope = Scope::default();
     scope.avoided = avoided.to_vec();
+    scope.readers = u64::from(snapshot.partitions).min(snapshot.workers.len() as u64);
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
     ranges::narrow(&mut query.block, &mut scope);
     let mut chain = Chain::of(query.block, &mut scope)?;

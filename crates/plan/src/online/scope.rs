@@ -26,6 +26,8 @@ pub struct Scope {
     pub inputs: BTreeMap<usize, Facts>,
     /// Where the right sides of joins should not come from.
     pub avoided: Vec<Source>,
+    /// How many workers would need a copy of a table that every task reads.
+    pub readers: u64,
     columns: HashMap<String, Known>,
 }
 

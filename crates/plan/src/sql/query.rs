@@ -76,7 +76,7 @@ pub fn plan(query: Box<ast::Query>, sql: &str, snapshot: &Snapshot, avoided: &[S
     let once = OptimizerContext::new_with_config_options(LIBRARY.options.clone()).with_max_passes(1);
     let once = once.with_query_execution_start_time(context.query_execution_start_time().unwrap_or_default());
     let simplified = LIBRARY.online_rules.optimize(typed.clone(), &once, |_, _| ()).map_err(located)?;
-    match online::plan(&simplified, &inputs, result_schema(&typed), avoided) {
+    match online::plan(&simplified, &inputs, result_schema(&typed), snapshot, avoided) {
         Ok(mut plan) => {
             plan.second_pass = plan.finish.needs_second_pass().map(|why| exact(why.into())).transpose()?;
             Ok(Statement::Online(plan))

@@ -21,6 +21,9 @@ pub(super) struct Piece {
     pub runs: Option<Selection>,
 }
 
+/// Some runs, and a range of rows within each.
+type Parts<'a> = (Cow<'a, Selection>, Cow<'a, [Range<u32>]>);
+
 impl Piece {
     /// The rows at these ascending offsets.
     pub fn pick(&self, offsets: &[u32]) -> Self {
@@ -117,8 +120,8 @@ impl Piece {
         })
     }
 
-    /// This piece's `ranges`, cut so that each lies in one run, after those runs.
-    fn cut<'a>(&'a self, ranges: &'a [Range<u32>]) -> Result<(Cow<'a, Selection>, Cow<'a, [Range<u32>]>)> {
+    /// Cuts this piece's `ranges` where runs begin.
+    fn cut<'a>(&'a self, ranges: &'a [Range<u32>]) -> Result<Parts<'a>> {
         if let Some(runs) = &self.runs {
             return Ok((Cow::Borrowed(runs), Cow::Borrowed(ranges)));
         }

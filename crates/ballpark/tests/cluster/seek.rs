@@ -1,0 +1,81 @@
+//! Lookups that decode only part of a table still find every partner: those that seek the right side by key,
+//! and those that sift the left by the keys that were gathered.
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+
+use crate::harness::Harness;
+
+const SEEKING: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
+
+/// Some of `account` are NULL, some have no partner, and one is hot. It is narrower than the key that it joins.
+const ORDERS: &str = "SELECT (hash(i) % 60000)::BIGINT AS k, i % 3 AS g, (hash(i, 2) % 1000)::INTEGER AS v,
+    CASE WHEN i % 5 = 0 THEN 7 WHEN i % 17 > 0 THEN hash(i, 1) % 450000 END::INTEGER AS account,
+    'a' || account AS name, (k % 500)::INTEGER AS of_key,
+    TIMESTAMP '2026-01-01' + to_seconds((hash(i, 3) % 900000)::BIGINT) AS placed FROM range(500000) r(i)";
+
+/// Accounts come in three loads, whose keys partly overlap. The last is small.
+fn start() -> Result<Harness> {
+    let harness = Harness::start("--workers 3 --copies 1")?;
+    harness.load("orders", ORDERS, "--shard-key k")?;
+    for keys in ["range(200000)", "range(190000, 400000)", "range(-50, 400000, 997)"] {
+        let accounts = format!(
+            "SELECT i AS id, 'a' || i AS name, (hash(i, 4) % 1000)::INTEGER AS w, (i % 400)::INTEGER AS kind, \
+             TIMESTAMP '2026-01-01' + to_minutes(i % 15000) AS opened FROM {keys} r(i)"
+        );
+        harness.load("accounts", &accounts, "--shard-key id")?;
+        harness.load("names", &accounts, "--shard-key name")?;
+    }
+    Ok(harness)
+}
+
+fn check(harness: &Harness, sql: &str, without: &[&str], shape: &str) -> Result<()> {
+    let answer = |sql: &str| {
+        let request = json!({"sql": sql, "max_step": 0.25, "without": without});
+        anyhow::Ok(harness.client().query(request)?.finish()?.table)
+    };
+    let plan = Value::from(answer(&format!("EXPLAIN {sql}"))?.rows.concat()).to_string();
+    ensure!(plan.contains(shape), "{sql} has no {shape} join: {plan}");
+    answer(sql)?.must_answer(sql, &harness.duckdb)
+}
+
+/// An inner, a left, a semi and an anti join.
+fn each_kind(table: &str, on: &str) -> [String; 4] {
+    let (select, exists) =
+        ("SELECT o.g, COUNT(*), SUM(o.v)", format!("EXISTS (SELECT 1 FROM {table} a WHERE {on})"));
+    [
+        format!("{select}, SUM(a.w) FROM orders o JOIN {table} a ON {on} GROUP BY 1"),
+        format!("{select}, SUM(a.w) FROM orders o LEFT JOIN {table} a ON {on} GROUP BY 1"),
+        format!("{select} FROM orders o WHERE {exists} GROUP BY 1"),
+        format!("{select} FROM orders o WHERE NOT {exists} GROUP BY 1"),
+    ]
+}
+
+#[test]
+fn a_sought_table_yields_every_partner() -> Result<()> {
+    let harness = start()?;
+    let joins = [
+        ("accounts", "a.id = o.account"),
+        ("accounts", "a.kind % 3 = o.g AND a.id = o.account - 20 AND a.w < o.v"),
+        ("accounts", "a.id = o.account AND a.name LIKE '%7%'"),
+        ("names", "a.name = o.name"),
+    ];
+    for sql in joins.into_iter().flat_map(|(table, on)| each_kind(table, on)) {
+        check(&harness, &sql, &SEEKING, "sought")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn sifting_by_gathered_keys_loses_no_match() -> Result<()> {
+    let harness = start()?;
+    let conditions = [
+        "a.id = o.account AND a.w = 5",
+        "a.kind = o.of_key AND a.id < 30",
+        "a.kind = o.of_key AND a.opened = date_trunc('minute', o.placed) AND a.w < 9",
+    ];
+    for sql in conditions.into_iter().flat_map(|on| each_kind("accounts", on)) {
+        check(&harness, &sql, &["cached_lookups"], "gathered")?;
+    }
+    Ok(())
+}
