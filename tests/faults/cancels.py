@@ -37,6 +37,7 @@ WAYS = {
     "with its coordinator paused": (None, ("pause", ["coordinator-0"])),
     "with its coordinator killed": (None, ("kill", ["coordinator-0"])),
     "through another that is cut off from its own": ("coordinator-1", ("half_cut", ["coordinator-1"])),
+    "by disconnecting, unheard": (None, ("unplug_clients", ["coordinator-0"])),
 }
 LIMIT = 2
 WINDOW = 1
@@ -48,10 +49,7 @@ def run(scene: Scene) -> None:
         cluster.equip(name)
     client, data = Client(cluster, scene.record), Data(scene.seed, [])
     faults = Faults(cluster, scene.record, scene.dice)
-    client.load(data.events(1_200_000, quote="floor(200 * u(i, 1))"), ["coordinator-0"])
-    client.load(data.quotes(rows=200_000), ["coordinator-0"])
-    for plan, sql in SQL.items():
-        client.explain(plan, sql, plan)
+    prepare(client, data)
     trials = [(way, list(SQL)) for way in ([NOT_AT_ALL, "through another", CUT_OFF] if scene.short else WAYS)]
     # Together, some shapes may be waiting their turn, and so have nothing to stop.
     trials += [] if scene.short else [(CUT_OFF, [plan]) for plan in SQL]
@@ -62,6 +60,13 @@ def run(scene: Scene) -> None:
         if not wait_for(lambda: max(_cores(cluster, 0.3).values()) < 0.2, 3):
             cluster.kill(cluster.names("worker"))
             cluster.start(cluster.names("worker"))
+
+
+def prepare(client: Client, data: Data) -> None:
+    client.load(data.events(1_200_000, quote="floor(200 * u(i, 1))"), ["coordinator-0"])
+    client.load(data.quotes(rows=200_000), ["coordinator-0"])
+    for plan, sql in SQL.items():
+        client.explain(plan, sql, plan)
 
 
 def _trial(client: Client, faults: Faults, way: str, plans: list[str], postponable: bool) -> bool:

@@ -23,8 +23,8 @@ BROKEN = (OSError, HTTPException, ValueError)
 
 
 class Client:
-    def __init__(self, cluster: Cluster, record: Recorder) -> None:
-        self.cluster, self.record = cluster, record
+    def __init__(self, cluster: Cluster, record: Recorder, questions: dict = SHAPES) -> None:
+        self.cluster, self.record, self.questions = cluster, record, questions
         self.token = cluster.manifest()["token"]
         self._queries = itertools.count()
 
@@ -44,20 +44,20 @@ class Client:
         except BROKEN as error:
             return 0, repr(error)
 
-    def explain(self, shape: str, sql: str, wanted: str) -> None:
-        body = json.dumps({"sql": f"EXPLAIN {sql}"})
+    def explain(self, shape: str, sql: str, wanted: str, **options) -> None:
+        body = json.dumps({"sql": f"EXPLAIN {sql}", **options})
         _, plan = self.call(self.cluster.names("coordinator")[0], "POST", "/v1/query", body)
         self.record("explained", shape=shape, wanted=wanted, plan=plan)
 
     def query(self, shape: str, coordinators: list[str], sql: str | None = None, **options) -> "Query":
-        request = {"sql": sql or SHAPES[shape].sql(), **options}
-        return Query(self, next(self._queries), shape, request, coordinators)
+        request = {"sql": sql} if sql else {"sql": self.questions[shape].sql(), **self.questions[shape].options}
+        return Query(self, next(self._queries), shape, request | options, coordinators)
 
     def load(self, batch: Batch, coordinators: list[str], manner: str = "plain") -> None:
         """Sends a load until it is acknowledged. A torn one is cut short, and must never be seen."""
-        self.record("batch", batch=batch.number, table=batch.table, rows=batch.rows, parts=batch.parts, manner=manner)
-        shard_key = "" if batch.table == "lanes" else "&shard_key=quote"
-        path = f"/v1/tables/{batch.table}/load?load_id=batch-{batch.number}{shard_key}"
+        described = {name: getattr(batch, name) for name in ("table", "rows", "stamp", "parts")}
+        self.record("batch", batch=batch.number, manner=manner, **described)
+        path = f"/v1/tables/{batch.table}/load?load_id={batch.table}-{batch.number}{batch.layout}"
         if manner == "torn":
             status, reply = self.call(coordinators[0], "POST", path, batch.body[:-8])
             self.record("load_torn", batch=batch.number, status=status, reply=reply)
@@ -78,7 +78,7 @@ class Client:
             status, reply = self.call(coordinator, "POST", path, batch.body, timeout=5 + batch.rows / 30_000)
             if status == 200:
                 self.record("load_acknowledged", batch=batch.number, reply=json.loads(reply))
-                if batch.stamp:
+                if batch.stamp and self.cluster.names("worker"):
                     self.record("load_found", batch=batch.number, hosts=self._hosts_with(batch.stamp, began))
                 return
             self.record("load_failed", batch=batch.number, status=status, reply=reply)

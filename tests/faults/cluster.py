@@ -134,8 +134,7 @@ class Cluster:
         used = {}
         for node in self.manifest()["nodes"]:
             with suppress(OSError):
-                fields = Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split()
-                used[node["name"]] = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+                used[node["name"]] = cpu_seconds(node["pid"])
         return used
 
     def drop(self, senders: list[str], receivers: list[str]) -> None:
@@ -155,6 +154,12 @@ class Cluster:
         ]
         shell("nft", "-f", "-", stdin="".join(f"add rule inet faults cuts {rule} counter drop\n" for rule in rules))
 
+    def drop_clients(self, coordinator: str) -> None:
+        """Silently loses every packet between a coordinator and its clients."""
+        port = self.urls()[coordinator].rsplit(":", 1)[1]
+        for end in ("sport", "dport"):
+            shell("nft", f"add rule inet faults cuts tcp {end} {port} counter drop")
+
     def mend(self) -> int:
         """Ends every cut, and returns how many packets were lost."""
         listed = json.loads(shell("nft", "--json", "list", "chain", "inet", "faults", "cuts"))["nftables"]
@@ -167,6 +172,11 @@ def send(pids: list[int], number: signal.Signals) -> None:
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, number)
+
+
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def tls_with(keys: Path | None) -> ssl.SSLContext:

@@ -4,8 +4,9 @@ Every question returns (group, count, sum, mean), and every one is a sum over lo
 works out each load's part once, and the judge can add up the true answer for any set of loads.
 """
 
+import random
 import threading
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import duckdb
 import pyarrow as pa
@@ -23,6 +24,8 @@ class Shape:
     measure: str
     source: str
     count: str = "COUNT(*)"
+    # Request fields that the question needs.
+    options: dict = field(default_factory=dict)
 
     def sql(self, last: str = "AVG") -> str:
         aggregates = f"{self.count}, SUM({self.measure}), {last}({self.measure})"
@@ -53,6 +56,8 @@ class Batch:
 
     number: int
     table: str
+    # The load's parameters in a URL, such as its shard key.
+    layout: str
     rows: int
     stamp: str | None
     body: bytes
@@ -63,9 +68,19 @@ class Batch:
 class Data:
     def __init__(self, seed: int, shapes: list[str]) -> None:
         self._seed, self._shapes = seed, shapes
+        self.questions = {shape: SHAPES[shape] for shape in shapes}
         self._duckdb = duckdb.connect(config={"threads": 2})
         self._lock = threading.Lock()
         self._batches = 0
+
+    def opening(self) -> list[Batch]:
+        return [self.quotes(), self.lanes(), self.events(1_200_000)]
+
+    def any_load(self, dice: random.Random) -> Batch:
+        return self.events(320_000 if dice.random() < 0.04 else dice.randrange(1000, 4000))
+
+    def small_load(self) -> Batch:
+        return self.events(2000)
 
     def quotes(self, rows: int = QUOTES) -> Batch:
         select = """SELECT i AS quote, floor(600000 * u(i, 1))::BIGINT AS route, (i % 50)::INTEGER AS carrier,
@@ -93,13 +108,23 @@ class Data:
             self._batches += 1
             run, number = self._duckdb.execute, self._batches
             (stamp,) = run(f"SELECT md5('{self._seed}/{number}')").fetchone()
-            dice = f"hash(hash(i * 8 + salt) // 2 + {self._seed * 1_000_003 + number})"
-            run(f"CREATE OR REPLACE MACRO u(i, salt) AS ({dice} % 1000000007 + 0.5) / 1000000007")
+            run(uniform(self._seed, number))
             filled = select.replace("$number", str(number)).replace("$stamp", f"'{stamp}'")
             run(f"CREATE OR REPLACE TABLE {table} AS {filled} FROM range({rows}) r(i)")
             parts = {shape: run(SHAPES[shape].sql(last="COUNT")).fetchall() for shape in shapes}
             made = self._duckdb.table(table).to_arrow_table()
-        body = pa.BufferOutputStream()
-        with pa.ipc.new_stream(body, made.schema) as writer:
-            writer.write_table(made, max_chunksize=50_000)
-        return Batch(number, table, rows, stamp if table == "events" else None, body.getvalue().to_pybytes(), parts)
+        layout = "" if table == "lanes" else "&shard_key=quote"
+        return Batch(number, table, layout, rows, stamp if table == "events" else None, arrow_stream(made), parts)
+
+
+def uniform(seed: int, batch: int) -> str:
+    """Defines `u(row, salt)`, a draw between 0 and 1 for each of eight salts."""
+    dice = f"hash(hash(i * 8 + salt) // 2 + {seed * 1_000_003 + batch})"
+    return f"CREATE OR REPLACE MACRO u(i, salt) AS ({dice} % 1000000007 + 0.5) / 1000000007"
+
+
+def arrow_stream(table: pa.Table) -> bytes:
+    body = pa.BufferOutputStream()
+    with pa.ipc.new_stream(body, table.schema) as writer:
+        writer.write_table(table, max_chunksize=50_000)
+    return body.getvalue().to_pybytes()

@@ -1,5 +1,6 @@
 """The faults. Each is a context: the harm lasts while it is open, and is written in the record."""
 
+import itertools
 import os
 import random
 import shutil
@@ -7,6 +8,7 @@ import signal
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from cluster import Cluster, send, shell
@@ -39,16 +41,18 @@ def meanwhile(step: Callable[[threading.Event], None]) -> Iterator[None]:
 class Faults:
     def __init__(self, cluster: Cluster, record: Recorder, dice: random.Random) -> None:
         self._cluster, self._record, self._dice = cluster, record, dice
+        self._numbers = itertools.count()
 
     @contextmanager
     def strike(self, kind: str, nodes: list[str], consequence: str | None = None) -> Iterator[None]:
         """`consequence` tells the judge what must follow: an "outage" of some data, "one host" or "no quorum"."""
-        self._record("fault_begins", kind=kind, nodes=nodes, consequence=consequence)
+        record = partial(self._record, fault=next(self._numbers))
+        record("fault_begins", kind=kind, nodes=nodes, consequence=consequence)
         with getattr(self, f"_{kind}")(nodes):
-            self._record("fault_holds")
+            record("fault_holds")
             yield
-            self._record("fault_lifts")
-        self._record("fault_ends")
+            record("fault_lifts")
+        record("fault_ends")
 
     def photograph(self, nodes: list[str]) -> None:
         """Keeps each disk as it is now, for `roll_back`."""
@@ -82,7 +86,14 @@ class Faults:
 
         return meanwhile(stutter)
 
-    # Clients are never cut off: a coordinator that has lost the cluster but still has clients is the danger.
+    @contextmanager
+    def _unplug_clients(self, nodes: list[str]):
+        for node in nodes:
+            self._cluster.drop_clients(node)
+        with self._dropping():
+            yield
+
+    # In the other cuts clients are spared: a coordinator that has lost the cluster but still has clients is the danger.
     def _cut(self, nodes: list[str]):
         return self._dropping((nodes, self._others(nodes)), (self._others(nodes), nodes))
 

@@ -9,6 +9,7 @@ import json
 import os
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 Event = dict
@@ -19,6 +20,8 @@ class Recorder:
         self._file = gzip.open(path, "wt", compresslevel=1)
         self._lock = threading.Lock()
         self._origin = time.monotonic()
+        # For those who need to know what is written, as it is written.
+        self.listeners: list[Callable[[Event], None]] = []
 
     def __call__(self, event: str, **fields) -> None:
         """Each event carries the load average, which tells a starved machine from a slow cluster."""
@@ -26,6 +29,8 @@ class Recorder:
             at = round(time.monotonic() - self._origin, 4)
             line = {"at": at, "event": event, "load_average": round(os.getloadavg()[0]), **fields}
             self._file.write(json.dumps(line, default=str) + "\n")
+            for listener in self.listeners:
+                listener(line)
 
     def close(self) -> None:
         with self._lock:

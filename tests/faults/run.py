@@ -20,6 +20,7 @@ from functools import partial
 from pathlib import Path
 
 import cancels
+import pile_ups
 import record
 import storm
 import stragglers
@@ -37,6 +38,9 @@ SCENARIOS = {
     "outages": storm.outages,
     "many_at_once": storm.many_at_once,
     "replacement": storm.replacement,
+    "pile_ups": pile_ups.survivable,
+    "blackouts": pile_ups.blackouts,
+    "repeats": pile_ups.repeats,
     "stragglers": partial(stragglers.run, contracts=4),
     "every_copy_slow": partial(stragglers.run, contracts=1),
     "strangers": strangers.run,

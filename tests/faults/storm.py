@@ -8,17 +8,16 @@ hosts are killed, which only a cluster that has made its copies again can bear.
 import itertools
 import json
 import random
-import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
-from functools import partial
+from contextlib import contextmanager
 
 from client import Client
 from cluster import wait_for
-from data import SHAPES, Data
-from faults import KINDS, Faults, meanwhile
+from crowd import Crowd, Workload
+from data import Data
+from faults import KINDS, Faults
 from scene import Scene
 
 # Two workers share host-0. Short memories let files be swept and copies be moved within one run.
@@ -26,65 +25,31 @@ HISTORY = 60
 FLAGS = f"""--workers 6 --hosts 5 --coordinators 3 --catalog etcd
     --coordinator-flag=--away-seconds=4 --coordinator-flag=--history-seconds={HISTORY}"""
 ASKED = ["census", "aligned", "cached", "gathered", "shuffled", "exact_only", "ruler"]
-LOADERS = 2
 # The most seconds that the cluster may take to work around a fault, and to repair.
 WORK_AROUND = 30
 REPAIR = 60
 
 
 class Storm:
-    def __init__(self, scene: Scene) -> None:
-        self.record, self.dice, self.seed, self.hold = scene.record, scene.dice, scene.seed, scene.hold
+    def __init__(self, scene: Scene, data: Workload | None = None, think: float = 0.3) -> None:
+        self.record, self.dice, self.hold = scene.record, scene.dice, scene.hold
+        self.data = data or Data(scene.seed, ASKED)
         self.cluster = scene.start(FLAGS)
         for name in self.cluster.names():
             self.cluster.equip(name)
-        self.client = Client(self.cluster, self.record)
+        self.client = Client(self.cluster, self.record, self.data.questions)
         self.faults = Faults(self.cluster, self.record, random.Random(f"{scene.seed}/damage"))
-        self.data = Data(scene.seed, ASKED)
         self.coordinators = self.cluster.names("coordinator")
         self.retired: list[str] = []
-        self._loaders = [threading.Lock() for _ in range(LOADERS)]
-        for batch in (self.data.quotes(), self.data.lanes(), self.data.events(1_200_000)):
-            self.client.load(batch, self.coordinators)
-        for shape in ASKED:
-            self.client.explain(shape, SHAPES[shape].sql(), SHAPES[shape].plan)
+        self.crowd = Crowd(self.client, self.data, scene.seed, think)
+        self.crowd.arrive()
         self.faults.photograph(self.cluster.names())
 
     @contextmanager
     def working(self) -> Iterator[None]:
-        with ExitStack() as stack:
-            # Each shape has an analyst of its own, so that a slow one does not crowd out the rest.
-            for shape in ASKED:
-                stack.enter_context(meanwhile(partial(self._ask, random.Random(f"{self.seed}/{shape}"), shape)))
-            for loader, lock in enumerate(self._loaders):
-                stack.enter_context(meanwhile(partial(self._load, random.Random(f"{self.seed}/{loader}"), lock)))
+        with self.crowd.working():
             time.sleep(self.hold)
             yield
-
-    def _ask(self, dice: random.Random, shape: str, over: threading.Event) -> None:
-        habit = dice.choice(["wait", "wait", "stop", "stop", "move", "cancel", "disconnect"])
-        options = {"seed": dice.getrandbits(48), "max_step": dice.choice([0.1, 0.25, 1])}
-        if habit == "stop":
-            options["until"] = dice.choice([0.01, 0.05])
-        if shape == "ruler":
-            options["max_rows"] = 1
-        query = self.client.query(shape, dice.sample(self.coordinators, len(self.coordinators)), **options)
-        countdown, canceller = itertools.count(dice.randrange(5), -1), dice.choice(self.coordinators)
-
-        def react(update: dict) -> str | None:
-            if next(countdown) != 0:
-                return None
-            return query.cancel(canceller) if habit == "cancel" else habit
-
-        query.run(react)
-        over.wait(dice.uniform(0, 0.3))
-
-    def _load(self, dice: random.Random, lock: threading.Lock, over: threading.Event) -> None:
-        rows = 320_000 if dice.random() < 0.04 else dice.randrange(1000, 4000)
-        manner = dice.choice(["plain", "plain", "repeated", "twins", "hung_up", "torn"])
-        with lock:
-            self.client.load(self.data.events(rows), dice.sample(self.coordinators, len(self.coordinators)), manner)
-        over.wait(dice.uniform(0.5, 2))
 
     def machines(self, role: str) -> list[list[str]]:
         kept = [[name for name in names if name not in self.retired] for names in self.cluster.machines(role)]
@@ -92,7 +57,7 @@ class Storm:
 
     def ride_out(self, kind: str, nodes: list[str]) -> None:
         # The fault falls on the heels of an acknowledgment.
-        self.client.load(self.data.events(2000), self.coordinators)
+        self.client.load(self.data.small_load(), self.coordinators)
         with self.faults.strike(kind, nodes):
             held = time.monotonic() + self.hold
             self.serve([name for name in self.coordinators if name not in nodes])
@@ -109,27 +74,28 @@ class Storm:
             self.audit([self.dice.sample(others, 2)])
         elif role == "catalog":
             with self.faults.strike("kill", self.dice.choice(others), "audit"):
-                self.client.load(self.data.events(2000), self.coordinators)
+                self.client.load(self.data.small_load(), self.coordinators)
                 self.client.query("census", self.coordinators).run(patience=WORK_AROUND)
         self.settle()
 
     def serve(self, coordinators: list[str]) -> None:
-        self.client.load(self.data.events(2000), coordinators)
-        with ThreadPoolExecutor(len(ASKED)) as pool:
-            list(pool.map(lambda shape: self.client.query(shape, coordinators).run(patience=WORK_AROUND), ASKED))
+        self.client.load(self.data.small_load(), coordinators)
+        queries = [self.client.query(shape, coordinators) for shape in self.data.questions]
+        with ThreadPoolExecutor(len(queries)) as pool:
+            list(pool.map(lambda query: query.run(patience=WORK_AROUND), queries))
 
     def sit_out(self, kind: str, nodes: list[str], consequence: str | None) -> None:
         """A fault that may stop the work. A slow query of each shape is caught in the middle of it."""
-        with ThreadPoolExecutor(2 * len(ASKED) + 1) as pool:
+        with ThreadPoolExecutor(2 * len(self.data.questions) + 1) as pool:
 
             def ask_all(**options) -> list:
-                queries = [self.client.query(shape, self.coordinators, **options) for shape in ASKED]
+                queries = [self.client.query(shape, self.coordinators, **options) for shape in self.data.questions]
                 return [(query, pool.submit(query.run)) for query in queries]
 
             caught = ask_all(max_step=0.1, max_rows=20)
             wait_for(lambda: any(query.last and query.last["seq"] > 4 for query, _ in caught), 10, every=0.002)
             with self.faults.strike(kind, nodes, consequence):
-                load = pool.submit(self.client.load, self.data.events(2000), self.coordinators)
+                load = pool.submit(self.client.load, self.data.small_load(), self.coordinators)
                 caught += ask_all()
                 time.sleep(self.hold + 1)
         for outcome in [load] + [outcome for _, outcome in caught]:
@@ -163,10 +129,8 @@ class Storm:
             self.cluster.kill([leaving])
 
     def audit(self, pairs) -> None:
-        with ExitStack() as stack:
-            # A load may be acknowledged with two copies, so none may land between the repair and the kill.
-            for lock in self._loaders:
-                stack.enter_context(lock)
+        # A load may be acknowledged with two copies, so none may land between the repair and the kill.
+        with self.crowd.no_loads():
             for first, second in pairs:
                 self.settle()
                 with self.faults.strike("kill", first + second, "audit"), ThreadPoolExecutor() as pool:

@@ -164,6 +164,11 @@ def a_group_is_missing(history):
     updates(history, "gathered", "exact")[0]["rows"].pop()
 
 
+@caught_by("stops_only_when_usable", "every_copy_slow")
+def a_query_stops_too_soon(history):
+    move_bounds(updates(history, "regions", "stopped")[0], scale=10)
+
+
 @caught_by("reaches_exact")
 def a_query_fails(history):
     until_exact(history)[-1]["update"].update(state="failed", error={"code": "internal"})

@@ -2,7 +2,8 @@
 
 The intervals of one update share a sample, so each run gives one observation: the share that covered. Shapes,
 moments, and large and small groups are never pooled. Each is judged for every kind of fault apart, and once
-more over the whole scenario, where there are runs enough to show a smaller shortfall.
+more over the whole scenario, where there are runs enough to show a smaller shortfall. In the music workload, whose
+columns are many kinds of aggregate, each is also judged alone, lest a wide interval hide a narrow one.
 """
 
 import functools
@@ -12,9 +13,9 @@ from dataclasses import dataclass
 from statistics import fmean, median, variance
 
 from .history import History, close, intervals
+from .promises import LARGE_GROUPS
 
 CONFIDENCE = 0.95
-LARGE_GROUPS = 20
 # With fewer runs a shortfall is judged by Chernoff's bound, which needs no variance, at this risk of a false alarm.
 MANY_RUNS = 100
 RISK = 1e-5
@@ -56,7 +57,7 @@ def never_precisely_wrong(history: History):
     """No interval of a large group lies far from the truth, as it does when a machine's sums are dropped."""
     for query in history.queries:
         for event, update in query.updates():
-            for size, low, high, truth in _claims(history, query["shape"], update):
+            for size, _, low, high, truth in _claims(history, query["shape"], update):
                 if size == "large" and not abs(truth - (low + high) / 2) <= WILD * (high - low) / 2 + 1e-9 * abs(truth):
                     yield event, f"{query} at {update['inputs']} put {truth} in [{low}, {high}]"
                     break
@@ -88,8 +89,10 @@ def cells(history: History) -> list[Cell]:
             ending: stated[-1],
         }.items():
             by_size = defaultdict(list)
-            for size, *claim in _claims(history, query["shape"], update):
+            for size, column, *claim in _claims(history, query["shape"], update):
                 by_size[size].append(claim)
+                if history.has_references:
+                    by_size[f"{size}, column {column + 2}"].append(claim)
             faults = {str(fault) for fault in history.faults_during(query["at"], event["at"])} or {"calm"}
             for size, claims in by_size.items():
                 share = fmean(low <= it <= high or close(low, it) or close(high, it) for low, high, it in claims)
@@ -106,9 +109,5 @@ def _claims(history: History, shape: str, update: dict):
     truth = history.truth(shape, update["snapshot"])
     large = {group for group, _ in zip(truth, range(LARGE_GROUPS))}
     for (group, column), (low, high) in intervals(update).items() if truth else []:
-        yield (
-            "large" if group in large else "small",
-            low,
-            high,
-            float(truth[group][column]) if group in truth else math.nan,
-        )
+        value = truth[group][column] if group in truth else None
+        yield "large" if group in large else "small", column, low, high, math.nan if value is None else float(value)

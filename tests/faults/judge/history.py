@@ -69,26 +69,30 @@ class Fault(Story):
 class History(Story):
     def __init__(self, events: list[Event]) -> None:
         super().__init__(events)
-        queries, loads = defaultdict(Query), defaultdict(Load)
-        self.faults: list[Fault] = []
+        queries, loads, faults = defaultdict(Query), defaultdict(Load), defaultdict(Fault)
         for event in events:
             if "query" in event:
                 queries[event["query"]].events.append(event)
             elif "batch" in event:
                 loads[event["batch"]].events.append(event)
-            elif event["event"] == "fault_begins":
-                self.faults.append(Fault([event]))
-            elif event["event"].startswith("fault_"):
-                self.faults[-1].events.append(event)
-        self.queries, self.loads = list(queries.values()), list(loads.values())
+            elif "fault" in event:
+                faults[event["fault"]].events.append(event)
+        self.queries, self.loads, self.faults = list(queries.values()), list(loads.values()), list(faults.values())
+        self._references = {(it["shape"], it["snapshot"]): it for it in self.all("reference")}
+        self.has_references = bool(self._references)
         self._snapshots = [load.snapshot() for load in self.loads]
         self._truths: dict[tuple, dict] = {}
 
     def faults_during(self, start: float, end: float) -> list[Fault]:
         return [fault for fault in self.faults if fault.touches(start, end)]
 
-    def truth(self, shape: str, snapshot: float) -> dict[int, tuple[int, Decimal, float]]:
-        """Each group's count, sum and mean, the largest group first. Empty if the shape has no known answer."""
+    def truth(self, shape: str, snapshot: float) -> dict[object, tuple]:
+        """Each group's count and other values, the largest group first. Empty if the shape has no known answer.
+
+        It is DuckDB's answer on that snapshot, if one was recorded, and otherwise the sum of the loads' parts.
+        """
+        if reference := self._references.get((shape, snapshot)):
+            return {group: tuple(map(number, values)) for group, *values in reference["rows"]}
         inside = [load for load, first in zip(self.loads, self._snapshots) if first <= snapshot]
         key = (shape, len(inside))
         if key not in self._truths:
@@ -100,9 +104,18 @@ class History(Story):
             self._truths[key] = {group: (count, total, float(total) / rows) for group, (count, total, rows) in ranked}
         return self._truths[key]
 
+    def picked(self, shape: str, snapshot: float) -> list | None:
+        """The groups that the question's HAVING, ORDER BY and LIMIT leave, in order, if it has those."""
+        return self._references.get((shape, snapshot), {}).get("picked")
 
-def intervals(update: dict) -> dict[tuple[int, int], tuple[float, float]]:
-    """The cells that are bounded on both sides, by group and by place among (count, sum, mean)."""
+
+def number(cell):
+    """Decimals, and integers beyond 2^53, travel as strings."""
+    return Decimal(cell) if isinstance(cell, str) else cell
+
+
+def intervals(update: dict) -> dict[tuple[object, int], tuple[float, float]]:
+    """The cells that are bounded on both sides, by group and by place among its values."""
     return {
         (row[0], column): (cell["low"], cell["high"])
         for row in update["rows"]

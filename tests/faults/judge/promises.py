@@ -1,10 +1,10 @@
 """The promises that one counterexample breaks. Those that hold on average are in coverage.py."""
 
 import math
-from decimal import Decimal
+from collections import Counter
 from itertools import pairwise
 
-from .history import Fault, History, close, intervals
+from .history import Fault, History, close, intervals, number
 
 CANCEL_SECONDS = 2
 # An idle node's heartbeats stay far below this share of a core, and one task left running far above.
@@ -14,6 +14,9 @@ BUSY_CORES = 0.3
 IN_FLIGHT_SECONDS = 1
 # By when a query must have said that it is waiting.
 NOTICE_SECONDS = 3
+LARGE_GROUPS = 20
+# A group with this many times the rows of the 21st cannot be mistaken for a small one.
+CLEARLY_LARGER = 1.5
 CUTS = ("cut", "deaf", "mute", "half_cut")
 DISK_FAULTS = ("wipe", "roll_back", "corrupt", "truncate")
 
@@ -70,10 +73,10 @@ def includes_acknowledged_loads(history: History):
         for event, update in query.answers():
             missing = {load["batch"] for snapshot, load in due if snapshot > update["snapshot"]}
             # A fifth of the table that has no row of a load of a thousand is not bad luck.
-            if query["shape"] == "census" and update["inputs"]["e"] >= 0.2 and update["groups"] == len(update["rows"]):
-                missing |= {load["batch"] for _, load in due if load["table"] == "events"} - {
-                    row[0] for row in update["rows"]
-                }
+            read = min(update["inputs"].values())
+            if query["shape"] == "census" and read >= 0.2 and update["groups"] == len(update["rows"]):
+                counted = {load["batch"] for _, load in due if load["stamp"] and load["rows"] >= 1000}
+                missing |= counted - {row[0] for row in update["rows"]}
             if missing:
                 yield event, f"{query} on snapshot {update['snapshot']} lacks batches {sorted(missing)}"
                 break
@@ -96,14 +99,32 @@ def exact_is_exact(history: History):
             truth = history.truth(query["shape"], update["snapshot"])
             if update["state"] != "exact" or not truth:
                 continue
-            if sorted(row[0] for row in update["rows"]) != sorted(truth):
-                odd = {row[0] for row in update["rows"]} ^ set(truth)
-                yield event, f"{query} has {len(update['rows'])} groups, not {len(truth)}: {sorted(odd)[:10]}"
+            groups, picked = [row[0] for row in update["rows"]], history.picked(query["shape"], update["snapshot"])
+            if Counter(groups) != Counter(list(truth)) if picked is None else groups != picked:
+                odd = list(set(groups) ^ set(picked or truth))[:10] or "repeated or out of order"
+                yield event, f"{query} has the wrong groups: {odd}"
                 continue
-            for group, count, total, mean in update["rows"]:
-                wanted = truth[group]
-                if (count, Decimal(total)) != wanted[:2] or not close(mean, wanted[2]):
-                    yield event, f"{query}, group {group}: {count, total, mean} is not {wanted}"
+            for group, *values in update["rows"]:
+                if len(values) != len(truth[group]) or not all(map(_equal, values, truth[group])):
+                    yield event, f"{query}, group {group}: {values} is not {truth[group]}"
+                    break
+
+
+def stops_only_when_usable(history: History):
+    """A query that `until` stopped is that narrow in every aggregate of its 20 largest groups."""
+    for query in history.queries:
+        for event, update in query.updates():
+            if update["state"] != "stopped":
+                continue
+            truth, rows = history.truth(query["shape"], update["snapshot"]), {it[0]: it[1:] for it in update["rows"]}
+            # Where only some groups are returned, the largest are those among them.
+            if history.picked(query["shape"], update["snapshot"]) is not None or update["groups"] > len(rows):
+                truth = {group: values for group, values in truth.items() if group in rows}
+            counts = [count for count, *_ in truth.values()]
+            least = CLEARLY_LARGER * max(counts[LARGE_GROUPS:], default=0)
+            for group in (group for group, count in zip(truth, counts) if count > least):
+                if group not in rows or not all(_within(cell, query["request"]["until"]) for cell in rows[group]):
+                    yield event, f"{query} stopped at {query['request']['until']} on {group}: {rows.get(group)}"
                     break
 
 
@@ -242,12 +263,10 @@ def the_test_was_real(history: History):
         if event["wanted"] not in event["plan"]:
             yield event, f"{event['shape']} is no longer planned as {event['wanted']!r}: {event['plan'][-500:]}"
     estimated = {query["shape"] for query in history.queries if any(intervals(it) for _, it in query.updates())}
+    referred = {event["shape"] for event in history.all("reference")}
     for event in history.all("explained"):
-        if (
-            history.truth(event["shape"], math.inf)
-            and event["wanted"] != "exact only"
-            and event["shape"] not in estimated
-        ):
+        known = event["shape"] in referred or history.truth(event["shape"], math.inf)
+        if known and event["wanted"] != "exact only" and event["shape"] not in estimated:
             yield event, f"{event['shape']} never stated an interval"
     for event in history.all("packets_lost"):
         if not event["packets"]:
@@ -276,6 +295,19 @@ def _needs_much(update: dict) -> bool:
     return min(update["inputs"].values()) < 0.9
 
 
+def _equal(cell, wanted) -> bool:
+    if isinstance(wanted, float):
+        return isinstance(cell, (int, float)) and close(cell, wanted)
+    return not isinstance(cell, float) and number(cell) == wanted
+
+
+def _within(cell, half_width: float) -> bool:
+    if not isinstance(cell, dict):
+        return True
+    bounded = cell["low"] is not None and cell["high"] is not None
+    return bounded and (cell["high"] - cell["low"]) / 2 <= half_width * abs(cell["value"]) * (1 + 1e-9)
+
+
 def _same(a: tuple[float, float], b: tuple[float, float]) -> bool:
     return all(math.isclose(x, y, rel_tol=1e-6) for x, y in zip(a, b))
 
@@ -296,6 +328,7 @@ RULES = [
     includes_acknowledged_loads,
     whole_and_once,
     exact_is_exact,
+    stops_only_when_usable,
     reaches_exact,
     fractions_never_decrease,
     fractions_are_true,
