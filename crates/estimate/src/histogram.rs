@@ -15,6 +15,7 @@ use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
 use crate::interval::{self, Evidence};
+use crate::warnings::Unseen;
 
 const BUNDLES: usize = 16;
 /// A bucket is the doubles that share their sign, exponent and first 8 bits: at most 0.4% wide.
@@ -139,10 +140,12 @@ impl Histograms {
             each.map(|(below, all)| (f64::from(below) - before[end] / rows * f64::from(all)).powi(2)).sum()
         };
         // With many ties the bucket's two edges are far apart in share, and the answer may cross either.
-        let variance = spread(at).max(spread(at + 1)) * (1.0 - fraction) / (fraction * rows).powi(2);
+        let squares = spread(at).max(spread(at + 1)) / (rows * rows);
         let freedom = (evidence.freedom.recip() + (BUNDLES as f64).recip()).recip();
         let seen = evidence.seen * 2.0 * p.min(1.0 - p);
-        let reach = interval::half_width(variance, Evidence { freedom, seen, ..evidence }, confidence);
+        // Those of the count are in rows, and this is a share.
+        let unseen = Unseen { strangers: evidence.unseen.strangers / (rows * rows), ..evidence.unseen };
+        let reach = interval::half_width(squares, Evidence { freedom, seen, fraction, unseen }, confidence);
 
         let edges = |share: f64| {
             let is_inside = share.min(1.0 - share) * evidence.seen > LEAST_TAIL;
@@ -219,7 +222,7 @@ mod tests {
 
     const KEYS: usize = 4_000;
     const EVIDENCE: Evidence =
-        Evidence { freedom: 128.0, seen: KEYS as f64, fraction: 0.01, carriers: f64::INFINITY };
+        Evidence { freedom: 128.0, seen: KEYS as f64, fraction: 0.01, unseen: Unseen::NOTHING };
 
     /// A sample of keys with 10 equal rows each, from values spread evenly between -300 and 700.
     fn sample(seed: u64) -> Histograms {

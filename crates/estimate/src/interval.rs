@@ -5,9 +5,11 @@
 //! variance, and with too little there is no interval at all.
 //!
 //! For example, a standard error of 10 from 64 pairs of slices and 400 keys, with a tenth of the data
-//! read, gives 10 × 2.00 (Student's t) × 1.30 (for 400 keys) × 1.05 (slack) = 27.3.
+//! read, gives 10 × 2.00 (Student's t) × 1.25 (for 400 keys) × 1.05 (slack) = 26.3.
 
 use statrs::distribution::{ContinuousCDF, Normal};
+
+use crate::warnings::Unseen;
 
 /// No interval rests on fewer independent contributions than this.
 const LEAST_EVIDENCE: f64 = 30.0;
@@ -19,6 +21,9 @@ const LEAST_CARRIERS: f64 = 5.0;
 const SLACK: f64 = 1.05;
 /// Enough to restore 95% on lognormal values with σ = 1.5, from 30 contributions upward.
 const SKEW: f64 = 6.0;
+/// From about this many on, what skew takes from one end of an interval it mostly gives to the other, and the
+/// loss that is left falls as 1/n.
+const MANY: f64 = 1000.0;
 /// Enough to restore 95% on a Poisson count, from that many upward.
 const LUMPS: f64 = 4.0;
 
@@ -30,38 +35,25 @@ pub struct Evidence {
     pub seen: f64,
     /// The share of the data that they came from.
     pub fraction: f64,
-    /// How many of the rare values that carry the variance a sample of this size can expect to have met.
-    pub carriers: f64,
+    pub unseen: Unseen,
 }
 
-/// How common the values are that carry a measure's variance, leaving out those that are read in full. It is
-/// known from the whole table or the whole sample, so a group need not have met any to be warned.
-#[derive(Clone, Copy, Debug)]
-pub struct Rarity {
-    pub per_row: f64,
-    pub per_key: f64,
-}
-
-impl Rarity {
-    /// [`Evidence::carriers`] for a group with so many rows and keys. There is a rarity for each measure.
-    pub(crate) fn carriers(of: &[Self], gradient: &[f64], rows: f64, keys: f64) -> f64 {
-        let used = of.iter().zip(gradient).filter(|(_, slope)| **slope != 0.0);
-        used.fold(f64::INFINITY, |least, (it, _)| least.min(it.per_row * rows).min(it.per_key * keys))
-    }
-}
-
-pub fn half_width(variance: f64, evidence: Evidence, confidence: f64) -> Option<f64> {
-    let Evidence { freedom, seen, fraction, carriers } = evidence;
+/// `squares` is the sum of the squared differences within pairs.
+pub fn half_width(squares: f64, evidence: Evidence, confidence: f64) -> Option<f64> {
+    let Evidence { freedom, seen, fraction, unseen: Unseen { carriers, strangers } } = evidence;
     let is_thin = seen < LEAST_EVIDENCE || freedom < LEAST_FREEDOM || carriers < LEAST_CARRIERS;
     // A variance of zero only says that the exceptions, if any, have not been met yet.
-    if !(variance > 0.0 && variance.is_finite()) || is_thin {
+    if !(squares > 0.0 && (squares + strangers).is_finite()) || is_thin {
         return None;
     }
     // Near the end the error is the sum of the few contributions still unread, and as skewed as they are.
     let unread = (1.0 - fraction) / fraction;
-    let skew = SKEW / (seen * unread.min(1.0)).sqrt();
+    let fewer = seen * unread.min(1.0);
+    let skew = SKEW / (fewer * (1.0 + fewer / MANY)).sqrt();
     let lumps = LUMPS / carriers.min(LUMPS + carriers * unread);
-    Some(variance.sqrt() * student(confidence, freedom) * (1.0 + skew.max(lumps)) * SLACK)
+    // All three stand for the same missing values, so only the worst counts.
+    let widening = f64::max(1.0 + skew.max(lumps), (1.0 + strangers / squares).sqrt());
+    Some((squares * unread / fraction).sqrt() * student(confidence, freedom) * widening * SLACK)
 }
 
 /// How many contributions fell at random into `cells`, given that `hit` of the cells got at least one.
@@ -86,17 +78,20 @@ mod tests {
 
     use super::*;
 
-    const AMPLE: Evidence = Evidence { freedom: 64.0, seen: 400.0, fraction: 0.1, carriers: 100.0 };
+    const AMPLE: Evidence = Evidence { freedom: 64.0, seen: 400.0, fraction: 0.1, unseen: Unseen::NOTHING };
 
     #[test]
     fn the_worked_example() {
-        let width = half_width(100.0, AMPLE, 0.95).unwrap();
-        assert!((width - 27.3).abs() < 0.05, "{width}");
+        let width = half_width(100.0 / 90.0, AMPLE, 0.95).unwrap();
+        assert!((width - 26.3).abs() < 0.05, "{width}");
     }
 
     #[test]
     fn thin_evidence_gets_no_interval() {
-        assert_eq!(half_width(1.0, Evidence { carriers: 4.0, ..AMPLE }, 0.95), None);
+        assert_eq!(
+            half_width(1.0, Evidence { unseen: Unseen { carriers: 4.0, strangers: 0.0 }, ..AMPLE }, 0.95),
+            None
+        );
         assert_eq!(half_width(0.0, AMPLE, 0.95), None);
         assert_eq!(half_width(f64::NAN, AMPLE, 0.95), None);
         assert_eq!(half_width(1.0, Evidence { seen: 29.0, ..AMPLE }, 0.95), None);

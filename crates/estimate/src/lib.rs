@@ -10,13 +10,14 @@ mod moments;
 mod raw;
 mod sampling;
 mod tail;
+mod warnings;
 
 pub use histogram::{Histograms, Percentile, flip};
-pub use interval::Rarity;
 pub use margins::{Margins, Mark, Rectangle};
 pub use moments::{Moments, PairedSample, Pairs};
 pub use sampling::Sampling;
 pub use tail::Tail;
+pub use warnings::{Ends, HeavyKeys, Values, Warning, Warnings};
 
 /// What a sample says about each group's totals. A query has a few *measures*, each a plain sum over
 /// joined rows; every aggregate and every expression over aggregates is a function of them.

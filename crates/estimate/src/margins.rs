@@ -14,7 +14,8 @@ use std::cell::Cell;
 use serde::{Deserialize, Serialize};
 
 use crate::interval::{self, Evidence, contributions};
-use crate::{Estimator, Rarity, raw};
+use crate::warnings::Seen;
+use crate::{Estimator, Warnings, raw};
 
 const BUCKETS: usize = 32;
 /// Registers of the HyperLogLog that counts one side's keys in a group, to about 13%.
@@ -127,15 +128,14 @@ pub struct Rectangle<'a> {
     margins: &'a Margins,
     /// The share of each side's slices that has been read.
     fractions: [f64; 2],
-    /// For each side and measure.
-    rarities: [Vec<Rarity>; 2],
+    warnings: [Warnings; 2],
     /// Over the intervals asked for so far: each side's share of the variance, weighted by the group's rows.
     blame: Cell<[f64; 2]>,
 }
 
 impl<'a> Rectangle<'a> {
-    pub fn new(margins: &'a Margins, fractions: [f64; 2], rarities: [Vec<Rarity>; 2]) -> Self {
-        Self { margins, fractions, rarities, blame: Cell::default() }
+    pub fn new(margins: &'a Margins, fractions: [f64; 2], warnings: [Warnings; 2]) -> Self {
+        Self { margins, fractions, warnings, blame: Cell::default() }
     }
 
     /// How much of the variance behind the intervals asked for so far comes of sampling the left side.
@@ -150,8 +150,8 @@ impl<'a> Rectangle<'a> {
         cells[0] + cells[1] / self.fractions[partner]
     }
 
-    /// The variance that comes of sampling one side, and the evidence for it. `None` if that side is whole.
-    fn variance(&self, group: usize, gradient: &[f64], side: usize) -> Option<(f64, Evidence)> {
+    /// The squared differences within one side's pairs, and the evidence for them. `None` if that side is whole.
+    fn spread(&self, group: usize, gradient: &[f64], side: usize) -> Option<(f64, Evidence)> {
         let fraction = Some(self.fractions[side]).filter(|&fraction| fraction < 1.0)?;
         let (mut squares, mut fourths, mut buckets) = (0.0, 0.0, 0.0);
         for bucket in 0..BUCKETS {
@@ -166,13 +166,12 @@ impl<'a> Rectangle<'a> {
         }
         let keys = self.margins.keys(group, side);
         let seen = keys.min(contributions(buckets, BUCKETS as f64));
-        let carriers = Rarity::carriers(&self.rarities[side], gradient, keys, keys);
+        let total = |measure| self.total(group, measure);
+        let sample = Seen { rows: total(0) * fraction, keys, row_weight: self.fractions[1 - side].recip() };
+        let unseen = self.warnings[side].unseen(gradient, &total, sample);
         // Satterthwaite's rule: a few buckets that outweigh the rest are worth only a few.
         let freedom = f64::min(buckets, 3.0 * squares * squares / fourths);
-        Some((
-            squares * (1.0 - fraction) / (fraction * fraction),
-            Evidence { freedom, seen, fraction, carriers },
-        ))
+        Some((squares, Evidence { freedom, seen, fraction, unseen }))
     }
 }
 
@@ -186,8 +185,10 @@ impl Estimator for Rectangle<'_> {
     }
 
     fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<f64> {
-        let sides = [0, 1].map(|side| self.variance(group, gradient, side));
-        let variances = sides.map(|side| side.map_or(0.0, |(variance, _)| variance));
+        let sides = [0, 1].map(|side| self.spread(group, gradient, side));
+        let variances = sides.map(|side| {
+            side.map_or(0.0, |(squares, it)| squares * (1.0 - it.fraction) / it.fraction.powi(2))
+        });
         let weight = self.total(group, 0) / (variances[0] + variances[1]);
         if weight.is_finite() {
             self.blame.update(|blame| [0, 1].map(|side| blame[side] + weight * variances[side]));
@@ -195,7 +196,7 @@ impl Estimator for Rectangle<'_> {
         let widths = sides
             .into_iter()
             .flatten()
-            .map(|(variance, evidence)| interval::half_width(variance, evidence, confidence));
+            .map(|(squares, evidence)| interval::half_width(squares, evidence, confidence));
         widths.map(|width| Some(width?.powi(2))).sum::<Option<f64>>().map(f64::sqrt)
     }
 }

@@ -14,7 +14,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::interval::{self, Evidence, contributions};
-use crate::{Estimator, Histograms, Percentile, Rarity, Sampling, raw};
+use crate::warnings::Seen;
+use crate::{Estimator, Histograms, Percentile, Sampling, Warnings, raw};
 
 /// A group is lopsided when its pairs are worth less than this share of as many equal ones.
 const LOPSIDED: f64 = 0.125;
@@ -150,8 +151,7 @@ pub struct PairedSample<'a> {
     pub sampling: Sampling,
     /// For each group, the pairs of every partition that have been read for it.
     pub pairs_done: &'a [u32],
-    /// For each measure.
-    pub rarities: &'a [Rarity],
+    pub warnings: &'a Warnings,
 }
 
 impl PairedSample<'_> {
@@ -206,10 +206,15 @@ impl PairedSample<'_> {
         if let Some(fewest) = unlike.reduce(|a, b| if a * b == 0.0 { a + b } else { a.min(b) }) {
             seen = seen.min(contributions(fewest.into(), pairs));
         }
-        let carriers = Rarity::carriers(self.rarities, gradient, self.sums(group).0[0], keys);
+        let sampled = self.sums(group).0;
+        let unseen = self.warnings.unseen(
+            gradient,
+            &|measure| sampled[measure],
+            Seen { rows: sampled[0], keys, row_weight: 1.0 },
+        );
         let freedom =
             used.map(|m| self.freedom(group, m, pairs.min(slices))).fold(pairs.min(slices / 2.0), f64::min);
-        Evidence { freedom, seen, fraction: self.fraction(group), carriers }
+        Evidence { freedom, seen, fraction: self.fraction(group), unseen }
     }
 }
 
@@ -235,8 +240,7 @@ impl Estimator for PairedSample<'_> {
                         .sum::<f64>(),
             );
         }
-        let variance = self.spread(group, gradient) * (1.0 - fraction) / (fraction * fraction);
-        interval::half_width(variance, self.evidence(group, gradient), confidence)
+        interval::half_width(self.spread(group, gradient), self.evidence(group, gradient), confidence)
     }
 
     fn percentile(
@@ -299,7 +303,7 @@ mod tests {
                 read: &read,
                 sampling,
                 pairs_done: &[pairs_done],
-                rarities: &[],
+                warnings: &Warnings::default(),
             };
             let (count, mean) = (sample.total(0, 0), sample.total(0, 1) / sample.total(0, 0));
             if let Some(width) = sample.half_width(0, &[-mean / count, 1.0 / count], 0.95) {
@@ -328,7 +332,7 @@ mod tests {
             read,
             sampling,
             pairs_done: &[1],
-            rarities: &[],
+            warnings: &Warnings::default(),
         };
         assert_eq!(sample.total(0, 0), 884.0);
         assert_eq!(sample.spread(0, &[1.0]), 25.0);

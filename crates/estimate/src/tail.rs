@@ -24,15 +24,6 @@ impl Tail {
         Self { centre, ..Self::default() }
     }
 
-    pub fn centre(&self) -> f64 {
-        self.centre
-    }
-
-    /// The root mean square of the units' distances.
-    pub fn usual_distance(&self) -> f64 {
-        (self.squares / self.units.max(1.0)).sqrt()
-    }
-
     /// Adds rows that fall evenly into so many units. `distance` is the sum of theirs.
     #[inline]
     pub fn add(&mut self, rows: f64, units: f64, distance: f64) {
@@ -49,7 +40,15 @@ impl Tail {
         (self.squares != 0.0).then_some(if carriers.is_finite() { carriers } else { 0.0 })
     }
 
-    /// The same for each row.
+    pub fn rows_per_unit(&self) -> Option<f64> {
+        (self.units > 0.0).then(|| self.rows / self.units)
+    }
+
+    pub fn carriers_per_unit(&self) -> Option<f64> {
+        Some(self.carriers()? / self.units)
+    }
+
+    /// [`Self::carriers`] for each row.
     pub fn rate(&self) -> Option<f64> {
         Some(self.carriers()? / self.rows)
     }

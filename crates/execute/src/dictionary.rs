@@ -160,7 +160,7 @@ fn next(len: &mut u32) -> u32 {
     *len - 1
 }
 
-fn nulls_of(keys: &[ArrayRef]) -> Option<NullBuffer> {
+pub fn nulls_of(keys: &[ArrayRef]) -> Option<NullBuffer> {
     let union =
         keys.iter().fold(None, |all, key| NullBuffer::union(all.as_ref(), key.logical_nulls().as_ref()));
     union.filter(|nulls| nulls.null_count() > 0)

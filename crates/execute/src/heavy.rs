@@ -1,100 +1,138 @@
-//! Keys of a join's one side that outweigh all the rest.
+//! Keys of a join's one side that far outweigh the usual key.
 //!
 //! A tariff with a fee of millions, or a lane with ten million quotes, makes an extreme value of every row that
 //! joins it. No load can list those rows, since it knows nothing of the join. But the heavy keys are plain to
-//! see in the join's index, and so is how often the sample has met them. A group gets an interval only once it
-//! can expect to have met them several times.
+//! see in the join's index, and so is how often the sample has met them.
+//!
+//! A key matters by its weight *and* by how often it is joined, which the index cannot know. So it is the
+//! sample's matches that are weighed, and their kurtosis says how many a group needs. Until the very heaviest
+//! keys have been met a few times they say nothing of those, and intervals allow for the worst that they could do.
 
 use std::ops::AddAssign;
 
-use arrow::array::BooleanBufferBuilder;
-use arrow::buffer::BooleanBuffer;
+use ballpark_estimate::{HeavyKeys, Tail};
 use serde::{Deserialize, Serialize};
 
 use crate::dictionary::ABSENT;
 
-/// Keys are heavy if no more than this share of them make up half the sum of squares.
+/// The usual key is measured without this share of the largest.
 const FEW: f64 = 0.005;
-/// Sightings of keys this many times lighter say nothing of the heavier.
+/// A key's weight is the square of its size over the usual. With none above this, no sample can be far off.
+const HEAVY: f64 = 100.0;
+/// Keys are among the heaviest if they are no more than this many times lighter.
 const OUTCLASSED: f64 = 16.0;
+const ENOUGH_SIGHTINGS: u64 = 5;
 /// Rows that join a heavy key are often extreme themselves, and so read in full. That is taken to be so if the
 /// sample has met none, where at the rate of those rows it would have met this many.
 const NO_COINCIDENCE: u64 = 50;
+const CLASSES: usize = 64;
 
 #[derive(Debug)]
 pub struct Heavy {
-    /// Their mean square, over that of all keys.
-    pub weight: f64,
-    keys: BooleanBuffer,
+    /// For each key, the power of two nearest to its weight.
+    classes: Vec<u8>,
+    greatest: f64,
+    /// The most rows of any key. Infinite if that is not known.
+    fan_out: f64,
 }
 
 impl Heavy {
     /// `sizes` has a number for each key, measured from what is usual.
-    pub fn among(sizes: impl Iterator<Item = f64>) -> Option<Self> {
-        let mut squares: Vec<(f64, usize)> = sizes.map(|size| size * size).zip(0..).collect();
-        let (all, count) = (squares.iter().map(|(square, _)| square).sum::<f64>(), squares.len());
-        let few = ((FEW * count as f64) as usize).max(1);
-        if few >= count || all <= 0.0 {
-            return None;
-        }
-        let larger = |a: &(f64, usize), b: &(f64, usize)| b.0.total_cmp(&a.0);
-        let largest = squares.select_nth_unstable_by(few, larger).0;
-        largest.sort_unstable_by(larger);
-
-        let (mut keys, mut theirs) = (BooleanBufferBuilder::new(count), 0.0);
-        keys.append_n(count, false);
-        for (taken, &(square, key)) in (1..).zip(&*largest) {
-            keys.set_bit(key, true);
-            theirs += square;
-            if theirs > all / 2.0 {
-                return Some(Self {
-                    weight: theirs / f64::from(taken) / (all / count as f64),
-                    keys: keys.finish(),
-                });
-            }
-        }
-        None
+    pub fn among(sizes: impl Iterator<Item = f64>, fan_out: impl Fn() -> Option<f64>) -> Option<Self> {
+        let squares: Vec<f64> = sizes.map(|size| (size * size).min(f64::MAX)).collect();
+        let greatest = squares.iter().copied().reduce(f64::max)?;
+        let mut sorted = squares.clone();
+        let rest = ((1.0 - FEW) * squares.len() as f64) as usize;
+        let (lighter, ..) = sorted.select_nth_unstable_by(rest, f64::total_cmp);
+        let usual = lighter.iter().sum::<f64>() / rest as f64;
+        let usual = usual.max(greatest / weight_of(CLASSES - 1));
+        (rest > 0 && greatest > HEAVY * usual).then(|| Self {
+            classes: squares.iter().map(|square| (square / usual).log2().round() as u8).collect(),
+            greatest: greatest / usual,
+            fan_out: fan_out().unwrap_or(f64::INFINITY),
+        })
     }
 
-    /// `ids` are the keys that some rows of the other side found.
-    pub fn sight(&self, ids: &[u32], are_certain: bool) -> Sightings {
-        let found = || ids.iter().filter(|&&id| id != ABSENT);
-        let heavy = found()
-            .filter(|&&id| (id as usize) < self.keys.len() && self.keys.value(id as usize))
-            .count() as u64;
-        let mut sightings = Sightings { weight: self.weight, ..Sightings::default() };
-        let by = usize::from(are_certain);
-        (sightings.heavy[by], sightings.matches[by]) = (heavy, found().count() as u64);
+    pub fn sight(&self, found: Found) -> Sightings {
+        let mut met = [0; CLASSES];
+        for id in found.counted() {
+            met[usize::from(*self.classes.get(id as usize).unwrap_or(&0)) % CLASSES] += 1;
+        }
+        let mut sightings =
+            Sightings { weight: self.greatest, fan_out: self.fan_out, ..Sightings::default() };
+        for (class, &times) in met.iter().enumerate().filter(|(_, times)| **times > 0) {
+            sightings.add(weight_of(class), times, found.are_certain);
+        }
         sightings
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Sightings {
-    /// Zero while no key is known to be heavy.
-    weight: f64,
-    /// By sampled rows, then by rows that are read in full.
-    heavy: [u64; 2],
-    matches: [u64; 2],
+/// The keys that some rows of the other side found.
+#[derive(Clone, Copy)]
+pub struct Found<'a> {
+    pub ids: &'a [u32],
+    /// Whether a row that found none goes on too.
+    pub is_outer: bool,
+    pub are_certain: bool,
 }
 
-impl Sightings {
-    /// The share of sampled matches that were with heavy keys, if there are such keys and a sample may meet them.
-    pub fn rate(&self) -> Option<f64> {
-        let ([sampled, certain], matches) = (self.heavy, self.matches.map(|matches| matches.max(1)));
-        let are_set_aside = sampled == 0 && certain * matches[0] >= NO_COINCIDENCE * matches[1];
-        (self.weight > 0.0 && !are_set_aside).then(|| sampled as f64 / matches[0] as f64)
+impl Found<'_> {
+    fn counted(self) -> impl Iterator<Item = u32> {
+        self.ids.iter().copied().filter(move |&id| self.is_outer | (id != ABSENT))
     }
 }
 
-/// The owners of a shuffled join each have heavy keys of their own, and only the heaviest count.
+fn weight_of(class: usize) -> f64 {
+    2f64.powi(class as i32)
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sightings {
+    /// Of the heaviest key. Zero while none is known to be heavy.
+    weight: f64,
+    fan_out: f64,
+    /// By sampled rows, then by rows that are read in full.
+    heaviest: [u64; 2],
+    matches: [u64; 2],
+    /// Of the sampled matches.
+    tail: Tail,
+}
+
+impl Sightings {
+    /// In an index with no heavy key. They count, since another part of the same side may have one.
+    pub fn of_usual_keys(found: Found) -> Self {
+        let mut sightings = Self::default();
+        sightings.add(1.0, found.counted().count() as u64, found.are_certain);
+        sightings
+    }
+
+    fn add(&mut self, weight: f64, times: u64, are_certain: bool) {
+        let by = usize::from(are_certain);
+        self.matches[by] += times;
+        self.heaviest[by] += if weight * OUTCLASSED >= self.weight { times } else { 0 };
+        if !are_certain && times > 0 {
+            self.tail.add(times as f64, times as f64, times as f64 * weight.sqrt());
+        }
+    }
+
+    /// `None` if there are none. `side` is the one that was sampled.
+    pub fn heavy_keys(&self, side: usize) -> Option<HeavyKeys> {
+        let ([sampled, certain], matches) = (self.heaviest, self.matches.map(|matches| matches.max(1)));
+        let are_set_aside = sampled == 0 && certain * matches[0] >= NO_COINCIDENCE * matches[1];
+        let unmet = (sampled < ENOUGH_SIGHTINGS && !are_set_aside).then_some(self.fan_out);
+        (self.weight > 0.0).then(|| HeavyKeys { side, rate: self.tail.rate().unwrap_or(1.0), unmet })
+    }
+}
+
+/// The owners of a shuffled join each have heavy keys of their own, and so has each column.
 impl AddAssign for Sightings {
     fn add_assign(&mut self, other: Self) {
         let weight = self.weight.max(other.weight);
-        let counted = |of: &Self| if of.weight * OUTCLASSED >= weight { of.heavy } else { [0; 2] };
+        let counted = |of: &Self| if of.weight * OUTCLASSED >= weight { of.heaviest } else { [0; 2] };
         let add = |a: [u64; 2], b: [u64; 2]| [a[0] + b[0], a[1] + b[1]];
-        let (heavy, matches) = (add(counted(self), counted(&other)), add(self.matches, other.matches));
-        *self = Self { weight, heavy, matches };
+        let (heaviest, matches) = (add(counted(self), counted(&other)), add(self.matches, other.matches));
+        self.tail += other.tail;
+        *self = Self { weight, fan_out: self.fan_out.max(other.fan_out), heaviest, matches, tail: self.tail };
     }
 }
 
@@ -102,19 +140,37 @@ impl AddAssign for Sightings {
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_a_few_keys_that_outweigh_the_rest_are_heavy() {
-        let fees =
-            |odd_one: f64| (0..10_000).map(move |key| if key == 7 { odd_one } else { f64::from(key % 10) });
-        assert!(Heavy::among(fees(50.0)).is_none());
-        let heavy = Heavy::among(fees(5000.0)).unwrap();
-        assert_eq!(heavy.sight(&[1, 2, ABSENT], false).rate(), Some(0.0));
-        assert_eq!(heavy.sight(&[1, 7, 2, 3, ABSENT], false).rate(), Some(0.25));
+    fn fees(odd_ones: [f64; 2]) -> Option<Heavy> {
+        let fee = |key: usize| odd_ones.get(key).copied().unwrap_or((key % 10) as f64);
+        Heavy::among((0..10_000).map(fee), || Some(1.0))
+    }
 
-        let mut sightings = heavy.sight(&[1, 7], true);
-        sightings += heavy.sight(&[1; 20], false);
-        assert_eq!(sightings.rate(), Some(0.0));
-        sightings += heavy.sight(&[1; 80], false);
-        assert_eq!(sightings.rate(), None);
+    fn sampled(ids: &[u32]) -> Found<'_> {
+        Found { ids, is_outer: false, are_certain: false }
+    }
+
+    fn verdict(sightings: Sightings) -> (f64, bool) {
+        sightings.heavy_keys(0).map(|keys| ((1.0 / keys.rate).round(), keys.unmet.is_some())).unwrap()
+    }
+
+    #[test]
+    fn a_key_that_is_never_joined_does_not_hide_a_lighter_one() {
+        assert!(fees([50.0, 40.0]).is_none());
+        let (heavy, mut ids) = (fees([1e9, 5000.0]).unwrap(), [5; 500]);
+        assert_eq!(verdict(heavy.sight(sampled(&ids))), (1.0, true));
+        ids[0] = 1;
+        assert_eq!(verdict(heavy.sight(sampled(&ids))), (500.0, true));
+        ids[..5].fill(0);
+        assert_eq!(verdict(heavy.sight(sampled(&ids))), (100.0, false));
+    }
+
+    #[test]
+    fn keys_that_only_certain_rows_join_are_no_danger() {
+        let heavy = fees([5000.0, 1.0]).unwrap();
+        let mut sightings = heavy.sight(Found { are_certain: true, ..sampled(&[0, 1, ABSENT]) });
+        sightings += heavy.sight(sampled(&[1; 20]));
+        assert_eq!(verdict(sightings), (1.0, true));
+        sightings += Sightings::of_usual_keys(sampled(&[1; 80]));
+        assert_eq!(verdict(sightings), (1.0, false));
     }
 }

@@ -3,13 +3,14 @@
 use std::sync::OnceLock;
 
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
+use arrow::buffer::NullBuffer;
 use arrow::compute::take;
 use ballpark_error::Result;
 use ballpark_plan::{Join, JoinKind, Scalar, widen};
 
-use crate::dictionary::{ABSENT, Dictionary, is_integer};
+use crate::dictionary::{ABSENT, Dictionary, is_integer, nulls_of};
 use crate::frame::{FRAME_ROWS, Frame, pick, truths};
-use crate::heavy::Heavy;
+use crate::heavy::{Found, Heavy, Sightings};
 use crate::lineage::Weights;
 use crate::numbers::Numbers;
 use crate::sieve::Sieve;
@@ -28,6 +29,8 @@ pub struct Index {
     pub(crate) sieves: Vec<Option<Sieve>>,
     /// Absent where no key repeats, since a key's id is then its row.
     repeats: Option<Repeats>,
+    /// The rows with no NULL in their key.
+    joinable: Option<NullBuffer>,
     /// By each column, and last by the number of rows. Worked out when a query first sums it.
     heavy: Vec<OnceLock<Option<Heavy>>>,
 }
@@ -43,7 +46,8 @@ impl Index {
     pub(crate) fn new(columns: Vec<ArrayRef>, rows: usize, keys: &[Scalar]) -> Result<Self> {
         let key = |scalar| key_of(&columns, rows, scalar);
         let mut dictionary = Dictionary::new(keys.len(), rows);
-        let ids = dictionary.intern(&keys.iter().map(key).collect::<Result<Vec<_>>>()?, rows)?;
+        let keys = keys.iter().map(key).collect::<Result<Vec<_>>>()?;
+        let (ids, joinable) = (dictionary.intern(&keys, rows)?, nulls_of(&keys));
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
         let heavy = (0..=columns.len()).map(|_| OnceLock::new()).collect();
         Ok(Self {
@@ -54,6 +58,7 @@ impl Index {
             sieves: Vec::new(),
             dictionary,
             repeats,
+            joinable,
         })
     }
 
@@ -80,8 +85,8 @@ impl Index {
             + self.marks.as_ref().map_or(0, |marks| 4 * marks.len())
     }
 
-    /// The keys that outweigh the rest the most, by their number of rows or by one of `weights`.
-    pub(crate) fn heaviest(&self, weights: &Weights) -> Option<&Heavy> {
+    /// How the keys that were found weigh, by their number of rows and by each of `weights`.
+    pub(crate) fn sight(&self, weights: &Weights, found: Found) -> Sightings {
         let by = |column: usize| {
             let values = match self.columns.get(column) {
                 Some(values) => Numbers::of(values).ok()?.floats().into_owned(),
@@ -89,14 +94,34 @@ impl Index {
             };
             let is_value = weights.are_values && column < self.columns.len();
             let usual = if is_value { values.iter().sum::<f64>() / values.len() as f64 } else { 0.0 };
-            Heavy::among((0..self.dictionary.len() as u32).map(|id| match &self.repeats {
-                Some(repeats) => repeats.of(id).iter().map(|&row| values[row as usize] - usual).sum(),
-                None => values[id as usize] - usual,
-            }))
+            Heavy::among(self.of_each_key(|row| values[row] - usual), || self.fan_out(weights))
         };
         let columns = weights.columns.iter().copied().chain([self.columns.len()]);
         let heavy = columns.filter_map(|column| self.heavy[column].get_or_init(|| by(column)).as_ref());
-        heavy.max_by(|a, b| a.weight.total_cmp(&b.weight))
+        let sightings = heavy.map(|heavy| heavy.sight(found)).reduce(|mut all, more| {
+            all += more;
+            all
+        });
+        sightings.unwrap_or_else(|| Sightings::of_usual_keys(found))
+    }
+
+    /// The most rows that one key had, before any were folded together.
+    fn fan_out(&self, weights: &Weights) -> Option<f64> {
+        if weights.are_values {
+            return self.of_each_key(|_| 1.0).reduce(f64::max);
+        }
+        let counts = Numbers::of(&self.columns[weights.count?]).ok()?.floats().into_owned();
+        self.of_each_key(|row| counts[row]).reduce(f64::max)
+    }
+
+    /// The sum over its rows. A key that nothing can join has none.
+    fn of_each_key(&self, of_row: impl Fn(usize) -> f64) -> impl Iterator<Item = f64> {
+        let is_joinable = |row| self.joinable.as_ref().is_none_or(|rows| rows.is_valid(row));
+        let of_row = move |row| if is_joinable(row) { of_row(row) } else { 0.0 };
+        (0..self.dictionary.len() as u32).map(move |id| match &self.repeats {
+            Some(repeats) => repeats.of(id).iter().map(|&row| of_row(row as usize)).sum(),
+            None => of_row(id as usize),
+        })
     }
 
     /// The id of each row's key, or [`ABSENT`].

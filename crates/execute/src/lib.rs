@@ -12,7 +12,6 @@ mod join;
 mod lineage;
 mod numbers;
 mod program;
-mod rarity;
 mod scan;
 mod seek;
 mod shuffle;
@@ -21,6 +20,7 @@ mod slices;
 mod steps;
 mod tally;
 mod totals;
+mod warnings;
 
 pub use ballpark_estimate::Sampling;
 pub use focus::Extent;

@@ -52,6 +52,8 @@ pub struct Weights {
     pub columns: Vec<usize>,
     /// They are the rows' own values, and not sums over rows that were folded together.
     pub are_values: bool,
+    /// If they are sums, the one that counts the rows.
+    pub count: Option<usize>,
 }
 
 impl Weights {
@@ -60,7 +62,15 @@ impl Weights {
             if let Step::Fold { keys, sums, .. } = side { keys.len()..keys.len() + sums.len() } else { 0..0 };
         let columns = sources(recipe, side).into_iter().enumerate();
         let columns = columns.filter(|(at, sources)| folded.contains(at) || !sources.is_disjoint(summed));
-        Self { columns: columns.map(|(at, _)| at).collect(), are_values: folded.is_empty() }
+        let count = match side {
+            Step::Fold { sums, .. } => sums.iter().position(|sum| factors(sum).next().is_none()),
+            _ => None,
+        };
+        Self {
+            columns: columns.map(|(at, _)| at).collect(),
+            are_values: folded.is_empty(),
+            count: count.map(|at| folded.start + at),
+        }
     }
 }
 

@@ -19,14 +19,12 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_plan::Step;
-use ballpark_storage::{Position, Segment, partition_of, positions_of_partition};
+use ballpark_storage::{MOST_PIECE_ROWS, Position, Segment, hot_keys, partition_of, positions_of_partition};
 
 use crate::Segments;
 use crate::focus::Chosen;
 use crate::lineage::{Sources, needs_whole_keys};
 
-/// A hot key is dealt in pieces of at least this many rows, since smaller ones cost more than they help.
-const PIECE_ROWS: u32 = 16;
 /// Keys that are long but not hot are dealt only while that leaves a slice no more pieces than this.
 const MOST_PIECES: usize = 16 << 10;
 /// A dealt key's partners are read with every slice, so they must be this few, or no more than a piece.
@@ -124,13 +122,15 @@ impl Cut {
             partners: inputs[1..].iter().flat_map(shares).collect(),
         };
         let is_here = |key: &Position| partition_of(*key, partitions) == partition;
-        let listed = |shares: &[Share], list: fn(&Segment) -> &[Position]| -> BTreeSet<Position> {
-            shares.iter().flat_map(|share| list(&share.segment)).copied().filter(is_here).collect()
+        let hot_in = |shares: &[Share]| -> BTreeSet<Position> {
+            let inputs = shares.chunk_by(|a, b| a.input == b.input);
+            inputs.flat_map(|shares| hot_keys(shares.iter().map(|it| &*it.segment))).filter(is_here).collect()
         };
+        let long = cut.driver.iter().flat_map(|share| share.segment.long_keys());
+        let (hot, long): (_, BTreeSet<_>) = (hot_in(&cut.driver), long.copied().filter(is_here).collect());
 
         // Heavy keys are those on which one row of the driver can outweigh a great many others.
-        let (hot, long) = (listed(&cut.driver, Segment::hot_keys), listed(&cut.driver, Segment::long_keys));
-        let mut heavy = listed(&cut.partners, Segment::hot_keys);
+        let mut heavy = hot_in(&cut.partners);
         for share in &cut.partners {
             heavy.extend(share.extremes(summed, &cut.positions)?.into_iter().map(|(_, key)| key));
         }
@@ -167,7 +167,7 @@ impl Cut {
         let count = |ranges: &[Range<u32>]| ranges.iter().map(|rows| rows.len() as u64).sum::<u64>();
         let (own, partners) = rows.split_at(self.driver.len());
         let per_slice = count(own) / u64::from(self.grain);
-        let reaches_every_slice = per_slice >= 4 * u64::from(PIECE_ROWS);
+        let reaches_every_slice = per_slice >= 4 * u64::from(MOST_PIECE_ROWS);
         let deal =
             !whole_keys && count(partners) <= per_slice.max(FEW_PARTNERS) && (!heavy || reaches_every_slice);
         if deal || hot || heavy {
@@ -205,7 +205,7 @@ impl Cut {
             without(segment.rows_at(positions.clone())?, aside, &mut cover);
             for rows in dealt {
                 let salt = segment.info().id.as_u128() as u32;
-                without(piece(rows, salt, index, self.grain), certain, &mut cover);
+                without(piece(rows, segment.piece_rows(), salt, index, self.grain), certain, &mut cover);
             }
             slice.sort_from(first);
         }
@@ -243,9 +243,9 @@ impl Share {
 
 /// The part of a dealt key's rows that falls to one slice. Where there are fewer pieces than slices, they
 /// start at a slice of their own, so that the keys do not all crowd into the first.
-fn piece(rows: &Range<u32>, salt: u32, slice: u32, grain: u32) -> Range<u32> {
+fn piece(rows: &Range<u32>, least_rows: u32, salt: u32, slice: u32, grain: u32) -> Range<u32> {
     let len = rows.len() as u64;
-    let pieces = (len / u64::from(PIECE_ROWS)).clamp(1, grain.into());
+    let pieces = (len / u64::from(least_rows)).clamp(1, grain.into());
     let first_slice = (rows.start ^ salt).wrapping_mul(0x9e37_79b9) >> 16;
     let index = u64::from(slice.wrapping_sub(first_slice) & (grain - 1));
     let edge = |index: u64| rows.start + (len * index.min(pieces) / pieces) as u32;
@@ -290,7 +290,7 @@ mod tests {
         #[test]
         fn pieces_hold_every_row_once(start in 0..1000_u32, len in 0..5000_u32, salt: u32, bits in 1..9_u32) {
             let rows = start..start + len;
-            let mut dealt: Vec<u32> = (0..1 << bits).flat_map(|slice| piece(&rows, salt, slice, 1 << bits)).collect();
+            let mut dealt: Vec<u32> = (0..1 << bits).flat_map(|slice| piece(&rows, 16, salt, slice, 1 << bits)).collect();
             dealt.sort_unstable();
             prop_assert!(dealt.into_iter().eq(rows));
         }

@@ -11,6 +11,7 @@ use itertools::izip;
 use crate::dictionary::ABSENT;
 use crate::fold::{self, HashFold};
 use crate::frame::{Frame, concatenate, truths};
+use crate::heavy::Found;
 use crate::lineage::{Weights, at_scan};
 use crate::scan::Scan;
 use crate::sieve::{KeyTest, Record, Sieve};
@@ -186,10 +187,10 @@ impl<'a> Runner<'a> {
     }
 
     fn sight(&self, join: &Join, (lookup, index): (usize, &Index), ids: &[u32], slice: &Slice) {
-        let passes_weight = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
-        if let Some(heavy) = passes_weight.then(|| index.heaviest(&self.weights[lookup])).flatten() {
+        if matches!(join.kind, JoinKind::Inner | JoinKind::Left) {
+            let found = Found { ids, is_outer: join.kind == JoinKind::Left, are_certain: slice.is_certain };
             self.counts.borrow_mut()[self.recipe.lookups[lookup].rows.driver()].sightings +=
-                heavy.sight(ids, slice.is_certain);
+                index.sight(&self.weights[lookup], found);
         }
     }
 

@@ -25,7 +25,7 @@ use crate::focus::{Extent, Focus, MOST_VALUES};
 use crate::frame::{Frame, pack, unpack};
 use crate::heavy::Sightings;
 use crate::numbers::{Numbers, Sums};
-use crate::rarity::rarities;
+use crate::warnings::warnings;
 
 /// A focus on more of the rows than this saves too little.
 const MOST_FOCUSED_SHARE: f64 = 0.6;
@@ -209,7 +209,7 @@ impl Totals {
             read,
             sampling,
             pairs_done,
-            rarities: &rarities(plan, self, Side::Left, read[0].iter().sum()),
+            warnings: &warnings(plan, self, Side::Left, Some(read[0].iter().sum())),
         };
         let answer = plan.finish.estimate(&groups, &sample, confidence, max_rows)?;
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
@@ -233,7 +233,7 @@ impl Totals {
         let rectangle = Rectangle::new(
             margins,
             fractions,
-            [Side::Left, Side::Right].map(|side| rarities(plan, self, side, 0.0)),
+            [Side::Left, Side::Right].map(|side| warnings(plan, self, side, None)),
         );
         Ok((plan.finish.estimate(&groups, &rectangle, confidence, max_rows)?, rectangle.left_share()))
     }

@@ -20,7 +20,6 @@ mod statement;
 
 pub use dialect::{Extreme, aggregate_functions, scalar_functions};
 pub use finish::{Answer, Bounds, Finish, Groups};
-pub use online::Surprise;
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
 pub use sql::{plan, plan_avoiding, type_name};

@@ -1,14 +1,16 @@
 //! What a piece of SQL asks for, in the form that the coordinator acts on.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::Stored;
+use ballpark_estimate::Values;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
 use crate::sql::Reference;
-use crate::{Finish, Input, Recipe, Surprise};
+use crate::{Finish, Input, Recipe};
 
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "there is one for each query")]
@@ -58,8 +60,8 @@ pub struct OnlinePlan {
     pub recipe: Recipe,
     /// For each of the recipe's inputs, the segments that its predicates do not rule out.
     pub segments: Vec<Vec<Arc<Stored>>>,
-    /// Each with the measure that it may come in.
-    pub surprises: Vec<(usize, Surprise)>,
+    /// For each measure that does more than count rows.
+    pub values: BTreeMap<usize, Values>,
     pub finish: Finish,
     /// The columns of the exact answer.
     pub schema: SchemaRef,

@@ -13,7 +13,14 @@ use ballpark_storage::{ColumnStats, SegmentId, SegmentInfo};
 fn snapshot() -> Snapshot {
     let fields = ["k", "a", "b"].map(|name| Field::new(name, DataType::Int64, true));
     let columns = vec![ColumnStats { range: Some((0, 500)), distinct: 500, ..ColumnStats::default() }; 3];
-    let info = SegmentInfo { id: SegmentId::random(), partition: None, rows: 1_000, bytes: 0, columns };
+    let info = SegmentInfo {
+        id: SegmentId::random(),
+        partition: None,
+        rows: 1_000,
+        bytes: 0,
+        columns,
+        key_sizes: Default::default(),
+    };
     let segments = vec![Arc::new(Stored { info, holders: Vec::new() })];
     let schema = Arc::new(Schema::new(fields.to_vec()));
     let table = Table { id: 1, name: "t".into(), schema, shard_key: None, time_column: None, segments };

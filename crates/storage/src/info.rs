@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use ballpark_error::{Error, Result};
-use ballpark_estimate::Tail;
+use ballpark_estimate::{Ends, Tail};
 use serde::{Deserialize, Serialize};
 
 /// Drawn at random, so that any node can name a segment without asking another.
@@ -56,6 +56,8 @@ pub struct SegmentInfo {
     pub rows: u64,
     pub bytes: u64,
     pub columns: Vec<ColumnStats>,
+    /// The rows of each key of its load, or of each piece of a key that is dealt.
+    pub key_sizes: Tail,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,4 +72,26 @@ pub struct ColumnStats {
     pub distinct: u64,
     /// Of the numbers that are not listed as extreme, and that only sampling can find.
     pub tail: Option<Tail>,
+    pub bulk: Option<Bulk>,
+}
+
+/// Where a column's numbers lie, in stored units, leaving out those that are listed as extreme.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bulk {
+    /// All but 1% on each side.
+    pub usual: Ends,
+    pub sampled: Ends,
+    /// The least size of any but zero.
+    pub nearest_zero: f64,
+}
+
+impl Bulk {
+    pub fn and(self, other: Self) -> Self {
+        let both = |a: Ends, b: Ends| (a.0.min(b.0), a.1.max(b.1));
+        Self {
+            usual: both(self.usual, other.usual),
+            sampled: both(self.sampled, other.sampled),
+            nearest_zero: self.nearest_zero.min(other.nearest_zero),
+        }
+    }
 }

@@ -19,9 +19,9 @@ mod schema;
 mod segment;
 mod store;
 
-pub use build::{Layout, build_segments};
+pub use build::{Layout, MOST_PIECE_ROWS, build_segments, hot_keys};
 pub use file::{FileReader, Progress, read_file};
-pub use info::{ColumnStats, SegmentId, SegmentInfo};
+pub use info::{Bulk, ColumnStats, SegmentId, SegmentInfo};
 pub use position::{Position, partition_of, positions, positions_agree, positions_of_partition};
 pub use rows::{KeyRuns, Rows};
 pub use schema::{conform, find_column, normalize, stored_schema};

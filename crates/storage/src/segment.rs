@@ -15,6 +15,7 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
+use crate::build::WarmKeys;
 use crate::format::{self, Column, Footer, Runs};
 use crate::{Position, Rows, SegmentInfo, mapping};
 
@@ -97,6 +98,11 @@ impl Segment {
         &self.footer.long_keys
     }
 
+    /// The fewest rows in a piece of a key that is dealt.
+    pub fn piece_rows(&self) -> u32 {
+        self.footer.warm_keys.piece_rows()
+    }
+
     /// The rows whose value lies far from the column's others. Sorted.
     pub fn extreme_rows(&self, column: usize) -> &[u32] {
         self.footer.columns.get(column).map_or(&[], |column| &column.extreme_rows)
@@ -111,6 +117,10 @@ impl Segment {
             rows.push(&segment, start..end.min(start + BATCH_ROWS));
             rows.batch(&table, &columns)
         })
+    }
+
+    pub(crate) fn warm_keys(&self) -> &WarmKeys {
+        &self.footer.warm_keys
     }
 
     pub(crate) fn runs(&self) -> &Runs {

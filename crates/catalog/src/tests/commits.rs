@@ -32,7 +32,14 @@ fn table(data_type: DataType) -> Definition {
 }
 
 fn segment(rows: u64, workers: &[usize]) -> Placed {
-    let info = SegmentInfo { id: SegmentId::random(), partition: None, rows, bytes: 1, columns: Vec::new() };
+    let info = SegmentInfo {
+        id: SegmentId::random(),
+        partition: None,
+        rows,
+        bytes: 1,
+        columns: Vec::new(),
+        key_sizes: Default::default(),
+    };
     Placed { info, copies: workers.iter().map(|&number| worker(number, 0).holder()).collect() }
 }
 

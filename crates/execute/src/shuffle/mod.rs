@@ -22,7 +22,7 @@ pub use self::summary::KeySummary;
 use crate::dictionary::key_hashes;
 use crate::fold::HashFold;
 use crate::frame::{Frame, concatenate, pack, unpack};
-use crate::heavy::Sightings;
+use crate::heavy::{Found, Sightings};
 use crate::lineage::Weights;
 use crate::steps::Sink;
 use crate::{Counts, Index, Part, Partial, Program, Segments, Stop, Totals};
@@ -166,10 +166,11 @@ impl Program {
     fn heavy_left_keys(&self, left: &Frame, right: &Frame) -> Result<Sightings> {
         let Shuffle { join, lookup } = self.shuffle()?;
         let index = Index::marked(left.clone(), &join.left_keys)?;
-        let heavy = index.heaviest(&Weights::of(self.recipe(), &self.summed, &join.left));
-        heavy.map_or(Ok(Sightings::default()), |heavy| {
-            Ok(heavy.sight(&index.find(right, &lookup.keys)?, false))
-        })
+        let weights = Weights::of(self.recipe(), &self.summed, &join.left);
+        Ok(index.sight(
+            &weights,
+            Found { ids: &index.find(right, &lookup.keys)?, is_outer: false, are_certain: false },
+        ))
     }
 
     /// The rows of some parcels, as one frame.

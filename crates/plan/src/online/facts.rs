@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ballpark_catalog::{Stored, Table};
+use ballpark_storage::Bulk;
 use datafusion::logical_expr::Expr;
 
 use super::scope::scale_of;
@@ -45,6 +46,7 @@ struct Summary {
     nulls: u64,
     range: Option<Range>,
     float_range: Option<(f64, f64)>,
+    bulk: Option<Bulk>,
     /// The sum and the greatest of the segments' distinct counts.
     distinct_sum: f64,
     distinct_most: f64,
@@ -78,6 +80,7 @@ impl Facts {
                 nulls: self.table.segments.iter().map(|stored| stored.info.columns[column].nulls).sum(),
                 range: ranges.reduce(|a, b| Some((a?.0.min(b?.0), a?.1.max(b?.1)))).flatten(),
                 float_range: float_ranges.reduce(|a, b| Some((a?.0.min(b?.0), a?.1.max(b?.1)))).flatten(),
+                bulk: filled().filter_map(|stats| stats.bulk).reduce(Bulk::and),
                 distinct_sum: filled().map(|stats| stats.distinct as f64).sum(),
                 distinct_most: filled().map(|stats| stats.distinct as f64).fold(1.0, f64::max),
             }
@@ -121,6 +124,14 @@ impl Facts {
         };
         let unit = 10f64.powi(scale as i32);
         self.range(column).map(|(low, high)| (low as f64 / unit, high as f64 / unit))
+    }
+
+    /// In numbers, and not in stored units.
+    pub fn bulk(&self, column: usize) -> Option<Bulk> {
+        let unit = 10f64.powi(scale_of(self.table.schema.field(column).data_type()).unwrap_or(0) as i32);
+        let Bulk { usual, sampled, nearest_zero } = self.summary(column).bulk?;
+        let [usual, sampled] = [usual, sampled].map(|(low, high)| (low / unit, high / unit));
+        Some(Bulk { usual, sampled, nearest_zero: nearest_zero / unit })
     }
 
     pub fn table_rows(&self) -> f64 {

@@ -3,17 +3,20 @@
 //! The cost of a variance grows with the square of their number, so equal sums are taken once: AVG of a column
 //! with no NULLs divides by the count of rows that every query has.
 
+use std::collections::BTreeMap;
+
 use arrow::datatypes::DataType;
+use ballpark_estimate::Values;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, cast, lit, when};
 
 use super::algebra::{Expander, Expansion, Terms};
 use super::chain::Chain;
+use super::ends::Summed;
 use super::monotone::Monotone;
 use super::ranges::distinct;
 use super::scope::{Scope, scale_of};
-use super::surprise::Surprise;
 use super::{Obstacle, Planned, obstacle};
 use crate::finish::Aggregate;
 
@@ -28,8 +31,8 @@ pub struct Sums {
     pub counted_key: Option<Expr>,
     /// Values whose percentiles are wanted, each with the measure that counts its rows.
     pub distributions: Vec<(Expr, usize)>,
-    /// Each with the measure that it may come in.
-    pub surprises: Vec<(usize, Surprise)>,
+    /// For each measure that does more than count rows.
+    pub values: BTreeMap<usize, Values>,
     expected_groups: f64,
 }
 
@@ -60,7 +63,7 @@ impl Sums {
             measures: vec![Measure::Sum(Terms::one())],
             counted_key: None,
             distributions: Vec::new(),
-            surprises: Vec::new(),
+            values: BTreeMap::new(),
             expected_groups: groups.iter().map(|key| expected_values(key, scope)).product(),
         };
         let aggregates = calls.iter().map(|call| sums.add(call, chain, &expander)).collect::<Planned<_>>()?;
@@ -144,16 +147,21 @@ impl Sums {
                 let Expansion { value, present } = expander.expand(argument);
                 let (count, sum) = (self.sum(present.times(&passed))?, self.sum(value.times(&passed))?);
                 let scale = scale.unwrap_or(0);
-                self.surprises
-                    .extend(Surprise::within(argument, scale, scope).into_iter().map(|it| (sum, it)));
+                let summed = Summed { value: argument, scale, squared_about: None };
+                self.values.insert(sum, summed.values(count, chain.driver, scope));
                 Ok(Aggregate::Sum { sum, count, scale })
             }
             ("var" | "var_pop" | "stddev" | "stddev_pop", false) => {
                 let (centred, scale) = centre(argument, expander).ok_or_else(too_long)?;
                 let value = centred.value.times(&passed).ok_or_else(too_long)?;
+                let (count, squares) =
+                    (self.sum(centred.present.times(&passed))?, self.sum(value.times(&value))?);
+                let squared_about = Some(offset(argument, scope));
+                let summed = Summed { value: argument, scale: scale.unwrap_or(0), squared_about };
+                self.values.insert(squares, summed.values(count, chain.driver, scope));
                 Ok(Aggregate::Variance {
-                    count: self.sum(centred.present.times(&passed))?,
-                    squares: self.sum(value.times(&value))?,
+                    count,
+                    squares,
                     sum: self.sum(Some(value))?,
                     scale,
                     of_sample: !name.ends_with("_pop"),
@@ -183,13 +191,20 @@ fn too_long() -> Obstacle {
     Obstacle("one of its aggregates has too many terms".into())
 }
 
+fn finite_span(value: &Expr, scope: &Scope) -> Option<(f64, f64)> {
+    scope.span(value).filter(|(low, high)| low <= high && (high - low).is_finite())
+}
+
+fn offset(value: &Expr, scope: &Scope) -> f64 {
+    finite_span(value, scope).map_or(0.0, |(low, high)| 0f64.clamp(low, high))
+}
+
 /// The argument of a variance, less the value nearest zero that it can take: squares of a large constant would
 /// drown its small changes. Returns its scale too, if its squares are sure to sum exactly in 38 digits.
 fn centre(argument: &Expr, expander: &Expander) -> Option<(Expansion, Option<u32>)> {
     const LARGEST_EXACT: f64 = 1e13;
     let scope = expander.scope;
-    let span = scope.span(argument).filter(|(low, high)| low <= high && (high - low).is_finite());
-    let offset = span.map_or(0.0, |(low, high)| 0f64.clamp(low, high));
+    let (span, offset) = (finite_span(argument, scope), offset(argument, scope));
     let exact = match argument {
         Expr::Cast(cast) => &cast.expr,
         other => other,

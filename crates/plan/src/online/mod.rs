@@ -5,6 +5,7 @@
 //! ranges      predicates as ranges of stored integers; segments pruned
 //! chain       the driver, the order of the joins, and the shape of each
 //! measures    each aggregate as a function of plain sums (by `algebra`)
+//! ends        how large one row of each sum can be
 //! fold        those sums taken below the joins, where that saves work
 //! lower       names to column numbers: the recipe
 //! ```
@@ -13,6 +14,7 @@
 
 mod algebra;
 mod chain;
+mod ends;
 mod explain;
 mod facts;
 mod flatten;
@@ -22,7 +24,6 @@ mod measures;
 mod monotone;
 mod ranges;
 mod scope;
-mod surprise;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -40,7 +41,6 @@ use chain::Chain;
 pub use flatten::Outline;
 use measures::Sums;
 pub use scope::Scope;
-pub use surprise::Surprise;
 
 /// Why a query cannot be estimated, as a clause.
 pub struct Obstacle(pub String);
@@ -89,7 +89,7 @@ pub fn plan(
         recipe: lower::recipe(&chain, &sums, inputs, &scope)?,
         explanation: explain::explain(&chain, &scope),
         segments: scope.into_segments(),
-        surprises: sums.surprises,
+        values: sums.values,
         schema,
         second_pass: None,
         groups_are_keys,

@@ -18,11 +18,11 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use ballpark_error::Result;
-use ballpark_estimate::Tail;
+use ballpark_estimate::{Ends, Tail};
 
-use crate::Segment;
 use crate::format::Scale;
 use crate::schema::SHORT_DECIMAL_DIGITS;
+use crate::{Bulk, Segment};
 
 const DEVIATIONS: f64 = 10.0;
 const SAMPLED_VALUES: usize = 4096;
@@ -41,6 +41,7 @@ const VAST: f64 = 1e60;
 pub(super) struct Extremes {
     pub rows: Vec<u32>,
     pub tail: Option<Tail>,
+    pub bulk: Option<Bulk>,
     pub scale: Option<Scale>,
 }
 
@@ -60,8 +61,9 @@ impl Extremes {
         let cap = (values.len() / ROWS_PER_LISTED).clamp(LEAST_CAP, GREATEST_CAP);
         let ordinary = between(hot, values.len());
         let whole = 0..values.len();
-        let scale = winsorised_scale(&values, &ordinary)
-            .or_else(|| winsorised_scale(&values, std::slice::from_ref(&whole)));
+        let (scale, usual) = winsorised_scale(&values, &ordinary)
+            .or_else(|| winsorised_scale(&values, std::slice::from_ref(&whole)))
+            .unzip();
         let larger = largest_earlier.filter(|earlier| earlier.info().rows > DWARFED * values.len() as u64);
         let borrowed =
             larger.map(|earlier| earlier.column(column)).transpose()?.and_then(|found| found.scale);
@@ -80,7 +82,7 @@ impl Extremes {
         for rows in hot {
             let mut of_key: Vec<usize> = rows.clone().filter(|&row| is_far(row, judge)).collect();
             if of_key.len() > EVENLY_DEALT
-                && let Some(own) = winsorised_scale(&values, std::slice::from_ref(rows))
+                && let Some((own, _)) = winsorised_scale(&values, std::slice::from_ref(rows))
             {
                 of_key.retain(|&row| is_far(row, own));
             }
@@ -95,20 +97,43 @@ impl Extremes {
         }
         far.sort_unstable();
         let rows = far.iter().map(|&row| row as u32).collect();
-        Ok(Self { rows, tail: Some(tail(&values, key_starts, hot, &far)), scale })
+        let sampled = unlisted(&values, &far);
+        let bulk = usual.and_then(|usual| bulk(&values, &sampled, usual));
+        Ok(Self { rows, tail: Some(tail(&values, key_starts, hot, &sampled)), bulk, scale })
     }
+}
+
+fn unlisted(values: &Float64Array, listed: &[usize]) -> BooleanBuffer {
+    let mut rows = BooleanBufferBuilder::new(values.len());
+    match values.nulls() {
+        Some(nulls) => rows.append_buffer(nulls.inner()),
+        None => rows.append_n(values.len(), true),
+    }
+    listed.iter().for_each(|&row| rows.set_bit(row, false));
+    rows.finish()
+}
+
+fn bulk(values: &Float64Array, sampled: &BooleanBuffer, usual: Ends) -> Option<Bulk> {
+    let (mut low, mut high, mut nearest_zero) = (VAST, -VAST, VAST);
+    for (start, end) in sampled.set_slices() {
+        for &value in &values.values()[start..end] {
+            (low, high) = (low.min(value), high.max(value));
+            nearest_zero = nearest_zero.min(if value == 0.0 { VAST } else { value.abs() });
+        }
+    }
+    let sampled = (low.max(-VAST), high.min(VAST));
+    let within = |end: f64| end.max(sampled.0).min(sampled.1);
+    (low <= high).then(|| Bulk { usual: (within(usual.0), within(usual.1)), sampled, nearest_zero })
 }
 
 /// A key's rows are sampled together, so it counts once, by their mean. Its size is left out: no key that is
 /// not hot is far above the usual. A hot key's rows are dealt, so only their distances from each other count.
-fn tail(values: &Float64Array, key_starts: &BooleanBuffer, hot: &[Range<usize>], listed: &[usize]) -> Tail {
-    let mut sampled = BooleanBufferBuilder::new(values.len());
-    match values.nulls() {
-        Some(nulls) => sampled.append_buffer(nulls.inner()),
-        None => sampled.append_n(values.len(), true),
-    }
-    listed.iter().for_each(|&row| sampled.set_bit(row, false));
-    let sampled = sampled.finish();
+fn tail(
+    values: &Float64Array,
+    key_starts: &BooleanBuffer,
+    hot: &[Range<usize>],
+    sampled: &BooleanBuffer,
+) -> Tail {
     let bounded = |value: f64| if value.abs() < VAST { value } else { VAST };
     let numbers =
         |rows: Range<usize>| rows.filter(|&row| sampled.value(row)).map(|row| bounded(values.value(row)));
@@ -162,8 +187,8 @@ fn in_stored_units(values: &ArrayRef) -> Result<Float64Array> {
     })
 }
 
-/// `None` if a sample of these rows holds no finite value.
-fn winsorised_scale(values: &Float64Array, rows: &[Range<usize>]) -> Option<Scale> {
+/// With it come the values that the farthest are pulled in to. `None` if a sample of these rows holds no finite one.
+fn winsorised_scale(values: &Float64Array, rows: &[Range<usize>]) -> Option<(Scale, Ends)> {
     let present = |rows: &Range<usize>| rows.len() - values.slice(rows.start, rows.len()).null_count();
     let stride = rows.iter().map(present).sum::<usize>().div_ceil(SAMPLED_VALUES).max(1);
     let rows = rows.iter().cloned().flatten();
@@ -182,5 +207,5 @@ fn winsorised_scale(values: &Float64Array, rows: &[Range<usize>]) -> Option<Scal
     let distances = sample.iter().map(|value| value.clamp(least, greatest) - median);
     let mean = distances.clone().sum::<f64>() / sample.len() as f64;
     let variance = distances.map(|distance| (distance - mean).powi(2)).sum::<f64>() / sample.len() as f64;
-    Some(Scale { centre: median + mean, deviation: variance.sqrt() })
+    Some((Scale { centre: median + mean, deviation: variance.sqrt() }, (least, greatest)))
 }

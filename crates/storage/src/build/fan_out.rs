@@ -3,19 +3,33 @@
 //! A key is measured against the typical key, not against the table: one that is nothing to the table can
 //! be most of a small group. Its rows are counted over every band of the load and every earlier segment, so
 //! the load that tips it over is the one that names it.
+//!
+//! Loads that run at once do not see each other, and a key may be hot only in all of them together. So each
+//! segment also counts its *warm* keys, and whoever reads the segments adds those up.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::Array;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
+use ballpark_estimate::Tail;
+use serde::{Deserialize, Serialize};
 
 use super::Layout;
 use super::load::Load;
 use super::order::Band;
 use crate::{KeyRuns, Position, Rows, Segment};
 
+/// A hot key is dealt in pieces about as large as the usual key, which a sample can then not tell them from.
+const HOT_TIMES_PIECE: u64 = 16;
+pub const MOST_PIECE_ROWS: u32 = 16;
+/// A key with this many pieces has some in every slice.
+const PIECES_FOR_ALL: u64 = 1024;
+const WARM_TIMES_MEDIAN: u64 = 3;
+const MOST_WARM: usize = 128;
 const HOT_TIMES_MEDIAN: u64 = 20;
 const LEAST_HOT_ROWS: u64 = 32;
 const LEAST_LONG_ROWS: u64 = 256;
@@ -26,6 +40,26 @@ const SAMPLED_KEYS: u64 = 1024;
 pub(super) struct FanOut {
     pub hot: Vec<Position>,
     pub long: Vec<Position>,
+    pub sizes: Tail,
+    warm: Vec<Position>,
+    hot_rows: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WarmKeys {
+    /// Each with its rows in this segment.
+    rows: Vec<(Position, u32)>,
+    /// A key with more rows than this would have been named as hot.
+    hot_rows: u64,
+}
+
+/// The keys that are hot in one of these segments of a table, or in all of them together.
+pub fn hot_keys<'a>(segments: impl Iterator<Item = &'a Segment> + Clone) -> BTreeSet<Position> {
+    let warm = segments.clone().map(Segment::warm_keys);
+    let hot_rows = warm.clone().map(|warm| warm.hot_rows).max().unwrap_or(0);
+    let warm = add_up(warm.flat_map(|warm| &warm.rows).map(|&(key, rows)| (key, rows.into())).collect());
+    let together = warm.into_iter().filter(|&(_, rows)| rows > hot_rows).map(|(key, _)| key);
+    segments.flat_map(Segment::hot_keys).copied().chain(together).collect()
 }
 
 impl FanOut {
@@ -47,8 +81,41 @@ impl FanOut {
 
         let hot = LEAST_HOT_ROWS.max(HOT_TIMES_MEDIAN * median);
         let over = |limit| counts.iter().filter(|(_, rows)| *rows > limit).map(|(at, _)| *at).collect();
-        Ok(Self { hot: over(hot), long: over(hot.min(LEAST_LONG_ROWS)) })
+        let is_warm = |&(_, rows): &(Position, u64)| WARM_TIMES_MEDIAN * median < rows && rows <= hot;
+        let mut warm: Vec<_> = counts.iter().copied().filter(is_warm).collect();
+        warm.sort_by_key(|&(_, rows)| Reverse(rows));
+        let mut warm: Vec<_> = warm.into_iter().take(MOST_WARM).map(|(key, _)| key).collect();
+        warm.sort_unstable();
+        let (long, sizes) = (over(hot.min(LEAST_LONG_ROWS)), sizes(&counts, hot));
+        Ok(Self { hot: over(hot), long, sizes, warm, hot_rows: hot })
     }
+
+    pub fn warm_in(&self, band: &Band) -> WarmKeys {
+        let keys = band.keys.iter().filter(|key| self.warm.binary_search(&key.position).is_ok());
+        WarmKeys { rows: keys.map(|key| (key.position, key.rows)).collect(), hot_rows: self.hot_rows }
+    }
+}
+
+impl WarmKeys {
+    pub fn piece_rows(&self) -> u32 {
+        piece_rows(self.hot_rows)
+    }
+}
+
+fn piece_rows(hot_rows: u64) -> u32 {
+    (hot_rows / HOT_TIMES_PIECE).clamp(1, MOST_PIECE_ROWS.into()) as u32
+}
+
+/// What is sampled together is a key, or a piece of a hot one.
+fn sizes(counts: &[(Position, u64)], hot: u64) -> Tail {
+    let mut sizes = Tail::about(0.0);
+    for &(_, rows) in counts {
+        let pieces = if rows > hot { rows / u64::from(piece_rows(hot)) } else { 1 };
+        if pieces < PIECES_FOR_ALL {
+            sizes.add(rows as f64, pieces as f64, rows as f64);
+        }
+    }
+    sizes
 }
 
 /// Positions are hashes, so any range of them is a fair sample of keys. This one holds enough of them.

@@ -25,6 +25,8 @@ use crate::format::{Column, Encoding, Footer, Runs, Writer};
 use crate::{Position, Segment, SegmentId, SegmentInfo, positions_of_partition};
 use extremes::Extremes;
 use fan_out::FanOut;
+pub(crate) use fan_out::WarmKeys;
+pub use fan_out::{MOST_PIECE_ROWS, hot_keys};
 use load::Load;
 use order::Band;
 
@@ -100,17 +102,30 @@ fn build_segment(
             Some(key) if key == index => Extremes::default(),
             _ => Extremes::find(values, &band.key_starts, &hot_rows, index, largest_earlier)?,
         };
-        all_stats.push(stats::describe(&stored, values.null_count() as u64, extremes.tail));
+        all_stats.push(stats::describe(&stored, values.null_count() as u64, &extremes));
         let encoding = Encoding::write(&mut writer, &stored, if per_run { &pinned } else { &[] });
         columns.push(Column { encoding, per_run, extreme_rows: extremes.rows, scale: extremes.scale });
     }
 
     let id = SegmentId::random();
-    let info =
-        SegmentInfo { id, partition: layout.partition, rows: len as u64, bytes: 0, columns: all_stats };
+    let info = SegmentInfo {
+        id,
+        partition: layout.partition,
+        rows: len as u64,
+        bytes: 0,
+        columns: all_stats,
+        key_sizes: fan_out.sizes,
+    };
     let here =
         |keys: &[Position]| keys.iter().copied().filter(|key| positions.binary_search(key).is_ok()).collect();
-    let footer = Footer { info, runs, columns, hot_keys: here(&fan_out.hot), long_keys: here(&fan_out.long) };
+    let footer = Footer {
+        info,
+        runs,
+        columns,
+        hot_keys: here(&fan_out.hot),
+        long_keys: here(&fan_out.long),
+        warm_keys: fan_out.warm_in(&band),
+    };
     let file = footer.write(writer)?;
     Ok((SegmentInfo { bytes: file.len() as u64, ..footer.info }, file))
 }

@@ -3,14 +3,14 @@
 use arrow::array::{Array, AsArray, Int64Array};
 use arrow::compute::{max, min};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
-use ballpark_estimate::Tail;
 
+use super::extremes::Extremes;
 use crate::ColumnStats;
 use crate::format::stored_integers;
 use crate::position::hash_values;
 
 /// `values` holds every value of the column, but perhaps not as often as the column does.
-pub(super) fn describe(values: &dyn Array, nulls: u64, tail: Option<Tail>) -> ColumnStats {
+pub(super) fn describe(values: &dyn Array, nulls: u64, extremes: &Extremes) -> ColumnStats {
     let integers = stored_integers(values).map(|all| Int64Array::new(all.into(), values.nulls().cloned()));
     let float_range = match values.data_type() {
         DataType::Float32 => {
@@ -28,7 +28,8 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, tail: Option<Tail>) -> Co
         range: integers.and_then(|integers| min(&integers).zip(max(&integers))),
         float_range: float_range.filter(|(least, greatest)| !least.is_nan() && !greatest.is_nan()),
         distinct: count_distinct(values),
-        tail,
+        tail: extremes.tail,
+        bulk: extremes.bulk,
     }
 }
 

@@ -37,6 +37,30 @@ SELECT AVG(bell / u) AS "mean of a quotient", AVG(bell / price) AS "mean of a mi
   SUM(pareto15 * price) AS "total of a product",
   SUM(bell * CASE WHEN u < 0.0001 THEN 2000 ELSE 1 END) AS "total of a rarer CASE" FROM skewed
 
+-- Extremes that only an expression makes, with no warning in a range
+SELECT AVG(bell / noise) AS "divisor of both signs", AVG(bell / NULLIF(hours, 0)) AS "divisor with zeros",
+  AVG(bell / (closed - opened)) AS "divisor that is a difference", AVG(EXP(growth)) AS "EXP", AVG(EXP(3 * noise)) AS "EXP of a normal",
+  AVG(POWER(growth, 8)) AS "POWER", SUM(price * quantity) AS product FROM spiky
+
+-- Values that are ordinary for the table, and huge for small groups
+SELECT g, AVG(amount) AS mean, SUM(amount) AS total, AVG(punctuality) AS "mean near 1" FROM unalike GROUP BY g
+
+-- Values that are ordinary for the table, and huge under a filter
+SELECT AVG(fee) AS mean, SUM(fee) AS total, STDDEV(fee) AS deviation FROM unalike WHERE g = 7
+
+-- Keys just short of hot, and unlike the rest
+SELECT g, COUNT(*) AS count, AVG(failed) AS share, AVG(delay) AS mean FROM bursts GROUP BY g
+
+-- Groups that are mostly one hot key
+SELECT g, COUNT(*) AS count, AVG(amount) AS mean, AVG(rate) AS "mean, fixed for the key" FROM whales GROUP BY g
+
+-- Percentiles of groups that are mostly one hot key
+SELECT g, MEDIAN(amount) AS median, QUANTILE_CONT(amount, 0.9) AS "90th", QUANTILE_CONT(rate, 0.2) AS "20th, fixed for the key" FROM whales GROUP BY g
+
+-- Rare events
+SELECT COUNT(*) FILTER (WHERE u < 0.0005) AS count, AVG((u < 0.001)::INTEGER) AS rate, SUM(bell) FILTER (WHERE u < 0.001) / SUM(bell) AS share,
+  AVG(GREATEST(bell - 160, 0)) AS excess, AVG(bell + 1000 * GREATEST(bell - 175, 0)) AS "with a penalty" FROM spiky
+
 -- Errors that all the rows of a key share
 SELECT g, AVG(amount) AS mean FROM clustered GROUP BY g
 
@@ -137,6 +161,15 @@ SELECT s.g, AVG(t.pareto_fee) AS mean FROM skewed s JOIN tariffs t ON t.tariff =
 -- A huge fan-out in a lookup: cached
 SELECT COUNT(*) AS count, AVG(s.bell * c.fee) AS mean FROM skewed s JOIN surcharges c ON c.tariff = s.tariff
 
+-- A costly default for rare rows with no partner: cached
+SELECT AVG(COALESCE(t.fee, 50000)) AS mean FROM spiky s LEFT JOIN tariffs t ON t.tariff = s.tariff
+
+-- A busy key with a modest fan-out, beside many NULL keys: cached
+SELECT s.g, COUNT(*) AS count, SUM(l.credit) AS total FROM spiky s LEFT JOIN listeners l ON l.tariff = s.busy_tariff GROUP BY s.g
+
+-- An extreme value in a lookup that no row joins: cached
+SELECT s.g, AVG(t.odd_fee) AS mean FROM spiky s JOIN tariffs t ON t.tariff = s.tariff WHERE s.tariff <> 77 GROUP BY s.g
+
 -- Gathered lookup: gathered
 SELECT s.g, SUM(s.price * o.fee) AS total, AVG(o.fee) AS mean FROM skewed s JOIN offers o ON o.tariff = s.tariff WHERE o.id >= 20000 GROUP BY s.g
 
@@ -155,3 +188,13 @@ SELECT COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids 
 
 -- Shuffled join, sparse with Zipf keys: shuffled
 SELECT COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids b ON b.parcel + 1 = t.hot_parcel
+
+-- Shuffled join, groups that are mostly one hot key: shuffled
+SELECT w.g, COUNT(*) AS count, AVG(w.amount * b.cost) AS mean FROM whales w JOIN bids b ON b.lane = w.lane AND b.parcel % 50 = w.g GROUP BY w.g
+
+-- Shuffled join, extremes that only an expression makes: shuffled
+SELECT AVG(s.bell / NULLIF(s.hours, 0) * b.cost) AS quotient, AVG(EXP(s.growth) * b.cost) AS "EXP", SUM(s.price * s.quantity) AS product,
+  AVG(CASE WHEN s.u < 0.0001 THEN 2000 ELSE 1 END * s.bell) AS "rare CASE" FROM spiky s JOIN bids b ON b.lane = s.lane AND b.parcel % 50 = s.g
+
+-- Shuffled join, values that are huge only for small groups: shuffled
+SELECT u.g, AVG(u.amount) AS mean FROM unalike u JOIN bids b ON b.lane = u.lane AND b.parcel % 100 = u.depot GROUP BY u.g

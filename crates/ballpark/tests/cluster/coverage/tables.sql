@@ -24,6 +24,30 @@ FROM range(300000) r(i)
 SELECT i // 10 AS id, zipf(i // 10, 0, 40) AS g, IF(uniform(i // 10, 1) < 0.015, 1000, 100) + normal(i, 2) AS amount
 FROM range(600000) r(i)
 
+-- unalike --shard-key id
+SELECT i AS id, g, IF(g > 20, 'parcel', 'freight') AS mode, pick(i, 1, 100) AS depot, pick(i, 2, 1000) AS lane,
+  IF(g <= 20 OR uniform(i, 3) < 0.004, 500 + 1000 * uniform(i, 4), 1 + normal(i, 5) / 5) AS amount,
+  IF(g <> 7 OR uniform(i, 6) < 0.001, 500 + 1000 * uniform(i, 7), 1 + normal(i, 8) / 5) AS fee,
+  IF(g <= 20 OR uniform(i, 9) < 0.005, uniform(i, 10), 1 + normal(i, 11) / 1000) AS punctuality
+FROM (SELECT i, zipf(i, 0, 40) AS g FROM range(320000) r(i))
+
+-- spiky --shard-key id
+SELECT i AS id, zipf(i, 0, 40) AS g, pick(i, 1, 1000) AS lane, normal(i, 2) AS noise, uniform(i, 3) AS u, 100 + 20 * normal(i, 4) AS bell,
+  IF(uniform(i, 5) < 0.02, 1000, 1 + uniform(i, 6)) AS price, IF(uniform(i, 7) < 0.012, 1000, 1 + uniform(i, 8)) AS quantity,
+  CASE WHEN uniform(i, 9) < 0.05 THEN 0 WHEN uniform(i, 10) < 0.0001 THEN 0.01 ELSE 20 + 20 * uniform(i, 11) END AS hours,
+  IF(uniform(i, 12) < 0.0001, 12, 4 * uniform(i, 13)) AS growth,
+  1000 * uniform(i, 14) AS opened, opened + IF(uniform(i, 15) < 0.0001, 0.01, 20 + 20 * uniform(i, 16)) AS closed,
+  IF(uniform(i, 17) < 0.0001, -1, pick(i, 18, 20000)) AS tariff, IF(uniform(i, 19) < 0.002, 77, pick(i, 18, 20000)) AS busy_tariff
+FROM range(320000) r(i)
+
+-- bursts --shard-key id
+SELECT id, zipf(id, 0, 40) AS g, (uniform(id, 1) < IF(is_burst, 1, 0.3))::INTEGER AS failed, uniform(id, 2) + is_burst::INTEGER / 2 AS delay
+FROM (SELECT i AS id, uniform(i, 3) < 0.01 AS is_burst, unnest(range(IF(uniform(i, 3) < 0.01, 32, 1))) FROM range(240000) r(i))
+
+-- whales --shard-key id
+SELECT id, g, pick(i, 4, 1000) AS lane, IF(id < 0, 3, 1) * exp(normal(i, 2) / 2) AS amount, IF(id < 0, 100 + g, 100 + 50 * normal(i, 3)) AS rate
+FROM (SELECT i, zipf(i, 0, 40) AS g, IF(uniform(i, 1) < 0.45 + zipf(i, 0, 40) % 5 / 8, -zipf(i, 0, 40), i) AS id FROM range(330000) r(i))
+
 -- by_time --shard-key id --time-column day
 SELECT i // 3 AS id, DATE '2026-01-01' + (i // 1000)::INTEGER AS day, zipf(i // 3, 0, 40) AS g,
   (1 + i / 30000) * exp(normal(i, 1) / 2) AS amount
@@ -68,6 +92,10 @@ FROM range(20000) r(i)
 
 -- surcharges
 SELECT IF(i < 20000, i, 77)::INTEGER AS tariff, 1 + uniform(i, 0) AS fee FROM range(29000) r(i)
+
+-- listeners
+SELECT CASE WHEN i % 100 = 1 THEN 77 WHEN i % 23 > 0 THEN pick(i, 0, 20000) END AS tariff, 8 * uniform(i, 1) AS credit, pick(i, 2, 10) AS age
+FROM range(29000) r(i)
 
 -- offers --shard-key id
 SELECT i AS id, IF(i < 20000, 77, pick(i, 0, 20000)) AS tariff, pick(i, 1, 4) AS kind, exp(normal(i, 2) / 2) AS fee

@@ -178,7 +178,14 @@ impl World {
         self.machine(name).custody.promise(id);
         self.machine(name).write(id)?;
         Ok(Built {
-            segments: vec![SegmentInfo { id, partition, rows, bytes: rows, columns: Vec::new() }],
+            segments: vec![SegmentInfo {
+                id,
+                partition,
+                rows,
+                bytes: rows,
+                columns: Vec::new(),
+                key_sizes: Default::default(),
+            }],
             holder,
         })
     }

@@ -1,0 +1,139 @@
+//! What a group's own sample cannot tell it: that it lacks some rare and large values.
+//!
+//! There are two defences. Where it is known how rare such values are, the group waits until it can expect to
+//! have met a few. Where it is known only how large they can be, its variance is reckoned as if it held two
+//! more keys of that size, called *strangers*. Two are enough: a sample that lacks all of three expected keys,
+//! as 1 in 20 does, is off by 3 of them, and its half-width is 2.1 × √2 = 3 of them.
+//!
+//! For example, 500 parcels cost 1 ± 0.2 each, in a table where freight costs up to 1,500. The parcels alone
+//! would claim a mean of 1 ± 0.02. But 1 in 250 could be priced as freight, unseen, and the interval is 1 ± 9.
+//! A stranger's part shrinks as 1/n and the rest as 1/√n, so a large group hardly notices it.
+
+const STRANGERS: f64 = 2.0;
+/// Some strangers would have been noticed in any group. All groups together get this many, by their shares.
+const POOLED_STRANGERS: f64 = 6.0;
+
+/// A least and a greatest value.
+pub type Ends = (f64, f64);
+
+/// For sampling one input.
+#[derive(Clone, Debug, Default)]
+pub struct Warnings {
+    pub measures: Vec<Warning>,
+    /// For each join that has any.
+    pub heavy: Vec<HeavyKeys>,
+    /// How common the keys are whose numbers of rows carry the variance.
+    pub large_keys: Option<f64>,
+    /// The rows of a usual key, and the partners of a usual row. A large group cannot tell, since its keys are
+    /// undercounted.
+    pub key_rows: f64,
+    pub fan_out: Option<f64>,
+    /// The rows of all groups that were watched for values which only an expression makes.
+    pub pooled_rows: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Warning {
+    /// How common the values are that carry the measure's variance, leaving out those that are read in full.
+    pub per_row: f64,
+    pub per_key: f64,
+    /// Absent if it only counts rows.
+    pub values: Option<Values>,
+}
+
+/// What one joined row can add to a measure, as far as the planner can tell.
+#[derive(Clone, Copy, Debug)]
+pub struct Values {
+    /// The measure that counts the rows which have a value.
+    pub count: usize,
+    /// Out of stored values that are ordinary for their table.
+    pub usual: Option<Ends>,
+    /// Out of all that are not read in full, if the expression can make extremes of them.
+    pub computed: Option<Ends>,
+    /// Whether that takes the rows of two inputs together, so that a row's other partners are not affected.
+    pub takes_two: bool,
+    /// Out of usual ones of the driver and any at all of the other inputs, and then the other way round.
+    pub joined: [Option<Ends>; 2],
+}
+
+/// Keys of a join's other side that outweigh all the rest.
+#[derive(Clone, Copy, Debug)]
+pub struct HeavyKeys {
+    /// The side that joins them, which is 0 for the driver's.
+    pub side: usize,
+    /// How common the matches are that carry the variance.
+    pub rate: f64,
+    /// While the sample has hardly met the heaviest of them, the most partners that one row can have.
+    pub unmet: Option<f64>,
+}
+
+/// One group's sample.
+#[derive(Clone, Copy)]
+pub(crate) struct Seen {
+    pub rows: f64,
+    pub keys: f64,
+    /// What one joined row counts for, which is more than 1 where its partners are sampled too.
+    pub row_weight: f64,
+}
+
+/// What one group's sample may lack.
+#[derive(Clone, Copy, Debug)]
+pub struct Unseen {
+    /// How many of the rare values that carry the variance a sample of its size can expect to have met.
+    pub carriers: f64,
+    /// The strangers' sum of squares.
+    pub strangers: f64,
+}
+
+impl Unseen {
+    pub const NOTHING: Self = Self { carriers: f64::INFINITY, strangers: 0.0 };
+}
+
+impl Warnings {
+    /// For `Σ gradient[m] · total(m)`.
+    pub(crate) fn unseen(
+        &self,
+        gradient: &[f64],
+        total: &dyn Fn(usize) -> f64,
+        Seen { rows, keys, row_weight }: Seen,
+    ) -> Unseen {
+        let used = || self.measures.iter().zip(gradient).enumerate().filter(|(_, (_, slope))| **slope != 0.0);
+        // The most that a row can move the estimate, beside a usual row of the group.
+        let reach = |ends: &dyn Fn(&Values) -> Option<Ends>, unknown: f64| {
+            let each = used().filter_map(|(measure, (warning, slope))| {
+                let values = warning.values?;
+                let mean = total(measure) / total(values.count);
+                Some(
+                    slope.abs()
+                        * ends(&values).map_or(unknown, |(low, high)| f64::max(high - mean, mean - low)),
+                )
+            });
+            each.fold(0.0, f64::max)
+        };
+        let pooled = STRANGERS.min(POOLED_STRANGERS * rows / self.pooled_rows);
+        let key =
+            f64::min(rows / keys, self.fan_out.map_or(f64::INFINITY, |fan_out| fan_out * self.key_rows));
+        let with_one_partner = key.min(self.key_rows * row_weight);
+        let computed = f64::max(
+            key * reach(&|values| values.computed.filter(|_| !values.takes_two), 0.0),
+            with_one_partner * reach(&|values| values.computed, 0.0),
+        );
+        let usual = key * reach(&|values| values.usual, 0.0);
+        let mut strangers = f64::max(STRANGERS * usual * usual, pooled * computed * computed);
+
+        let rarest = used().map(|(_, (warning, _))| f64::min(warning.per_row * rows, warning.per_key * keys));
+        let mut carriers =
+            rarest.chain(self.large_keys.map(|rate| rate * keys)).fold(f64::INFINITY, f64::min);
+
+        for &HeavyKeys { side, rate, unmet } in &self.heavy {
+            carriers = carriers.min(rate * keys);
+            // They may never be joined at all, so it is no use waiting for them.
+            if let Some(fan_out) = unmet {
+                let usual_row = used().map(|(m, (_, slope))| slope * total(m)).sum::<f64>().abs() / total(0);
+                let row = usual_row + reach(&|values| values.joined[side], f64::INFINITY);
+                strangers = strangers.max(pooled * (key * fan_out * row).powi(2));
+            }
+        }
+        Unseen { carriers, strangers }
+    }
+}
