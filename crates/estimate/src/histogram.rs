@@ -145,7 +145,8 @@ impl Histograms {
         let seen = evidence.seen * 2.0 * p.min(1.0 - p);
         // Those of the count are in rows, and this is a share.
         let unseen = Unseen { strangers: evidence.unseen.strangers / (rows * rows), ..evidence.unseen };
-        let reach = interval::half_width(squares, Evidence { freedom, seen, fraction, unseen }, confidence);
+        let reach = interval::half_width(squares, Evidence { freedom, seen, fraction, unseen }, confidence)
+            .map(|it| it.stated);
 
         let edges = |share: f64| {
             let is_inside = share.min(1.0 - share) * evidence.seen > LEAST_TAIL;

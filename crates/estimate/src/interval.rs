@@ -38,8 +38,37 @@ pub struct Evidence {
     pub unseen: Unseen,
 }
 
+/// A half-width. Its square has a part that falls as 1/n with the rows read, and a part that falls as 1/n²: the
+/// widening for thin evidence. Whoever plans how much more to read must tell them apart, or will read too much.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Width {
+    pub stated: f64,
+    /// Without the widening.
+    pub lasting: f64,
+}
+
+impl Width {
+    pub fn plain(width: f64) -> Self {
+        Self { stated: width, lasting: width }
+    }
+
+    pub fn map(self, each: impl Fn(f64) -> f64) -> Self {
+        Self { stated: each(self.stated), lasting: each(self.lasting) }
+    }
+
+    pub fn zip(self, other: Self, each: impl Fn(f64, f64) -> f64) -> Self {
+        Self { stated: each(self.stated, other.stated), lasting: each(self.lasting, other.lasting) }
+    }
+
+    /// The plain width that would take as many more rows as this one to come down to `target`.
+    pub fn as_plain(self, target: f64) -> f64 {
+        let (lasting, widening) = (self.lasting.powi(2), self.stated.powi(2) - self.lasting.powi(2));
+        f64::midpoint(lasting, (lasting * lasting + 4.0 * widening * target * target).sqrt()).sqrt()
+    }
+}
+
 /// `squares` is the sum of the squared differences within pairs.
-pub fn half_width(squares: f64, evidence: Evidence, confidence: f64) -> Option<f64> {
+pub fn half_width(squares: f64, evidence: Evidence, confidence: f64) -> Option<Width> {
     let Evidence { freedom, seen, fraction, unseen: Unseen { carriers, strangers } } = evidence;
     let is_thin = seen < LEAST_EVIDENCE || freedom < LEAST_FREEDOM || carriers < LEAST_CARRIERS;
     // A variance of zero only says that the exceptions, if any, have not been met yet.
@@ -53,7 +82,8 @@ pub fn half_width(squares: f64, evidence: Evidence, confidence: f64) -> Option<f
     let lumps = LUMPS / carriers.min(LUMPS + carriers * unread);
     // All three stand for the same missing values, so only the worst counts.
     let widening = f64::max(1.0 + skew.max(lumps), (1.0 + strangers / squares).sqrt());
-    Some((squares * unread / fraction).sqrt() * student(confidence, freedom) * widening * SLACK)
+    let lasting = (squares * unread / fraction).sqrt() * student(confidence, freedom) * SLACK;
+    Some(Width { stated: lasting * widening, lasting })
 }
 
 /// How many contributions fell at random into `cells`, given that `hit` of the cells got at least one.
@@ -82,8 +112,14 @@ mod tests {
 
     #[test]
     fn the_worked_example() {
-        let width = half_width(100.0 / 90.0, AMPLE, 0.95).unwrap();
+        let width = half_width(100.0 / 90.0, AMPLE, 0.95).unwrap().stated;
         assert!((width - 26.3).abs() < 0.05, "{width}");
+    }
+
+    #[test]
+    fn a_width_that_is_all_widening_shrinks_fast() {
+        assert_eq!(Width::plain(8.0).as_plain(2.0), 8.0);
+        assert_eq!(Width { stated: 8.0, lasting: 0.0 }.as_plain(2.0), 4.0);
     }
 
     #[test]

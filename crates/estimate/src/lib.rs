@@ -13,6 +13,7 @@ mod tail;
 mod warnings;
 
 pub use histogram::{Histograms, Percentile, flip};
+pub use interval::Width;
 pub use margins::{Margins, Mark, Rectangle};
 pub use moments::{Moments, PairedSample, Pairs};
 pub use sampling::Sampling;
@@ -29,7 +30,7 @@ pub trait Estimator {
 
     /// The half-width of an interval for `Σ gradient[m] · total(m)`, which by the delta method serves any
     /// smooth function with that gradient. `None` where the evidence is too thin to state one.
-    fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<f64>;
+    fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<Width>;
 
     /// The value below which a share `p` of a group's rows lie, in one of the query's distributions. The measure `count` counts
     /// those rows. `None` if there are none, or if the sample keeps no distributions.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::interval::{self, Evidence, contributions};
 use crate::warnings::Seen;
-use crate::{Estimator, Warnings, raw};
+use crate::{Estimator, Warnings, Width, raw};
 
 const BUCKETS: usize = 32;
 /// Registers of the HyperLogLog that counts one side's keys in a group, to about 13%.
@@ -184,7 +184,7 @@ impl Estimator for Rectangle<'_> {
         self.cell(group, measure, 0, 1) + self.cell(group, measure, 1, 1) / self.fractions[0]
     }
 
-    fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<f64> {
+    fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<Width> {
         let sides = [0, 1].map(|side| self.spread(group, gradient, side));
         let variances = sides.map(|side| {
             side.map_or(0.0, |(squares, it)| squares * (1.0 - it.fraction) / it.fraction.powi(2))
@@ -193,11 +193,11 @@ impl Estimator for Rectangle<'_> {
         if weight.is_finite() {
             self.blame.update(|blame| [0, 1].map(|side| blame[side] + weight * variances[side]));
         }
-        let widths = sides
+        let mut widths = sides
             .into_iter()
             .flatten()
             .map(|(squares, evidence)| interval::half_width(squares, evidence, confidence));
-        widths.map(|width| Some(width?.powi(2))).sum::<Option<f64>>().map(f64::sqrt)
+        widths.try_fold(Width::default(), |sum, width| Some(sum.zip(width?, f64::hypot)))
     }
 }
 
@@ -248,7 +248,7 @@ mod tests {
             let rectangle = Rectangle::new(&margins, fractions, Default::default());
             if let Some(width) = rectangle.half_width(0, &[1.0], 0.95) {
                 stated += 1.0;
-                covered += f64::from((rectangle.total(0, 0) - truth).abs() <= width);
+                covered += f64::from((rectangle.total(0, 0) - truth).abs() <= width.stated);
             }
         }
         assert!(stated > 800.0, "only {stated} intervals");

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::interval::{self, Evidence, contributions};
 use crate::warnings::Seen;
-use crate::{Estimator, Histograms, Percentile, Sampling, Warnings, raw};
+use crate::{Estimator, Histograms, Percentile, Sampling, Warnings, Width, raw};
 
 /// A group is lopsided when its pairs are worth less than this share of as many equal ones.
 const LOPSIDED: f64 = 0.125;
@@ -227,18 +227,12 @@ impl Estimator for PairedSample<'_> {
         self.read[measure][group] + self.sums(group).0[measure] * (1.0 / self.fraction(group) - 1.0)
     }
 
-    fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<f64> {
+    fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<Width> {
         let fraction = self.fraction(group);
         if fraction == 1.0 {
             // It is certain, but for the rounding of sums that will be exact in the end.
-            return Some(
-                1e-12
-                    * gradient
-                        .iter()
-                        .zip(self.read)
-                        .map(|(slope, read)| (slope * read[group]).abs())
-                        .sum::<f64>(),
-            );
+            let sizes = gradient.iter().zip(self.read).map(|(slope, read)| (slope * read[group]).abs());
+            return Some(Width::plain(1e-12 * sizes.sum::<f64>()));
         }
         interval::half_width(self.spread(group, gradient), self.evidence(group, gradient), confidence)
     }
@@ -308,7 +302,7 @@ mod tests {
             let (count, mean) = (sample.total(0, 0), sample.total(0, 1) / sample.total(0, 0));
             if let Some(width) = sample.half_width(0, &[-mean / count, 1.0 / count], 0.95) {
                 stated += 1.0;
-                covered += f64::from((mean - truth).abs() <= width);
+                covered += f64::from((mean - truth).abs() <= width.stated);
             }
         }
         (stated / 1000.0, covered / stated)

@@ -8,7 +8,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{
-    Estimator, Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Tail,
+    Estimator, Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Tail, Width,
 };
 use ballpark_plan::{Answer, Extreme, Groups, Measure, OnlinePlan, Recipe, Side};
 use bytes::Bytes;
@@ -35,7 +35,7 @@ const MOST_FOCUSED_SHARE: f64 = 0.6;
 pub struct Contender {
     pub value: i64,
     /// The worst relative half-width of those groups.
-    pub error: Option<f64>,
+    pub error: Option<Width>,
 }
 
 /// Rows of one input.
@@ -356,10 +356,10 @@ impl Total {
 }
 
 fn contenders(answer: &Answer, values: &[Option<i64>], sample: &PairedSample) -> Option<Vec<Contender>> {
-    let mut errors = BTreeMap::<i64, Option<f64>>::new();
+    let mut errors = BTreeMap::<i64, Option<Width>>::new();
     for &(group, error) in &answer.contenders {
         let worst = errors.entry(values[group as usize]?).or_insert(error);
-        *worst = worst.zip(error).map(|(a, b)| a.max(b));
+        *worst = worst.zip(error).map(|(a, b)| a.zip(b, f64::max));
     }
     let (mut theirs, mut all) = (0.0, 0.0);
     for (group, value) in values.iter().enumerate() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type, Schema};
 use ballpark_catalog::{Snapshot, Stored, Table};
-use ballpark_estimate::Estimator;
+use ballpark_estimate::{Estimator, Width};
 use ballpark_plan::{Answer, Groups, Statement, plan};
 use ballpark_storage::{ColumnStats, SegmentId, SegmentInfo};
 
@@ -39,8 +39,10 @@ impl Estimator for Known {
         self.0[group][measure].0
     }
 
-    fn half_width(&self, group: usize, gradient: &[f64], _: f64) -> Option<f64> {
-        Some(self.0[group].iter().zip(gradient).map(|((_, half), slope)| half * slope).fold(0.0, f64::hypot))
+    fn half_width(&self, group: usize, gradient: &[f64], _: f64) -> Option<Width> {
+        Some(Width::plain(
+            self.0[group].iter().zip(gradient).map(|((_, half), slope)| half * slope).fold(0.0, f64::hypot),
+        ))
     }
 }
 
@@ -111,14 +113,17 @@ fn extremes_are_bounded_by_the_sample_and_by_the_stored_range() {
 #[test]
 fn the_error_is_that_of_the_twenty_largest_groups_even_if_they_are_not_shown() {
     let answer = estimate("SELECT k, SUM(a) FROM t GROUP BY k", fifty(), 3);
-    assert_eq!((keys(&answer), answer.groups, answer.error), (&[49, 48, 47][..], 50, Some(0.2)));
+    assert_eq!(
+        (keys(&answer), answer.groups, answer.error),
+        (&[49, 48, 47][..], 50, Some(Width::plain(0.2)))
+    );
     let answer = estimate("SELECT k, SUM(a) FROM t GROUP BY k ORDER BY k", fifty(), 3);
-    assert_eq!((keys(&answer), answer.groups, answer.error), (&[0, 1, 2][..], 50, Some(0.2)));
+    assert_eq!((keys(&answer), answer.groups, answer.error), (&[0, 1, 2][..], 50, Some(Width::plain(0.2))));
 }
 
 #[test]
 fn having_and_limit_choose_the_groups_that_count() {
     let sql = "SELECT k, SUM(a) FROM t GROUP BY k HAVING COUNT(*) <= 45 ORDER BY k DESC LIMIT 3 OFFSET 1";
     let answer = estimate(sql, fifty(), 2);
-    assert_eq!((keys(&answer), answer.groups, answer.error), (&[43, 42][..], 3, Some(0.09)));
+    assert_eq!((keys(&answer), answer.groups, answer.error), (&[43, 42][..], 3, Some(Width::plain(0.09))));
 }

@@ -139,8 +139,8 @@ impl<'a> Online<'a> {
 
             let (answer, contenders) = self.answer(self.done.clone()).await?;
             let error = answer.error;
-            tracing::debug!(done = ?self.done, error, "estimated");
-            let within = |bound: f64| error.is_some_and(|error| error <= bound);
+            tracing::debug!(done = ?self.done, ?error, "estimated");
+            let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
             if self.run.publisher.round(self.sampling.grain, end, &self.fractions(), answer) {
                 if within(USABLE) {
                     self.run.note_usable(self.analysis);

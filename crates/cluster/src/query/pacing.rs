@@ -11,7 +11,7 @@
 //!
 //! Sizes depend on what earlier rounds found, and never on which slices were quick to read.
 
-use ballpark_estimate::Sampling;
+use ballpark_estimate::{Sampling, Width};
 use ballpark_execute::{Contender, Extent};
 
 /// Fewer pairs than this, over all partitions, give no interval.
@@ -53,9 +53,9 @@ impl Pacing {
     }
 
     /// The pairs to have read after the next round, to bring `error` down to `target`.
-    fn toward(&self, target: f64, done: u32, error: Option<f64>) -> u32 {
+    fn toward(&self, target: f64, done: u32, error: Option<Width>) -> u32 {
         let (read, all) = (f64::from(done), f64::from(self.sampling.pairs()));
-        let wanted = match error {
+        let wanted = match error.map(|error| error.as_plain(target)) {
             _ if self.rows <= TRIFLE => all,
             _ if done == 0 => f64::from(LEAST_PAIRS) / f64::from(self.sampling.partitions),
             Some(error) if error.is_finite() => {
@@ -80,11 +80,13 @@ impl Pacing {
     /// Most of what a focused pair costs is the search for its chosen rows, however few they are. So a pair
     /// should be searched once: each value goes generously beyond its need, up to a common *horizon*, and
     /// the next round carries on from there.
-    pub fn aim(&self, target: f64, done: &Extent, error: Option<f64>, contenders: &[Contender]) -> Extent {
+    pub fn aim(&self, target: f64, done: &Extent, error: Option<Width>, contenders: &[Contender]) -> Extent {
         let pairs_of = |contender: &Contender| done.of(Some(contender.value));
         let wanting: Vec<_> = contenders
             .iter()
-            .filter(|it| it.error.is_none_or(|error| error > target) && pairs_of(it) < self.sampling.pairs())
+            .filter(|it| {
+                it.error.is_none_or(|error| error.stated > target) && pairs_of(it) < self.sampling.pairs()
+            })
             .collect();
         let mut needs: Vec<_> =
             wanting.iter().map(|it| self.toward(target, pairs_of(it), it.error)).collect();
@@ -132,7 +134,7 @@ mod tests {
         let pacing = Pacing::new(sampling, rows, max_step);
         let (mut ends, mut done, mut error) = (Vec::new(), 0, None);
         while done < sampling.pairs() && error.is_none_or(|error| error > 0.01) {
-            done = pacing.limit(done, pacing.toward(0.01, done, error), u32::MAX);
+            done = pacing.limit(done, pacing.toward(0.01, done, error.map(Width::plain)), u32::MAX);
             error = Some(spread * (1.0 / f64::from(done) - 1.0 / f64::from(sampling.pairs())).sqrt());
             ends.push(done);
         }

@@ -90,7 +90,7 @@ impl Entry {
             elapsed: self.began.elapsed(),
             snapshot: latest.snapshot,
             inputs: latest.inputs.clone(),
-            error: latest.answer.error,
+            error: latest.answer.error.map(|error| error.stated),
         }
     }
 }

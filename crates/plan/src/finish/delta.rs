@@ -8,7 +8,7 @@
 //! no interval while a denominator may be near zero, or a CASE could still go the other way.
 
 use arrow::array::{Array, Float64Array};
-use ballpark_estimate::Estimator;
+use ballpark_estimate::{Estimator, Width};
 use datafusion::logical_expr::Operator;
 
 use super::Aggregate;
@@ -23,12 +23,16 @@ pub struct Cell {
     pub value: Option<f64>,
     pub low: Option<f64>,
     pub high: Option<f64>,
+    /// The part of its half-width that is a widening for thin evidence.
+    pub widening: f64,
 }
 
 impl Cell {
-    pub fn relative_half_width(&self) -> Option<f64> {
+    pub fn relative_half_width(&self) -> Option<Width> {
         let half = (self.high? - self.low?) / 2.0;
-        Some(if half == 0.0 { 0.0 } else { half / self.value?.abs() }).filter(|share| share.is_finite())
+        let size = if half == 0.0 { 1.0 } else { self.value?.abs() };
+        let width = Width { stated: half, lasting: (half - self.widening).max(0.0) };
+        Some(width.map(|width| width / size)).filter(|share| share.stated.is_finite())
     }
 }
 
@@ -105,9 +109,9 @@ impl Site<'_> {
                     .zip(*limit)
                     .map(|(seen, limit)| if *is_max { limit.max(seen) } else { limit.min(seen) });
                 if *is_max {
-                    Cell { value: seen, low: seen, high: limit }
+                    Cell { value: seen, low: seen, high: limit, widening: 0.0 }
                 } else {
-                    Cell { value: seen, low: limit, high: seen }
+                    Cell { value: seen, low: limit, high: seen, widening: 0.0 }
                 }
             }
             &Node::Aggregate(Aggregate::Percentile { distribution, count, p }) => {
@@ -118,6 +122,7 @@ impl Site<'_> {
                     value: Some(it.value),
                     low: it.low,
                     high: it.high,
+                    widening: 0.0,
                 })
             }
             // Both ends may round to one number, which would claim a certainty that the sample does not have.
@@ -127,29 +132,35 @@ impl Site<'_> {
                     value: cell.value.map(to_step),
                     low: cell.low.map(|low| low.min(to_step(low))),
                     high: cell.high.map(|high| high.max(to_step(high))),
+                    ..cell
                 }
             }
             _ => {
                 let Some(point) = self.point(node).filter(|point| point.value.is_finite()) else {
                     return Cell::default();
                 };
-                let half = self.half_width(&point).filter(|half| *half > 0.0);
-                let bound = |sign: f64| half.map(|half| point.value + sign * half);
-                Cell { value: Some(point.value), low: bound(-1.0), high: bound(1.0) }
+                let half = self.half_width(&point).filter(|half| half.stated > 0.0);
+                let bound = |sign: f64| half.map(|half| point.value + sign * half.stated);
+                Cell {
+                    value: Some(point.value),
+                    low: bound(-1.0),
+                    high: bound(1.0),
+                    widening: half.map_or(0.0, |half| half.stated - half.lasting),
+                }
             }
         }
     }
 
-    fn half_width(&self, point: &Point) -> Option<f64> {
+    fn half_width(&self, point: &Point) -> Option<Width> {
         let Evidence { estimator, confidences, .. } = self.evidence;
         let sampling = if point.is_constant() {
-            0.0
+            Width::default()
         } else {
             let Confidence { of_means, of_totals } = confidences[self.row];
             let confidence = if of_means == of_totals || self.is_mean(point) { of_means } else { of_totals };
             estimator.half_width(self.group, &point.gradient, confidence)?
         };
-        Some(sampling + point.slack).filter(|half| half.is_finite())
+        Some(sampling.map(|half| half + point.slack)).filter(|half| half.stated.is_finite())
     }
 
     /// Whether it stays the same when all the group's totals grow together.
@@ -162,7 +173,7 @@ impl Site<'_> {
 
     /// Whether its half-width is within this share of its size.
     fn is_within(&self, point: &Point, share: f64) -> bool {
-        self.half_width(point).is_some_and(|half| half <= share * point.value.abs())
+        self.half_width(point).is_some_and(|half| half.stated <= share * point.value.abs())
     }
 
     fn given(&self, at: usize) -> Option<f64> {
@@ -186,7 +197,7 @@ impl Site<'_> {
             Node::Given(at) => self.constant(self.given(*at)?),
             Node::Extreme { given, .. } => self.constant(self.given(*given)?).trusted_if(false),
             Node::Aggregate(Aggregate::Percentile { .. }) => {
-                let Cell { value, low, high } = self.cell(node);
+                let Cell { value, low, high, .. } = self.cell(node);
                 let value = value?;
                 let slack =
                     low.zip(high).map_or(f64::INFINITY, |(low, high)| (value - low).max(high - value));

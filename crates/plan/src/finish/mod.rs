@@ -15,7 +15,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Ar
 use arrow::compute::{SortColumn, SortOptions, cast, lexsort_to_indices, take};
 use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
 use ballpark_error::Result;
-use ballpark_estimate::Estimator;
+use ballpark_estimate::{Estimator, Width};
 use datafusion::logical_expr::utils::conjunction;
 use itertools::Itertools;
 
@@ -46,12 +46,12 @@ pub struct Answer {
     /// For each column; present for those that are estimated.
     pub bounds: Vec<Option<Bounds>>,
     /// The worst relative half-width among the 20 largest groups. `None` while one of them has no interval.
-    pub error: Option<f64>,
+    pub error: Option<Width>,
     /// How many rows there would be without `max_rows`.
     pub groups: usize,
     /// The groups that may yet prove to be among those 20, by index, each with its worst relative half-width.
     /// Empty if they are too many to tell apart.
-    pub contenders: Vec<(u32, Option<f64>)>,
+    pub contenders: Vec<(u32, Option<Width>)>,
 }
 
 /// NULL means unbounded.
@@ -65,7 +65,7 @@ impl Answer {
     pub fn exact(rows: RecordBatch) -> Self {
         Self {
             bounds: vec![None; rows.num_columns()],
-            error: Some(0.0),
+            error: Some(Width::default()),
             groups: rows.num_rows(),
             contenders: Vec::new(),
             rows,
@@ -193,7 +193,7 @@ impl Finish {
         let confidences = luck::confidences(&view, estimator, &rows, (&shown, &passing), confidence)?;
 
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::new(), Vec::new());
-        let mut errors = vec![Some(0f64); rows.len() - shown.len()];
+        let mut errors = vec![Some(Width::default()); rows.len() - shown.len()];
         for (output, field) in self.outputs.iter().zip(self.schema.fields()) {
             let cells: Vec<Cell> = match output {
                 Output::Certain(scalar) => {
@@ -284,8 +284,8 @@ impl Finish {
     }
 }
 
-fn worse(a: Option<f64>, b: Option<f64>) -> Option<f64> {
-    Some(a?.max(b?))
+fn worse(a: Option<Width>, b: Option<Width>) -> Option<Width> {
+    Some(a?.zip(b?, f64::max))
 }
 
 /// The other groups that may be as large as the least of `deciding`, unless there are too many.
@@ -299,7 +299,7 @@ fn rivals(
     count[0] = 1.0;
     let size = |group: u32| {
         let rows = estimator.total(group as usize, 0);
-        (rows, estimator.half_width(group as usize, &count, confidence).unwrap_or(rows))
+        (rows, estimator.half_width(group as usize, &count, confidence).map_or(rows, |doubt| doubt.stated))
     };
     let Some((least, doubt)) = deciding.last().map(|&group| size(group)) else { return Ok(None) };
     // A group that is nearly all one hot key long has no interval, and yet its size is well known.

@@ -80,7 +80,7 @@ fn head(update: &Update) -> Vec<u8> {
         "inputs": inputs,
         "unreachable": update.unreachable,
         "groups": update.answer.groups,
-        "relative_error": update.answer.error,
+        "relative_error": update.answer.error.map(|error| error.stated),
         "rows_read": update.rows_read,
         "bytes_moved": update.bytes_moved,
         "columns": columns,

@@ -60,7 +60,7 @@ fn a_key_that_grows_over_many_loads_becomes_hot() {
 
 #[test]
 fn a_key_is_hot_over_loads_that_did_not_see_each_other() {
-    let load = |load| table(vec![integers(ordinary(load * 1000, 5).chain(repeat_n(-1, 20)))]);
+    let load = |load: i64| table(vec![integers(ordinary(load * 1000, 5).chain(repeat_n(-1, 20)))]);
     let segments: Vec<_> = (0..6).flat_map(|at| build(&load(at), KEYED, &[])).collect();
     let hot_in = |loads: usize| Vec::from_iter(hot_keys(segments[..loads].iter().map(Arc::as_ref)));
     assert_eq!((hot_in(5), hot_in(6)), (vec![], vec![position(-1)]));
