@@ -58,7 +58,6 @@ impl Gateway {
             _ => {
                 return Err(last
                     .error
-                    .map(|error| error.stated)
                     .unwrap_or_else(|| Error::user("cancelled", "the query was cancelled")));
             }
         };

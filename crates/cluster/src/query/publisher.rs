@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use ballpark_error::Result;
+use ballpark_estimate::Width;
 use ballpark_plan::Answer;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -177,7 +178,7 @@ impl Publisher {
 }
 
 fn plain(rows: RecordBatch, error: Option<f64>) -> Arc<Answer> {
-    Arc::new(Answer { error, ..Answer::exact(rows) })
+    Arc::new(Answer { error: error.map(Width::plain), ..Answer::exact(rows) })
 }
 
 impl Feed {
