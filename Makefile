@@ -9,7 +9,7 @@ TEST_THREADS ?= $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 2 : n 
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
-.PHONY: build tools lint test faults coverage demo bench bench-joins bench-trickle fuzz
+.PHONY: build tools lint test faults coverage demo bench bench-joins bench-load bench-trickle fuzz
 
 build:
 	@scripts/install-tools build
@@ -44,6 +44,9 @@ bench: build tools
 bench-joins: tools
 	cargo build $(CARGO_FLAGS) --bins --example false_positives
 	.tools/venv/bin/python tests/bench_joins.py
+
+bench-load: build tools
+	.tools/venv/bin/python tests/bench_load.py 100e6 --workers 3
 
 # It takes an hour.
 bench-trickle: build tools

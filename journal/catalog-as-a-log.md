@@ -33,3 +33,12 @@ on tmpfs, the crates built at a low optimisation level, and a load average near 
 So we did not reproduce the stale read. We avoid the shortcut anyway: a stale read would break the first
 promise, and the cost is small beside a query. On a real disk it is one more sync before a query starts,
 which was not measured. The worst waits are of the size of an election (0.5 to 1 s).
+
+## The embedded log was SQLite
+
+Until 089e090 and a little after, it was one SQLite file. A coordinator paused in the middle of a commit kept the
+write lock, and so held up every other coordinator's loads, and every worker's start, for as long as it slept. No
+setting lets another process break that lock, and redb cannot be shared at all. But the log needs only "create this
+version unless it exists", which a hard link does without a lock. It is now a folder, in about as many lines, and the
+build no longer compiles SQLite. The price is that the order of syncs is ours to get right, and that has been
+argued, not tested by cutting power: those runs were on etcd.

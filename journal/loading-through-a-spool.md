@@ -47,7 +47,24 @@ The client decoded and sent on one thread, which at 400 million events would alo
   between batches. Not kept.
 - One thread for each few columns, behind a short queue, costs 12.8, of which the busiest thread has 3.3. Kept.
 
-CSV is still read on one thread.
+CSV is cut into fields on one thread, since only that can know where a row ends, and parsed on four more.
+
+## Memory
+
+Loading 400 million events on six workers peaked at 22 GB. Builds had a budget of 2 GiB a worker, but were charged
+only for their rows, and a build holds nearly as much again: 32 bytes a row to sort, the band being encoded, and the
+finished files. So two ran where one fitted. Smaller builds would have saved more, but rows that arrive out of time
+order would then end up in more, smaller segments, and queries pay for that for ever. Instead a build is charged what
+it takes, and encodes its bands on up to four threads. The coordinator routes on eight cores at most.
+
+100 million events on 3 workers, on a busy host, one run each. With 8 partitions a build has as many rows as it has
+at 400 million with 32. With 2, a partition has more than the largest build takes.
+
+| | Partitions | Seconds | Core-s | Coordinator, GB | Largest worker | All nodes |
+|---|---|---|---|---|---|---|
+| Before (089e090) | 8 | 20.4 | 138 | 1.62 | 3.75 | 11.6 |
+| After | 8 | 20.8 | 121 | 0.90 | 2.34 | 6.2 |
+| After | 2 | 26.3 | 109 | 1.59 | 2.39 | 5.3 |
 
 ## What did not help
 

@@ -22,7 +22,7 @@ const SETTLE_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub enum Backend {
-    /// A SQLite file. It is a single copy, shared only by the coordinators of one machine.
+    /// A folder. It is a single copy, shared only by the coordinators of one machine.
     Embedded(PathBuf),
     Etcd(EtcdAccess),
 }

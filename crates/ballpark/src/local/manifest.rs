@@ -172,7 +172,7 @@ impl Manifest {
                 ("copies", self.copies.to_string()),
                 match list(Role::Catalog, Node::address) {
                     members if members.is_empty() => {
-                        ("catalog-file", self.dir.join("catalog/catalog.sqlite").display().to_string())
+                        ("catalog-dir", self.dir.join("catalog").display().to_string())
                     }
                     members => ("etcd", members),
                 },

@@ -93,7 +93,7 @@ pub struct Up {
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum CatalogKind {
-    /// One SQLite file
+    /// One folder
     Embedded,
     /// Three etcd members
     Etcd,

@@ -38,11 +38,11 @@ pub struct CoordinatorCommand {
     #[arg(long, env = "BALLPARK_TOKENS")]
     tokens: Option<PathBuf>,
     /// The HOST:PORT of every member of an etcd catalog, with commas
-    #[arg(long, env = "BALLPARK_ETCD", value_delimiter = ',', conflicts_with = "catalog_file")]
+    #[arg(long, env = "BALLPARK_ETCD", value_delimiter = ',', conflicts_with = "catalog_dir")]
     etcd: Vec<String>,
     /// The embedded catalog: a single copy, for one machine [default without --etcd: in the data folder]
-    #[arg(long, env = "BALLPARK_CATALOG_FILE")]
-    catalog_file: Option<PathBuf>,
+    #[arg(long, env = "BALLPARK_CATALOG_DIR")]
+    catalog_dir: Option<PathBuf>,
     /// A power of two, about twice the workers that you expect. Only a new cluster reads it
     #[arg(long, env = "BALLPARK_PARTITIONS", default_value_t = 64)]
     partitions: u32,
@@ -100,9 +100,9 @@ impl CoordinatorCommand {
 
     fn options(&self, address: String) -> Result<CoordinatorOptions> {
         let backend = if self.etcd.is_empty() {
-            let file = self.catalog_file.clone().unwrap_or(self.node.data_dir.join("catalog.sqlite"));
-            tracing::warn!(file = %file.display(), "the embedded catalog is a single copy, for one machine");
-            Backend::Embedded(file)
+            let dir = self.catalog_dir.clone().unwrap_or(self.node.data_dir.join("catalog"));
+            tracing::warn!(dir = %dir.display(), "the embedded catalog is a single copy, for one machine");
+            Backend::Embedded(dir)
         } else {
             Backend::Etcd(catalog_access(&self.node.credentials, self.etcd.clone())?)
         };

@@ -1,119 +1,161 @@
-//! The log in a SQLite file: nothing to install, a single copy, and for one machine only.
+//! The log as a folder of files: nothing to install, a single copy, and for one machine only.
 //!
-//! Several coordinators can share the file. Readers never wait for a writer, so a coordinator that is
-//! paused in the middle of a commit holds up the others' loads but not their queries.
+//! ```text
+//! entries/41  entries/42 ..   checkpoints/40
+//! ```
+//!
+//! Several coordinators can share it, and there is no lock for a paused one to keep from the others. A record is
+//! written and synced under a name of its own, and then hard-linked to its version, which only one writer can do.
+//!
+//! A writer that slept through a checkpoint may link a version that had been cleared away. Nobody reads it:
+//! a reader starts after the newest checkpoint, and starts again if another has appeared meanwhile.
 
 use std::fs::{self, File};
-use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
 use ballpark_error::{Error, Result};
-use parking_lot::Mutex;
-use rusqlite::{Connection, Transaction, TransactionBehavior};
 
 use super::{Log, PAGE, Tail};
 
-const SCHEMA: &str = "
-    CREATE TABLE IF NOT EXISTS entries (version INTEGER PRIMARY KEY, record BLOB NOT NULL);
-    CREATE TABLE IF NOT EXISTS checkpoint (version INTEGER PRIMARY KEY, record BLOB NOT NULL);";
-
+#[derive(Clone)]
 pub struct Embedded {
-    reader: Arc<Mutex<Connection>>,
-    writer: Arc<Mutex<Connection>>,
+    entries: Records,
+    checkpoints: Records,
 }
 
 impl Embedded {
     pub fn open(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        fs::create_dir_all(path.parent().unwrap_or(&path))?;
-        let connect = || {
-            let connection = Connection::open(&path)?;
-            connection.busy_timeout(Duration::from_secs(5))?;
-            connection.execute_batch(
-                "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON",
-            )?;
-            connection.execute_batch(SCHEMA)?;
-            Ok(Arc::new(Mutex::new(connection)))
-        };
-        let log = Self { writer: connect().map_err(failure)?, reader: connect().map_err(failure)? };
-        for folder in path.ancestors().skip(1).take(2) {
+        let existing = path.ancestors().position(Path::exists).unwrap_or(0);
+        let log =
+            Self { entries: Records(path.join("entries")), checkpoints: Records(path.join("checkpoints")) };
+        fs::create_dir_all(&log.entries.0)?;
+        fs::create_dir_all(&log.checkpoints.0)?;
+        for folder in path.ancestors().take(existing + 1) {
             File::open(folder)?.sync_all()?;
         }
         Ok(log)
+    }
+
+    /// What follows `after`, unless the checkpoint `oldest` has been replaced meanwhile.
+    fn tail(&self, after: u64, oldest: u64) -> io::Result<Tail> {
+        let checkpoint = (after < oldest).then(|| self.checkpoints.read(oldest)).transpose()?;
+        let mut end = after.max(oldest);
+        if end > oldest && !self.entries.has(end)? {
+            end = self.entries.newest()?.min(end - 1);
+            return Ok(Tail { oldest, end, checkpoint, entries: Vec::new() });
+        }
+        let mut entries = Vec::new();
+        while self.entries.has(end + 1)? {
+            end += 1;
+            if entries.len() < PAGE {
+                entries.push((end, self.entries.read(end)?));
+            }
+        }
+        // Their writers may not have got that far.
+        if end > after {
+            self.checkpoints.sync()?;
+            self.entries.sync()?;
+        }
+        Ok(Tail { oldest, end, checkpoint, entries })
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let log = self.clone();
+        let outcome = tokio::task::spawn_blocking(move || work(&log)).await.map_err(Error::bug)?;
+        outcome.map_err(|error| {
+            Error::transient("catalog_unavailable", format!("the embedded catalog failed: {error}"))
+        })
     }
 }
 
 #[async_trait]
 impl Log for Embedded {
     async fn read(&self, after: u64) -> Result<Tail> {
-        transact(&self.reader, TransactionBehavior::Deferred, move |db| {
-            let (oldest, end) = bounds(db)?;
-            let read_checkpoint = || db.query_row("SELECT record FROM checkpoint", [], |row| row.get(0));
-            let checkpoint = (after < oldest).then(read_checkpoint).transpose()?;
-            let entries = db
-                .prepare_cached(
-                    "SELECT version, record FROM entries WHERE version > ? ORDER BY version LIMIT ?",
-                )?
-                .query_map([after as i64, PAGE as i64], |row| {
-                    Ok((row.get::<_, i64>(0)? as u64, row.get(1)?))
-                })?
-                .collect::<rusqlite::Result<_>>()?;
-            Ok(Tail { oldest, end, checkpoint, entries })
+        self.on_disk(move |log| {
+            loop {
+                let oldest = log.checkpoints.newest()?;
+                let tail = log.tail(after, oldest);
+                if log.checkpoints.newest()? == oldest {
+                    return tail;
+                }
+            }
         })
         .await
     }
 
     async fn append(&self, version: u64, record: &[u8]) -> Result<()> {
         let record = record.to_vec();
-        transact(&self.writer, TransactionBehavior::Immediate, move |db| {
-            if bounds(db)?.1 + 1 == version {
-                db.execute("INSERT INTO entries VALUES (?, ?)", (version as i64, record))?;
-            }
-            Ok(())
+        self.on_disk(move |log| {
+            let follows = log.entries.has(version - 1)? || log.checkpoints.newest()? == version - 1;
+            if follows { log.entries.offer(version, &record) } else { Ok(()) }
         })
         .await
     }
 
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()> {
         let record = record.to_vec();
-        transact(&self.writer, TransactionBehavior::Immediate, move |db| {
-            if bounds(db)?.0 < version {
-                db.execute("DELETE FROM checkpoint", [])?;
-                db.execute("INSERT INTO checkpoint VALUES (?, ?)", (version as i64, record))?;
-                db.execute("DELETE FROM entries WHERE version <= ?", [version as i64])?;
-            }
-            Ok(())
+        self.on_disk(move |log| {
+            log.checkpoints.offer(version, &record)?;
+            log.checkpoints.sync()?;
+            log.checkpoints.remove_before(version)?;
+            log.entries.remove_before(version + 1)
         })
         .await
     }
 }
 
-/// The versions of the checkpoint and of the end of the log.
-fn bounds(db: &Transaction) -> rusqlite::Result<(u64, u64)> {
-    let sql = "SELECT (SELECT max(version) FROM checkpoint), (SELECT max(version) FROM entries)";
-    db.prepare_cached(sql)?.query_row([], |row| {
-        let oldest = row.get::<_, Option<i64>>(0)?.unwrap_or(0);
-        Ok((oldest as u64, row.get::<_, Option<i64>>(1)?.unwrap_or(oldest) as u64))
-    })
+/// A folder of files named `VERSION`, and of drafts named `VERSION.RANDOM`.
+#[derive(Clone)]
+struct Records(PathBuf);
+
+impl Records {
+    fn path(&self, version: u64) -> PathBuf {
+        self.0.join(version.to_string())
+    }
+
+    fn has(&self, version: u64) -> io::Result<bool> {
+        self.path(version).try_exists()
+    }
+
+    fn read(&self, version: u64) -> io::Result<Vec<u8>> {
+        fs::read(self.path(version))
+    }
+
+    fn names(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.0)?.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    /// 0 if there is none.
+    fn newest(&self) -> io::Result<u64> {
+        Ok(self.names()?.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0))
+    }
+
+    /// Does nothing if the version is taken.
+    fn offer(&self, version: u64, record: &[u8]) -> io::Result<()> {
+        let mut draft = tempfile::NamedTempFile::with_prefix_in(format!("{version}."), &self.0)?;
+        draft.write_all(record)?;
+        draft.as_file().sync_all()?;
+        unless(ErrorKind::AlreadyExists, fs::hard_link(draft.path(), self.path(version)))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        File::open(&self.0)?.sync_all()
+    }
+
+    fn remove_before(&self, version: u64) -> io::Result<()> {
+        let version_of = |name: &str| name.split('.').next()?.parse::<u64>().ok();
+        let mut older =
+            self.names()?.into_iter().filter(|name| version_of(name).is_some_and(|its| its < version));
+        older.try_for_each(|name| unless(ErrorKind::NotFound, fs::remove_file(self.0.join(name))))
+    }
 }
 
-async fn transact<T: Send + 'static>(
-    connection: &Arc<Mutex<Connection>>,
-    behavior: TransactionBehavior,
-    work: impl FnOnce(&Transaction) -> rusqlite::Result<T> + Send + 'static,
-) -> Result<T> {
-    let connection = connection.clone();
-    let outcome = tokio::task::spawn_blocking(move || {
-        let mut connection = connection.lock();
-        let transaction = connection.transaction_with_behavior(behavior)?;
-        let value = work(&transaction)?;
-        transaction.commit().map(|()| value)
-    });
-    outcome.await.map_err(Error::bug)?.map_err(failure)
-}
-
-fn failure(error: rusqlite::Error) -> Error {
-    Error::transient("catalog_unavailable", format!("the embedded catalog failed: {error}"))
+fn unless(expected: ErrorKind, outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| if error.kind() == expected { Ok(()) } else { Err(error) })
 }

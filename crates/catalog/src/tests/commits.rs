@@ -1,3 +1,4 @@
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -82,6 +83,32 @@ async fn racing_coordinators_commit_each_load_once() {
         assert_eq!(rows(catalog).await, 100);
         assert_eq!(catalog.secret(), catalogs[0].secret());
     }
+}
+
+/// Writers race each other and the checkpoints, so some offer a version that has just been cleared away.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_reader_of_the_embedded_log_sees_the_same_winners() {
+    let dir = TempDir::new().unwrap();
+    let winners = Arc::new(parking_lot::Mutex::new(HashMap::new()));
+    let writers = (0..4u8).map(|writer| {
+        let (log, winners) = (Embedded::open(dir.path()).unwrap(), winners.clone());
+        tokio::spawn(async move {
+            let mut known = 0;
+            while known < 1000 {
+                log.append(known + 1, &[writer]).await.unwrap_or_default();
+                let Tail { oldest, end, entries, .. } = log.read(known).await.unwrap();
+                assert!(end > known && entries.first().is_none_or(|first| first.0 == known.max(oldest) + 1));
+                for (version, record) in entries {
+                    assert_eq!(*winners.lock().entry(version).or_insert(record[0]), record[0]);
+                }
+                known = end;
+                if known % 3 == 0 {
+                    log.checkpoint(known, &[]).await.unwrap_or_default();
+                }
+            }
+        })
+    });
+    join_all(writers).await.into_iter().for_each(|writer| writer.unwrap());
 }
 
 /// Loses, in turn, a request and a reply.
@@ -230,8 +257,7 @@ async fn a_damaged_record_or_one_from_another_release_is_a_clear_error() {
 async fn a_coordinator_that_saw_the_log_go_back_never_follows_it_again() {
     let (dir, catalog) = cluster().await;
     catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap();
-    let file = rusqlite::Connection::open(dir.path().join("log")).unwrap();
-    file.execute("DELETE FROM entries WHERE version = 3", []).unwrap();
+    std::fs::remove_file(dir.path().join("log/entries/3")).unwrap();
     let restarted = open(&dir).await.unwrap();
     for _ in 0..3 {
         assert_eq!(catalog.latest().await.unwrap_err().code, "catalog_rolled_back");

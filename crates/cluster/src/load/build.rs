@@ -1,6 +1,7 @@
 //! A worker's part in a load or a compaction: turning one partition's rows into segments, and keeping them.
 //!
-//! A build has all its rows in memory, so builds take turns for a fixed budget of it.
+//! A build has all its rows in memory, so builds take turns for a fixed budget of it. The largest needs the
+//! whole budget, and makes up for running alone by using several threads.
 
 use std::sync::Arc;
 
@@ -19,6 +20,8 @@ use crate::copies::{Remove, blocking, with};
 use crate::{Located, WorkerNode};
 
 const BUDGET_MIB: u32 = 2048;
+/// Each holds a copy of one band of the rows.
+const MOST_THREADS: usize = 4;
 const OPENS_AT_ONCE: usize = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,8 +39,21 @@ pub(crate) enum Source {
     /// The rows of these segments that lie in the partition being built.
     Segments {
         segments: Vec<Located>,
-        decoded_bytes: u64,
+        rows: u64,
     },
+}
+
+impl Build {
+    /// The rows, half as much again for the bands being encoded and the finished files, and what sorting takes.
+    fn memory_mib(&self) -> u64 {
+        let (rows, decoded_bytes) = match &self.source {
+            Source::Spool(spooled) => (spooled.rows(), spooled.decoded_bytes()),
+            Source::Segments { rows, .. } => {
+                (*rows, rows.saturating_mul(16 * self.schema.fields().len() as u64))
+            }
+        };
+        (decoded_bytes >> 20) * 3 / 2 + (rows >> 20) * 32
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,14 +85,12 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
 }
 
 impl WorkerNode {
-    async fn build(self: &Arc<Self>, Build { source, schema, layout, earlier }: Build) -> Result<Built> {
-        let decoded_bytes = match &source {
-            Source::Spool(rows) => rows.decoded_bytes(),
-            Source::Segments { decoded_bytes, .. } => *decoded_bytes,
-        };
-        let charge = (decoded_bytes >> 20).clamp(self.builds.least_mib.into(), BUDGET_MIB.into());
-        let memory = self.builds.budget.clone().acquire_many_owned(charge as u32).await;
+    async fn build(self: &Arc<Self>, order: Build) -> Result<Built> {
+        let charge = order.memory_mib().clamp(self.builds.least_mib.into(), BUDGET_MIB.into()) as u32;
+        let memory = self.builds.budget.clone().acquire_many_owned(charge).await;
+        let threads = MOST_THREADS.min((charge / self.builds.least_mib) as usize);
 
+        let Build { source, schema, layout, earlier } = order;
         let earlier = self.reachable(earlier).await;
         let rows = match source {
             Source::Spool(rows) => rows.read(&self.peers).await?,
@@ -84,7 +98,11 @@ impl WorkerNode {
         };
         let suspects: Vec<_> = earlier.iter().map(|segment| segment.info().id).collect();
         // The thread holds the charge, since it carries on if this request is dropped.
-        let built = blocking(move || Ok((build_segments(&rows, layout, &earlier)?, memory))).await;
+        let built = blocking(move || {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(Error::bug)?;
+            Ok((pool.install(|| build_segments(&rows, layout, &earlier))?, memory))
+        })
+        .await;
         if built.as_ref().is_err_and(|error| error.code == "corrupt") {
             self.distrust(&suspects).await;
         }

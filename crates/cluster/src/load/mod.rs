@@ -41,6 +41,8 @@ use crate::Coordinator;
 /// Each holds about one block of rows in memory, besides those that are being routed.
 const LOADS_AT_ONCE: usize = 32;
 const LOADS_WAITING: usize = 1024;
+/// Each holds three copies of a block. Without a limit, a slow disk would fill every core with them.
+const MOST_ROUTING_CORES: usize = 8;
 
 pub struct LoadRequest {
     pub table: String,
@@ -70,10 +72,11 @@ pub(crate) struct Loads {
 
 impl Default for Loads {
     fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             admitted: Semaphore::new(LOADS_AT_ONCE + LOADS_WAITING),
             running: Semaphore::new(LOADS_AT_ONCE),
-            cores: Arc::new(Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from))),
+            cores: Arc::new(Semaphore::new(cores.min(MOST_ROUTING_CORES))),
             spools: Spools::default(),
             uncommitted: Uncommitted::default(),
         }

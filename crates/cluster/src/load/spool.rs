@@ -174,6 +174,10 @@ pub(crate) struct SpooledRows {
 }
 
 impl SpooledRows {
+    pub fn rows(&self) -> u64 {
+        self.share.rows
+    }
+
     pub fn decoded_bytes(&self) -> u64 {
         self.share.decoded_bytes
     }

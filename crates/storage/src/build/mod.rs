@@ -19,6 +19,7 @@ use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::take;
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Column, Encoding, Footer, Runs, Writer};
@@ -51,7 +52,7 @@ impl Layout {
 
 /// Builds the segments of these rows, in order of time. Rows with no key are dealt afresh within the
 /// partition. `earlier` are segments that the table has already: they show which keys have grown hot over
-/// many loads, and what an ordinary value is.
+/// many loads, and what an ordinary value is. Bands are built side by side, on the caller's rayon pool.
 pub fn build_segments(
     batches: &[RecordBatch],
     layout: Layout,
@@ -69,7 +70,7 @@ pub fn build_segments(
     let bands = order::cut(&rows, layout)?;
     let fan_out = FanOut::count(&rows, &bands, layout, earlier)?;
     let largest = earlier.iter().map(Arc::as_ref).max_by_key(|segment| segment.info().rows);
-    bands.into_iter().map(|band| build_segment(&rows, band, layout, &fan_out, largest)).collect()
+    bands.into_par_iter().map(|band| build_segment(&rows, band, layout, &fan_out, largest)).collect()
 }
 
 fn build_segment(

@@ -9,6 +9,7 @@ use ballpark_error::{Error, Result};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+use rayon::prelude::*;
 
 use super::Layout;
 use super::load::{Load, Place};
@@ -96,7 +97,7 @@ pub(super) fn cut(load: &Load, layout: Layout) -> Result<Vec<Band>> {
             .is_some_and(|nulls| nulls[batch as usize].is_none_or(|nulls| nulls.is_valid(row as usize)))
     };
     let bands = split_evenly(&mut rows, for_time.max(for_size).min(load.len()));
-    Ok(bands.into_iter().map(|rows| sort(rows, has_key)).collect())
+    Ok(bands.into_par_iter().map(|rows| sort(rows, has_key)).collect())
 }
 
 fn bands_for_time(rows: &[Row], unit: &DataType) -> usize {

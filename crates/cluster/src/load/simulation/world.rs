@@ -143,7 +143,7 @@ impl World {
     /// A segment that exists only to be the source of a build, as a share of a spool does.
     pub fn spool(&mut self, lots: Vec<Lot>) -> Source {
         let id = self.name_segment(lots);
-        Source::Segments { segments: vec![Located { id, holders: vec!["spool".into()] }], decoded_bytes: 0 }
+        Source::Segments { segments: vec![Located { id, holders: vec!["spool".into()] }], rows: 0 }
     }
 
     fn name_segment(&mut self, lots: Vec<Lot>) -> SegmentId {
