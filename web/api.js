@@ -25,25 +25,30 @@ async function request(method, path, options) {
 export const status = async () => (await request('GET', 'status')).json();
 export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}`);
 
-/** A query's updates, resumed if the connection breaks or falls silent. Aborting `signal` cancels it. */
+/**
+ * A query's updates, resumed if the connection breaks or falls silent. Meanwhile the last one is repeated with
+ * `disconnected` set. Aborting `signal` cancels it.
+ */
 export async function* updates(query, signal) {
-  let [resume, heardAt, patience] = [undefined, undefined, SILENCE_MS];
+  let [last, heardAt, patience] = [undefined, undefined, SILENCE_MS];
   for (;;) {
-    const resumedFrom = resume;
+    const resume = last?.resume;
     try {
       for await (const update of attempt({ ...query, resume }, signal, patience)) {
         if (update.error) throw new Refusal(update.error);
-        [resume, heardAt, patience] = [update.resume, Date.now(), SILENCE_MS];
         // While a coordinator replays, what has been shown is still the newest answer.
-        const isReplay = update.resume === resumedFrom && !update.rows.length;
-        if (!isReplay || update.state !== 'running') yield update;
+        const isReplay = update.resume === resume && !update.rows.length && update.state !== 'exact';
+        last = isReplay ? { ...last, state: update.state, unreachable: update.unreachable } : update;
+        [heardAt, patience] = [Date.now(), SILENCE_MS];
+        yield last;
         if (isFinal(update)) return;
       }
       throw new Error('The coordinator closed the connection.');
     } catch (error) {
       const hopeless = !heardAt || Date.now() - heardAt > OUTAGE_MS || error.transient === false;
       if (hopeless || signal.aborted) throw error;
-      patience *= 1.5;
+      yield { ...last, state: 'waiting', disconnected: true };
+      patience = Math.min(patience * 1.5, OUTAGE_MS / 4);
       await new Promise((wake) => setTimeout(wake, 250));
     }
   }

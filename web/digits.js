@@ -7,7 +7,12 @@ export const isNumeric = (column) => /INT|DOUBLE|FLOAT|REAL|DECIMAL/.test(column
 /** The power of ten of the last of so many significant digits. */
 const place = (value, digits) => (value ? Math.floor(Math.log10(Math.abs(value))) + 1 - digits : 0);
 
+/** Beyond these, a number is mostly zeros. */
+const isExtreme = (value) => value !== 0 && (Math.abs(value) >= 1e15 || Math.abs(value) < 1e-7);
+
 function atPlace(value, power) {
+  if (isExtreme(value) && Math.abs(power) > 7)
+    return value.toExponential(Math.min(Math.max(place(value, 1) - power, 0), 15));
   const decimals = Math.min(Math.max(-power, 0), 100);
   const rounded = Math.round(value / 10 ** power) * 10 ** power + 0;
   return rounded.toLocaleString('en-US', {
@@ -17,11 +22,21 @@ function atPlace(value, power) {
 }
 
 /** A double that is known exactly, to the ten digits that exact answers agree on. */
-export const plain = (value) =>
-  value.toLocaleString(
-    'en-US',
-    Math.abs(value) < 1e10 ? { maximumSignificantDigits: 10 } : { maximumFractionDigits: 0 },
+export function plain(value) {
+  if (isExtreme(value)) return Number(value.toPrecision(10)).toExponential();
+  const digits = Math.abs(value) < 1e10 ? { maximumSignificantDigits: 10 } : { maximumFractionDigits: 0 };
+  return value.toLocaleString('en-US', digits);
+}
+
+/** Pads numbers on the right, so that their decimal points line up. */
+export function aligned(texts) {
+  const decimals = (text) => text.split('.')[1]?.length ?? 0;
+  const most = Math.max(0, ...texts.map(decimals));
+  const [pointSpace, digitSpace] = ['\u2008', '\u2007'];
+  return texts.map(
+    (text) => text + (most && !decimals(text) ? pointSpace : '') + digitSpace.repeat(most - decimals(text)),
   );
+}
 
 /** The value, and what follows it. */
 export function estimate({ value, low, high }) {

@@ -1,27 +1,35 @@
 // The result as a table with error bars. Only the rows in view exist as elements, so its size costs nothing.
 
-import { estimate, isBounded, isEstimate, isNumeric, plain } from './digits.js';
-import { byId, element } from './dom.js';
+import { aligned, count, estimate, isBounded, isEstimate, isNumeric, plain } from './digits.js';
+import { byId, element, visible } from './dom.js';
 
 const ROW_HEIGHT = 28;
 /** Browsers cannot scroll much further than this many rows. Export has them all. */
 export const MAX_ROWS = 500_000;
 
+/** In characters. A column of long text must not push the numbers out of sight. */
+const [WIDEST, WIDEST_ALONE] = [32, 200];
+
 export class Grid {
   view = byId('grid');
   body = byId('grid-body');
 
-  constructor(onFollow) {
-    this.onFollow = onFollow;
+  constructor(onChange) {
+    this.onChange = onChange;
     this.view.addEventListener('scroll', () => this.draw(this.trail));
     this.view.addEventListener('keydown', (event) => this.move(event));
+    byId('find').addEventListener('input', ({ target }) => {
+      this.trail.seek(target.value.trim());
+      this.view.scrollTop = 0;
+      onChange();
+    });
     new ResizeObserver(() => this.trail && this.draw(this.trail)).observe(this.view);
   }
 
   draw(trail) {
-    if (trail !== this.trail) this.view.scrollTop = 0;
+    if (trail !== this.trail) [this.view.scrollTop, byId('find').value] = [0, ''];
     this.trail = trail;
-    const { columns, rows } = trail.last;
+    const [{ columns }, { rows, order }] = [trail.last, trail];
     const total = Math.min(rows.length, MAX_ROWS);
     const first = Math.max(0, Math.min(Math.floor(this.view.scrollTop / ROW_HEIGHT), total - 1));
     const shown = rows.slice(
@@ -33,6 +41,7 @@ export class Grid {
         column,
         shown.map((row) => row[at]),
         trail.measures.has(at),
+        columns.length > 1 ? WIDEST : WIDEST_ALONE,
       ),
     );
     const [followedRow, followedColumn] = [trail.followedRow(), trail.followedColumn()];
@@ -40,7 +49,15 @@ export class Grid {
     this.view.style.setProperty('--columns', layouts.map(({ width }) => width).join(' '));
     this.view.ariaRowCount = total + 1;
     this.view.classList.toggle('exact', trail.last.state === 'exact');
-    byId('grid-head').replaceChildren(...layouts.map(({ heading }) => heading));
+    byId('found').textContent = trail.sought && `${count(rows.length, 'row')} found`;
+    byId('grid-head').replaceChildren(
+      ...layouts.map(({ heading }, column) =>
+        Object.assign(heading, {
+          ariaSort: order?.column === column ? (order.direction > 0 ? 'ascending' : 'descending') : null,
+          onpointerdown: () => this.sortBy(column),
+        }),
+      ),
+    );
     Object.assign(this.body.style, {
       height: `${total * ROW_HEIGHT}px`,
       paddingTop: `${first * ROW_HEIGHT}px`,
@@ -65,11 +82,18 @@ export class Grid {
 
   follow(row, column) {
     this.trail.follow(row, column);
-    this.onFollow();
+    this.onChange();
+  }
+
+  sortBy(column) {
+    this.trail.sortBy(column);
+    this.view.scrollTop = 0;
+    this.onChange();
   }
 
   move(event) {
-    const { rows, columns } = this.trail.last;
+    if (event.key === 'Enter') return this.sortBy(this.trail.followedColumn());
+    const [{ columns }, { rows }] = [this.trail.last, this.trail];
     const page = Math.floor(this.view.clientHeight / ROW_HEIGHT) - 1;
     const step = {
       ArrowUp: [-1, 0],
@@ -96,20 +120,24 @@ export class Grid {
 function texts(cell, column) {
   if (isEstimate(cell)) return estimate(cell);
   if (cell === null) return ['NULL', ''];
-  return [typeof cell === 'number' && !column.type.includes('INT') ? plain(cell) : String(cell), ''];
+  const isDouble = typeof cell === 'number' && !column.type.includes('INT');
+  return [isDouble ? plain(cell) : visible(String(cell)), ''];
 }
 
 /** One column's heading, the cells in view, and the width that they need. */
-function layout(column, cells, isMeasure) {
-  const written = cells.map((cell) => texts(cell, column));
+function layout(column, cells, isMeasure, widest) {
+  let written = cells.map((cell) => texts(cell, column));
+  if (isNumeric(column) && !cells.some(isEstimate))
+    written = aligned(written.map(([text]) => text)).map((text) => [text, '']);
   const longest = (part) => Math.max(0, ...written.map((text) => text[part].length));
-  const [valueWidth, spreadWidth] = [Math.min(Math.max(longest(0), column.name.length + 1), 160), longest(1)];
+  const needed = Math.max(longest(0), Math.min(column.name.length + 3, widest));
+  const [valueWidth, spreadWidth] = [isNumeric(column) ? needed : Math.min(needed, widest), longest(1)];
   const kind = isNumeric(column) ? 'number' : '';
-  const heading = { role: 'columnheader', title: column.type };
+  const heading = { role: 'columnheader', title: `${column.name}: ${column.type}. Click to sort.` };
   if (!isMeasure) {
     return {
       width: `calc(${valueWidth + 1}ch + 24px)`,
-      heading: element('div', { ...heading, className: kind }, element('b', {}, column.name)),
+      heading: element('div', { ...heading, className: kind }, element('b', {}, visible(column.name))),
       cells: cells.map((cell, at) =>
         element(
           'div',
@@ -126,7 +154,7 @@ function layout(column, cells, isMeasure) {
     heading: element(
       'div',
       { ...heading, className: 'measure number', style },
-      element('b', {}, column.name),
+      element('b', {}, visible(column.name)),
     ),
     cells: cells.map((cell, at) => {
       const thin = isEstimate(cell) && cell.low === null && cell.high === null;
@@ -138,7 +166,7 @@ function layout(column, cells, isMeasure) {
         'div',
         { className: `measure number${thin ? ' thin' : ''}`, style },
         ...parts,
-        thin ? 'no bounds' : bars[at],
+        thin ? element('small', {}, 'no bounds') : bars[at],
       );
     }),
   };

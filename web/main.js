@@ -63,7 +63,7 @@ async function run() {
 
 function showEnd(error, cancelled) {
   if (cancelled && trail.last) {
-    trail.last.state = 'cancelled';
+    trail.last = { ...trail.last, state: 'cancelled' };
   } else {
     trail = null;
     announce(...(cancelled ? ['thin', 'Cancelled', ''] : ['failed', 'Failed', '', error.message]));
@@ -133,7 +133,8 @@ byId('sign-in').onclose = () => {
 addEventListener(
   'keydown',
   (event) => {
-    if (event.key === 'Escape' && !editor.dismissCompletions()) running?.abort();
+    if (event.key === 'Escape' && event.target !== byId('find') && !editor.dismissCompletions())
+      running?.abort();
     if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {
       event.preventDefault();
       event.stopPropagation();

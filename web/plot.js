@@ -1,7 +1,7 @@
 // One cell's bounds closing over time. Once the answer is exact, a line shows where it lay all along.
 
 import { isBounded, isEstimate } from './digits.js';
-import { byId } from './dom.js';
+import { byId, visible } from './dom.js';
 import { uPlot } from './vendor/libraries.js';
 
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(name);
@@ -41,24 +41,31 @@ export class Plot {
   }
 
   draw(trail) {
-    const { rows, columns, state } = trail.last;
-    const row = rows[trail.followedRow()];
+    const { columns, state } = trail.last;
+    const row = trail.rows[trail.followedRow()];
     byId('figure').hidden = !trail.measures.size;
-    if (!row || !trail.measures.size) return;
+    if (!trail.measures.size) return;
+    if (!row) return this.show('No row is picked', []);
     const column = trail.measures.has(trail.followedColumn())
       ? trail.followedColumn()
       : Math.min(...trail.measures);
     const keys = columns.flatMap(({ name }, at) =>
       trail.measures.has(at) ? [] : [`${name} = ${row[at] ?? 'NULL'}`],
     );
-    byId('caption').textContent = `${columns[column].name}${keys.length ? ` where ${keys.join(', ')}` : ''}`;
 
     // An estimate without bounds may be wild, and would only stretch the scale.
     const course = trail
       .course(row, column)
       .filter(({ cell }) => isBounded(cell) || (cell !== null && !isEstimate(cell)));
+    const caption = `${columns[column].name}${keys.length ? ` where ${keys.join(', ')}` : ''}`;
+    this.show(caption, course, state === 'exact' ? Number(row[column]) : null);
+  }
+
+  show(caption, course, exact) {
+    byId('caption').textContent = visible(caption);
+    byId('plot').classList.toggle('empty', course.length < 2);
     const part = (name) => course.map(({ cell }) => (isEstimate(cell) ? cell[name] : Number(cell)));
-    const exact = course.map(() => (state === 'exact' ? Number(row[column]) : null));
-    this.chart.setData([course.map(({ ms }) => ms / 1000), part('high'), part('low'), part('value'), exact]);
+    const times = course.map(({ ms }) => ms / 1000);
+    this.chart.setData([times, part('high'), part('low'), part('value'), course.map(() => exact)]);
   }
 }

@@ -4,6 +4,8 @@ import { compact } from './digits.js';
 import { byId, element } from './dom.js';
 
 const HISTORY = 50;
+/** A browser's storage is small, and refuses what does not fit. */
+const LONGEST_KEPT = 20_000;
 
 const quoted = (name) => (/^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`);
 const history = () => JSON.parse(localStorage.getItem('history') ?? '[]');
@@ -44,6 +46,7 @@ export function drawSidebar(tables, editor) {
 }
 
 export function remember(sql) {
+  if (sql.length > LONGEST_KEPT) return;
   localStorage.setItem(
     'history',
     JSON.stringify([sql, ...history().filter((old) => old !== sql)].slice(0, HISTORY)),

@@ -1,6 +1,6 @@
 // What a query's updates have been, which no single update tells: the course of its estimates, and its pace.
 
-import { isEstimate } from './digits.js';
+import { isEstimate, isNumeric } from './digits.js';
 
 const MOMENTS = 200;
 /** The past is kept for this many of the first rows, and for the one that is being followed. */
@@ -13,6 +13,10 @@ export class Trail {
   /** The cell that the plot follows: a row's key and a column. */
   followed = null;
   last = null;
+  sought = '';
+  order = null;
+  /** What has been worked out from the last three: the rows to show, and which is followed. */
+  arranged = null;
 
   keyOf(row) {
     return JSON.stringify(row.filter((_, at) => !this.measures.has(at)));
@@ -21,16 +25,42 @@ export class Trail {
   add(update, ms) {
     update.rows[0]?.forEach((cell, at) => isEstimate(cell) && this.measures.add(at));
     this.last = update;
+    this.arranged = null;
     const rows = new Map(update.rows.slice(0, ROWS_KEPT).map((row) => [this.keyOf(row), row]));
     if (this.followed && !rows.has(this.followed.key))
-      rows.set(this.followed.key, update.rows[this.followedRow()]);
-    this.moments.push({ ms, rows, read: Math.min(1, ...Object.values(update.inputs)) });
+      rows.set(this.followed.key, this.rows[this.followedRow()]);
+    this.moments.push({ ms, rows, inputs: Object.values(update.inputs) });
     if (this.moments.length > MOMENTS) this.moments = this.moments.filter((_, at) => at % 2 === 0);
+  }
+
+  /** The last update's rows that were sought, in the order that was asked for. */
+  get rows() {
+    if (!this.arranged) {
+      const sought = this.sought.toLowerCase();
+      const matches = (cell, at) =>
+        !this.measures.has(at) && `${cell ?? 'NULL'}`.toLowerCase().includes(sought);
+      const rows = sought ? this.last.rows.filter((row) => row.some(matches)) : this.last.rows;
+      this.arranged = { rows: this.order ? sorted(rows, this.last.columns, this.order) : rows };
+    }
+    return this.arranged.rows;
+  }
+
+  seek(text) {
+    Object.assign(this, { sought: text, arranged: null, followed: null });
+  }
+
+  /** Greatest first, then least first, then as the query gave them. */
+  sortBy(column) {
+    const direction = this.order?.column === column ? { '-1': 1, 1: 0 }[this.order.direction] : -1;
+    Object.assign(this, { order: direction ? { column, direction } : null, arranged: null });
+    if (this.rows.length) this.follow(0, column);
   }
 
   /** The first row is followed until the analyst picks one. */
   followedRow() {
-    return this.followed ? this.last.rows.findIndex((row) => this.keyOf(row) === this.followed.key) : 0;
+    const { rows, followed } = this;
+    this.arranged.followed ??= followed ? rows.findIndex((row) => this.keyOf(row) === followed.key) : 0;
+    return this.arranged.followed;
   }
 
   followedColumn() {
@@ -38,8 +68,9 @@ export class Trail {
   }
 
   follow(row, column) {
-    this.followed = { key: this.keyOf(this.last.rows[row]), column };
-    this.moments.at(-1).rows.set(this.followed.key, this.last.rows[row]);
+    this.followed = { key: this.keyOf(this.rows[row]), column };
+    this.arranged.followed = row;
+    this.moments.at(-1).rows.set(this.followed.key, this.rows[row]);
   }
 
   /** One cell at each moment that had it. */
@@ -53,8 +84,20 @@ export class Trail {
   /** At the pace of the later half of the query so far, or null while that is unknown. */
   msToExact() {
     const [earlier, now] = [this.moments[(this.moments.length - 1) >> 1], this.moments.at(-1)];
-    return now.read > earlier.read
-      ? ((1 - now.read) * (now.ms - earlier.ms)) / (now.read - earlier.read)
-      : null;
+    const sum = (fractions) => fractions.reduce((total, fraction) => total + fraction, 0);
+    const [left, gained] = [now.inputs.length - sum(now.inputs), sum(now.inputs) - sum(earlier.inputs)];
+    return gained > 0 ? (left * (now.ms - earlier.ms)) / gained : null;
   }
+}
+
+/** NULLs go last, either way. */
+function sorted(rows, columns, { column, direction }) {
+  const comparable = isNumeric(columns[column]) ? Number : (value) => value;
+  const keyed = rows.map((row) => {
+    const value = isEstimate(row[column]) ? row[column].value : row[column];
+    return { row, key: value === null ? null : comparable(value) };
+  });
+  const compare = ({ key: a }, { key: b }) =>
+    a === null || b === null ? (a === null) - (b === null) : direction * ((a > b) - (a < b));
+  return keyed.sort(compare).map(({ row }) => row);
 }

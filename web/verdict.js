@@ -29,7 +29,8 @@ export function drawVerdict(trail) {
   );
 }
 
-function judge({ state, rows, groups, unreachable, relative_error: error }, msToExact) {
+function judge(update, msToExact) {
+  const { state, rows, groups, unreachable, relative_error: error } = update;
   const bounds =
     error === null
       ? 'no bounds on the largest groups'
@@ -48,9 +49,12 @@ function judge({ state, rows, groups, unreachable, relative_error: error }, msTo
       return [
         'waiting',
         'Waiting for a machine',
-        `no copy of ${count(unreachable.length, 'partition')} answers, so the bounds are held`,
+        update.disconnected
+          ? 'the coordinator does not answer; the query will carry on when it does'
+          : `no copy of ${count(unreachable.length, 'partition')} answers, so the bounds are held`,
       ];
     case 'running':
+      if (update.notice && !rows.length) return ['thin', 'Running', 'no rows until it is exact', left];
       return error === null
         ? ['thin', 'Not enough data yet', shown, left]
         : ['estimate', 'Estimating', bounds, shown, left];

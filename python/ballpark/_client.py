@@ -155,6 +155,9 @@ class Query:
                 place.update(update._cancelled())
             raise
 
+    def __repr__(self) -> str:
+        return f"<Query, not run until it is iterated or asked for an answer: {self._request['sql']!r}>"
+
     def _ipython_display_(self) -> None:
         self.show()
 
@@ -166,13 +169,13 @@ class Query:
 
     def _updates(self, request: dict[str, Any]) -> Generator[Update, None, None]:
         repeatable = not CHANGES_TABLES.match(request["sql"])
-        resume: str | None = None
+        last: dict[str, Any] = {}
         give_up_at, failures = None, 0
         while True:
             laps = failures // len(self._coordinators)
             # Patience grows while nobody answers, so that a busy cluster is not asked over and over.
             patience = SILENCE * 2 ** min(laps, 4) if repeatable else OUTAGE
-            resumed_from = resume
+            resume = last.get("resume")
             try:
                 body = json.dumps({**request, "resume": resume}).encode()
                 url = self._coordinators.choose_alive(GLANCE if repeatable else SILENCE)
@@ -182,12 +185,12 @@ class Query:
                         if "error" in fields:
                             raise Error(**fields["error"])
                         # While a coordinator replays, what has been shown is still the newest answer.
-                        is_replay = fields["resume"] == resumed_from and not fields["rows"]
-                        if not is_replay or fields["state"] != "running":
-                            yield Update(fields, request["confidence"])
+                        if fields["resume"] == resume and not fields["rows"] and fields["state"] != "exact":
+                            fields = {**last, "state": fields["state"], "unreachable": fields["unreachable"]}
+                        yield Update(fields, request["confidence"])
                         if fields["state"] not in ("running", "waiting"):
                             return
-                        resume, give_up_at, failures = fields["resume"], time.monotonic() + OUTAGE, 0
+                        last, give_up_at, failures = fields, time.monotonic() + OUTAGE, 0
                     raise ConnectionError("it closed the connection")
             except Error as error:
                 failures += 1

@@ -114,7 +114,15 @@ class Update:
         return pa.table(arrays, names=names)
 
     def to_pandas(self) -> pandas.DataFrame:
-        return self.to_arrow().to_pandas()
+        import pandas
+
+        table = self.to_arrow()
+        frame: pandas.DataFrame = table.to_pandas()
+        # pandas would turn integers with a NULL among them into floats, and lose their last digits.
+        for at, column in enumerate(table.columns):
+            if column.null_count and pa.types.is_integer(column.type):
+                frame.isetitem(at, pandas.array(column.to_pylist()))
+        return frame
 
     def to_polars(self) -> polars.DataFrame:
         import polars
@@ -146,6 +154,8 @@ class Update:
         if self.state == "waiting":
             return "waiting for a machine"
         word = {"running": "estimating", "stopped": "estimate", "cancelled": "cancelled"}[self.state]
+        if self.notice and not self.groups and self.state == "running":
+            return "running: no rows until it is exact"
         if self.relative_error is None:
             return f"{word}: not enough data for bounds yet"
         error = math.ceil(self.relative_error * 1e4) / 100

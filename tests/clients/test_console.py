@@ -76,10 +76,31 @@ def test_twenty_thousand_groups_are_a_screenful_of_elements(page):
     assert page.get_by_role("row").count() < 40
 
 
+def test_a_group_can_be_found_and_the_table_sorted_by_keyboard(page, reference):
+    sql = "SELECT shop, SUM(amount) AS total FROM sales GROUP BY shop"
+    run(page, sql)
+    expect_state(page, "Exact")
+    page.get_by_label("Find a row").fill("1999")
+    expect(page.locator("#found")).to_have_text("12 rows found")
+    found = reference(f"{sql} HAVING shop::TEXT LIKE '%1999%' ORDER BY total DESC")
+    for shop, _ in (found[0], found[-1]):
+        page.get_by_role("grid").press("End")
+        page.keyboard.press("ArrowRight")
+        page.keyboard.press("Enter")
+        expect(page.get_by_role("gridcell").first).to_have_text(str(shop))
+
+
+def test_the_arrow_keys_pass_over_equal_rows(page):
+    run(page, "SELECT region FROM sales WHERE id IN (0, 3, 6)")
+    expect_state(page, "Exact")
+    page.get_by_role("grid").press("ArrowDown")
+    expect(page.get_by_role("gridcell").nth(1)).to_have_attribute("aria-selected", "true")
+
+
 def test_data_and_errors_are_only_text(page):
     run(page, 'SELECT label AS "<b>bold</b>" FROM kinds ORDER BY id')
     expect(page.get_by_role("columnheader")).to_have_text("<b>bold</b>")
-    assert page.get_by_role("gridcell").all_text_contents() == [HOSTILE, "", "NULL"]
+    assert page.get_by_role("gridcell").all_text_contents() == [HOSTILE.replace("\x1b", "\\u001b"), "", "NULL"]
     run(page, 'SELECT "<img src=x onerror=alert(1)>" FROM kinds')
     expect_state(page, "Failed")
     expect(page.locator("#notice")).to_contain_text("<img")
@@ -133,5 +154,6 @@ def test_a_query_carries_on_once_its_coordinator_is_back(page, cluster):
         run(page, BY_REGION)
         expect_state(page, "Waiting for a machine")
         os.kill(cluster.pid("coordinator-0"), signal.SIGKILL)
+        expect(page.locator("#detail")).to_contain_text("the coordinator does not answer")
     cluster.manage("start", "coordinator-0")
     expect_state(page, "Exact")

@@ -34,6 +34,7 @@ def test_every_type_survives_a_round_trip(client, reference):
     answer = client.query(KINDS).exact()
     assert answer.rows == reference(KINDS)
     assert HOSTILE[:4] not in answer._repr_html_()
+    assert answer.to_pandas()["big"][0] == 9007199254740993 and answer.to_pandas()["big"].dtype == "Int64"
     client.load("copied", answer.to_polars())
     assert client.query(KINDS.replace("kinds", "copied")).exact().rows == reference(KINDS)
 
@@ -66,6 +67,15 @@ def test_a_query_outlives_its_coordinator(cluster, client, means):
         rest = list(updates)
     fractions = [update.inputs["sales"] for update in [first, *rest]]
     assert fractions == sorted(fractions) and rest[-1].rows == means and rest[-1].query_id == first.query_id
+    eventually(lambda: not cluster.queries())
+
+
+def test_the_last_rows_stand_while_a_resumed_query_waits(cluster, client):
+    updates = iter(client.query("SELECT shop, SUM(amount) FROM sales GROUP BY shop", max_step=0.001))
+    first = next(update for update in updates if update.rows)
+    with cluster.paused("worker"), cluster.paused(cluster.coordinator_of(first.query_id)):
+        assert next(update for update in updates if update.state == "waiting").rows
+        updates.close()
     eventually(lambda: not cluster.queries())
 
 

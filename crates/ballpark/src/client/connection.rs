@@ -95,7 +95,7 @@ impl Client {
         // A change may have taken effect though its reply was lost.
         let repeatable = !ballpark_server::changes_tables(&query.sql);
         Box::pin(try_stream! {
-            let (mut heard_at, mut failures) = (None, 0);
+            let (mut heard_at, mut failures, mut last) = (None, 0, None::<Vec<u8>>);
             loop {
                 let coordinator = client.choose_alive(if repeatable { GLANCE } else { SILENCE }).await;
                 // Patience grows while nobody answers, so that a busy cluster is not asked over and over.
@@ -108,11 +108,17 @@ impl Client {
                         Some(Ok(update)) => {
                             (heard_at, failures) = (Some(Instant::now()), 0);
                             // While a coordinator replays, what has been shown is still the newest answer.
-                            let is_replay = update.resume == resumed_from && update.rows.is_empty();
+                            let is_replay = update.resume == resumed_from
+                                && update.rows.is_empty()
+                                && update.state != State::Exact;
                             query.resume.clone_from(&update.resume);
-                            if !is_replay || update.state != State::Running {
-                                yield update;
-                            }
+                            let update = match last.take().filter(|_| is_replay) {
+                                Some(shown) => update.with_answer_of(&shown)?,
+                                None => update,
+                            };
+                            // Nothing follows a final update, and an exact one can be of any size.
+                            last = (!update.state.is_final()).then(|| update.line.clone());
+                            yield update;
                         }
                         Some(Err(error)) => break error,
                         None => return,
@@ -186,7 +192,7 @@ impl Client {
                 for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
                     line.extend_from_slice(piece);
                     if line.ends_with(b"\n") {
-                        let update = parse(std::mem::take(&mut line))?;
+                        let update = Update::parse(std::mem::take(&mut line))?;
                         let last = update.state.is_final();
                         yield update;
                         if last {
@@ -266,13 +272,5 @@ pub(super) async fn send(coordinator: &Coordinator, request: RequestBuilder) -> 
     match reply.json::<Refusal>().await {
         Ok(refusal) => Err(refusal.error.into()),
         Err(_) => Err(Error::transient("unreachable", format!("{} answered {status}", coordinator.url))),
-    }
-}
-
-fn parse(line: Vec<u8>) -> Result<Update> {
-    let update: Update = serde_json::from_slice(&line).map_err(Error::bug)?;
-    match update.error {
-        Some(failure) => Err(failure.into()),
-        None => Ok(Update { line, ..update }),
     }
 }

@@ -79,6 +79,9 @@ fn verdict(update: &Update, rows: usize, confidence: f64) -> String {
             Style::new().green(),
             format!("{} row{}", thousands(rows), if rows == 1 { "" } else { "s" }),
         ),
+        State::Running if update.notice.is_some() && rows == 0 => {
+            ("running", Style::new(), "no rows until it is exact".into())
+        }
         State::Running => ("estimating", Style::new().yellow(), bounds),
         State::Stopped => ("estimate", Style::new().yellow(), bounds),
         State::Waiting => (

@@ -1,8 +1,9 @@
 //! What a client sends and gets back: the JSON of `POST /v1/query`, as types.
 
 pub use ballpark_cluster::{QueryRequest as Query, State};
+use ballpark_error::{Error, Result};
 use serde::{Deserialize, Deserializer};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, json};
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Update {
@@ -27,6 +28,23 @@ pub struct Update {
     /// The line as the coordinator sent it.
     #[serde(skip)]
     pub line: Vec<u8>,
+}
+
+impl Update {
+    pub(super) fn parse(line: Vec<u8>) -> Result<Self> {
+        let update: Self = serde_json::from_slice(&line).map_err(Error::bug)?;
+        match update.error {
+            Some(failure) => Err(failure.into()),
+            None => Ok(Self { line, ..update }),
+        }
+    }
+
+    /// This update's state, and the rest from an earlier line.
+    pub(super) fn with_answer_of(self, earlier: &[u8]) -> Result<Self> {
+        let mut fields: Value = serde_json::from_slice(earlier).map_err(Error::bug)?;
+        (fields["state"], fields["unreachable"]) = (json!(self.state), json!(self.unreachable));
+        Self::parse(format!("{fields}\n").into_bytes())
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -66,7 +84,7 @@ pub struct Failure {
     pub transient: bool,
 }
 
-impl From<Failure> for ballpark_error::Error {
+impl From<Failure> for Error {
     fn from(Failure { code, message, transient }: Failure) -> Self {
         if transient { Self::transient(&code, message) } else { Self::user(&code, message) }
     }

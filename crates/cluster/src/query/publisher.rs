@@ -32,6 +32,9 @@ const HEARTBEAT: Duration = Duration::from_millis(700);
 /// Progress with no new answer is published no more often than this.
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
+const REPLAYING: &str =
+    "Resumed here. The last update that had rows stands until this coordinator has caught up.";
+
 pub(super) struct Publisher {
     next: Update,
     bookmark: Bookmark,
@@ -72,7 +75,7 @@ impl Publisher {
             unreachable: Vec::new(),
             answer: plain(RecordBatch::new_empty(schema.clone()), None),
             schema,
-            notice: None,
+            notice: (bookmark.pairs > 0).then(|| REPLAYING.into()),
             error: None,
             rows_read: 0,
             bytes_moved: 0,
@@ -137,6 +140,7 @@ impl Publisher {
         if !self.advance_to(fractions) {
             return false;
         }
+        self.next.notice.take_if(|notice| notice == REPLAYING);
         (self.bookmark.grain, self.bookmark.pairs) = (Some(grain), pairs);
         (self.next.state, self.next.unreachable) = (State::Running, Vec::new());
         if self.shows_estimates {
@@ -147,6 +151,7 @@ impl Publisher {
 
     pub fn end(&mut self, ending: Result<Ending>) {
         self.next.unreachable.clear();
+        self.next.notice.take_if(|notice| notice == REPLAYING);
         match ending {
             Ok(Ending::Exact(rows)) => {
                 self.advance_to(&vec![1.0; self.next.inputs.len()]);
