@@ -30,3 +30,21 @@ What real clients showed:
 A worker counted as up until a request to it had failed, and a coordinator that did not lead upkeep might never send
 one. With a worker paused, the second coordinator said "3 of 3 workers up". `status` now pings every node that is not
 already known to be silent.
+
+## A client that is cut off
+
+The independent check cut a coordinator and two workers off from everything else. The client hung up, no packet said
+so, and those workers burned 3.8 of their 4 cores until the cut healed: the leases were being renewed.
+
+The coordinator can know, because it writes to the client every 0.7 s and TCP counts its own retries. PostgreSQL and
+Flight wrote nothing during a query, and now send a setting's value and a ping. After two unanswered retries:
+
+- **Close the connection** (`TCP_USER_TIMEOUT`): a second of bad Wi-Fi would fail a psql query, and the same timer
+  fires on a client that only reads slowly. Not built.
+- **Stop polling the query**: rounds would drain, but an exact-only query's stages run on by themselves. Not built.
+- **Drop the query's work, and resume it from its bookmark if the client is heard again.** Chosen. The price is that
+  what was read is read again, so on a link that keeps failing a long query may never end.
+
+TCP keepalive would have needed no heartbeat, but probes come at most once a second, so one lost packet would have had
+to count as a cut. With a socket filter dropping the client's packets just after a heartbeat, two busy workers were
+idle within 1.5 s, over HTTP and PostgreSQL, for rounds and for an exact-only query (one run of each).

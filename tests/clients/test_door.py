@@ -1,22 +1,42 @@
-"""Connections: what a stopping coordinator does for those that it has, and what strangers cannot do to it."""
+"""Connections: through a coordinator's stop, through a cut, and beside a flood of strangers."""
 
+import ctypes
 import os
 import resource
 import selectors
 import signal
 import socket
+import struct
 import subprocess
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from select import select
 
+import psutil
 import psycopg
 import pytest
 from conftest import BINARY, BY_REGION, eventually
 from test_flight import connect as flight
 from test_http import ask
 from test_postgres import address
+
+
+def ask_postgres(cluster):
+    with psycopg.connect(address(cluster), autocommit=True) as db:
+        return db.execute(BY_REGION, binary=True).fetchall()
+
+
+def ask_flight(cluster):
+    with flight(cluster) as cursor:
+        return cursor.execute(BY_REGION).fetchall()
+
+
+def ask_http(cluster):
+    return list(map(tuple, ask(cluster, "POST", "/v1/query", f'{{"sql": "{BY_REGION}"}}')[1]["rows"]))
+
+
+WAYS_IN = [ask_postgres, ask_flight, ask_http]
 
 
 def is_ready(cluster):
@@ -42,21 +62,10 @@ def stopping(cluster):
 
 
 def test_a_stopping_coordinator_finishes_what_it_has_begun(cluster, means):
-    def ask_postgres():
-        with psycopg.connect(address(cluster), autocommit=True) as db:
-            return db.execute(BY_REGION, binary=True).fetchall()
-
-    def ask_flight():
-        with flight(cluster) as cursor:
-            return cursor.execute(BY_REGION).fetchall()
-
-    def ask_http():
-        return list(map(tuple, ask(cluster, "POST", "/v1/query", f'{{"sql": "{BY_REGION}"}}')[1]["rows"]))
-
     idle, regretted = (psycopg.connect(address(cluster), autocommit=True) for _ in range(2))
     with ThreadPoolExecutor(4) as pool, ExitStack() as hold:
         hold.enter_context(cluster.paused("worker"))
-        answers = [pool.submit(asking) for asking in (ask_postgres, ask_flight, ask_http)]
+        answers = [pool.submit(asking, cluster) for asking in WAYS_IN]
         cancelled = pool.submit(regretted.execute, BY_REGION)
         eventually(lambda: len(cluster.queries()) == 4)
         with stopping(cluster):
@@ -90,6 +99,34 @@ def test_a_rolling_restart_fails_no_postgres_query(cluster, means):
     finally:
         assert restart.wait() == 0
         cluster.manage("up")
+
+
+@contextmanager
+def unplugged(port):
+    """This process's connections to the port lose every packet that comes to them."""
+    attach, detach = 26, 27
+    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+    ours = [it.fd for it in psutil.Process().net_connections() if it.raddr and it.raddr.port == port]
+    with ExitStack() as stack:
+        for fd in ours:
+            link = stack.enter_context(socket.socket(fileno=os.dup(fd)))
+            link.setsockopt(socket.SOL_SOCKET, attach, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+            stack.callback(link.setsockopt, socket.SOL_SOCKET, detach, 0)
+        yield
+
+
+def test_a_query_is_dropped_while_its_client_is_out_of_reach_and_then_carries_on(cluster, means):
+    def dropped():
+        return cluster.log("coordinator-0").count("its client is out of reach")
+
+    before = dropped()
+    with ThreadPoolExecutor() as pool:
+        with cluster.paused("worker"):
+            answers = [pool.submit(asking, cluster) for asking in WAYS_IN]
+            eventually(lambda: len(cluster.queries()) == 3)
+            with unplugged(cluster.port):
+                eventually(lambda: dropped() == before + 3)
+        assert [answer.result() for answer in answers] == [means] * 3
 
 
 def test_strangers_cannot_take_up_the_connections(cluster, means):

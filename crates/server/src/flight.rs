@@ -31,6 +31,7 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Code, Request, Response, Status};
 
+use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::text::{self, parse_share};
 use crate::whole::{Precision, Whole, widely_known};
@@ -87,8 +88,10 @@ impl Flight {
         self.info(&schema, sql::TicketStatementQuery { statement_handle: sql.into() }, request)
     }
 
-    async fn run(&self, sql: &str, headers: &MetadataMap) -> Result<Whole, Status> {
-        self.0.whole(sql, precision(headers)?, &self.caller(headers)?).await.map_err(status)
+    async fn run(&self, sql: &str, request: Request<()>) -> Result<Whole, Status> {
+        let (headers, earshot) = (request.metadata(), request.extensions().get::<Earshot>().cloned());
+        let earshot = earshot.ok_or_else(|| status(Error::bug("a call came without a connection")))?;
+        self.0.whole(sql, precision(headers)?, &self.caller(headers)?, earshot).await.map_err(status)
     }
 
     fn info(&self, schema: &Schema, ticket: impl ProstMessageExt, request: Asked) -> Info {
@@ -107,7 +110,7 @@ impl FlightSqlService for Flight {
     }
 
     async fn do_get_statement(&self, ticket: sql::TicketStatementQuery, request: Request<Ticket>) -> Rows {
-        let whole = self.run(&String::from_utf8_lossy(&ticket.statement_handle), request.metadata()).await?;
+        let whole = self.run(&String::from_utf8_lossy(&ticket.statement_handle), request.map(drop)).await?;
         Ok(send(whole.rows, whole.notice.unwrap_or_default()))
     }
 
@@ -116,7 +119,7 @@ impl FlightSqlService for Flight {
         command: sql::CommandStatementUpdate,
         request: Upload,
     ) -> Result<i64, Status> {
-        self.run(&command.query, &request.into_parts().0).await.map(|_| 0)
+        self.run(&command.query, request.map(drop)).await.map(|_| 0)
     }
 
     async fn do_action_create_prepared_statement(
@@ -169,9 +172,7 @@ impl FlightSqlService for Flight {
         command: sql::CommandPreparedStatementUpdate,
         request: Upload,
     ) -> Result<i64, Status> {
-        self.run(&Prepared::read(&command.prepared_statement_handle)?.sql, &request.into_parts().0)
-            .await
-            .map(|_| 0)
+        self.run(&Prepared::read(&command.prepared_statement_handle)?.sql, request.map(drop)).await.map(|_| 0)
     }
 
     async fn do_action_close_prepared_statement(

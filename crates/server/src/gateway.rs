@@ -9,6 +9,7 @@ use ballpark_error::{Error, Result};
 use futures::stream::BoxStream;
 
 use crate::door::{Door, Visitor};
+use crate::earshot::Earshot;
 use crate::metrics::Metrics;
 use crate::tokens::Tokens;
 
@@ -39,10 +40,15 @@ impl Gateway {
     }
 
     /// Dropping the stream cancels the query.
-    pub async fn query(&self, request: QueryRequest, caller: &Caller) -> Result<BoxStream<'static, Update>> {
+    pub async fn query(
+        &self,
+        request: QueryRequest,
+        caller: &Caller,
+        earshot: Earshot,
+    ) -> Result<BoxStream<'static, Update>> {
         let starting = async {
             check_length(&request.sql)?;
-            self.coordinator.query(request, caller).await
+            self.coordinator.query(request, caller, move || earshot.has_client()).await
         };
         starting.await.inspect_err(|error| self.metrics.refused(error))
     }

@@ -6,6 +6,7 @@
 //! a closed connection drops the query's stream, which is what cancels it.
 
 mod door;
+mod earshot;
 mod flight;
 mod gateway;
 mod http;

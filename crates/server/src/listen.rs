@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
 use crate::door::{Door, Visitor};
+use crate::earshot::{Earshot, HEARTBEAT};
 use crate::gateway::Gateway;
 use crate::http;
 use crate::postgres::Postgres;
@@ -119,34 +120,42 @@ impl Server {
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(DEAF))?;
 
+        let earshot = Earshot(options.try_clone()?.into());
         let mut first = [0xff];
         timeout(GREETING, socket.peek(&mut first)).await??;
         if first == [0] {
-            return self.postgres.serve(socket, self.tls.clone(), visitor).await;
+            return self.postgres.serve(socket, self.tls.clone(), visitor, earshot).await;
         }
-        let lingering = options.try_clone()?;
+        let known = (Extension(visitor.clone()), Extension(earshot.clone()));
+        let routes = Router::new().fallback_service(known.layer(self.routes.clone()));
         match &self.tls {
-            Some(tls) => self.http(timeout(GREETING, tls.accept(socket)).await??, visitor).await?,
-            None => self.http(socket, visitor).await?,
+            Some(tls) => serve_http(timeout(GREETING, tls.accept(socket)).await??, routes, visitor).await?,
+            None => serve_http(socket, routes, visitor).await?,
         }
-        let (mut unread, mut nowhere) = (TcpStream::from_std(lingering.into())?, tokio::io::sink());
+        let (mut unread, mut nowhere) =
+            (TcpStream::from_std(earshot.0.try_clone()?.into())?, tokio::io::sink());
         timeout(LINGER, tokio::io::copy(&mut unread, &mut nowhere)).await?.map(drop)
     }
+}
 
-    async fn http(
-        &self,
-        socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        visitor: &Arc<Visitor>,
-    ) -> std::io::Result<()> {
-        let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING).max_buf_size(BUFFER_BYTES);
-        builder.http2().timer(TokioTimer::new()).adaptive_window(true).keep_alive_interval(DEAF);
-        let service = TowerToHyperService::new(Extension(visitor.clone()).layer(self.routes.clone()));
-        let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
-        tokio::select! {
-            ended = connection.as_mut() => return ended.map_err(std::io::Error::other),
-            () = visitor.asked_to_leave() => connection.as_mut().graceful_shutdown(),
-        }
-        connection.await.map_err(std::io::Error::other)
+async fn serve_http(
+    socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    routes: Router,
+    visitor: &Visitor,
+) -> std::io::Result<()> {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING).max_buf_size(BUFFER_BYTES);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .adaptive_window(true)
+        .keep_alive_interval(HEARTBEAT)
+        .keep_alive_timeout(DEAF);
+    let service = TowerToHyperService::new(routes);
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
+    tokio::select! {
+        ended = connection.as_mut() => return ended.map_err(std::io::Error::other),
+        () = visitor.asked_to_leave() => connection.as_mut().graceful_shutdown(),
     }
+    connection.await.map_err(std::io::Error::other)
 }

@@ -14,6 +14,7 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::Statement;
 use futures::StreamExt;
 
+use crate::earshot::Earshot;
 use crate::gateway::{Gateway, check_length};
 use crate::text::changes_tables;
 
@@ -42,13 +43,22 @@ impl Gateway {
         Ok(with_bounds(&schema, &estimated))
     }
 
-    pub async fn whole(&self, sql: &str, precision: Precision, caller: &Caller) -> Result<Whole> {
+    pub async fn whole(
+        &self,
+        sql: &str,
+        precision: Precision,
+        caller: &Caller,
+        earshot: Earshot,
+    ) -> Result<Whole> {
         let Precision { until, confidence } = precision;
         // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
         let max_rows = if until.is_some() { usize::MAX } else { 1 };
         let estimated = if until.is_some() { self.columns(sql, precision).await?.1 } else { Vec::new() };
-        let updates =
-            self.query(QueryRequest { until, confidence, max_rows, ..QueryRequest::new(sql) }, caller);
+        let updates = self.query(
+            QueryRequest { until, confidence, max_rows, ..QueryRequest::new(sql) },
+            caller,
+            earshot,
+        );
         let last = updates.await?.fold(None, async |_, update| Some(update)).await;
         let last = last.ok_or_else(|| Error::bug("a query gave no update"))?;
         let notice = match last.state {

@@ -71,10 +71,12 @@ impl Queries {
 
 impl Coordinator {
     /// Runs one statement. The stream ends with an update in a final state; dropping it sooner cancels.
+    /// No work is done while `has_client` says no.
     pub async fn query(
         self: &Arc<Self>,
         request: QueryRequest,
         caller: &Caller,
+        has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<BoxStream<'static, Update>> {
         let began = Instant::now();
         let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
@@ -106,7 +108,7 @@ impl Coordinator {
         run.announce(&query);
 
         let listed = admitted.list(run.publisher.owner(), &run.request.sql, &feed);
-        let task = tokio::spawn(run.finish(query, feed.cancellation()).instrument(span));
+        let task = tokio::spawn(run.finish(query, feed.cancellation(), has_client).instrument(span));
         Ok(feed.into_stream((listed, AbortOnDropHandle::new(task))))
     }
 }

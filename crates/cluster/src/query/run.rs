@@ -2,6 +2,7 @@
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::Snapshot;
@@ -18,6 +19,8 @@ use super::statement::{Query, Reading, lines};
 use super::{QueryRequest, State};
 use crate::pool::Priority;
 use crate::{Coordinator, exact};
+
+const LOOK_FOR_CLIENT_EVERY: Duration = Duration::from_millis(50);
 
 pub(super) struct Run {
     pub coordinator: Arc<Coordinator>,
@@ -48,12 +51,34 @@ impl Run {
         self.publisher.publish();
     }
 
-    pub async fn finish(mut self, query: Query, cancellation: CancellationToken) {
+    pub async fn finish(
+        mut self,
+        query: Query,
+        cancellation: CancellationToken,
+        has_client: impl Fn() -> bool,
+    ) {
         let Query::Reads { reading, analyze } = query else { return };
-        let reading = AssertUnwindSafe(self.read(&reading, analyze)).catch_unwind();
+        let reading = AssertUnwindSafe(self.read_while(has_client, &reading, analyze)).catch_unwind();
         if let Some(ending) = cancellation.run_until_cancelled(reading).await {
             self.publisher
                 .end(ending.unwrap_or_else(|_| Err(Error::bug("the query's coordinator panicked"))));
+        }
+    }
+
+    /// A client that is out of reach may have cancelled, so its query is dropped. If it comes back, the query is
+    /// resumed, just as on another coordinator.
+    async fn read_while(
+        &mut self,
+        has_client: impl Fn() -> bool,
+        reading: &Reading,
+        analyze: bool,
+    ) -> Result<Ending> {
+        loop {
+            tokio::select! {
+                ending = self.read(reading, analyze) => return ending,
+                () = until(|| !has_client()) => tracing::info!("its client is out of reach"),
+            }
+            until(&has_client).await;
         }
     }
 
@@ -103,6 +128,12 @@ impl Run {
                 }
             }
         }
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    while !holds() {
+        tokio::time::sleep(LOOK_FOR_CLIENT_EVERY).await;
     }
 }
 

@@ -24,6 +24,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::door::Visitor;
+use crate::earshot::Earshot;
 use crate::flight::Flight;
 use crate::gateway::{Gateway, MAX_SQL_BYTES};
 use crate::status::Status;
@@ -74,6 +75,7 @@ async fn greet(
 async fn query(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
+    Extension(earshot): Extension<Earshot>,
     body: Body,
 ) -> Result<Response, Refusal> {
     let body = timeout(STALL, axum::body::to_bytes(body, 2 * MAX_SQL_BYTES)).await;
@@ -82,7 +84,7 @@ async fn query(
     };
     let request: QueryRequest = serde_json::from_slice(&body)
         .map_err(|error| Error::user("bad_request", format!("the body is not a query in JSON: {error}")))?;
-    let lines = render::lines(gateway.query(request, &caller).await?);
+    let lines = render::lines(gateway.query(request, &caller, earshot).await?);
     let headers = [
         (header::CONTENT_TYPE, "application/x-ndjson"),
         (header::CACHE_CONTROL, "no-store"),

@@ -27,6 +27,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 
 use crate::door::{self, Visitor};
+use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::text;
 use session::{Reply, Session};
@@ -52,13 +53,14 @@ impl Postgres {
         socket: TcpStream,
         tls: Option<TlsAcceptor>,
         visitor: &Visitor,
+        earshot: Earshot,
     ) -> io::Result<()> {
         let greeting = tokio::time::timeout(crate::listen::GREETING, wire::greet(socket, tls, self, visitor));
         let Some((wire, token, key)) = greeting.await?? else { return Ok(()) };
         let (cancels, _registered) = self.connections.register(key.pid, key.secret_key);
         let mut conversation = Conversation {
             wire,
-            session: Session::new(self.gateway.clone(), token),
+            session: Session::new(self.gateway.clone(), earshot, token),
             cancels,
             statements: HashMap::new(),
             portals: HashMap::new(),

@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::pg_catalog;
 use super::wire::SERVER_VERSION;
+use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::text::{self, parse_share};
 use crate::whole::{Precision, Whole};
@@ -32,6 +33,7 @@ const FIXED: [(&str, &str); 9] = [
 
 pub struct Session {
     gateway: Arc<Gateway>,
+    earshot: Earshot,
     /// Checked for each statement, so that revoking it reaches open connections.
     token: String,
     precision: Precision,
@@ -100,8 +102,8 @@ impl Command {
 }
 
 impl Session {
-    pub fn new(gateway: Arc<Gateway>, token: String) -> Self {
-        Self { gateway, token, precision: Precision::default(), in_transaction: false }
+    pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String) -> Self {
+        Self { gateway, earshot, token, precision: Precision::default(), in_transaction: false }
     }
 
     /// The columns that running the statement would give, if it gives rows.
@@ -137,15 +139,17 @@ impl Session {
                 Reply { forgets: Some("all".into()), ..Reply::tag("DISCARD ALL") }
             }
             Command::Catalog => Reply::rows(self.ask_catalog(sql).await?),
-            Command::Planned => match self.gateway.whole(sql, self.precision, &caller).await? {
-                Whole { rows, notice } if rows.num_columns() > 0 => Reply { notice, ..Reply::rows(rows) },
-                Whole { .. } => Reply {
-                    notice: self
-                        .in_transaction
-                        .then(|| "this took effect at once: ROLLBACK cannot undo it".into()),
-                    ..Reply::tag(&format!("{} TABLE", text::verb(sql)))
-                },
-            },
+            Command::Planned => {
+                match self.gateway.whole(sql, self.precision, &caller, self.earshot.clone()).await? {
+                    Whole { rows, notice } if rows.num_columns() > 0 => Reply { notice, ..Reply::rows(rows) },
+                    Whole { .. } => Reply {
+                        notice: self
+                            .in_transaction
+                            .then(|| "this took effect at once: ROLLBACK cannot undo it".into()),
+                        ..Reply::tag(&format!("{} TABLE", text::verb(sql)))
+                    },
+                }
+            }
         })
     }
 

@@ -10,7 +10,7 @@ use pgwire::api::auth::{DefaultServerParameterProvider, finish_authentication, p
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError};
 use pgwire::messages::cancel::CancelRequest;
-use pgwire::messages::startup::Authentication;
+use pgwire::messages::startup::{Authentication, ParameterStatus};
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls};
 use tokio::net::TcpStream;
@@ -19,6 +19,7 @@ use tokio_util::codec::{Decoder, Encoder, Framed};
 
 use super::Postgres;
 use crate::door::Visitor;
+use crate::earshot::HEARTBEAT;
 use crate::gateway::MAX_SQL_BYTES;
 
 /// Clients choose their catalog queries by this, so it names the version whose catalog is imitated.
@@ -87,15 +88,22 @@ impl Wire {
         }
     }
 
-    /// Waits for the client to go, keeping what it sends meanwhile.
+    /// Waits for the client to go, keeping what it sends meanwhile. The heartbeat is the one message that the
+    /// protocol allows at any time and no client shows: the value of a setting.
     pub async fn closed(&mut self) {
-        while self.early.len() < READ_AHEAD {
-            match self.read().await {
-                Some(message) => self.early.push_back(message),
-                None => return self.early.clear(),
+        loop {
+            let has_room = self.early.len() < READ_AHEAD;
+            let is_open = tokio::select! {
+                message = self.read(), if has_room => message.map(|it| self.early.push_back(it)).is_some(),
+                () = tokio::time::sleep(HEARTBEAT) => {
+                    let setting = ParameterStatus::new("server_encoding".into(), "UTF8".into());
+                    self.framed.send(Out::ParameterStatus(setting)).await.is_ok()
+                }
+            };
+            if !is_open {
+                return self.early.clear();
             }
         }
-        std::future::pending().await
     }
 
     pub async fn send(&mut self, message: Out) -> io::Result<()> {
