@@ -12,11 +12,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef};
-use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_plan::Recipe;
-use ballpark_storage::{KeyRuns, Rows};
 use serde::{Deserialize, Serialize};
 
 use crate::dictionary::{is_integer, key_integers};
@@ -56,11 +53,20 @@ impl Extent {
         self.ahead.keys().chain(to.ahead.keys().filter(|value| !self.ahead.contains_key(value))).copied()
     }
 
-    /// Which rows of one pair lie between here and `to`: the listed values, or else all but them.
-    pub(crate) fn choice(&self, to: &Self, pair: u32) -> (Vec<i64>, bool) {
+    /// Which rows of one pair lie between here and `to`.
+    pub(crate) fn due(&self, to: &Self, pair: u32) -> Due {
         let is_due = |value| (self.of(value)..to.of(value)).contains(&pair);
-        (self.values(to).filter(|&value| is_due(Some(value)) != is_due(None)).collect(), is_due(None))
+        let done = self.values(to).filter(|&value| self.of(Some(value)) > pair).collect();
+        let values = self.values(to).filter(|&value| is_due(Some(value)));
+        Due { values: (!is_due(None)).then(|| values.collect()), done }
     }
+}
+
+/// Values of the focus column.
+pub(crate) struct Due {
+    /// Absent for all that are not done.
+    pub values: Option<Vec<i64>>,
+    pub done: Vec<i64>,
 }
 
 /// The group key that a query can be focused by.
@@ -94,63 +100,6 @@ impl Focus {
     }
 }
 
-/// The rows of the driver that a slice is read for.
-pub struct Chosen {
-    pub input: usize,
-    column: usize,
-    /// A hash table with no collisions, so that a test has no branch. Free slots hold a listed value too,
-    /// which cannot match there.
-    slots: Vec<i64>,
-    multiplier: u64,
-    pub all_but: bool,
-}
-
-impl Chosen {
-    /// There is at least one value.
-    pub fn new(input: usize, focus: Focus, values: &[i64], all_but: bool) -> Self {
-        let slots = vec![values[0]; (values.len() * values.len()).next_power_of_two()];
-        let mut chosen = Self { input, column: focus.column, slots, multiplier: 0, all_but };
-        while !values.iter().all(|&value| chosen.lists(value)) {
-            chosen.multiplier = rand::random::<u64>() | 1;
-            chosen.slots.fill(values[0]);
-            for &value in values {
-                let slot = chosen.slot(value);
-                chosen.slots[slot] = value;
-            }
-        }
-        chosen
-    }
-
-    pub fn among(&self, rows: &Rows) -> Result<Rows> {
-        rows.passing(self.column, |value| self.lists(value) != self.all_but, self.all_but)
-    }
-
-    /// For each row, whether it is chosen.
-    pub fn each(&self, rows: &Rows, types: &[DataType]) -> Result<BooleanBuffer> {
-        let column = rows.read(self.column, &types[self.column])?;
-        let values = key_integers(&column)?;
-        let listed = |row: usize| self.lists(values[row]) && column.is_valid(row);
-        Ok(BooleanBuffer::collect_bool(rows.len(), |row| listed(row) != self.all_but))
-    }
-
-    pub fn count(&self, rows: &Rows, types: &[DataType]) -> Result<u64> {
-        let KeyRuns { starts, firsts } = rows.key_runs(&[self.column])?;
-        let length = |run: usize| starts.get(run + 1).map_or(rows.len() as u32, |&next| next) - starts[run];
-        Ok(self.each(&firsts, types)?.set_indices().map(|run| u64::from(length(run))).sum())
-    }
-
-    #[inline]
-    fn lists(&self, value: i64) -> bool {
-        self.slots[self.slot(value)] == value
-    }
-
-    #[inline]
-    fn slot(&self, value: i64) -> usize {
-        let bits = self.slots.len().trailing_zeros();
-        ((value as u64).wrapping_mul(self.multiplier) >> 1 >> (63 - bits)) as usize
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -172,10 +121,8 @@ mod tests {
             path.push(Extent::even(32));
             for (value, pair) in (-4..4).flat_map(|value| (0..32).map(move |pair| (value, pair))) {
                 let reads = |step: &&[Extent]| {
-                    let (listed, all_but) = step[0].choice(&step[1], pair);
-                    let focus = Focus { key: 0, column: 0 };
-                    let lists = !listed.is_empty() && Chosen::new(0, focus, &listed, all_but).lists(value);
-                    step[0].span(&step[1]).contains(&pair) && lists != all_but
+                    let Due { values, done } = step[0].due(&step[1], pair);
+                    step[0].span(&step[1]).contains(&pair) && values.map_or(!done.contains(&value), |due| due.contains(&value))
                 };
                 prop_assert_eq!(path.windows(2).filter(reads).count(), 1);
             }

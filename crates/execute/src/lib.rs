@@ -3,6 +3,7 @@
 //! A [`Program`] runs a recipe on some slices and gives a [`Partial`]. [`Totals`] merges partials, in any
 //! order, and turns them into an answer.
 
+mod chosen;
 mod dictionary;
 mod focus;
 mod fold;

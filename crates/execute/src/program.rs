@@ -12,7 +12,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::focus::{Chosen, Focus};
+use crate::chosen::Choice;
+use crate::focus::{Due, Focus};
 use crate::frame::{concatenate, pack, unpack};
 use crate::lineage::{Sources, Weights, lookups_of, summed_columns};
 use crate::slices::{Cut, Slice};
@@ -38,6 +39,13 @@ pub struct Part {
 
 /// A gathered partition is read in pieces of about this many rows, which bounds its aligned joins' memory.
 const GATHER_ROWS: u64 = 4 << 20;
+
+/// What a round wants of one pair.
+enum Visit {
+    None,
+    Whole,
+    For(Arc<Choice>),
+}
 
 pub struct Program {
     recipe: Arc<Recipe>,
@@ -79,24 +87,30 @@ impl Program {
         stop: Stop,
     ) -> Result<Partial> {
         let (step, runner) = (&self.recipe.rows, self.runner(segments, stop));
-        let each_slice = |read: Reader| {
+        let pairs = from.span(to);
+        let visits = pairs.clone().map(|pair| self.visit(from.due(to, pair))).collect::<Result<Vec<_>>>()?;
+        let visit_all = |read: Reader| {
             partitions.iter().try_for_each(|&partition| {
-                let part = Part { partition, pairs: from.span(to) };
-                self.each_slice(step, sampling, &part, segments, |slice, drawn| {
-                    let due = self.narrowed(slice, from.choice(to, drawn.map_or(0, |drawn| drawn / 2)))?;
-                    due.map_or(Ok(()), |slice| read(&slice, partition, drawn))
+                let part = Part { partition, pairs: pairs.clone() };
+                self.each_slice(step, sampling, &part, segments, |mut slice, drawn| {
+                    match &visits[(drawn.unwrap_or(0) / 2 - pairs.start) as usize] {
+                        Visit::None => return Ok(()),
+                        Visit::Whole => {}
+                        Visit::For(choice) => slice.narrow(step.driver(), choice),
+                    }
+                    read(&slice, partition, drawn)
                 })
             })
         };
         let mut totals = Totals::new(&self.recipe)?;
         if to.pairs == sampling.pairs() {
             totals.keep_only_sums();
-            each_slice(&mut |slice, _, _| {
+            visit_all(&mut |slice, _, _| {
                 runner.run(step, slice, &mut |frame| totals.add_rows(&self.recipe, Side::Left, &frame))
             })?;
         } else {
             let mut tally = Tally::new(&self.recipe, &mut totals);
-            each_slice(&mut |slice, partition, drawn| {
+            visit_all(&mut |slice, partition, drawn| {
                 runner.run(step, slice, &mut |frame| tally.add(&frame, partition, drawn))?;
                 tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
             })?;
@@ -105,13 +119,15 @@ impl Program {
         totals.into_partial()
     }
 
-    /// What is left of a slice for some values of the focus column, or for all but them.
-    fn narrowed(&self, mut slice: Slice, (values, all_but): (Vec<i64>, bool)) -> Result<Option<Slice>> {
-        if !values.is_empty() {
-            let focus = self.focus.ok_or_else(|| Error::bug("the query cannot be focused"))?;
-            slice.narrow(Chosen::new(self.recipe.rows.driver(), focus, &values, all_but), all_but);
-        }
-        Ok((all_but || !values.is_empty()).then_some(slice))
+    fn visit(&self, Due { values, done }: Due) -> Result<Visit> {
+        Ok(match values.as_deref() {
+            Some([]) => Visit::None,
+            None if done.is_empty() => Visit::Whole,
+            due => {
+                let focus = self.focus.ok_or_else(|| Error::bug("the query cannot be focused"))?;
+                Visit::For(Arc::new(Choice::new(focus.column, due, &done)))
+            }
+        })
     }
 
     /// Equal for two lookups, of any queries, only if their indexes are the same.

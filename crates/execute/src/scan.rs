@@ -32,29 +32,29 @@ pub struct Scan<'a> {
 impl Scan<'_> {
     pub fn run(&self, slice: &Slice, at: Option<&Sieve>, fold: Option<Shape>, sink: Sink) -> Result<Counts> {
         let mut counts = Counts::default();
+        let chosen = slice.chosen.as_ref().filter(|chosen| chosen.input == self.input);
+        let sparing = chosen.filter(|chosen| chosen.is_last());
         let mut flush = |mut rows: Rows| {
-            let mut sparing = None;
-            match slice.chosen.as_ref().filter(|chosen| chosen.input == self.input) {
-                Some(chosen) if chosen.all_but => {
-                    counts.covered += chosen.count(&rows, self.types)?;
-                    sparing = Some(chosen);
-                }
-                Some(chosen) => {
-                    rows = chosen.among(&rows)?;
-                    counts.covered += rows.len() as u64;
-                }
-                None => {}
-            }
             if let Some(sieve) = at {
                 rows = rows.at(|position| sieve.may_hold(position.into()))?;
             }
-            counts.read += rows.len() as u64;
+            let mut read = rows.len() as u64;
+            if let Some(chosen) = chosen {
+                (rows, read) = chosen.narrow(rows)?;
+                counts.covered += read;
+            }
+            let before = rows.len();
             for filter in self.filters {
                 if !rows.is_empty() {
                     rows = self.passing(&rows, filter)?;
                 }
             }
-            counts.passed += rows.len() as u64;
+            counts.read += read;
+            counts.passed += match sparing {
+                _ if rows.len() == before => read,
+                Some(chosen) => rows.len() as u64 - chosen.count_done(&rows)?,
+                None => rows.len() as u64,
+            };
             for test in self.tests {
                 rows = self.sifted(rows, test)?;
             }
@@ -65,9 +65,8 @@ impl Scan<'_> {
                     (self.frame(&rows, self.columns.iter().map(|&column| self.read(&rows, column)))?, rows)
                 }
             };
-            // When most rows stay, it is cheaper to decode them all and drop the few afterwards.
             sink(match sparing {
-                Some(chosen) => frame.filter(&chosen.each(&firsts, self.types)?)?,
+                Some(chosen) => frame.filter(&chosen.are_due(&firsts, self.types)?)?,
                 None => frame,
             })
         };

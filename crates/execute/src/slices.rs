@@ -19,10 +19,12 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_plan::Step;
-use ballpark_storage::{MOST_PIECE_ROWS, Position, Segment, hot_keys, partition_of, positions_of_partition};
+use ballpark_storage::{
+    MOST_PIECE_ROWS, Position, Rows, Segment, hot_keys, partition_of, positions_of_partition,
+};
 
 use crate::Segments;
-use crate::focus::Chosen;
+use crate::chosen::{Choice, Chosen};
 use crate::lineage::{Sources, needs_whole_keys};
 
 /// Keys that are long but not hot are dealt only while that leaves a slice no more pieces than this.
@@ -35,7 +37,9 @@ const FEW_PARTNERS: u64 = 64;
 pub struct Slice {
     pub rows: Vec<(usize, Arc<Segment>, Range<u32>)>,
     /// For each input, the rows that count as read by this slice and by no other.
-    pub covered: Vec<(usize, u64)>,
+    covered: Vec<(usize, u64)>,
+    /// Its positions, if it is one of a cut.
+    home: Option<RangeInclusive<Position>>,
     /// Absent if it is read for all of the driver's rows.
     pub chosen: Option<Chosen>,
     pub is_certain: bool,
@@ -53,11 +57,22 @@ impl Slice {
         Ok(slice)
     }
 
-    /// Reads it for only some of the driver's rows, which the scan counts as it finds them. Partners count
-    /// with the last rows to need them.
-    pub fn narrow(&mut self, chosen: Chosen, is_last: bool) {
-        self.covered.retain(|&(input, _)| is_last && input != chosen.input);
-        self.chosen = Some(chosen);
+    /// Reads it for only some of the driver's rows, which are then counted as they are found.
+    pub fn narrow(&mut self, driver: usize, choice: &Arc<Choice>) {
+        let has_partners = self.covered.iter().any(|&(input, _)| input != driver);
+        self.chosen = Some(Chosen::new(driver, choice.clone(), has_partners));
+    }
+
+    /// For each input, the rows that this reading of it has done. The scan counts a chosen driver's.
+    pub fn done(&self) -> Result<Vec<(usize, u64)>> {
+        let (Some(chosen), Some(home)) = (&self.chosen, &self.home) else { return Ok(self.covered.clone()) };
+        let partners = self.rows.chunk_by(|a, b| a.0 == b.0).filter(|pieces| pieces[0].0 != chosen.input);
+        let count = |pieces: &[(usize, Arc<Segment>, Range<u32>)]| {
+            let mut rows = Rows::new();
+            pieces.iter().for_each(|(_, segment, range)| rows.push(segment, range.clone()));
+            Ok((pieces[0].0, chosen.count_partners(&rows, home)?))
+        };
+        partners.map(count).collect()
     }
 
     pub fn read(&mut self, input: usize, segment: &Arc<Segment>, rows: Range<u32>) {
@@ -198,7 +213,7 @@ impl Cut {
         let width = (u64::from(self.positions.end() - self.positions.start()) + 1) / u64::from(self.grain);
         let first = u64::from(*self.positions.start()) + width * u64::from(index);
         let positions = first as Position..=(first + width - 1) as Position;
-        let mut slice = Slice::default();
+        let mut slice = Slice { home: Some(positions.clone()), ..Slice::default() };
         for Share { input, segment, dealt, certain, aside } in &self.driver {
             let first = slice.rows.len();
             let mut cover = |rows| slice.cover(*input, segment, rows);

@@ -78,10 +78,11 @@ impl<'a> Runner<'a> {
     }
 
     pub fn run(&self, step: &Step, slice: &Slice, sink: Sink) -> Result<()> {
-        for &(input, rows) in &slice.covered {
+        self.push(step, Wanted { origins: true, ..Wanted::all_of(slice) }, sink)?;
+        for (input, rows) in slice.done()? {
             self.counts.borrow_mut()[input].covered += rows;
         }
-        self.push(step, Wanted { origins: true, ..Wanted::all_of(slice) }, sink)
+        Ok(())
     }
 
     /// Runs the recipe from its shuffled join upward.

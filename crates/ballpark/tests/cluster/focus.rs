@@ -42,10 +42,10 @@ fn start() -> Result<Harness> {
     Ok(harness)
 }
 
-/// Partners count as read only with the rows that are furthest behind, so a focused round moves `f` alone.
+/// An even round reads a 64th of the rows, or a little less of a table with hot keys.
 fn focused(updates: &[Update]) -> Vec<&Update> {
     let is_focused = |[before, after]: &[&Update; 2]| {
-        after.inputs["f"] > before.inputs["f"] && after.inputs["p"] == before.inputs["p"]
+        before.inputs["f"] > 0.0 && (1e-9..0.5 / 64.0).contains(&(after.inputs["f"] - before.inputs["f"]))
     };
     let rounds = updates.iter().zip(&updates[1..]).map(<[_; 2]>::from);
     rounds.filter(is_focused).map(|[_, after]| after).collect()
@@ -73,6 +73,29 @@ fn a_focused_query_ends_exact_having_read_each_row_once() -> Result<()> {
             "{report}"
         );
     }
+    Ok(())
+}
+
+#[test]
+fn a_partner_counts_as_soon_as_it_is_joined() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    let facts = "SELECT i // 3 AS k, pow(20000, hash(k, 1) % 1000000 / 1e6)::INTEGER AS g, \
+                 (hash(i) % 200)::INTEGER AS v FROM range(1500000) r(i)";
+    harness.load("facts", facts, "--shard-key k")?;
+    harness.load("partners", "SELECT i AS k, i % 50 AS w FROM range(500000) r(i)", "--shard-key k")?;
+    let sql =
+        "SELECT f.g, AVG(f.v + p.w) FROM facts f JOIN partners p ON p.k = f.k WHERE f.v % 2 = 0 GROUP BY 1";
+    let updates = all_updates(&harness.client(), json!({"sql": sql, "seed": 1, "max_step": 0.03}))?;
+    ensure!(!focused(&updates).is_empty(), "never focused");
+    // Every partner serves three rows, all of one group. Only keys that share a position blur that.
+    for Update { inputs, .. } in &updates {
+        ensure!((inputs["f"] - inputs["p"]).abs() < 1e-3, "{inputs:?}");
+    }
+
+    let request = json!({"sql": format!("EXPLAIN ANALYZE {sql}"), "seed": 1, "max_step": 0.03});
+    let report = Value::from(harness.client().query(request)?.finish()?.table.rows.concat()).to_string();
+    let passed = &harness.duckdb.answer("SELECT COUNT(*) FROM facts WHERE v % 2 = 0")?.rows[0][0];
+    ensure!(report.contains(&format!(" {} passed", passed.to_string().trim_matches('"'))), "{report}");
     Ok(())
 }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::{env, fs, iter, thread};
 
 use anyhow::{Context, Result, ensure};
-use ballpark_referee::{Client, Coverage, Oracle, Question, State, Update};
+use ballpark_referee::{Client, Coverage, Question, State, Update};
 use parking_lot::Mutex;
 use serde_json::json;
 
@@ -24,6 +24,8 @@ const FINE_ROUNDS: u32 = 128;
 const MAX_ROWS: usize = 40;
 const USABLE: f64 = 0.01;
 const AT_ONCE: usize = 8;
+/// No table here is large enough to be sought of its own accord.
+const ALL_BUT_SEEKING: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
 
 #[test]
 fn hard_cases_cover() -> Result<()> {
@@ -67,10 +69,12 @@ fn judge(runs: u64, only: &str, clusters: usize) -> Result<Report> {
 
 fn judge_case(harness: &Harness, heading: &str, sql: &str, runs: u64) -> Result<Report> {
     let (title, shape) = heading.split_once(": ").unwrap_or((heading, "sample"));
-    let plan = serde_json::to_string(&harness.client().answer(&format!("EXPLAIN {sql}"))?.rows)?;
+    let without = if shape == "sought" { &ALL_BUT_SEEKING[..] } else { &[] };
+    let explain = json!({"sql": format!("EXPLAIN {sql}"), "without": without});
+    let plan = serde_json::to_string(&harness.client().query(explain)?.finish()?.table.rows)?;
     ensure!(plan.contains(shape) && !plan.contains("exact only"), "it is not {shape}: {plan}");
 
-    let trial = Trial::new(harness.client(), harness.question(title, sql)?)?;
+    let trial = Trial::new(harness.client(), harness.question(title, sql)?, without)?;
     on_threads(AT_ONCE, |first| (first as u64..runs).step_by(AT_ONCE).try_for_each(|seed| trial.run(seed)))?;
     Ok(Report::of(title, &trial.columns, &trial.coverage.lock()))
 }
@@ -104,6 +108,7 @@ struct Trial {
     client: Client,
     question: Question,
     columns: Vec<Question>,
+    without: &'static [&'static str],
     /// The error at which the analyst stops.
     target: f64,
     coverage: Mutex<Coverage>,
@@ -112,9 +117,9 @@ struct Trial {
 impl Trial {
     /// Most of these tables are too small to give 1% before the end. There the analyst settles for what a
     /// pilot run reached halfway, so that when she stops is still a matter of luck.
-    fn new(client: Client, question: Question) -> Result<Self> {
+    fn new(client: Client, question: Question, without: &'static [&'static str]) -> Result<Self> {
         let (columns, coverage) = (question.by_column(), Mutex::default());
-        let mut trial = Self { client, question, columns, target: USABLE, coverage };
+        let mut trial = Self { client, question, columns, without, target: USABLE, coverage };
         let pilot = trial.estimates(u32::MAX.into())?;
         trial.target = pilot[pilot.len() / 2..].iter().find_map(error).unwrap_or(USABLE).max(USABLE);
         Ok(trial)
@@ -145,7 +150,7 @@ impl Trial {
     fn ask(&self, seed: u64, rounds: u32) -> Result<impl Iterator<Item = Result<Update>>> {
         let step = 1.0 / f64::from(rounds);
         self.client
-            .query(json!({"sql": self.question.sql, "seed": seed, "max_step": step, "max_rows": MAX_ROWS}))
+            .query(json!({"sql": self.question.sql, "seed": seed, "max_step": step, "max_rows": MAX_ROWS, "without": self.without}))
     }
 
     /// Every update from the first round to the last before the exact one, which must be right.

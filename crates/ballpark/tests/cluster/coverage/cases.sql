@@ -170,6 +170,12 @@ SELECT s.g, COUNT(*) AS count, SUM(l.credit) AS total FROM spiky s LEFT JOIN lis
 -- An extreme value in a lookup that no row joins: cached
 SELECT s.g, AVG(t.odd_fee) AS mean FROM spiky s JOIN tariffs t ON t.tariff = s.tariff WHERE s.tariff <> 77 GROUP BY s.g
 
+-- Sought lookup with one huge fee: sought
+SELECT AVG(a.odd_fee) AS mean FROM spiky s JOIN accounts a ON a.tariff = s.tariff % 5000
+
+-- Sought lookup with one key of 300 rows: sought
+SELECT s.g, COUNT(*) AS count, SUM(a.fee) AS total FROM spiky s JOIN accounts a ON a.tariff = s.busy_tariff GROUP BY s.g
+
 -- Gathered lookup: gathered
 SELECT s.g, SUM(s.price * o.fee) AS total, AVG(o.fee) AS mean FROM skewed s JOIN offers o ON o.tariff = s.tariff WHERE o.id >= 20000 GROUP BY s.g
 

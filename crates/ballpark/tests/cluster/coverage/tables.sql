@@ -93,6 +93,9 @@ FROM range(20000) r(i)
 -- surcharges
 SELECT IF(i < 20000, i, 77)::INTEGER AS tariff, 1 + uniform(i, 0) AS fee FROM range(29000) r(i)
 
+-- accounts --shard-key tariff
+SELECT IF(i < 100000, i, 77)::INTEGER AS tariff, IF(i = 78, 1e6, 10 + uniform(i, 1)) AS odd_fee, 1 + uniform(i, 0) AS fee FROM range(100300) r(i)
+
 -- listeners
 SELECT CASE WHEN i % 100 = 1 THEN 77 WHEN i % 23 > 0 THEN pick(i, 0, 20000) END AS tariff, 8 * uniform(i, 1) AS credit, pick(i, 2, 10) AS age
 FROM range(29000) r(i)
