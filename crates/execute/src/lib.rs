@@ -24,8 +24,9 @@ mod totals;
 mod warnings;
 
 pub use ballpark_estimate::Sampling;
+pub use ballpark_plan::Stop;
 pub use focus::Extent;
 pub use join::Index;
-pub use program::{Part, Program, Segments, Stop};
+pub use program::{Part, Program, Segments};
 pub use shuffle::{Border, KeySummary, Parcel, Routing, Sent, Survey};
 pub use totals::{Contender, Counts, Partial, Totals};

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Sampling;
-use ballpark_plan::{Recipe, Side, Source, Step};
+use ballpark_plan::{Recipe, Side, Source, Step, Stop};
 use ballpark_storage::{Position, Segment, positions_of_partition};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -23,9 +23,6 @@ use crate::{Extent, Index, Partial, Totals, seek};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
 pub type Segments = Vec<Vec<Arc<Segment>>>;
-
-/// Called between frames. It fails once the work is no longer wanted.
-pub type Stop<'a> = &'a dyn Fn() -> Result<()>;
 
 /// Takes a slice, its partition, and its place in that partition's order.
 type Reader<'a> = &'a mut dyn FnMut(&Slice, u32, Option<u32>) -> Result<()>;

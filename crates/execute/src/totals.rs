@@ -10,7 +10,7 @@ use ballpark_error::{Error, Result};
 use ballpark_estimate::{
     Estimator, Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Tail, Width,
 };
-use ballpark_plan::{Answer, Extreme, Groups, Measure, OnlinePlan, Recipe, Side};
+use ballpark_plan::{Answer, Extreme, GROUPS_IN_A_STEP, Groups, Measure, OnlinePlan, Recipe, Side, Stop};
 use bytes::Bytes;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::{AggregateUDF, EmitTo, GroupsAccumulator};
@@ -111,7 +111,7 @@ impl Totals {
         })
     }
 
-    pub fn merge(&mut self, partial: Partial) -> Result<()> {
+    pub fn merge(&mut self, partial: Partial, stop: Stop) -> Result<()> {
         let (columns, groups) = unpack(&partial.columns)?;
         let foreign = || Error::bug("a partial is of another query");
         let count = self.measures.len();
@@ -119,8 +119,16 @@ impl Totals {
         if matches!(partial.spread, Spread::Needless) {
             self.keep_only_sums();
         }
-        let ids = self.intern(keys, groups)?;
+        let mut ids = Vec::with_capacity(groups);
+        for first in (0..groups).step_by(GROUPS_IN_A_STEP) {
+            stop()?;
+            let rows = GROUPS_IN_A_STEP.min(groups - first);
+            ids.extend(
+                self.intern(&keys.iter().map(|key| key.slice(first, rows)).collect::<Vec<_>>(), rows)?,
+            );
+        }
         for (at, values) in measures.iter().enumerate() {
+            stop()?;
             self.add(at, values, &ids)?;
         }
         match (&mut self.spread, &partial.spread) {
@@ -187,10 +195,11 @@ impl Totals {
         (sampling, extent): (Sampling, &Extent),
         confidence: f64,
         max_rows: usize,
+        stop: Stop,
     ) -> Result<(Answer, Vec<Contender>)> {
         let groups = self.read(&plan.recipe)?;
         if extent.pairs == sampling.pairs() {
-            return Ok((plan.finish.exact(&groups)?, Vec::new()));
+            return Ok((plan.finish.exact(&groups, stop)?, Vec::new()));
         }
         let floats = |total: &Total| match total {
             Total::Sum(sums) => sums.numbers().floats().into_owned(),
@@ -211,7 +220,7 @@ impl Totals {
             pairs_done,
             warnings: &warnings(plan, self, Side::Left, Some(read[0].iter().sum())),
         };
-        let answer = plan.finish.estimate(&groups, &sample, confidence, max_rows)?;
+        let answer = plan.finish.estimate(&groups, &sample, confidence, max_rows, stop)?;
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         Ok((answer, contenders))
     }
@@ -224,10 +233,11 @@ impl Totals {
         fractions: [f64; 2],
         confidence: f64,
         max_rows: usize,
+        stop: Stop,
     ) -> Result<(Answer, Option<f64>)> {
         let groups = self.read(&plan.recipe)?;
         if fractions == [1.0; 2] {
-            return Ok((plan.finish.exact(&groups)?, None));
+            return Ok((plan.finish.exact(&groups, stop)?, None));
         }
         let Spread::TwoSides(margins) = &self.spread else { return Err(Error::bug("one side was sampled")) };
         let rectangle = Rectangle::new(
@@ -235,7 +245,7 @@ impl Totals {
             fractions,
             [Side::Left, Side::Right].map(|side| warnings(plan, self, side, None)),
         );
-        Ok((plan.finish.estimate(&groups, &rectangle, confidence, max_rows)?, rectangle.left_share()))
+        Ok((plan.finish.estimate(&groups, &rectangle, confidence, max_rows, stop)?, rectangle.left_share()))
     }
 
     pub(crate) fn keep_only_sums(&mut self) {

@@ -58,7 +58,7 @@ fn estimate(sql: &str, known: Known, max_rows: usize) -> Answer {
         keys: vec![Arc::new(Int64Array::from_iter_values(0..known.groups() as i64))],
         measures: (0..plan.recipe.measures.len()).map(totals).collect(),
     };
-    plan.finish.estimate(&groups, &known, 0.95, max_rows).unwrap()
+    plan.finish.estimate(&groups, &known, 0.95, max_rows, &|| Ok(())).unwrap()
 }
 
 /// The value and bounds of `column` for one group of 100 rows with these other measures.

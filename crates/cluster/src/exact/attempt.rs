@@ -1,4 +1,4 @@
-//! One try at an exact query, from the coordinator's side. It gives the whole answer or an error.
+//! One try at an exact query, from the coordinator's side. It gives the whole answer or none.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +16,9 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, Subquery, TableScan, lit};
 use datafusion::physical_plan::execute_stream;
-use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
@@ -43,8 +44,14 @@ pub struct Attempt<'a> {
     pub tally: &'a Tally<'a>,
 }
 
+pub enum Outcome {
+    Answer(RecordBatch),
+    /// Two members that the coordinator can reach, but not the one the other.
+    Estranged([String; 2]),
+}
+
 impl Attempt<'_> {
-    pub async fn run(&self, joins: Joins, allowance: Allowance) -> Result<RecordBatch> {
+    pub async fn run(&self, joins: Joins, allowance: Allowance) -> Result<Outcome> {
         let id = Uuid::new_v4();
         let sandbox = Sandbox::open(allowance)?;
         let reader = Reader::new(self.peers, None);
@@ -52,11 +59,12 @@ impl Attempt<'_> {
         let planner =
             Setting::new(id, row_bytes, self.peers, &reader, &sandbox).into_planner(self.members, joins)?;
 
-        let host = Host { attempt: id, row_bytes };
-        let hosted = async {
-            try_join_all(self.members.iter().map(|member| self.peers.run(member, &host))).await?;
-            std::future::pending().await
+        let host = Host { attempt: id, row_bytes, members: self.members.into() };
+        let host_on = async |member: &String| {
+            let unheard = self.peers.run(member, &host).await?;
+            Ok(Outcome::Estranged([member.clone(), unheard]))
         };
+        let mut hosted: FuturesUnordered<_> = self.members.iter().map(host_on).collect();
         let answered = async {
             while !self.all_open(id).await? {
                 sleep(OPENING_POLL).await;
@@ -77,8 +85,9 @@ impl Attempt<'_> {
             }
         };
         tokio::select! {
-            failed = hosted => failed,
-            answer = answered => answer,
+            biased;
+            Some(ended) = hosted.next() => ended,
+            answer = answered => answer.map(Outcome::Answer),
         }
     }
 

@@ -3,12 +3,16 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router, StageHost};
 use datafusion_distributed::Worker;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use uuid::Uuid;
 
 use super::read::{Read, Reader};
@@ -21,16 +25,20 @@ pub const MAX_HOSTED: usize = 4;
 /// The code of the error for one attempt too many.
 pub const BUSY: &str = "busy";
 
-/// A task that never ends by itself: the sandbox closes with its lease.
+const PING_EVERY: Duration = Duration::from_millis(500);
+
+/// A task that ends by itself only when another member stops answering this one. Its reply is that member.
+/// Otherwise the sandbox closes with its lease.
 #[derive(Serialize, Deserialize)]
 pub struct Host {
     pub attempt: Uuid,
     pub row_bytes: usize,
+    pub members: Vec<String>,
 }
 
 impl Request for Host {
     const METHOD: &'static str = "exact.host";
-    type Reply = ();
+    type Reply = String;
 }
 
 /// Asks for the numbers of the pieces read since the last report. The reply is `None` unless the sandbox
@@ -82,7 +90,7 @@ pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
         .stages(move |attempt| stages.exact.stage_host(attempt))
 }
 
-async fn host(node: Arc<WorkerNode>, Host { attempt, row_bytes }: Host) -> Result<()> {
+async fn host(node: Arc<WorkerNode>, Host { attempt, row_bytes, members }: Host) -> Result<String> {
     let allowance = node.exact.allowance.clone();
     let sandbox = tokio::task::spawn_blocking(move || Sandbox::open(allowance));
     let sandbox = sandbox.await.map_err(Error::bug)??;
@@ -100,7 +108,20 @@ async fn host(node: Arc<WorkerNode>, Host { attempt, row_bytes }: Host) -> Resul
         attempts.insert(attempt, Open { sandbox, reader, worker });
         Closing { hosted: &node.exact, attempt }
     };
-    std::future::pending().await
+    // A stream across a cut link neither ends nor fails.
+    let until_unheard = async |member: String| {
+        sleep(PING_EVERY).await;
+        while node.peers.ping(&member).await.is_ok() {
+            sleep(PING_EVERY).await;
+        }
+        member
+    };
+    let mut others: FuturesUnordered<_> =
+        members.into_iter().filter(|it| *it != node.address).map(until_unheard).collect();
+    match others.next().await {
+        Some(unheard) => Ok(unheard),
+        None => std::future::pending().await,
+    }
 }
 
 struct Closing<'a> {

@@ -10,6 +10,10 @@
 //!    Scans (`scan`) read what their own node holds, and ask a holder for the rest (`read`).
 //! 4. The answer counts only if every member then confirms that its sandbox is still open and sound.
 //!
+//! A query that takes longer than the time between failures would start again for ever. So one that keeps
+//! losing members is also run by the coordinator alone, which is slow but outlives any worker, since each read
+//! goes to whichever holder answers. The first answer counts.
+//!
 //! An input's fraction is the share of its rows that have been read at least once, by any attempt.
 
 mod attempt;
@@ -21,6 +25,7 @@ mod sandbox;
 mod scan;
 mod session;
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +39,7 @@ use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use self::attempt::Attempt;
+use self::attempt::{Attempt, Outcome};
 pub(crate) use self::host::{Hosted, routes};
 use self::pieces::{Pieces, Tally};
 use self::sandbox::Allowance;
@@ -45,6 +50,9 @@ use crate::Coordinator;
 const MAX_MEMBERS: usize = 16;
 /// An input of fewer rows is not worth spreading over workers.
 const SMALL_ROWS: u64 = 50_000;
+
+/// After this many attempts have lost a member, the coordinator also runs the plan by itself.
+const LOSSES_BEFORE_ALONE: u32 = 2;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Long enough for a node that does not answer a ping to be known as silent.
@@ -81,48 +89,83 @@ impl Lanes {
 
 /// Runs the plan until it has its answer or an error that no retry can mend. Dropping this cancels it.
 pub async fn run(
-    coordinator: &Arc<Coordinator>,
+    coordinator: &Coordinator,
     plan: &ExactPlan,
     snapshot: &Snapshot,
     progress: &watch::Sender<Progress>,
 ) -> Result<RecordBatch> {
-    let Coordinator { catalog, peers, exact: lanes, .. } = coordinator.as_ref();
     let tally = Tally::new(plan, progress);
     let small = tally.largest_input() < SMALL_ROWS;
-    let lane = if small { &lanes.small } else { &lanes.large };
+    let lane = if small { &coordinator.exact.small } else { &coordinator.exact.large };
     let _turn = lane.turns.acquire().await.map_err(Error::bug)?;
-    let mut tactics =
-        Tactics { members: if small { 0 } else { MAX_MEMBERS }, joins: Joins::Hash, setbacks: 0 };
+    let query = Query { coordinator, plan, snapshot, progress, tally, lane, members_lost: Semaphore::new(0) };
 
-    loop {
-        let pieces = Arc::new(Pieces::locate(plan, &catalog.known(), peers));
-        let unreachable = pieces.unreachable(snapshot.partitions);
-        let held_up = !unreachable.is_empty();
-        progress.send_modify(|progress| progress.unreachable = unreachable);
-        if !held_up {
-            let members = pieces.members(tactics.members);
-            let attempt = Attempt { peers, plan, pieces: &pieces, members: &members, tally: &tally };
-            let error = match attempt.run(tactics.joins, lane.allowance.clone()).await {
-                Ok(rows) => return Ok(rows),
-                Err(error) => error,
-            };
-            tracing::info!(%error, members = members.len(), "an exact attempt failed");
-            if error.is_transient() {
-                timeout(ROLL_CALL, join_all(pieces.holders().iter().map(|holder| peers.ping(holder))))
-                    .await
-                    .ok();
-            }
-            let lost_a_member = members.iter().any(|member| peers.is_silent(member));
-            if !lost_a_member {
-                tactics.learn(error, members.len())?;
-            }
+    let alone = async {
+        let _lost = query.members_lost.acquire_many(LOSSES_BEFORE_ALONE).await;
+        match query.attempts(Tactics::new(0)).await {
+            Ok(rows) => rows,
+            // One node may run out of memory where sixteen do not.
+            Err(_) => std::future::pending().await,
         }
-        sleep(RETRY_PAUSE).await;
-        // Once the catalog has forgotten the snapshot, its files may be gone for good.
-        if let Ok(Err(error)) = timeout(ROLL_CALL, catalog.at(snapshot.version)).await
-            && !error.is_transient()
-        {
-            return Err(error);
+    };
+    tokio::select! {
+        answer = query.attempts(Tactics::new(if small { 0 } else { MAX_MEMBERS })) => answer,
+        rows = alone => Ok(rows),
+    }
+}
+
+struct Query<'a> {
+    coordinator: &'a Coordinator,
+    plan: &'a ExactPlan,
+    snapshot: &'a Snapshot,
+    progress: &'a watch::Sender<Progress>,
+    tally: Tally<'a>,
+    lane: &'a Lane,
+    /// A permit for each attempt that was lost with a member.
+    members_lost: Semaphore,
+}
+
+impl Query<'_> {
+    async fn attempts(&self, mut tactics: Tactics) -> Result<RecordBatch> {
+        let Self { coordinator: Coordinator { catalog, peers, queries, .. }, plan, tally, .. } = self;
+        loop {
+            let is_suspect =
+                |worker: &String| tactics.estranged.contains(worker) || queries.is_shunned(worker);
+            let pieces = Arc::new(Pieces::locate(plan, &catalog.known(), peers, is_suspect));
+            let unreachable = pieces.unreachable(self.snapshot.partitions);
+            let held_up = !unreachable.is_empty();
+            self.progress.send_modify(|progress| progress.unreachable = unreachable);
+            if !held_up {
+                let mut members = pieces.members(tactics.members);
+                members.retain(|member| !tactics.estranged.contains(member));
+                let attempt = Attempt { peers, plan, pieces: &pieces, members: &members, tally };
+                match attempt.run(tactics.joins, self.lane.allowance.clone()).await {
+                    Ok(Outcome::Answer(rows)) => return Ok(rows),
+                    Ok(Outcome::Estranged(pair)) => {
+                        tracing::info!(?pair, "two members of an exact attempt cannot reach each other");
+                        tactics.estranged.extend(pair);
+                    }
+                    Err(error) => {
+                        tracing::info!(%error, members = members.len(), "an exact attempt failed");
+                        if error.is_transient() {
+                            let pings = pieces.holders().into_iter().map(|holder| peers.ping(holder));
+                            timeout(ROLL_CALL, join_all(pings)).await.ok();
+                        }
+                        if members.iter().any(|member| peers.is_silent(member)) {
+                            self.members_lost.add_permits(1);
+                        } else {
+                            tactics.learn(error, members.len())?;
+                        }
+                    }
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+            // Once the catalog has forgotten the snapshot, its files may be gone for good.
+            if let Ok(Err(error)) = timeout(ROLL_CALL, catalog.at(self.snapshot.version)).await
+                && !error.is_transient()
+            {
+                return Err(error);
+            }
         }
     }
 }
@@ -131,16 +174,22 @@ pub async fn run(
 struct Tactics {
     /// At most. With none, the coordinator runs the whole plan on rows that it asks of their holders.
     members: usize,
+    /// Workers that could not reach another member, or be reached by one.
+    estranged: HashSet<String>,
     joins: Joins,
     setbacks: u32,
 }
 
 impl Tactics {
+    fn new(members: usize) -> Self {
+        Self { members, estranged: HashSet::new(), joins: Joins::Hash, setbacks: 0 }
+    }
+
     /// Adapts to an attempt that failed though all its `members` still answer, or gives up.
     fn learn(&mut self, error: Error, members: usize) -> Result<()> {
         match error.kind {
             Kind::Transient if error.code == host::BUSY => {}
-            // Members may be unable to reach each other, and the coordinator cannot see that.
+            // Members may be unable to reach the holders of their rows.
             Kind::Transient => {
                 self.setbacks += 1;
                 if self.setbacks.is_multiple_of(3) {
@@ -166,7 +215,7 @@ mod tests {
     use super::*;
 
     fn tactics() -> Tactics {
-        Tactics { members: MAX_MEMBERS, joins: Joins::Hash, setbacks: 0 }
+        Tactics::new(MAX_MEMBERS)
     }
 
     #[test]

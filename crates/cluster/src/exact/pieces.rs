@@ -21,8 +21,10 @@ const PIECE_ROWS: u32 = 1 << 17;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
     pub number: u32,
-    /// Its holders are those that were not silent when the attempt began.
+    /// Its holders are the best that there were when the attempt began.
     pub segment: Located,
+    /// Its other holders, which may be well again by the time that those are not.
+    pub spares: Vec<String>,
     pub partition: Option<u32>,
     pub rows: Range<u32>,
 }
@@ -46,14 +48,23 @@ pub struct Pieces {
 
 impl Pieces {
     /// Copies may have moved since the plan was made, so `latest` is asked too.
-    pub fn locate(plan: &ExactPlan, latest: &Snapshot, peers: &Peers) -> Self {
+    pub fn locate(
+        plan: &ExactPlan,
+        latest: &Snapshot,
+        peers: &Peers,
+        is_suspect: impl Fn(&String) -> bool,
+    ) -> Self {
         let current: HashMap<_, _> =
             latest.segments().map(|stored| (stored.info.id, stored.as_ref())).collect();
         let mut by_input = vec![Vec::new(); plan.segments.len()];
         for (number, (input, stored, rows)) in (0..).zip(cut(plan)) {
             let mut segment = Located::of(current.get(&stored.info.id).unwrap_or(&stored), latest);
-            segment.holders.retain(|holder| !peers.is_silent(holder));
-            by_input[input].push(Piece { number, segment, partition: stored.info.partition, rows });
+            let mut spares: Vec<_> =
+                segment.holders.extract_if(.., |holder| peers.is_silent(holder)).collect();
+            if !segment.holders.iter().all(&is_suspect) {
+                spares.extend(segment.holders.extract_if(.., |holder| is_suspect(holder)));
+            }
+            by_input[input].push(Piece { number, segment, spares, partition: stored.info.partition, rows });
         }
         Self { by_input }
     }
@@ -150,7 +161,7 @@ mod tests {
     fn pieces(held: &[(Option<u32>, &str)]) -> Pieces {
         let piece = |(number, &(partition, holders)): (u32, &(Option<u32>, &str))| {
             let segment = Located { id: 0.into(), holders: holders.chars().map(String::from).collect() };
-            Piece { number, segment, partition, rows: 0..10 }
+            Piece { number, segment, spares: Vec::new(), partition, rows: 0..10 }
         };
         Pieces { by_input: vec![(0..).zip(held).map(piece).collect()] }
     }

@@ -122,6 +122,7 @@ impl Reader {
         let mut holders = read.piece.segment.holders.clone();
         let first = read.piece.number as usize % holders.len().max(1);
         holders.rotate_left(first);
+        holders.extend_from_slice(&read.piece.spares);
         holders.sort_by_key(|holder| self.peers.is_silent(holder));
         let mut failure = Error::transient("unreachable", "a segment has no live holder");
         for holder in holders {

@@ -18,6 +18,7 @@ use ballpark_memory::Watch;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -69,10 +70,15 @@ pub struct Sandbox {
 impl Sandbox {
     pub fn open(Allowance { threads, memory, spill }: Allowance) -> Result<Self> {
         record_panics();
+        // However many attempts spill at once, some of the disk is left for loads.
+        let disk = spill.parent().and_then(|dir| statvfs(dir).ok());
+        let room = disk.map_or(0, |disk| disk.blocks_available() * disk.fragment_size() / 8);
         let environment = |disk| {
             RuntimeEnvBuilder::new()
                 .with_memory_pool(Arc::new(FairSpillPool::new(memory)))
-                .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(disk))
+                .with_disk_manager_builder(
+                    DiskManagerBuilder::default().with_mode(disk).with_max_temp_directory_size(room),
+                )
                 .with_max_spill_merge_fan_in(MERGE_FAN_IN)
                 .build_arc()
         };

@@ -63,6 +63,11 @@ impl Queries {
         }
     }
 
+    /// Whether a worker has lately been far slower than the others.
+    pub fn is_shunned(&self, worker: &str) -> bool {
+        self.dispatcher.crew.is_shunned(&worker.into())
+    }
+
     /// The oldest snapshot that a running query reads. Upkeep spares its files.
     pub fn oldest_snapshot(&self) -> Option<u64> {
         self.registry.oldest_snapshot()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
-use ballpark_execute::{Contender, Extent, Totals};
+use ballpark_execute::{Contender, Extent, Stop, Totals};
 use ballpark_plan::{Answer, OnlinePlan, Source, Step};
 use uuid::Uuid;
 
@@ -101,7 +101,7 @@ impl<'a> Online<'a> {
 
     pub async fn converge(mut self) -> Result<Ending> {
         let ending = self.rounds().await?;
-        let counts = self.harvest.read(self.priority, |totals| Ok(totals.counts().to_vec())).await?;
+        let counts = self.harvest.read(self.priority, |totals, _| Ok(totals.counts().to_vec())).await?;
         self.analysis.inputs(self.plan, &self.read, &counts);
         Ok(ending)
     }
@@ -210,7 +210,7 @@ impl<'a> Online<'a> {
         }
         self.done = to;
 
-        let counts = self.harvest.read(self.priority, |totals| Ok(totals.counts().to_vec())).await?;
+        let counts = self.harvest.read(self.priority, |totals, _| Ok(totals.counts().to_vec())).await?;
         let recipe = &self.plan.recipe;
         let (shuffled, whole): (Vec<_>, _) =
             recipe.lookups.iter().partition(|of| of.source == Source::Shuffled);
@@ -261,7 +261,9 @@ impl<'a> Online<'a> {
         }
         let (plan, sampling) = (self.plan.clone(), self.sampling);
         let (confidence, max_rows) = (self.run.request.confidence, self.run.request.max_rows);
-        let answer = move |totals: &Totals| totals.answer(&plan, (sampling, &extent), confidence, max_rows);
+        let answer = move |totals: &Totals, stop: Stop| {
+            totals.answer(&plan, (sampling, &extent), confidence, max_rows, stop)
+        };
         let (answer, mut contenders) = self.harvest.read(self.priority, answer).await?;
         contenders.retain(|_| self.run.request.uses(Technique::Focus));
         Ok((answer, contenders))

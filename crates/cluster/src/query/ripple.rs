@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
-use ballpark_execute::{KeySummary, Routing, Survey, Totals};
+use ballpark_execute::{KeySummary, Routing, Stop, Survey, Totals};
 use ballpark_plan::{Answer, JoinKind, Side, Step};
 use itertools::Itertools;
 
@@ -137,7 +137,9 @@ impl Ripple {
     pub async fn answer(&mut self, query: &Online<'_>) -> Result<Answer> {
         let (plan, fractions) = (query.plan.clone(), self.fractions());
         let (confidence, max_rows) = (query.run.request.confidence, query.run.request.max_rows);
-        let answer = move |totals: &Totals| totals.answer_rectangle(&plan, fractions, confidence, max_rows);
+        let answer = move |totals: &Totals, stop: Stop| {
+            totals.answer_rectangle(&plan, fractions, confidence, max_rows, stop)
+        };
         let (answer, left_share) = query.harvest.read(query.priority, answer).await?;
         if let Some(left_share) = left_share.filter(|_| !self.is_whole(Side::Right)) {
             // A side's variance is σ²(1/f − 1) and its cost is f · rows, so the best f goes as σ / √rows.

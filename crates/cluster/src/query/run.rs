@@ -7,6 +7,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
+use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::ExactPlan;
 use futures::FutureExt;
 use tokio::sync::watch;
@@ -85,7 +86,12 @@ impl Run {
     async fn read(&mut self, reading: &Reading, analyze: bool) -> Result<Ending> {
         let mut analysis = Analysis::default();
         let ending = match reading {
-            Reading::Online(plan) => Online::new(self, plan, &mut analysis)?.converge().await?,
+            Reading::Online(plan) => match Online::new(self, plan, &mut analysis)?.converge().await {
+                Err(error) if outgrew_memory(&error) && plan.finish.keeps_few_groups() => {
+                    Ending::Exact(self.spill().await?)
+                }
+                ending => ending?,
+            },
             Reading::Exact(plan) => {
                 analysis.exact_only(plan);
                 Ending::Exact(self.exactly(plan, true).await?)
@@ -98,6 +104,17 @@ impl Run {
             return Ok(ending);
         }
         Ok(Ending::Exact(lines("analysis", analysis.lines(&ending, self.publisher.elapsed()))))
+    }
+
+    /// Starts again on the exact-only path, which shares the groups out among workers and their disks.
+    async fn spill(&mut self) -> Result<RecordBatch> {
+        let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
+        let plan =
+            move || ballpark_plan::plan_exactly(&sql, &snapshot, "it has outgrown the memory for them");
+        let plan = self.coordinator.queries.dispatcher.pool.run(Priority::Background, plan).await?;
+        self.publisher.notice(format!("This query has no more estimates, because {}.", plan.reason));
+        self.publisher.publish();
+        self.exactly(&plan, false).await
     }
 
     /// Only the first time counts.
@@ -135,6 +152,10 @@ async fn until(holds: impl Fn() -> bool) {
     while !holds() {
         tokio::time::sleep(LOOK_FOR_CLIENT_EVERY).await;
     }
+}
+
+fn outgrew_memory(error: &Error) -> bool {
+    ["too_large", OUT_OF_MEMORY].contains(&error.code.as_str())
 }
 
 /// Here, and not at the end of `finish`, since most queries end by being dropped.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ballpark_error::{Error, Result};
-use ballpark_execute::{Survey, Totals};
+use ballpark_execute::{Stop, Survey, Totals};
 use ballpark_plan::Recipe;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 
 use super::{Dispatcher, Done, Effort, Job, Output, Receipt};
 use crate::pool::{Pool, Priority};
@@ -97,8 +98,22 @@ impl Harvest {
     }
 
     pub(super) async fn add(&self, done: Done, priority: Priority) -> Result<()> {
-        let crop = self.crop.clone();
-        self.pool.run(priority, move || crop.lock().add(done)).await
+        self.work(priority, |crop, stop| crop.add(done, stop)).await
+    }
+
+    /// Works on the pool. Dropping the future stops the work, which may leave a reply merged in part.
+    async fn work<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        work: impl FnOnce(&mut Crop, Stop) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (crop, dropped) = (self.crop.clone(), CancellationToken::new());
+        let _waiting = dropped.clone().drop_guard();
+        let stop = move || match dropped.is_cancelled() {
+            true => Err(Error::transient("cancelled", "nobody waits for these totals")),
+            false => Ok(()),
+        };
+        self.pool.run(priority, move || work(&mut crop.lock(), &stop)).await
     }
 
     pub fn effort(&self) -> Effort {
@@ -122,10 +137,9 @@ impl Harvest {
     pub async fn read<T: Send + 'static>(
         &self,
         priority: Priority,
-        read: impl FnOnce(&Totals) -> Result<T> + Send + 'static,
+        read: impl FnOnce(&Totals, Stop) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let crop = self.crop.clone();
-        self.pool.run(priority, move || read(&crop.lock().totals)).await
+        self.work(priority, |crop, stop| read(&crop.totals, stop)).await
     }
 
     /// What a merging node answers.
@@ -144,10 +158,11 @@ impl Harvest {
 }
 
 impl Crop {
-    fn add(&mut self, done: Done) -> Result<()> {
+    fn add(&mut self, done: Done, stop: Stop) -> Result<()> {
+        stop()?;
         self.effort += done.effort;
         match done.output {
-            Output::Totals(partial) => self.totals.merge(partial)?,
+            Output::Totals(partial) => self.totals.merge(partial, stop)?,
             Output::Survey(survey) => self.survey.merge(survey),
             Output::Sent(receipts, counts) => {
                 self.receipts.extend(receipts);

@@ -8,11 +8,12 @@ mod aggregate;
 mod delta;
 mod formula;
 mod luck;
+mod order;
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array, new_null_array};
-use arrow::compute::{SortColumn, SortOptions, cast, lexsort_to_indices, take};
+use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions, cast, concat, take};
 use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
 use ballpark_error::Result;
 use ballpark_estimate::{Estimator, Width};
@@ -30,6 +31,11 @@ use luck::{Confidence, Criterion};
 /// How many of the largest groups must be precise for an answer to be usable.
 const LARGEST: usize = 20;
 const MOST_CONTENDERS: usize = 64;
+/// So many groups are merged, evaluated or sorted between two chances to stop.
+pub const GROUPS_IN_A_STEP: usize = 64 << 10;
+
+/// Called between the steps of long work. It fails once the work is no longer wanted.
+pub type Stop<'a> = &'a dyn Fn() -> Result<()>;
 
 /// What the committed rounds have found, one element for each group.
 #[derive(Clone, Debug)]
@@ -156,19 +162,25 @@ impl Finish {
         self.aggregates.iter().find_map(|(aggregate, _)| aggregate.needs_second_pass())
     }
 
+    /// Whether the answer may be small though the groups are not.
+    pub fn keeps_few_groups(&self) -> bool {
+        self.keys == 0 || self.having.is_some() || self.fetch.is_some()
+    }
+
     /// For each column of the answer, whether it is estimated until the end.
     pub fn estimated_columns(&self) -> Vec<bool> {
         self.outputs.iter().map(|output| !matches!(output, Output::Certain(_))).collect()
     }
 
-    pub fn exact(&self, groups: &Groups) -> Result<Answer> {
+    pub fn exact(&self, groups: &Groups, stop: Stop) -> Result<Answer> {
         let groups = self.at_least_one(groups);
-        let view = View { finish: self, groups: &groups, estimator: None };
+        let view = View { finish: self, groups: &groups, estimator: None, stop };
         let mut rows = self.passing(&view)?;
         if self.order.is_empty() {
             // As in the estimates, so that a table that is being watched does not jump at the end.
             let sizes = cast(&groups.measures[0], &DataType::Float64)?;
-            rows = largest(&rows, |group| sizes.as_primitive::<Float64Type>().value(group), usize::MAX);
+            rows =
+                view.largest(&rows, |group| sizes.as_primitive::<Float64Type>().value(group), usize::MAX)?;
         }
         let rows = self.ordered(&view, rows, self.fetch)?;
         let columns = self.outputs.iter().zip(self.schema.fields()).map(|(output, field)| {
@@ -184,8 +196,9 @@ impl Finish {
         estimator: &dyn Estimator,
         confidence: f64,
         max_rows: usize,
+        stop: Stop,
     ) -> Result<Answer> {
-        let view = View { finish: self, groups, estimator: Some(estimator) };
+        let view = View { finish: self, groups, estimator: Some(estimator), stop };
         let passing = self.passing(&view)?;
         let (shown, largest, count) = self.choose(&view, estimator, passing.clone(), max_rows)?;
         let rivals = rivals(&view, estimator, &largest, confidence)?;
@@ -237,13 +250,13 @@ impl Finish {
         let is_cut = self.fetch.is_some() || self.skip > 0;
         if is_cut && self.order.is_empty() {
             let wanted = self.skip.saturating_add(self.fetch.unwrap_or(usize::MAX));
-            rows = largest(&rows, size, wanted).into_iter().skip(self.skip).collect();
+            rows = view.largest(&rows, size, wanted)?.into_iter().skip(self.skip).collect();
         } else if is_cut {
             rows = self.ordered(view, rows, self.fetch)?;
         }
         let count = rows.len();
         let mut by_size =
-            largest(&rows, size, if self.order.is_empty() { max_rows.max(LARGEST) } else { LARGEST });
+            view.largest(&rows, size, if self.order.is_empty() { max_rows.max(LARGEST) } else { LARGEST })?;
         let mut shown = match (self.order.is_empty(), is_cut) {
             (true, _) => by_size.clone(),
             (false, true) => rows,
@@ -277,8 +290,9 @@ impl Finish {
             let by = self.order.iter().map(|(scalar, options)| {
                 view.evaluate(scalar, &rows).map(|values| SortColumn { values, options: Some(*options) })
             });
-            let order = lexsort_to_indices(&by.collect::<Result<Vec<_>>>()?, Some(end))?;
-            rows = order.values().iter().map(|&at| rows[at as usize]).collect();
+            let by = LexicographicalComparator::try_new(&by.collect::<Result<Vec<_>>>()?)?;
+            let places = order::first((0..rows.len()).collect(), end, |&a, &b| by.compare(a, b), view.stop)?;
+            rows = places.into_iter().map(|at| rows[at]).collect();
         }
         Ok(rows.into_iter().take(end).skip(self.skip).collect())
     }
@@ -305,7 +319,7 @@ fn rivals(
     // A group that is nearly all one hot key long has no interval, and yet its size is well known.
     let doubt = doubt.min(least / 4.0);
     let mut rivals =
-        largest(&view.finish.passing(view)?, |group| estimator.total(group, 0), MOST_CONTENDERS + 1);
+        view.largest(&view.finish.passing(view)?, |group| estimator.total(group, 0), MOST_CONTENDERS + 1)?;
     rivals.retain(|&group| {
         let (rows, own_doubt) = size(group);
         rows + own_doubt.hypot(doubt) >= least && !deciding.contains(&group)
@@ -313,27 +327,30 @@ fn rivals(
     Ok(Some(rivals).filter(|rivals| rivals.len() + deciding.len() <= MOST_CONTENDERS))
 }
 
-/// Those with the most joined rows, the largest first.
-fn largest(rows: &[u32], size: impl Fn(usize) -> f64, most: usize) -> Vec<u32> {
-    let mut sized: Vec<_> = rows.iter().map(|&group| (size(group as usize), group)).collect();
-    let larger = |a: &(f64, u32), b: &(f64, u32)| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1));
-    if most < sized.len() {
-        sized.select_nth_unstable_by(most, larger);
-        sized.truncate(most);
-    }
-    sized.sort_unstable_by(larger);
-    sized.into_iter().map(|(_, group)| group).collect()
-}
-
 /// The groups' keys and aggregates as columns of their SQL types, estimated if there is an estimator.
 struct View<'a> {
     finish: &'a Finish,
     groups: &'a Groups,
     estimator: Option<&'a dyn Estimator>,
+    stop: Stop<'a>,
 }
 
 impl View<'_> {
+    /// Those with the most joined rows, the largest first.
+    fn largest(&self, rows: &[u32], size: impl Fn(usize) -> f64, most: usize) -> Result<Vec<u32>> {
+        let sized = rows.iter().map(|&group| (size(group as usize), group)).collect();
+        let larger = |a: &(f64, u32), b: &(f64, u32)| b.0.total_cmp(&a.0).then(a.1.cmp(&b.1));
+        Ok(order::first(sized, most, larger, self.stop)?.into_iter().map(|(_, group)| group).collect())
+    }
+
     fn evaluate(&self, scalar: &Scalar, rows: &[u32]) -> Result<ArrayRef> {
+        if rows.len() > GROUPS_IN_A_STEP {
+            let steps: Vec<_> =
+                rows.chunks(GROUPS_IN_A_STEP).map(|rows| self.evaluate(scalar, rows)).try_collect()?;
+            ballpark_memory::afford(rows.len() * size_of::<i128>())?;
+            return Ok(concat(&steps.iter().map(AsRef::as_ref).collect_vec())?);
+        }
+        (self.stop)()?;
         let rows = UInt32Array::from(rows.to_vec());
         let column =
             |&at: &usize| match at.checked_sub(self.finish.keys).map(|at| &self.finish.aggregates[at]) {
@@ -363,7 +380,10 @@ impl View<'_> {
     ) -> Result<Vec<Cell>> {
         let given = formula.given.iter().map(|scalar| self.floats(scalar, rows)).try_collect()?;
         let evidence = Evidence { estimator, confidences, measures: self.groups.measures.len(), given };
-        Ok(rows.iter().enumerate().map(|(row, &group)| evidence.cell(formula, row, group as usize)).collect())
+        let cell = |(row, &group): (usize, &u32)| {
+            (self.stop)().map(|()| evidence.cell(formula, row, group as usize))
+        };
+        rows.iter().enumerate().map(cell).collect()
     }
 
     fn floats(&self, scalar: &Scalar, rows: &[u32]) -> Result<Float64Array> {

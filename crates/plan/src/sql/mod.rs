@@ -14,9 +14,10 @@ use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
-use crate::{Source, Statement};
+use crate::{ExactPlan, Source, Statement};
 pub use definitions::type_name;
 pub(crate) use query::Reference;
+use query::Typed;
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
     plan_avoiding(&[], sql, snapshot)
@@ -27,6 +28,16 @@ pub fn plan_avoiding(avoided: &[Source], sql: &str, snapshot: &Snapshot) -> Resu
     plan_statement(parse::parse(sql)?, sql, snapshot, avoided)
 }
 
+/// The exact-only plan of a query that has an online one too.
+pub fn plan_exactly(sql: &str, snapshot: &Snapshot, reason: &str) -> Result<ExactPlan> {
+    let mut statement = parse::parse(sql)?;
+    while let ast::Statement::Explain { statement: inner, .. } = statement {
+        statement = *inner;
+    }
+    let ast::Statement::Query(query) = statement else { return Err(Error::bug("only a query has a plan")) };
+    Typed::new(query, sql, snapshot)?.exact(reason)
+}
+
 fn plan_statement(
     statement: ast::Statement,
     sql: &str,
@@ -34,7 +45,7 @@ fn plan_statement(
     avoided: &[Source],
 ) -> Result<Statement> {
     match statement {
-        ast::Statement::Query(query) => query::plan(query, sql, snapshot, avoided),
+        ast::Statement::Query(query) => Typed::new(query, sql, snapshot)?.plan(avoided),
         ast::Statement::Explain { analyze, statement, .. }
             if matches!(*statement, ast::Statement::Query(_)) =>
         {

@@ -10,6 +10,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_error::{Error, Result};
+use chrono::{DateTime, Utc};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{TableReference, plan_err};
@@ -22,7 +23,7 @@ use datafusion::logical_expr::{
     AggregateUDF, Distinct, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableProviderFilterPushDown,
     TableScan, TableSource, WindowUDF,
 };
-use datafusion::optimizer::{Analyzer, Optimizer, OptimizerConfig, OptimizerContext};
+use datafusion::optimizer::{Analyzer, Optimizer, OptimizerContext};
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
@@ -54,34 +55,55 @@ impl TableSource for Reference {
     }
 }
 
-pub fn plan(query: Box<ast::Query>, sql: &str, snapshot: &Snapshot, avoided: &[Source]) -> Result<Statement> {
-    let located = |error| errors::of_planner(error, sql);
-    let context = OptimizerContext::new_with_config_options(LIBRARY.options.clone());
-    let (typed, inputs) = analyze(query, snapshot).and_then(number_inputs).map_err(located)?;
-    let exact = |reason: String| -> Result<ExactPlan> {
-        let logical = LIBRARY.all_rules.optimize(typed.clone(), &context, |_, _| ()).map_err(located)?;
-        let segments = online::prune(&logical, inputs.len())?;
-        let logical = dialect::order_floats_in(logical).map_err(located)?;
-        let row_bytes = dialect::row_bytes(&logical)?;
-        Ok(ExactPlan {
-            logical,
-            reason,
-            row_bytes,
-            inputs: inputs.clone(),
-            segments,
-            schema: result_schema(&typed),
-        })
-    };
+/// A query whose names and types are settled, ready for either path.
+pub struct Typed<'a> {
+    sql: &'a str,
+    logical: LogicalPlan,
+    inputs: Vec<Input>,
+    /// What `now()` is, on both paths.
+    began: DateTime<Utc>,
+}
 
-    let once = OptimizerContext::new_with_config_options(LIBRARY.options.clone()).with_max_passes(1);
-    let once = once.with_query_execution_start_time(context.query_execution_start_time().unwrap_or_default());
-    let simplified = LIBRARY.online_rules.optimize(typed.clone(), &once, |_, _| ()).map_err(located)?;
-    match online::plan(&simplified, &inputs, result_schema(&typed), snapshot, avoided) {
-        Ok(mut plan) => {
-            plan.second_pass = plan.finish.needs_second_pass().map(|why| exact(why.into())).transpose()?;
-            Ok(Statement::Online(plan))
+impl<'a> Typed<'a> {
+    pub fn new(query: Box<ast::Query>, sql: &'a str, snapshot: &Snapshot) -> Result<Self> {
+        let numbered = analyze(query, snapshot).and_then(number_inputs);
+        let (logical, inputs) = numbered.map_err(|error| errors::of_planner(error, sql))?;
+        Ok(Self { sql, logical, inputs, began: Utc::now() })
+    }
+
+    pub fn plan(&self, avoided: &[Source]) -> Result<Statement> {
+        let simplified = self.optimized(&LIBRARY.online_rules, 1)?;
+        match online::plan(&simplified, &self.inputs, result_schema(&self.logical), avoided) {
+            Ok(mut plan) => {
+                plan.second_pass = plan.finish.needs_second_pass().map(|why| self.exact(why)).transpose()?;
+                Ok(Statement::Online(plan))
+            }
+            Err(online::Obstacle(reason)) => Ok(Statement::Exact(self.exact(&reason)?)),
         }
-        Err(online::Obstacle(reason)) => Ok(Statement::Exact(exact(reason)?)),
+    }
+
+    pub fn exact(&self, reason: &str) -> Result<ExactPlan> {
+        let logical = self.optimized(&LIBRARY.all_rules, 3)?;
+        let segments = online::prune(&logical, self.inputs.len())?;
+        let logical =
+            dialect::order_floats_in(logical).map_err(|error| errors::of_planner(error, self.sql))?;
+        Ok(ExactPlan {
+            row_bytes: dialect::row_bytes(&logical)?,
+            logical,
+            reason: reason.into(),
+            inputs: self.inputs.clone(),
+            segments,
+            schema: result_schema(&self.logical),
+        })
+    }
+
+    fn optimized(&self, rules: &Optimizer, passes: u8) -> Result<LogicalPlan> {
+        let context = OptimizerContext::new_with_config_options(LIBRARY.options.clone())
+            .with_max_passes(passes)
+            .with_query_execution_start_time(self.began);
+        rules
+            .optimize(self.logical.clone(), &context, |_, _| ())
+            .map_err(|error| errors::of_planner(error, self.sql))
     }
 }
 
