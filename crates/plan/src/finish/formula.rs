@@ -1,7 +1,8 @@
 //! An expression over aggregates, in the few operations that an interval can be carried through.
 
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::{Case, Expr, Operator};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, lit, when};
 
 use super::Aggregate;
 use crate::Scalar;
@@ -94,10 +95,9 @@ impl Reader<'_> {
     fn read(&mut self, expr: &Expr) -> Option<Node> {
         self.budget = self.budget.checked_sub(1)?;
         let data_type = self.scope.type_of(expr);
-        let is_aggregate = |column| self.outline.aggregates.iter().any(|it| it.try_as_col() == Some(column));
         if !data_type.is_numeric() {
             return None;
-        } else if !expr.column_refs().into_iter().any(is_aggregate) {
+        } else if self.is_given(expr) {
             return self.give(expr).map(Node::Given);
         } else if let Some((left, op, right)) = arithmetic(expr) {
             let is_smooth = op != Operator::Modulo && (op != Operator::Divide || data_type.is_floating());
@@ -133,7 +133,7 @@ impl Reader<'_> {
                 }
             }
             (Expr::Negative(value), _) => Node::Curve(Curve::Negative, self.boxed(value)?),
-            (Expr::Case(case), _) if case.expr.is_none() => self.choice(case, 0)?,
+            (Expr::Case(case), _) => self.choice(case)?,
             (_, Some((Kernel::Mean, [sum, count]))) => {
                 Node::Mean(Box::new([self.read(sum)?, self.read(count)?]))
             }
@@ -162,6 +162,11 @@ impl Reader<'_> {
             ("trunc", places) => rounded(value, places.unwrap_or(Some(0.0))?, f64::trunc),
             ("floor", None) => rounded(value, 0.0, f64::floor),
             ("ceil", None) => rounded(value, 0.0, f64::ceil),
+            ("greatest" | "least", Some(_)) if let [a, b] = args => {
+                let wins = if name == "least" { a.clone().lt(b.clone()) } else { a.clone().gt(b.clone()) };
+                let other = self.read(b)?;
+                self.either(&b.clone().is_null().or(wins), *value, other)?
+            }
             ("nullif", Some(_)) => {
                 let test = Test::Sign(Operator::NotEq, self.binary(&args[0], Operator::Minus, &args[1])?);
                 Node::Choice { test: Box::new(test), then: value, otherwise: None }
@@ -170,21 +175,49 @@ impl Reader<'_> {
         })
     }
 
-    fn choice(&mut self, case: &Case, from: usize) -> Option<Node> {
-        let (when, then) = &case.when_then_expr[from];
-        let test = match &**when {
+    fn choice(&mut self, case: &Case) -> Option<Node> {
+        let nothing = lit(ScalarValue::Float64(None));
+        let mut node = self.read(case.else_expr.as_deref().unwrap_or(&nothing))?;
+        for (test, then) in case.when_then_expr.iter().rev() {
+            let test = case.expr.clone().map_or(*test.clone(), |value| (*value).eq(*test.clone()));
+            let then = self.read(then)?;
+            node = self.either(&test, then, node)?;
+        }
+        Some(node)
+    }
+
+    fn either(&mut self, test: &Expr, then: Node, otherwise: Node) -> Option<Node> {
+        let test = match test {
+            _ if self.is_given(test) => {
+                let flag = when(test.clone(), lit(1)).otherwise(lit(0)).ok()?;
+                Test::Sign(Operator::NotEq, self.read(&flag)?)
+            }
             Expr::IsNotNull(value) => Test::IsNotNull(self.read(value)?),
-            Expr::BinaryExpr(compare) if holds(compare.op, 0.0).is_some() => {
-                Test::Sign(compare.op, self.binary(&compare.left, Operator::Minus, &compare.right)?)
+            Expr::IsNull(value) => return self.either(&value.clone().is_not_null(), otherwise, then),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
+                // One branch is copied, so nested CASEs could multiply.
+                self.budget /= 2;
+                let second = self.either(right, then.clone(), otherwise.clone())?;
+                return match op {
+                    Operator::And => self.either(left, second, otherwise),
+                    _ => self.either(left, then, second),
+                };
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if holds(*op, 0.0).is_some() => {
+                Test::Sign(*op, self.binary(left, Operator::Minus, right)?)
             }
             _ => return None,
         };
-        let otherwise = match &case.else_expr {
-            _ if from + 1 < case.when_then_expr.len() => Some(Box::new(self.choice(case, from + 1)?)),
-            Some(value) => Some(self.boxed(value)?),
-            None => None,
-        };
-        Some(Node::Choice { test: Box::new(test), then: self.boxed(then)?, otherwise })
+        Some(Node::Choice {
+            test: Box::new(test),
+            then: Box::new(then),
+            otherwise: Some(Box::new(otherwise)),
+        })
+    }
+
+    fn is_given(&self, expr: &Expr) -> bool {
+        let is_aggregate = |column| self.outline.aggregates.iter().any(|it| it.try_as_col() == Some(column));
+        !expr.column_refs().into_iter().any(is_aggregate)
     }
 }
 

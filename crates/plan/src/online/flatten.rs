@@ -3,18 +3,16 @@
 //! Projections and aliases vanish, because each expression is rewritten in terms of the stored columns. So
 //! subqueries and CTEs that only filter, compute and join are the same as a flat query from here on.
 
+use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, NullEquality};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, FetchType, Join, JoinType, LogicalPlan, Operator, SkipType, SortExpr,
+    BinaryExpr, Distinct, Expr, FetchType, LogicalPlan, Operator, SkipType, SortExpr,
 };
 use itertools::Itertools;
 
 use super::scope::{Inputs, Scope, is_strict};
 use super::{Planned, obstacle};
-use crate::sql::Reference;
 use crate::{Input, JoinKind};
 
 pub struct Query {
@@ -67,12 +65,48 @@ impl Block {
                     .any(|side| is_strict(side) && scope.inputs_of(side) & attached.block.inputs() != 0)
         };
         while let Some(at) = self.attached.iter().position(|it| is_needed(it, &self.predicates)) {
-            let Attached { block, on, .. } = self.attached.remove(at);
-            self.tables.extend(block.tables);
-            self.attached.splice(at..at, block.attached);
-            self.predicates.extend(block.predicates.into_iter().chain(on));
+            self.make_inner(at);
         }
         self.attached.iter_mut().for_each(|attached| attached.block.tighten(scope));
+    }
+
+    fn make_inner(&mut self, at: usize) {
+        let Attached { block, on, .. } = self.attached.remove(at);
+        self.tables.extend(block.tables);
+        self.attached.splice(at..at, block.attached);
+        self.predicates.extend(block.predicates.into_iter().chain(on));
+    }
+
+    fn largest_rows(&self, scope: &Scope) -> f64 {
+        self.tables.iter().map(|&input| scope.facts(input).table_rows()).fold(0.0, f64::max)
+    }
+}
+
+impl Query {
+    /// In `days LEFT JOIN sales`, the days would be sampled and all the sales read before any estimate. But if
+    /// only sales are aggregated, a day with none adds nothing. So the inner join has the same estimates, and its
+    /// sales can be sampled. It lacks only the empty groups. Returns whether a join was made inner.
+    pub fn leave_out_unmatched(&mut self, scope: &Scope) -> bool {
+        const WORTH_SAMPLING: f64 = 300e3;
+        let is_shard_key =
+            |key: &Expr| scope.inputs.values().any(|it| it.shard_key() == Some(scope.uncast(key)));
+        let should = |Attached { kind, block, on }: &Attached| {
+            let is_null_if_unmatched = |call: &AggregateFunction| {
+                call.params
+                    .args
+                    .first()
+                    .is_some_and(|it| is_strict(it) && scope.inputs_of(it) & block.inputs() != 0)
+            };
+            let is_aligned = on.iter().filter_map(equality).any(|(a, b)| is_shard_key(a) && is_shard_key(b));
+            *kind == JoinKind::Left
+                && !is_aligned
+                && block.largest_rows(scope) > WORTH_SAMPLING.max(4.0 * self.block.largest_rows(scope))
+                && self.aggregates.iter().all(is_null_if_unmatched)
+        };
+        let Some(at) = self.block.attached.iter().position(should) else { return false };
+        self.block.make_inner(at);
+        self.block.tighten(scope);
+        true
     }
 }
 
@@ -95,9 +129,9 @@ pub fn flatten(plan: &LogicalPlan, inputs: &[Input], scope: &mut Scope) -> Plann
     Ok(query)
 }
 
-struct Flattener<'a> {
-    inputs: &'a [Input],
-    scope: &'a mut Scope,
+pub struct Flattener<'a> {
+    pub inputs: &'a [Input],
+    pub scope: &'a mut Scope,
 }
 
 impl Flattener<'_> {
@@ -107,6 +141,12 @@ impl Flattener<'_> {
         let input = match plan {
             LogicalPlan::Aggregate(aggregate) => return self.aggregate(aggregate),
             Projection(_) | Filter(_) | Sort(_) | Limit(_) | SubqueryAlias(_) => plan.inputs()[0],
+            LogicalPlan::Distinct(Distinct::All(input)) => {
+                let query = self.groups(input).ok();
+                let is_distinct =
+                    |it: &Query| it.outline.keys.iter().all(|key| it.outline.outputs.contains(key));
+                return query.filter(is_distinct).map_or_else(|| obstacle(reason_against(plan)), Ok);
+            }
             LogicalPlan::Join(_) | LogicalPlan::TableScan(_) => {
                 let aggregates = plan.exists(|node| Ok(matches!(node, LogicalPlan::Aggregate(_))))?;
                 return obstacle(if aggregates {
@@ -122,7 +162,7 @@ impl Flattener<'_> {
         let outputs = outline.outputs.clone();
         let rewrite = |expr: &Expr| substitute(expr, input.schema(), &outputs);
         match plan {
-            Filter(_) | Sort(_) | Limit(_) if outline.fetch.is_some() || outline.skip > 0 => {
+            Filter(_) | Sort(_) if outline.fetch.is_some() || outline.skip > 0 => {
                 return obstacle("it goes on to filter or sort after a LIMIT");
             }
             Projection(projection) => {
@@ -135,7 +175,9 @@ impl Flattener<'_> {
             }
             Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
                 (SkipType::Literal(skip), FetchType::Literal(fetch)) => {
-                    (outline.skip, outline.fetch) = (skip, fetch)
+                    let left = outline.fetch.map(|before| before.saturating_sub(skip));
+                    outline.fetch = left.into_iter().chain(fetch).min();
+                    outline.skip = outline.skip.saturating_add(skip);
                 }
                 _ => return obstacle("its LIMIT is not a constant"),
             },
@@ -162,90 +204,12 @@ impl Flattener<'_> {
         let outline = Outline { keys: keys.into(), aggregates: values.into(), outputs, ..Outline::default() };
         Ok(Query { block, groups, aggregates, outline })
     }
-
-    /// The part below the aggregation, and what each of its columns holds.
-    fn rows(&mut self, plan: &LogicalPlan) -> Planned<(Block, Vec<Expr>)> {
-        match plan {
-            LogicalPlan::TableScan(scan) => {
-                let first_use = Reference::of(scan).filter(|it| !self.scope.inputs.contains_key(&it.input));
-                let Some(Reference { input, table }) = first_use else { return obstacle(SUBQUERY) };
-                let columns = self.scope.add_input(*input, &self.inputs[*input].alias, table);
-                Ok((Block { tables: vec![*input], ..Block::default() }, columns))
-            }
-            LogicalPlan::SubqueryAlias(alias) => self.rows(&alias.input),
-            LogicalPlan::Sort(sort) if sort.fetch.is_none() => self.rows(&sort.input),
-            LogicalPlan::Projection(projection) => {
-                let (block, columns) = self.rows(&projection.input)?;
-                let rewrite = |expr| substitute(expr, projection.input.schema(), &columns);
-                Ok((block, projection.expr.iter().map(rewrite).collect::<Planned<_>>()?))
-            }
-            LogicalPlan::Filter(filter) => {
-                let (mut block, columns) = self.rows(&filter.input)?;
-                let predicate = substitute(&filter.predicate, filter.input.schema(), &columns)?;
-                block.predicates.extend(split_conjunction_owned(predicate));
-                Ok((block, columns))
-            }
-            LogicalPlan::Join(join) => self.join(join),
-            other => obstacle(reason_against(other)),
-        }
-    }
-
-    fn join(&mut self, join: &Join) -> Planned<(Block, Vec<Expr>)> {
-        let (left, right) = (self.rows(&join.left)?, self.rows(&join.right)?);
-        if join.null_equality == NullEquality::NullEqualsNull && !join.on.is_empty() {
-            return obstacle("it uses INTERSECT or EXCEPT");
-        }
-        let both = [left.1.as_slice(), &right.1].concat();
-        let schema = join.left.schema().join(join.right.schema())?;
-        let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
-        let mut on = Vec::new();
-        for condition in keys.chain(join.filter.clone()) {
-            on.extend(split_conjunction_owned(substitute(&condition, &schema, &both)?));
-        }
-        let never_null = |(a, b)| !self.scope.may_be_null(a) && !self.scope.may_be_null(b);
-        if join.null_aware && !on.iter().all(|condition| equality(condition).is_some_and(never_null)) {
-            return obstacle("one unread NULL could empty its NOT IN; NOT EXISTS has no such rule");
-        }
-
-        let (kind, (mut block, kept), (mut other, filled)) = match join.join_type {
-            JoinType::Inner => (JoinKind::Inner, left, right),
-            JoinType::Left => (JoinKind::Left, left, right),
-            JoinType::Right => (JoinKind::Left, right, left),
-            JoinType::LeftSemi => (JoinKind::Semi, left, right),
-            JoinType::RightSemi => (JoinKind::Semi, right, left),
-            JoinType::LeftAnti => (JoinKind::Anti, left, right),
-            JoinType::RightAnti => (JoinKind::Anti, right, left),
-            JoinType::Full => return obstacle("it uses a FULL JOIN"),
-            JoinType::LeftMark | JoinType::RightMark => return obstacle(SUBQUERY),
-        };
-        if kind == JoinKind::Inner {
-            block.tables.extend(other.tables);
-            block.attached.extend(other.attached);
-            block.predicates.extend(other.predicates.into_iter().chain(on));
-            return Ok((block, both));
-        }
-        let inside = other.inputs();
-        if kind == JoinKind::Left {
-            // Computed after the join, `SELECT 1` would no longer be NULL where there is no partner.
-            if !filled.iter().all(is_strict) {
-                return obstacle("it computes a column on the optional side of an outer join");
-            }
-            self.scope
-                .inputs
-                .iter_mut()
-                .for_each(|(input, facts)| facts.optional |= inside >> input & 1 == 1);
-        }
-        let (own, on): (Vec<_>, _) = on.into_iter().partition(|it| self.scope.inputs_of(it) & !inside == 0);
-        other.predicates.extend(own);
-        block.attached.push(Attached { kind, block: other, on });
-        Ok((block, if kind == JoinKind::Left { both } else { kept }))
-    }
 }
 
 const NESTED: &str = "it aggregates inside a subquery, and a sample of sums is not a sample of rows";
-const SUBQUERY: &str = "one of its subqueries cannot be turned into a plain join";
+pub const SUBQUERY: &str = "one of its subqueries cannot be turned into a plain join";
 
-fn reason_against(plan: &LogicalPlan) -> &'static str {
+pub fn reason_against(plan: &LogicalPlan) -> &'static str {
     match plan {
         LogicalPlan::Aggregate(_) => NESTED,
         LogicalPlan::Window(_) => "it uses a window function",
@@ -258,12 +222,34 @@ fn reason_against(plan: &LogicalPlan) -> &'static str {
     }
 }
 
+/// The columns of a SELECT with no FROM, such as a CTE of parameters.
+pub fn constants(plan: &LogicalPlan) -> Option<Vec<Expr>> {
+    match plan {
+        LogicalPlan::EmptyRelation(one) if one.produce_one_row && one.schema.fields().is_empty() => {
+            Some(Vec::new())
+        }
+        LogicalPlan::SubqueryAlias(alias) => constants(&alias.input),
+        LogicalPlan::Projection(projection) => {
+            let columns = constants(&projection.input)?;
+            projection
+                .expr
+                .iter()
+                .map(|expr| substitute(expr, projection.input.schema(), &columns).ok())
+                .collect()
+        }
+        _ => None,
+    }
+}
+
 /// Replaces each column of `schema` by what it holds.
-fn substitute(expr: &Expr, schema: &DFSchema, columns: &[Expr]) -> Planned<Expr> {
+pub fn substitute(expr: &Expr, schema: &DFSchema, columns: &[Expr]) -> Planned<Expr> {
     // The walks that follow recurse.
     const MOST_NODES: usize = 500;
     let rewritten = expr.clone().transform_up(|node| match node {
         Expr::Column(column) => Ok(Transformed::yes(columns[schema.index_of_column(&column)?].clone())),
+        Expr::ScalarSubquery(ref value) if let Some(mut values) = constants(&value.subquery) => {
+            Ok(Transformed::yes(values.swap_remove(0)))
+        }
         Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
         other => Ok(Transformed::no(other)),
     });

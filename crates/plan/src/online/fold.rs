@@ -33,7 +33,10 @@ pub struct Fold {
 pub fn driver(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<()> {
     let facts = scope.facts(chain.driver);
     let run = facts.table.shard_key.map_or(1.0, |key| facts.local_fan_out(key));
-    if chain.links.is_empty() || run * selectivity(chain.driver, scope) <= 2.0 {
+    // Runs that are short on average may hide a hot key, whose rows would each meet all its partners.
+    let meets_many =
+        run > 1.05 && chain.links.iter().any(|link| link.shape == Shape::Aligned && link.fans_out);
+    if chain.links.is_empty() || run * selectivity(chain.driver, scope) <= 2.0 && !meets_many {
         return Ok(());
     }
     let (mut trial, mut rewritten) = (chain.clone(), sums.clone());

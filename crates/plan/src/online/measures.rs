@@ -16,7 +16,7 @@ use super::chain::Chain;
 use super::ends::Summed;
 use super::monotone::Monotone;
 use super::ranges::distinct;
-use super::scope::{Scope, scale_of};
+use super::scope::{Scope, branches, scale_of};
 use super::{Obstacle, Planned, obstacle};
 use crate::finish::Aggregate;
 
@@ -111,11 +111,8 @@ impl Sums {
                 obstacle("it takes a percentile of times, or of distinct values")
             }
             _ if !rest.is_empty() => unknown(),
-            ("count", true) if chain.is_shard_key(argument, scope) => {
-                let key = scope.uncast(argument);
-                if self.counted_key.get_or_insert_with(|| key.clone()) != key {
-                    return obstacle("it counts the distinct values of two columns");
-                }
+            ("count", true) if is_key_or_null(argument, chain, scope) => {
+                self.counted_key = chain.shard_keys.first().cloned();
                 let present = expander.presence(argument).times(&passed).ok_or_else(too_long)?;
                 Ok(Aggregate::Count(number(&mut self.measures, Measure::Keys(present))))
             }
@@ -170,6 +167,15 @@ impl Sums {
             }
             _ => unknown(),
         }
+    }
+}
+
+fn is_key_or_null(value: &Expr, chain: &Chain, scope: &Scope) -> bool {
+    match value {
+        Expr::Case(case) => {
+            branches(case).next().is_some() && branches(case).all(|it| is_key_or_null(it, chain, scope))
+        }
+        _ => chain.is_shard_key(value, scope),
     }
 }
 

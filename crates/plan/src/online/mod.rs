@@ -1,7 +1,7 @@
 //! Splits a query into sums that can be sampled, and what is made of them afterwards.
 //!
 //! ```text
-//! flatten     the logical plan as tables, predicates and aggregates, with no tree left
+//! flatten     the logical plan as tables, predicates and aggregates, with no tree left (with `rows`)
 //! ranges      predicates as ranges of stored integers; segments pruned
 //! chain       the driver, the order of the joins, and the shape of each
 //! measures    each aggregate as a function of plain sums (by `algebra`)
@@ -23,6 +23,7 @@ mod lower;
 mod measures;
 mod monotone;
 mod ranges;
+mod rows;
 mod scope;
 
 use std::collections::HashSet;
@@ -63,17 +64,20 @@ impl From<DataFusionError> for Obstacle {
     }
 }
 
+/// With the plan comes the reason why its exact answer takes a second pass, if it does.
 pub fn plan(
     logical: &LogicalPlan,
     inputs: &[Input],
     schema: SchemaRef,
     snapshot: &Snapshot,
     avoided: &[Source],
-) -> Planned<OnlinePlan> {
+) -> Planned<(OnlinePlan, Option<&'static str>)> {
     let mut scope = Scope::default();
     scope.avoided = avoided.to_vec();
     scope.readers = u64::from(snapshot.partitions).min(snapshot.workers.len() as u64);
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
+    let leaves_out =
+        query.leave_out_unmatched(&scope).then_some("rows with no partner were left out of the sample");
     ranges::narrow(&mut query.block, &mut scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
     let groups_are_keys = chain.singles_out_large_keys(&query.groups, &scope);
@@ -84,8 +88,10 @@ pub fn plan(
         chain.shuffle_largest(&scope);
         fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
     }
-    Ok(OnlinePlan {
-        finish: Finish::new(&query.outline, aggregates, &scope, schema.clone())?,
+    let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
+    let second_pass = finish.needs_second_pass().or(leaves_out);
+    let plan = OnlinePlan {
+        finish,
         recipe: lower::recipe(&chain, &sums, inputs, &scope)?,
         explanation: explain::explain(&chain, &scope),
         segments: scope.into_segments(),
@@ -93,7 +99,8 @@ pub fn plan(
         schema,
         second_pass: None,
         groups_are_keys,
-    })
+    };
+    Ok((plan, second_pass))
 }
 
 /// For each input of an exact plan, the segments that the predicates on its scans do not rule out.

@@ -4,7 +4,9 @@
 //! formats or catalog. So no SQL can reach a server's files, whatever a later DataFusion learns to do.
 
 mod bulk;
+mod clauses;
 mod definitions;
+mod duplicates;
 mod errors;
 mod parse;
 mod query;

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
-use super::{errors, shorthand};
+use super::{clauses, errors, shorthand};
 use crate::dialect::within_limit;
 
 /// Words and operators. Values and commas are not counted, so IN lists may be long.
@@ -129,6 +129,9 @@ impl VisitorMut for Prepare {
     type Break = Error;
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if let Some(spelled) = clauses::of_comparison(expr) {
+            *expr = spelled;
+        }
         self.depth += 1;
         self.doublings += usize::from(doubles(expr));
         within(self.doublings, MOST_DOUBLINGS, "levels of COALESCE, BETWEEN or IN, one inside another")?;
@@ -139,7 +142,7 @@ impl VisitorMut for Prepare {
         self.depth -= 1;
         self.doublings -= usize::from(doubles(expr));
         shorthand::label_cast(expr);
-        shorthand::spell_out(expr);
+        shorthand::spell_out(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
         match expr {
             Expr::Tuple(fields) => {
                 let computed = fields.iter().filter(|field| !is_constant(field)).count();
@@ -184,6 +187,7 @@ impl VisitorMut for Prepare {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         self.nested_queries += 1;
         within(self.nested_queries, MOST_NESTED_QUERIES, "levels of subqueries")?;
+        clauses::of_query(query);
         let mut bodies = vec![&mut *query.body];
         while let Some(body) = bodies.pop() {
             match body {
@@ -196,6 +200,7 @@ impl VisitorMut for Prepare {
                     within(self.selects, MOST_SELECTS, "SELECTs")?;
                     if let SetExpr::Select(select) = other {
                         name_columns(select);
+                        clauses::of_select(select);
                     }
                 }
             }

@@ -27,7 +27,7 @@ use datafusion::optimizer::{Analyzer, Optimizer, OptimizerContext};
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
-use super::{bulk, errors};
+use super::{bulk, duplicates, errors};
 use crate::dialect::{self, Dialect, Kernel};
 use crate::{ExactPlan, Input, Source, Statement, online};
 
@@ -58,6 +58,7 @@ impl TableSource for Reference {
 /// A query whose names and types are settled, ready for either path.
 pub struct Typed<'a> {
     sql: &'a str,
+    snapshot: &'a Snapshot,
     logical: LogicalPlan,
     inputs: Vec<Input>,
     /// What `now()` is, on both paths.
@@ -65,17 +66,17 @@ pub struct Typed<'a> {
 }
 
 impl<'a> Typed<'a> {
-    pub fn new(query: Box<ast::Query>, sql: &'a str, snapshot: &Snapshot) -> Result<Self> {
+    pub fn new(query: Box<ast::Query>, sql: &'a str, snapshot: &'a Snapshot) -> Result<Self> {
         let numbered = analyze(query, snapshot).and_then(number_inputs);
         let (logical, inputs) = numbered.map_err(|error| errors::of_planner(error, sql))?;
-        Ok(Self { sql, logical, inputs, began: Utc::now() })
+        Ok(Self { sql, snapshot, logical, inputs, began: Utc::now() })
     }
 
     pub fn plan(&self, avoided: &[Source]) -> Result<Statement> {
         let simplified = self.optimized(&LIBRARY.online_rules, 1)?;
-        match online::plan(&simplified, &self.inputs, result_schema(&self.logical), avoided) {
-            Ok(mut plan) => {
-                plan.second_pass = plan.finish.needs_second_pass().map(|why| self.exact(why)).transpose()?;
+        match online::plan(&simplified, &self.inputs, result_schema(&self.logical), self.snapshot, avoided) {
+            Ok((mut plan, why)) => {
+                plan.second_pass = why.map(|why| self.exact(why)).transpose()?;
                 Ok(Statement::Online(plan))
             }
             Err(online::Obstacle(reason)) => Ok(Statement::Exact(self.exact(&reason)?)),
@@ -85,8 +86,9 @@ impl<'a> Typed<'a> {
     pub fn exact(&self, reason: &str) -> Result<ExactPlan> {
         let logical = self.optimized(&LIBRARY.all_rules, 3)?;
         let segments = online::prune(&logical, self.inputs.len())?;
-        let logical =
-            dialect::order_floats_in(logical).map_err(|error| errors::of_planner(error, self.sql))?;
+        let logical = duplicates::drop_in_subqueries(logical)
+            .and_then(dialect::order_floats_in)
+            .map_err(|error| errors::of_planner(error, self.sql))?;
         Ok(ExactPlan {
             row_bytes: dialect::row_bytes(&logical)?,
             logical,

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Value,
     visit_expressions_mut,
@@ -9,10 +10,40 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
-const RENAMED: [(&str, &str); 4] =
-    [("variance", "var_samp"), ("strftime", "to_char"), ("ceiling", "ceil"), ("count_if", "sum")];
+const RENAMED: [(&str, &str); 8] = [
+    ("variance", "var_samp"),
+    ("strftime", "to_char"),
+    ("ceiling", "ceil"),
+    ("count_if", "sum"),
+    ("countif", "sum"),
+    ("mean", "avg"),
+    ("len", "length"),
+    ("regexp_matches", "regexp_like"),
+];
 
-const DATE_PARTS: [(&str, &str); 12] = [
+/// PostgreSQL's patterns for `to_char`, the longer first, and `strftime`'s.
+const PATTERNS: [(&str, &str); 18] = [
+    ("YYYY", "%Y"),
+    ("IYYY", "%G"),
+    ("YY", "%y"),
+    ("Q", "%q"),
+    ("FMMonth", "%B"),
+    ("Mon", "%b"),
+    ("MM", "%m"),
+    ("IW", "%V"),
+    ("DDD", "%j"),
+    ("DD", "%d"),
+    ("FMDay", "%A"),
+    ("Dy", "%a"),
+    ("ID", "%u"),
+    ("HH24", "%H"),
+    ("HH12", "%I"),
+    ("MI", "%M"),
+    ("SS", "%S"),
+    ("AM", "%p"),
+];
+
+const DATE_PARTS: [(&str, &str); 16] = [
     ("year", "year"),
     ("quarter", "quarter"),
     ("month", "month"),
@@ -21,6 +52,10 @@ const DATE_PARTS: [(&str, &str); 12] = [
     ("dayofmonth", "day"),
     ("dayofweek", "dow"),
     ("dayofyear", "doy"),
+    ("weekday", "dow"),
+    ("weekofyear", "week"),
+    ("isodow", "isodow"),
+    ("isoyear", "isoyear"),
     ("hour", "hour"),
     ("minute", "minute"),
     ("second", "second"),
@@ -28,20 +63,63 @@ const DATE_PARTS: [(&str, &str); 12] = [
 ];
 
 /// Leaves alone whatever it does not know.
-pub fn spell_out(expr: &mut Expr) {
-    let Expr::Function(call) = expr else { return };
+pub fn spell_out(expr: &mut Expr) -> Result<()> {
+    let Expr::Function(call) = expr else { return Ok(()) };
     let name = call.name.to_string().to_lowercase();
     if let Some((_, known)) = RENAMED.iter().find(|(theirs, _)| *theirs == name) {
         call.name = ObjectName::from(vec![Ident::new(*known)]);
+    } else if name == "to_char"
+        && let Some([time, Expr::Value(pattern)]) = arguments(call).as_deref()
+        && let Some(pattern) = pattern.value.clone().into_string().filter(|it| !it.contains('%'))
+    {
+        let pattern = Expr::value(Value::SingleQuotedString(translated(&pattern)?).with_empty_span());
+        *expr =
+            fill("to_char($1, $2)", &[time, &pattern]).ok_or_else(|| Error::bug("a template is wrong"))?;
     } else if let Some(spelled) = arguments(call).and_then(|args| fill(&template(&name, &args)?, &args)) {
         *expr = spelled;
     }
+    Ok(())
+}
+
+/// DataFusion's `to_char` would give PostgreSQL's patterns back as they are, and so put all rows in one group.
+fn translated(mut pattern: &str) -> Result<String> {
+    let mut ours = String::new();
+    while let Some(next) = pattern.chars().next() {
+        let is_next = |(theirs, _): &(&str, &str)| match theirs.chars().all(|it| !it.is_lowercase()) {
+            true => pattern.get(..theirs.len()).is_some_and(|it| it.eq_ignore_ascii_case(theirs)),
+            false => pattern.starts_with(theirs),
+        };
+        if let Some((theirs, same)) = PATTERNS.into_iter().find(is_next) {
+            ours += same;
+            pattern = &pattern[theirs.len()..];
+        } else if let Some((quoted, rest)) = pattern.strip_prefix('"').and_then(|it| it.split_once('"')) {
+            ours += quoted;
+            pattern = rest;
+        } else if next.is_ascii_punctuation() || next == ' ' {
+            ours.push(next);
+            pattern = &pattern[1..];
+        } else {
+            return Err(Error::user(
+                "unsupported",
+                format!("to_char has no pattern {pattern}; try strftime"),
+            ));
+        }
+    }
+    Ok(ours)
 }
 
 /// Each argument appears once, so that nested calls do not multiply.
 fn template(name: &str, args: &[&Expr]) -> Option<String> {
     Some(match (name, args) {
         ("if", [_, _, _]) => "CASE WHEN $1 THEN $2 ELSE $3 END".into(),
+        ("mod", [_, _]) => "($1 % $2)".into(),
+        ("date", [_]) => "CAST($1 AS DATE)".into(),
+        ("date_add", [_, _]) => "($1 + $2)".into(),
+        ("dayname", [_]) => "to_char($1, '%A')".into(),
+        ("monthname", [_]) => "to_char($1, '%B')".into(),
+        ("last_day", [_]) => {
+            "CAST(date_trunc('month', $1) + INTERVAL '1 month' - INTERVAL '1 day' AS DATE)".into()
+        }
         ("sign", [_]) => "CAST(signum($1) AS TINYINT)".into(),
         ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => {
             let unit = unit.value.clone().into_string()?.to_lowercase();
@@ -71,7 +149,8 @@ fn arguments(call: &Function) -> Option<Vec<&Expr>> {
     each.collect()
 }
 
-fn fill(template: &str, args: &[&Expr]) -> Option<Expr> {
+/// The template, with each `$n` replaced by an argument.
+pub fn fill(template: &str, args: &[&Expr]) -> Option<Expr> {
     let mut filled = Parser::new(&PostgreSqlDialect {}).try_with_sql(template).ok()?.parse_expr().ok()?;
     let _ = visit_expressions_mut(&mut filled, |expr| {
         if let Expr::Value(value) = expr

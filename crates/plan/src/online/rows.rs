@@ -1,0 +1,203 @@
+//! Flattens the part of a plan below its aggregation: scans, filters and joins.
+
+use datafusion::common::{NullEquality, ScalarValue};
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{
+    BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator, lit, try_cast, when,
+};
+use itertools::Itertools;
+
+use super::flatten::{Attached, Block, Flattener, SUBQUERY, constants, equality, reason_against, substitute};
+use super::scope::is_strict;
+use super::{Planned, obstacle};
+use crate::JoinKind;
+use crate::sql::Reference;
+
+/// Some rows, and what each of their columns holds.
+type Rows = (Block, Vec<Expr>);
+
+impl Flattener<'_> {
+    pub fn rows(&mut self, plan: &LogicalPlan) -> Planned<Rows> {
+        self.rows_of(plan, false)
+    }
+
+    /// With `as_set`, it is all one how often a row comes, so a DISTINCT can be left out.
+    fn rows_of(&mut self, plan: &LogicalPlan, as_set: bool) -> Planned<Rows> {
+        match plan {
+            LogicalPlan::Distinct(Distinct::All(input)) if as_set => self.rows_of(input, as_set),
+            LogicalPlan::Aggregate(groups) if as_set && is_distinct(plan) => self.computed(
+                &groups.group_expr.iter().unique().cloned().collect_vec(),
+                &groups.input,
+                as_set,
+            ),
+            LogicalPlan::TableScan(scan) => {
+                let first_use = Reference::of(scan).filter(|it| !self.scope.inputs.contains_key(&it.input));
+                let Some(Reference { input, table }) = first_use else { return obstacle(SUBQUERY) };
+                let columns = self.scope.add_input(*input, &self.inputs[*input].alias, table);
+                Ok((Block { tables: vec![*input], ..Block::default() }, columns))
+            }
+            LogicalPlan::SubqueryAlias(alias) => self.rows_of(&alias.input, as_set),
+            LogicalPlan::Sort(sort) if sort.fetch.is_none() => self.rows_of(&sort.input, as_set),
+            LogicalPlan::Projection(projection) => self.computed(&projection.expr, &projection.input, as_set),
+            LogicalPlan::Filter(filter) => {
+                let (mut block, columns) = self.rows_of(&filter.input, as_set)?;
+                let predicate = substitute(&filter.predicate, filter.input.schema(), &columns)?;
+                block.predicates.extend(self.conditions(predicate));
+                Ok((block, columns))
+            }
+            LogicalPlan::Join(join) => self.join(join),
+            other => obstacle(reason_against(other)),
+        }
+    }
+
+    fn computed(&mut self, exprs: &[Expr], input: &LogicalPlan, as_set: bool) -> Planned<Rows> {
+        let (block, columns) = self.rows_of(input, as_set)?;
+        Ok((
+            block,
+            exprs.iter().map(|expr| substitute(expr, input.schema(), &columns)).collect::<Planned<_>>()?,
+        ))
+    }
+
+    /// The parts that must all hold, as equalities wherever they can be, since only those make keys.
+    fn conditions(&self, predicate: Expr) -> Vec<Expr> {
+        let as_keys = |condition: &Expr| {
+            let (a, b) = equal_or_both_null(condition)?;
+            if !self.scope.may_be_null(a) || !self.scope.may_be_null(b) {
+                return Some(vec![a.clone().eq(b.clone())]);
+            }
+            let of = self.scope.type_of(a);
+            let filler = ScalarValue::new_default(&of).ok().filter(|_| of == self.scope.type_of(b))?;
+            let filled =
+                |key: &Expr| when(key.clone().is_null(), lit(filler.clone())).otherwise(key.clone()).ok();
+            Some(vec![filled(a)?.eq(filled(b)?), a.clone().is_null().eq(b.clone().is_null())])
+        };
+        split_conjunction_owned(predicate)
+            .into_iter()
+            .flat_map(|it| as_keys(&it).unwrap_or_else(|| vec![it]))
+            .collect()
+    }
+
+    fn side(&mut self, join: &Join, plan: &LogicalPlan, as_set: bool) -> Planned<Rows> {
+        match constants(plan).filter(|_| join.join_type == JoinType::Inner) {
+            Some(values) => Ok((Block::default(), values)),
+            None => self.rows_of(plan, as_set),
+        }
+    }
+
+    fn join(&mut self, join: &Join) -> Planned<Rows> {
+        let lists_keys = join.join_type == JoinType::Inner && is_distinct(&join.right);
+        let as_set = lists_keys || matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti);
+        let (left, right) = (self.side(join, &join.left, false)?, self.side(join, &join.right, as_set)?);
+        if left.0.tables.is_empty() && (lists_keys || right.0.tables.is_empty()) {
+            return obstacle("some of its rows come from no table");
+        }
+        if join.null_equality == NullEquality::NullEqualsNull && !join.on.is_empty() {
+            return obstacle("it uses INTERSECT or EXCEPT");
+        }
+        let both = [left.1.as_slice(), &right.1].concat();
+        let schema = join.left.schema().join(join.right.schema())?;
+        let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
+        let mut on = Vec::new();
+        for condition in keys.chain(join.filter.clone()) {
+            on.extend(self.conditions(substitute(&condition, &schema, &both)?));
+        }
+        let has_no_null = |key: &Expr| {
+            let is_stated = self.scope.uncast(key).clone().is_not_null();
+            !self.scope.may_be_null(key)
+                || [&left, &right].iter().any(|side| side.0.predicates.contains(&is_stated))
+        };
+        let never_null = |(a, b)| has_no_null(a) && has_no_null(b);
+        if join.null_aware && !on.iter().all(|condition| equality(condition).is_some_and(never_null)) {
+            return obstacle("one unread NULL could empty its NOT IN; NOT EXISTS has no such rule");
+        }
+
+        let (kind, (mut block, kept), (mut other, filled)) = match join.join_type {
+            JoinType::Inner if lists_keys => (JoinKind::Semi, left, right),
+            JoinType::Inner => (JoinKind::Inner, left, right),
+            JoinType::Left => (JoinKind::Left, left, right),
+            JoinType::Right => (JoinKind::Left, right, left),
+            JoinType::LeftSemi => (JoinKind::Semi, left, right),
+            JoinType::RightSemi => (JoinKind::Semi, right, left),
+            JoinType::LeftAnti => (JoinKind::Anti, left, right),
+            JoinType::RightAnti => (JoinKind::Anti, right, left),
+            JoinType::Full => return obstacle("it uses a FULL JOIN"),
+            JoinType::LeftMark | JoinType::RightMark => return obstacle(SUBQUERY),
+        };
+        if kind == JoinKind::Inner {
+            block.tables.extend(other.tables);
+            block.attached.extend(other.attached);
+            block.predicates.extend(other.predicates.into_iter().chain(on));
+            return Ok((block, both));
+        }
+        let inside = other.inputs();
+        let keys = on.iter().filter_map(equality).flat_map(|(a, b)| [(a, b), (b, a)]);
+        let keys = keys.filter(|(outer, inner)| {
+            self.scope.inputs_of(outer) & inside == 0 && self.scope.inputs_of(inner) & !inside == 0
+        });
+        let filled = match (kind, keys.collect_vec()) {
+            (JoinKind::Left, keys) => {
+                filled.into_iter().map(|it| null_if_unmatched(it, &keys)).try_collect()?
+            }
+            (_, keys) if lists_keys => filled.iter().map(|it| self.own_key(it, &keys)).try_collect()?,
+            _ => Vec::new(),
+        };
+        if kind == JoinKind::Left {
+            self.scope
+                .inputs
+                .iter_mut()
+                .for_each(|(input, facts)| facts.optional |= inside >> input & 1 == 1);
+        }
+        let (own, on): (Vec<_>, _) = on.into_iter().partition(|it| self.scope.inputs_of(it) & !inside == 0);
+        other.predicates.extend(own);
+        block.attached.push(Attached { kind, block: other, on });
+        Ok((block, if join.join_type == JoinType::Right { [filled, kept] } else { [kept, filled] }.concat()))
+    }
+
+    /// A row that meets a list of distinct keys has at most one partner, whose columns equal its own keys.
+    fn own_key(&self, column: &Expr, keys: &[(&Expr, &Expr)]) -> Planned<Expr> {
+        let of = self.scope.type_of(column);
+        match keys.iter().find(|(_, inner)| self.scope.uncast(inner) == column && !of.is_floating()) {
+            Some((outer, _)) => Ok(try_cast((*outer).clone(), of)),
+            None => obstacle("it joins a list of distinct rows on only some of their columns"),
+        }
+    }
+}
+
+/// Computed after a left join, `SELECT 1` would no longer be NULL where there is no partner.
+fn null_if_unmatched(column: Expr, keys: &[(&Expr, &Expr)]) -> Planned<Expr> {
+    match keys.iter().find(|(_, inner)| is_strict(inner)) {
+        _ if is_strict(&column) => Ok(column),
+        Some((_, inner)) => Ok(when((*inner).clone().is_not_null(), column).end()?),
+        None => obstacle("it computes a column on the optional side of an outer join that has no key"),
+    }
+}
+
+/// Whether it is a DISTINCT, or a GROUP BY that does no more.
+fn is_distinct(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::SubqueryAlias(alias) => is_distinct(&alias.input),
+        LogicalPlan::Distinct(Distinct::All(_)) => true,
+        LogicalPlan::Aggregate(groups) => groups.aggr_expr.is_empty() && !groups.group_expr.is_empty(),
+        LogicalPlan::Projection(all) => {
+            let kept = all.expr.iter().map(|it| it.clone().unalias()).collect_vec();
+            is_distinct(&all.input)
+                && kept == all.input.schema().columns().into_iter().map(Expr::Column).collect_vec()
+        }
+        _ => false,
+    }
+}
+
+/// `a IS NOT DISTINCT FROM b`, or `a = b OR a IS NULL AND b IS NULL`, as BI tools write their joins.
+fn equal_or_both_null(condition: &Expr) -> Option<(&Expr, &Expr)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
+    let sides = match op {
+        Operator::IsNotDistinctFrom => Some((&**left, &**right)),
+        Operator::Or => [(left, right), (right, left)].into_iter().find_map(|(equal, nulls)| {
+            let (a, b) = equality(equal)?;
+            let both_null = |a: &Expr, b: &Expr| a.clone().is_null().and(b.clone().is_null()) == **nulls;
+            (both_null(a, b) || both_null(b, a)).then_some((a, b))
+        }),
+        _ => None,
+    };
+    sides.filter(|(a, b)| a.any_column_refs() && b.any_column_refs())
+}

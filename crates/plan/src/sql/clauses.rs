@@ -1,0 +1,118 @@
+//! Clauses that analysts and their tools write, spelled out in what DataFusion plans, and plans well.
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, GroupByExpr, JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query, Select,
+    SelectItem, SetExpr, TableFactor, Value,
+};
+
+use super::shorthand::fill;
+
+/// Each field of a tuple adds a level to an expression.
+const MOST_KEYS: usize = 16;
+
+/// `FETCH FIRST n ROWS ONLY`, and `ORDER BY ALL`.
+pub fn of_query(query: &mut Query) {
+    let offset = match &query.limit_clause {
+        None => Some(None),
+        Some(LimitClause::LimitOffset { limit: None, offset, .. }) => Some(offset.clone()),
+        Some(_) => None,
+    };
+    if let Some(offset) = offset
+        && let Some(fetch) = query.fetch.take_if(|fetch| !fetch.with_ties && !fetch.percent)
+    {
+        let limit = fetch.quantity.or(Some(number(1)));
+        query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
+    }
+
+    let is_one_column =
+        |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. });
+    if let Some(OrderByKind::Expressions(order)) = query.order_by.as_mut().map(|by| &mut by.kind)
+        && let [all @ OrderByExpr { expr: Expr::Identifier(word), .. }] = &order[..]
+        && word.quote_style.is_none()
+        && word.value.eq_ignore_ascii_case("all")
+        && let SetExpr::Select(select) = &*query.body
+        && select.projection.iter().all(is_one_column)
+    {
+        *order =
+            (1..=select.projection.len()).map(|at| OrderByExpr { expr: number(at), ..all.clone() }).collect();
+    }
+}
+
+/// `SEMI JOIN`, `ANTI JOIN`, `GROUP BY ()`, and `(a, b) IN (SELECT ..)`.
+pub fn of_select(select: &mut Select) {
+    for join in select.from.iter_mut().flat_map(|table| &mut table.joins) {
+        match &join.join_operator {
+            JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
+            JoinOperator::Anti(on) => join.join_operator = JoinOperator::LeftAnti(on.clone()),
+            _ => {}
+        }
+    }
+    if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+        keys.retain(|key| !matches!(key, Expr::Tuple(fields) if fields.is_empty()));
+    }
+    // Only where NULL counts as false is IN the same as EXISTS.
+    let mut required: Vec<&mut Expr> = select.selection.iter_mut().collect();
+    while let Some(condition) = required.pop() {
+        match condition {
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => required.extend([&mut **left, right]),
+            Expr::Nested(inner) => required.push(inner),
+            other => {
+                if let Some(exists) = as_exists(other) {
+                    *other = exists;
+                }
+            }
+        }
+    }
+}
+
+fn as_exists(condition: &Expr) -> Option<Expr> {
+    let Expr::InSubquery { expr, subquery: rows, negated: false } = condition else { return None };
+    let Expr::Tuple(fields) = &**expr else { return None };
+    if fields.len() > MOST_KEYS {
+        return None;
+    }
+    let names: Vec<_> = (1..=fields.len()).map(|at| format!("\"#{at}\"")).collect();
+    let equalities: Vec<_> = (1..).zip(&names).map(|(at, name)| format!("{name} = ${at}")).collect();
+    let (names, equalities) = (names.join(", "), equalities.join(" AND "));
+    let template = format!("EXISTS (SELECT 1 FROM (SELECT 1) AS among ({names}) WHERE {equalities})");
+    let mut exists = fill(&template, &fields.iter().collect::<Vec<_>>())?;
+    let Expr::Exists { subquery, .. } = &mut exists else { return None };
+    let SetExpr::Select(select) = &mut *subquery.body else { return None };
+    let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation else { return None };
+    subquery.clone_from(rows);
+    Some(exists)
+}
+
+/// `= ANY`, `<> ALL`, and the equality of tuples, which then make joins as `IN` and `AND` do.
+pub fn of_comparison(expr: &Expr) -> Option<Expr> {
+    use BinaryOperator::{And, Eq, NotEq};
+    match expr {
+        Expr::AnyOp { left, compare_op: Eq, right, .. } => among(left, right, false),
+        Expr::AllOp { left, compare_op: NotEq, right } => among(left, right, true),
+        Expr::BinaryOp { left, op: Eq, right } => {
+            let (Expr::Tuple(left), Expr::Tuple(right)) = (&**left, &**right) else { return None };
+            // As in DuckDB, a NULL in a tuple equals another.
+            let same = |(a, b): (&Expr, &Expr)| Expr::IsNotDistinctFrom(a.clone().into(), b.clone().into());
+            let equalities = left.iter().zip(right).map(same);
+            equalities
+                .reduce(|a, b| Expr::BinaryOp { left: a.into(), op: And, right: b.into() })
+                .filter(|_| left.len() == right.len() && left.len() <= MOST_KEYS)
+        }
+        _ => None,
+    }
+}
+
+fn among(value: &Expr, values: &Expr, negated: bool) -> Option<Expr> {
+    let expr = Box::new(value.clone());
+    match values {
+        Expr::Subquery(subquery) => Some(Expr::InSubquery { expr, subquery: subquery.clone(), negated }),
+        Expr::Array(array) if !array.elem.is_empty() => {
+            Some(Expr::InList { expr, list: array.elem.clone(), negated })
+        }
+        _ => None,
+    }
+}
+
+fn number(value: usize) -> Expr {
+    Expr::value(Value::Number(value.to_string(), false).with_empty_span())
+}
