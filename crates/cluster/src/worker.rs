@@ -25,7 +25,7 @@ pub struct WorkerOptions {
     pub threads: usize,
     /// The bytes that one exact-only query may hold here before it spills. By default, so many for each thread.
     pub exact_memory: Option<usize>,
-    /// The bytes that all shuffled joins may keep here between rounds. By default, a share of the machine's.
+    /// The bytes that all shuffled joins may use here together. By default, a share of the machine's.
     pub shuffle_memory: Option<usize>,
 }
 

@@ -8,6 +8,7 @@
 //!
 //! A slice's margin keeps growing as the other side is read, so differences cannot be squared as they come.
 //! They are added, with their random signs, into 32 buckets, whose squares have the same expected sum.
+//! Most groups are small and touch few buckets, so only the cells that were touched are kept and sent.
 
 use std::cell::Cell;
 
@@ -20,35 +21,51 @@ use crate::{Estimator, Warnings, Width, raw};
 const BUCKETS: usize = 32;
 /// Registers of the HyperLogLog that counts one side's keys in a group, to about 13%.
 const REGISTERS: usize = 64;
+/// Ranks beyond this are kept in steps of two, to fit four bits. That counts too few keys, which is safe.
+const FINE_RANKS: u32 = 8;
 
-/// Where a row of one side came from: 24 bits of its key's position, 7 for the bucket and sign of its slice
-/// (zero if it is read in full), and one that is set if its partner on the other side was sampled.
+/// Where a row came from. The left side has the low 16 bits and the right side the high, so that a joined
+/// row's mark is the OR of its two rows'. Of each half, 6 bits are the bucket and sign of the row's slice, and
+/// the rest are its key's register and rank. A half is zero for a row that is read in full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Mark(pub u32);
 
 impl Mark {
-    /// `drawn` is the slice's place in its partition's order, or `None` for rows that are read in full.
-    pub fn new(position: u32, partition: u32, drawn: Option<u32>) -> Self {
-        let slice = drawn.map_or(0, |drawn| 1 + (2 * partition + drawn) % (2 * BUCKETS as u32));
-        Self(position << 8 | slice << 1)
+    pub const CERTAIN: Self = Self(0);
+
+    /// `drawn` is the slice's place in its partition's order.
+    pub fn new(side: usize, position: u32, partition: u32, drawn: u32) -> Self {
+        let slice = (2 * partition + drawn) % (2 * BUCKETS as u32);
+        let rank = (position >> 6 | 1 << 21).trailing_zeros() + 1;
+        let rank = rank.min(rank.midpoint(FINE_RANKS));
+        Self((rank << 12 | (position % REGISTERS as u32) << 6 | slice) << (16 * side))
     }
 
-    /// What matters of this row to the margins of the other side. Joined marks are combined by OR.
-    pub fn as_partner(self) -> Self {
-        Self(u32::from(self.slice().is_some()))
+    /// What matters of a row of `side` to the margins of the other: whether it was sampled.
+    pub fn as_partner(self, side: usize) -> Self {
+        Self(u32::from(self.is_sampled(side)) << (12 + 16 * side))
     }
 
-    /// Rows whose classes are equal may be merged.
+    /// Rows of one side whose classes are equal may be merged.
     pub fn class(self) -> u8 {
-        self.0 as u8
+        (self.slice(0) | self.slice(1)) as u8 | u8::from(self != Self::CERTAIN) << 6
     }
 
-    fn slice(self) -> Option<usize> {
-        usize::from(self.class() >> 1).checked_sub(1)
+    fn half(self, side: usize) -> usize {
+        usize::from((self.0 >> (16 * side)) as u16)
     }
 
-    fn partner_is_sampled(self) -> bool {
-        self.0 & 1 == 1
+    fn is_sampled(self, side: usize) -> bool {
+        self.half(side) != 0
+    }
+
+    fn slice(self, side: usize) -> usize {
+        self.half(side) % (2 * BUCKETS)
+    }
+
+    fn register(self, side: usize) -> (usize, u8) {
+        let rank = (self.half(side) >> 12) as u32;
+        (self.half(side) >> 6 & (REGISTERS - 1), rank.max((2 * rank).saturating_sub(FINE_RANKS)) as u8)
     }
 }
 
@@ -56,66 +73,108 @@ impl Mark {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Margins {
     measures: usize,
-    /// For each group and measure: the corners, then each side's buckets. Each comes twice, for partners read
-    /// in full and for sampled ones, because only the latter are scaled up.
+    /// The cells that were touched, each as its group times [`CELLS`] plus its place among them.
     #[serde(with = "raw")]
-    cells: Vec<f64>,
+    touched: Vec<u32>,
+    /// For each of those, the total of each measure.
     #[serde(with = "raw")]
-    registers: Vec<u8>,
+    totals: Vec<f64>,
+    /// For each cell, one more than its place in `touched`, or else zero.
+    #[serde(skip)]
+    places: Vec<u32>,
+    /// For each side that has been added, and each group.
+    registers: [Registers; 2],
+    groups: usize,
 }
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Registers(#[serde(with = "raw")] Vec<u8>);
 
 /// The left side's rows that are read in full, then its sampled ones.
 const CORNERS: usize = 2;
+/// A group has the corners, then each side's buckets. Each comes twice, for partners read in full and for
+/// sampled ones, because only the latter are scaled up.
 const CELLS: usize = 2 * (CORNERS + 2 * BUCKETS);
+
+fn cell_of(group: usize, at: usize, partner_is_sampled: bool) -> usize {
+    group * CELLS + usize::from(partner_is_sampled) * CELLS / 2 + at
+}
 
 impl Margins {
     pub fn new(measures: usize) -> Self {
-        Self { measures, cells: Vec::new(), registers: Vec::new() }
+        let (touched, totals, places, registers) = Default::default();
+        Self { measures, touched, totals, places, registers, groups: 0 }
     }
 
     pub fn grow(&mut self, groups: usize) {
-        self.cells.resize(groups * self.measures * CELLS, 0.0);
-        self.registers.resize(groups * 2 * REGISTERS, 0);
+        self.groups = groups;
+        self.places.resize(groups * CELLS, 0);
     }
 
     pub fn has_shape(&self, measures: usize, groups: usize) -> bool {
         self.measures == measures
-            && self.cells.len() == groups * measures * CELLS
-            && self.registers.len() == groups * 2 * REGISTERS
+            && self.totals.len() == self.touched.len() * measures
+            && self.touched.iter().all(|&cell| (cell as usize) < groups * CELLS)
+            && self.registers.iter().all(|registers| registers.0.len() <= groups * REGISTERS)
     }
 
+    /// On average so far.
     pub fn bytes_of_a_group(&self) -> usize {
-        size_of::<f64>() * self.measures * CELLS + 2 * REGISTERS
+        let touched = size_of_val(&*self.totals) + size_of_val(&*self.touched);
+        size_of::<u32>() * CELLS + 2 * REGISTERS + touched / self.groups.max(1)
     }
 
-    /// Adds joined rows that carry one side's marks. Every joined row is added once for each side.
-    pub fn add(&mut self, side: usize, measure: usize, groups: &[u32], marks: &[u32], values: &[f64]) {
-        for ((&group, &mark), &value) in groups.iter().zip(marks).zip(values) {
+    /// Adds joined rows to one side's margins, which every joined row must be for each side that is sampled.
+    /// `values` has a column for each measure.
+    pub fn add(&mut self, side: usize, groups: &[u32], marks: &[u32], values: &[Vec<f64>]) {
+        self.registers[side].0.resize(self.groups * REGISTERS, 0);
+        for (row, (&group, &mark)) in groups.iter().zip(marks).enumerate() {
             let (group, mark) = (group as usize, Mark(mark));
-            let cells = &mut self.cells[(group * self.measures + measure) * CELLS..][..CELLS];
-            let partner = usize::from(mark.partner_is_sampled());
+            let mut add = |at: usize, sign: f64| {
+                let totals = self.totals_of(cell_of(group, at, mark.is_sampled(1 - side)));
+                totals.iter_mut().zip(values).for_each(|(total, values)| *total += sign * values[row]);
+            };
             if side == 0 {
-                cells[2 * usize::from(mark.slice().is_some()) + partner] += value;
+                add(usize::from(mark.is_sampled(0)), 1.0);
             }
-            let Some(slice) = mark.slice() else { continue };
-            let sign = if slice % 2 == 0 { 1.0 } else { -1.0 };
-            cells[2 * (CORNERS + side * BUCKETS + slice / 2) + partner] += sign * value;
-            if measure == 0 {
-                let key = mark.0 >> 8;
-                let register = &mut self.registers[(2 * group + side) * REGISTERS + key as usize % REGISTERS];
-                *register = (*register).max(((key >> 6) | (1 << 18)).trailing_zeros() as u8 + 1);
+            if mark.is_sampled(side) {
+                let (slice, (register, rank)) = (mark.slice(side), mark.register(side));
+                add(CORNERS + side * BUCKETS + slice / 2, [1.0, -1.0][slice % 2]);
+                let register = &mut self.registers[side].0[group * REGISTERS + register];
+                *register = rank.max(*register);
             }
         }
     }
 
     /// Adds the other's group `i` to our group `into[i]`.
     pub fn merge(&mut self, other: &Self, into: &[u32]) {
-        raw::merge(&mut self.cells, &other.cells, self.measures * CELLS, into, |a, b| a + b);
-        raw::merge(&mut self.registers, &other.registers, 2 * REGISTERS, into, u8::max);
+        for (&cell, theirs) in other.touched.iter().zip(other.totals.chunks_exact(self.measures)) {
+            let ours = self.totals_of(into[cell as usize / CELLS] as usize * CELLS + cell as usize % CELLS);
+            ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| *ours += theirs);
+        }
+        for (ours, theirs) in self.registers.iter_mut().zip(&other.registers) {
+            ours.0.resize(self.groups * REGISTERS, 0);
+            raw::merge(&mut ours.0, &theirs.0, REGISTERS, into, u8::max);
+        }
+    }
+
+    #[inline]
+    fn totals_of(&mut self, cell: usize) -> &mut [f64] {
+        if self.places[cell] == 0 {
+            self.touched.push(cell as u32);
+            self.totals.resize(self.touched.len() * self.measures, 0.0);
+            self.places[cell] = self.touched.len() as u32;
+        }
+        &mut self.totals[(self.places[cell] as usize - 1) * self.measures..][..self.measures]
+    }
+
+    fn total(&self, cell: usize, measure: usize) -> f64 {
+        let place = (self.places[cell] as usize).checked_sub(1);
+        place.map_or(0.0, |place| self.totals[place * self.measures + measure])
     }
 
     fn keys(&self, group: usize, side: usize) -> f64 {
-        let registers = &self.registers[(2 * group + side) * REGISTERS..][..REGISTERS];
+        let Some(registers) = self.registers[side].0.chunks(REGISTERS).nth(group) else { return 0.0 };
         let (all, set) = (REGISTERS as f64, registers.iter().filter(|&&rank| rank > 0).count() as f64);
         let by_rank =
             0.709 * all * all / registers.iter().map(|&rank| 0.5_f64.powi(rank.into())).sum::<f64>();
@@ -126,15 +185,15 @@ impl Margins {
 /// The estimator of a shuffled ripple join.
 pub struct Rectangle<'a> {
     margins: &'a Margins,
-    /// The share of each side's slices that has been read.
-    fractions: [f64; 2],
+    /// For each group, the share of each side's slices that has been read for it.
+    fractions: &'a [[f64; 2]],
     warnings: [Warnings; 2],
     /// Over the intervals asked for so far: each side's share of the variance, weighted by the group's rows.
     blame: Cell<[f64; 2]>,
 }
 
 impl<'a> Rectangle<'a> {
-    pub fn new(margins: &'a Margins, fractions: [f64; 2], warnings: [Warnings; 2]) -> Self {
+    pub fn new(margins: &'a Margins, fractions: &'a [[f64; 2]], warnings: [Warnings; 2]) -> Self {
         Self { margins, fractions, warnings, blame: Cell::default() }
     }
 
@@ -146,13 +205,13 @@ impl<'a> Rectangle<'a> {
 
     /// One corner or bucket, as if all of the other side had been read.
     fn cell(&self, group: usize, measure: usize, at: usize, partner: usize) -> f64 {
-        let cells = &self.margins.cells[(group * self.margins.measures + measure) * CELLS + 2 * at..];
-        cells[0] + cells[1] / self.fractions[partner]
+        let with = |sampled| self.margins.total(cell_of(group, at, sampled), measure);
+        with(false) + with(true) / self.fractions[group][partner]
     }
 
     /// The squared differences within one side's pairs, and the evidence for them. `None` if that side is whole.
     fn spread(&self, group: usize, gradient: &[f64], side: usize) -> Option<(f64, Evidence)> {
-        let fraction = Some(self.fractions[side]).filter(|&fraction| fraction < 1.0)?;
+        let fraction = Some(self.fractions[group][side]).filter(|&fraction| fraction < 1.0)?;
         let (mut squares, mut fourths, mut buckets) = (0.0, 0.0, 0.0);
         for bucket in 0..BUCKETS {
             let at = CORNERS + side * BUCKETS + bucket;
@@ -167,7 +226,8 @@ impl<'a> Rectangle<'a> {
         let keys = self.margins.keys(group, side);
         let seen = keys.min(contributions(buckets, BUCKETS as f64));
         let total = |measure| self.total(group, measure);
-        let sample = Seen { rows: total(0) * fraction, keys, row_weight: self.fractions[1 - side].recip() };
+        let sample =
+            Seen { rows: total(0) * fraction, keys, row_weight: self.fractions[group][1 - side].recip() };
         let unseen = self.warnings[side].unseen(gradient, &total, sample);
         // Satterthwaite's rule: a few buckets that outweigh the rest are worth only a few.
         let freedom = f64::min(buckets, 3.0 * squares * squares / fourths);
@@ -177,14 +237,19 @@ impl<'a> Rectangle<'a> {
 
 impl Estimator for Rectangle<'_> {
     fn groups(&self) -> usize {
-        self.margins.registers.len() / (2 * REGISTERS)
+        self.margins.groups
     }
 
     fn total(&self, group: usize, measure: usize) -> f64 {
-        self.cell(group, measure, 0, 1) + self.cell(group, measure, 1, 1) / self.fractions[0]
+        self.cell(group, measure, 0, 1) + self.cell(group, measure, 1, 1) / self.fractions[group][0]
     }
 
     fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<Width> {
+        if self.fractions[group] == [1.0; 2] {
+            // It is certain, but for the rounding of sums that will be exact in the end.
+            let terms = gradient.iter().enumerate().map(|(m, slope)| (slope * self.total(group, m)).abs());
+            return Some(Width::plain(1e-12 * terms.sum::<f64>()));
+        }
         let sides = [0, 1].map(|side| self.spread(group, gradient, side));
         let variances = sides.map(|side| {
             side.map_or(0.0, |(squares, it)| squares * (1.0 - it.fraction) / it.fraction.powi(2))
@@ -234,17 +299,16 @@ mod tests {
             let mark = |side: usize, position: u32| {
                 let order = &orders[side][position as usize >> 27][..2 * pairs_done[side] as usize];
                 let drawn = order.iter().position(|&slice| slice == (position >> 22) % 32)?;
-                Some(Mark::new(position, position >> 27, Some(drawn as u32)))
+                Some(Mark::new(side, position, position >> 27, drawn as u32))
             };
             let mut margins = Margins::new(1);
             margins.grow(1);
             for &(positions, value) in &matches {
                 if let Some((a, b)) = mark(0, positions[0]).and_then(|a| Some((a, mark(1, positions[1])?))) {
-                    margins.add(0, 0, &[0], &[a.0 | b.as_partner().0], &[value]);
-                    margins.add(1, 0, &[0], &[b.0 | a.as_partner().0], &[value]);
+                    (0..2).for_each(|side| margins.add(side, &[0], &[a.0 | b.0], &[vec![value]]));
                 }
             }
-            let fractions = pairs_done.map(|pairs| f64::from(pairs) / 16.0);
+            let fractions = &[pairs_done.map(|pairs| f64::from(pairs) / 16.0)];
             let rectangle = Rectangle::new(&margins, fractions, Default::default());
             if let Some(width) = rectangle.half_width(0, &[1.0], 0.95) {
                 stated += 1.0;

@@ -2,7 +2,7 @@
 //!
 //! The keys are cut into ranges as a shuffled join cuts them, and each range's summary is made and asked in turn.
 
-use ballpark_execute::KeySummary;
+use ballpark_execute::shuffle::{KeySummary, Routing};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -12,15 +12,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     for keys in std::env::args().skip(1) {
         let keys: u64 = keys.parse()?;
-        let ranges = keys.div_ceil(KeySummary::MOST_KEYS);
-        let (width, asked) = (u64::MAX / ranges, STRANGERS / ranges);
+        let ranges = Routing::ranges_for(keys);
+        let asked = STRANGERS / ranges;
         let (mut passed, mut bytes) = (0, 0);
-        for range in 0..ranges {
-            let mut hash = || range * width + random.random_range(0..width);
-            let held: Vec<u64> = (0..keys / ranges).map(|_| hash()).collect();
+        for _ in 0..ranges {
+            let held: Vec<u32> = (0..keys / ranges).map(|_| random.random()).collect();
             let summary = KeySummary::of(held.clone());
-            assert!(held.iter().all(|&hash| summary.may_hold(hash)), "a key was lost");
-            passed += (0..asked).filter(|_| summary.may_hold(hash())).count();
+            assert!(held.iter().all(|&key| summary.may_hold(key)), "a key was lost");
+            passed += (0..asked).filter(|_| summary.may_hold(random.random())).count();
             bytes += postcard::to_stdvec(&summary)?.len();
         }
         println!("{keys} {ranges} {} {bytes}", passed as f64 / (asked * ranges) as f64);

@@ -86,7 +86,7 @@ impl Focus {
                 stored_column(recipe, &recipe.rows, scalar).filter(|_| is_integer(scalar.data_type()))?;
             Some(Self { key, column })
         };
-        recipe.groups.iter().enumerate().find_map(focus).filter(|_| recipe.shuffled().is_none())
+        recipe.groups.iter().enumerate().find_map(focus)
     }
 
     /// Each group's value.

@@ -58,6 +58,10 @@ impl<'a> HashFold<'a> {
         Ok(())
     }
 
+    pub fn keys(&self) -> usize {
+        self.keys.len()
+    }
+
     pub fn is_full(&self) -> bool {
         self.keys.len() >= MOST_KEYS
     }

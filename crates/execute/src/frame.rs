@@ -1,5 +1,7 @@
 //! Some rows on their way through the steps of a recipe.
 
+use std::ops::Range;
+
 use arrow::array::{
     Array, ArrayRef, BooleanArray, RecordBatch, RecordBatchOptions, UInt32Array, new_empty_array,
 };
@@ -61,6 +63,20 @@ impl Frame {
 
     pub fn take(&self, rows: &UInt32Array) -> Result<Self> {
         Ok(Self { columns: take_all(&self.columns, rows)?, origins: pick(&self.origins, rows.values()) })
+    }
+
+    pub fn slice(&self, rows: Range<usize>) -> Self {
+        let columns = self.columns.iter().map(|column| column.slice(rows.start, rows.len())).collect();
+        Self { columns, origins: self.origins[rows].to_vec() }
+    }
+
+    /// About what these rows take in memory, if nothing else shares their buffers.
+    pub fn bytes(&self) -> usize {
+        let of = |column: &ArrayRef| match column.data_type().primitive_width() {
+            Some(width) => width * column.len(),
+            None => column.get_buffer_memory_size(),
+        };
+        self.columns.iter().map(of).sum::<usize>() + size_of_val(&*self.origins)
     }
 
     pub fn filter(self, keep: &BooleanBuffer) -> Result<Self> {

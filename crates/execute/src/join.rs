@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use ballpark_error::Result;
 use ballpark_plan::{Join, JoinKind, Scalar, widen};
@@ -132,6 +132,20 @@ impl Index {
     /// Joins one frame of the left side, whose keys have these ids. However far it fans out, `sink` gets
     /// frames of bounded size.
     pub(crate) fn probe(&self, join: &Join, left: &Frame, ids: Vec<u32>, sink: Sink) -> Result<()> {
+        let matched = self.pair_up(join, left, ids, 0, sink)?;
+        self.lone_rows(join, left, &matched, sink)
+    }
+
+    /// Yields the pairs of an inner or left join with our rows from `from_row` on. For every join but an inner
+    /// one, it returns which left rows have a partner.
+    pub(crate) fn pair_up(
+        &self,
+        join: &Join,
+        left: &Frame,
+        ids: Vec<u32>,
+        from_row: u32,
+        sink: Sink,
+    ) -> Result<BooleanBuffer> {
         let yields_pairs = matches!(join.kind, JoinKind::Inner | JoinKind::Left);
         let mut matched = BooleanBufferBuilder::new(left.rows());
         if join.condition.is_none() && join.kind != JoinKind::Inner {
@@ -141,6 +155,10 @@ impl Index {
         }
         if yields_pairs || join.condition.is_some() {
             self.pairs(ids, &mut |mut pairs| {
+                if from_row > 0 {
+                    let right = pairs.right.values();
+                    pairs = pairs.kept(&BooleanBuffer::collect_bool(right.len(), |at| right[at] >= from_row));
+                }
                 if let Some(condition) = &join.condition {
                     pairs = self.satisfying(condition, left, pairs)?;
                     pairs.left.values().iter().for_each(|&row| matched.set_bit(row as usize, true));
@@ -152,10 +170,21 @@ impl Index {
                 }
             })?;
         }
+        Ok(matched.finish())
+    }
+
+    /// Yields the left rows that a semi, anti or left join keeps without a partner beside them.
+    pub(crate) fn lone_rows(
+        &self,
+        join: &Join,
+        left: &Frame,
+        matched: &BooleanBuffer,
+        sink: Sink,
+    ) -> Result<()> {
         let alone: UInt32Array = match join.kind {
             JoinKind::Inner => return Ok(()),
-            JoinKind::Semi => matched.finish().set_indices_u32().collect(),
-            JoinKind::Left | JoinKind::Anti => (!&matched.finish()).set_indices_u32().collect(),
+            JoinKind::Semi => matched.set_indices_u32().collect(),
+            JoinKind::Left | JoinKind::Anti => (!matched).set_indices_u32().collect(),
         };
         let column = |&at: &usize| match at.checked_sub(left.columns.len()) {
             None => Ok(take(&left.columns[at], &alone, None)?),
@@ -201,10 +230,7 @@ impl Index {
 
     fn satisfying(&self, condition: &Scalar, left: &Frame, pairs: Pairs) -> Result<Pairs> {
         let arguments = self.joined(condition.columns(), left, &pairs)?.columns;
-        let kept: Vec<u32> =
-            truths(&condition.evaluate(arguments, pairs.left.len())?)?.set_indices_u32().collect();
-        let keep = |rows: &UInt32Array| pick(rows.values(), &kept).into();
-        Ok(Pairs { left: keep(&pairs.left), right: keep(&pairs.right), whole: false })
+        Ok(pairs.kept(&truths(&condition.evaluate(arguments, pairs.left.len())?)?))
     }
 
     fn joined(&self, columns: &[usize], left: &Frame, pairs: &Pairs) -> Result<Frame> {
@@ -235,6 +261,14 @@ struct Pairs {
     right: UInt32Array,
     /// Every left row appears once, in order.
     whole: bool,
+}
+
+impl Pairs {
+    fn kept(&self, keep: &BooleanBuffer) -> Self {
+        let kept: Vec<u32> = keep.set_indices_u32().collect();
+        let keep = |rows: &UInt32Array| pick(rows.values(), &kept).into();
+        Self { left: keep(&self.left), right: keep(&self.right), whole: false }
+    }
 }
 
 impl Repeats {

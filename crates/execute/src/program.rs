@@ -6,10 +6,9 @@ use std::sync::{Arc, OnceLock};
 
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Sampling;
-use ballpark_plan::{Recipe, Side, Source, Step, Stop};
+use ballpark_plan::{Recipe, Source, Step, Stop};
 use ballpark_storage::{Position, Segment, positions_of_partition};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::chosen::Choice;
@@ -24,20 +23,17 @@ use crate::{Extent, Index, Partial, Totals, seek};
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
 pub type Segments = Vec<Vec<Arc<Segment>>>;
 
-/// Takes a slice, its partition, and its place in that partition's order.
-type Reader<'a> = &'a mut dyn FnMut(&Slice, u32, Option<u32>) -> Result<()>;
-
-/// Some pairs of one partition's slices. Pair 0 brings with it the rows that are read in full.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Part {
-    pub partition: u32,
-    pub pairs: Range<u32>,
-}
-
 /// A gathered partition is read in pieces of about this many rows, which bounds its aligned joins' memory.
 const GATHER_ROWS: u64 = 4 << 20;
 
-/// What a round wants of one pair.
+/// What a round wants of every partition.
+pub(crate) struct Itinerary {
+    sampling: Sampling,
+    pairs: Range<u32>,
+    /// For each of those.
+    visits: Vec<Visit>,
+}
+
 enum Visit {
     None,
     Whole,
@@ -84,36 +80,26 @@ impl Program {
         stop: Stop,
     ) -> Result<Partial> {
         let (step, runner) = (&self.recipe.rows, self.runner(segments, stop));
-        let pairs = from.span(to);
-        let visits = pairs.clone().map(|pair| self.visit(from.due(to, pair))).collect::<Result<Vec<_>>>()?;
-        let visit_all = |read: Reader| {
-            partitions.iter().try_for_each(|&partition| {
-                let part = Part { partition, pairs: pairs.clone() };
-                self.each_slice(step, sampling, &part, segments, |mut slice, drawn| {
-                    match &visits[(drawn.unwrap_or(0) / 2 - pairs.start) as usize] {
-                        Visit::None => return Ok(()),
-                        Visit::Whole => {}
-                        Visit::For(choice) => slice.narrow(step.driver(), choice),
-                    }
-                    read(&slice, partition, drawn)
-                })
-            })
-        };
-        let mut totals = Totals::new(&self.recipe)?;
+        let (itinerary, mut totals) = (self.itinerary(sampling, from, to)?, Totals::new(&self.recipe)?);
         if to.pairs == sampling.pairs() {
             totals.keep_only_sums();
-            visit_all(&mut |slice, _, _| {
-                runner.run(step, slice, &mut |frame| totals.add_rows(&self.recipe, Side::Left, &frame))
+            self.each_slice(step, &itinerary, partitions, segments, |slice, _, _| {
+                runner.run(step, slice, &mut |frame| totals.add_rows(&self.recipe, &frame))
             })?;
         } else {
             let mut tally = Tally::new(&self.recipe, &mut totals);
-            visit_all(&mut |slice, partition, drawn| {
+            self.each_slice(step, &itinerary, partitions, segments, |slice, partition, drawn| {
                 runner.run(step, slice, &mut |frame| tally.add(&frame, partition, drawn))?;
                 tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
             })?;
         }
         totals.count(&runner.into_counts());
         totals.into_partial()
+    }
+
+    pub(crate) fn itinerary(&self, sampling: Sampling, from: &Extent, to: &Extent) -> Result<Itinerary> {
+        let visits = from.span(to).map(|pair| self.visit(from.due(to, pair))).collect::<Result<_>>()?;
+        Ok(Itinerary { sampling, pairs: from.span(to), visits })
     }
 
     fn visit(&self, Due { values, done }: Due) -> Result<Visit> {
@@ -206,22 +192,34 @@ impl Program {
         self.lookups[lookup].get().is_some()
     }
 
-    /// Gives `read` each slice of a part with its place in the order, which certain rows do not have.
+    /// Gives `read` each slice that is due, with its partition and its place in that partition's order. The rows
+    /// that are read in full have no place, and come with the first pair.
     pub(crate) fn each_slice(
         &self,
         step: &Step,
-        sampling: Sampling,
-        Part { partition, pairs }: &Part,
+        Itinerary { sampling, pairs, visits }: &Itinerary,
+        partitions: &[u32],
         segments: &Segments,
-        mut read: impl FnMut(Slice, Option<u32>) -> Result<()>,
+        mut read: impl FnMut(&Slice, u32, Option<u32>) -> Result<()>,
     ) -> Result<()> {
-        let cut = Cut::new(step, &self.summed, segments, (*partition, sampling.partitions), sampling.grain)?;
-        if pairs.contains(&0) {
-            read(cut.certain(), None)?;
+        for &partition in partitions {
+            let cut =
+                Cut::new(step, &self.summed, segments, (partition, sampling.partitions), sampling.grain)?;
+            let order = sampling.order(partition);
+            for (pair, visit) in pairs.clone().zip(visits).filter(|(_, visit)| !matches!(visit, Visit::None))
+            {
+                let certain = (pair == 0).then_some(None);
+                for drawn in certain.into_iter().chain([Some(2 * pair), Some(2 * pair + 1)]) {
+                    let mut slice =
+                        drawn.map_or_else(|| Ok(cut.certain()), |at| cut.slice(order[at as usize]))?;
+                    if let Visit::For(choice) = visit {
+                        slice.narrow(step.driver(), choice);
+                    }
+                    read(&slice, partition, drawn)?;
+                }
+            }
         }
-        let order = sampling.order(*partition);
-        (2 * pairs.start..2 * pairs.end)
-            .try_for_each(|drawn| read(cut.slice(order[drawn as usize])?, Some(drawn)))
+        Ok(())
     }
 
     pub(crate) fn runner<'a>(&'a self, segments: &'a Segments, stop: Stop<'a>) -> Runner<'a> {

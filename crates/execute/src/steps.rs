@@ -19,7 +19,7 @@ use crate::slices::Slice;
 use crate::{Counts, Index, Segments, Stop, seek};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
-pub type Feed<'a> = &'a dyn Fn(Sink) -> Result<()>;
+pub type Feed<'a> = &'a mut dyn FnMut(Sink) -> Result<()>;
 
 /// The id of a key that is there, but in no list of heavy ones.
 const USUAL: u32 = ABSENT - 1;
@@ -38,8 +38,8 @@ pub struct Runner<'a> {
     records: Vec<Vec<Record>>,
     segments: &'a Segments,
     stop: Stop<'a>,
-    /// At the owner of a key range, the two sides of the shuffled join.
-    meeting: Option<(Feed<'a>, &'a Index)>,
+    /// At the owner of a key range, what the shuffled join yields.
+    joined: RefCell<Option<Feed<'a>>>,
     counts: RefCell<Vec<Counts>>,
 }
 
@@ -70,7 +70,7 @@ impl<'a> Runner<'a> {
     ) -> Self {
         let counts = vec![Counts::default(); recipe.inputs.len()].into();
         let records = recipe.lookups.iter().map(|of| vec![Record::default(); of.keys.len()]).collect();
-        Self { recipe, lookups, weights, records, segments, stop, meeting: None, counts }
+        Self { recipe, lookups, weights, records, segments, stop, joined: RefCell::default(), counts }
     }
 
     pub fn into_counts(self) -> Vec<Counts> {
@@ -86,8 +86,8 @@ impl<'a> Runner<'a> {
     }
 
     /// Runs the recipe from its shuffled join upward.
-    pub fn meet(mut self, left: Feed<'a>, right: &'a Index, sink: Sink) -> Result<Vec<Counts>> {
-        self.meeting = Some((left, right));
+    pub fn meet(self, joined: Feed<'a>, sink: Sink) -> Result<Vec<Counts>> {
+        self.joined.replace(Some(joined));
         self.run(&self.recipe.rows, &Slice::default(), sink)?;
         Ok(self.into_counts())
     }
@@ -126,7 +126,7 @@ impl<'a> Runner<'a> {
                 _ => self.push(input, wanted, &mut |frame| sink(fold::each_row(frame, keys, sums)?)),
             },
             Step::Fold { input, keys, sums, reach } => {
-                let mut fold = HashFold::new(keys, sums, self.meeting.is_some());
+                let mut fold = HashFold::new(keys, sums, false);
                 self.push(input, wanted, &mut |frame| {
                     fold.add(&frame)?;
                     if *reach == Reach::Hashed && fold.is_full() { sink(fold.drain()?) } else { Ok(()) }
@@ -136,9 +136,7 @@ impl<'a> Runner<'a> {
             Step::Join(join) => match &join.right {
                 Right::Aligned { rows, keys } => self.aligned_join(join, (rows, keys), wanted, sink),
                 Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Shuffled => {
-                    let (left, index) =
-                        self.meeting.ok_or_else(|| Error::bug("a shuffled join has no sides"))?;
-                    left(&mut |frame| self.look_up(join, (*lookup, index), wanted.slice, frame, sink))
+                    self.joined.take().ok_or_else(|| Error::bug("a shuffled join has no sides"))?(sink)
                 }
                 Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Sought => {
                     self.sought_join(join, *lookup, wanted, sink)

@@ -207,10 +207,7 @@ impl Totals {
         };
         let read = &self.measures.iter().map(floats).collect::<Vec<_>>();
         let Spread::OneSide(moments) = &self.spread else { return Err(Error::bug("two sides were sampled")) };
-        // A value that is read to its end would claim certainty for sums that only lead toward the answer.
-        let focus = Focus::of(&plan.recipe).filter(|_| plan.second_pass.is_none());
-        let values =
-            focus.map_or_else(|| Ok(vec![None; self.groups()]), |focus| focus.values(&groups.keys))?;
+        let values = self.focus_values(plan, &groups)?;
         let pairs_done = &values.iter().map(|&value| extent.of(value)).collect::<Vec<_>>();
         let sample = PairedSample {
             moments,
@@ -225,50 +222,74 @@ impl Totals {
         Ok((answer, contenders))
     }
 
-    /// The answer of a shuffled join once these shares of its two sides have met. With it comes, for the
-    /// largest groups, the part of the variance that is due to sampling the left side.
+    /// The same for a shuffled join, once `extent` of its left side has met this share of its right. With it
+    /// comes, for the largest groups, the part of the variance that is due to sampling the left side.
     pub fn answer_rectangle(
         &self,
         plan: &OnlinePlan,
-        fractions: [f64; 2],
+        (sampling, extent, right): (Sampling, &Extent, f64),
         confidence: f64,
         max_rows: usize,
         stop: Stop,
-    ) -> Result<(Answer, Option<f64>)> {
+    ) -> Result<(Answer, Vec<Contender>, Option<f64>)> {
         let groups = self.read(&plan.recipe)?;
-        if fractions == [1.0; 2] {
-            return Ok((plan.finish.exact(&groups, stop)?, None));
+        if extent.pairs == sampling.pairs() {
+            return Ok((plan.finish.exact(&groups, stop)?, Vec::new(), None));
         }
         let Spread::TwoSides(margins) = &self.spread else { return Err(Error::bug("one side was sampled")) };
+        let values = self.focus_values(plan, &groups)?;
+        let left = |&value| f64::from(extent.of(value)) / f64::from(sampling.pairs());
+        let fractions: Vec<_> = values.iter().map(|value| [left(value), right]).collect();
         let rectangle = Rectangle::new(
             margins,
-            fractions,
+            &fractions,
             [Side::Left, Side::Right].map(|side| warnings(plan, self, side, None)),
         );
-        Ok((plan.finish.estimate(&groups, &rectangle, confidence, max_rows, stop)?, rectangle.left_share()))
+        let answer = plan.finish.estimate(&groups, &rectangle, confidence, max_rows, stop)?;
+        let contenders = contenders(&answer, &values, &rectangle).unwrap_or_default();
+        Ok((answer, contenders, rectangle.left_share()))
+    }
+
+    /// Each group's value of the column that the query can be focused by.
+    fn focus_values(&self, plan: &OnlinePlan, groups: &Groups) -> Result<Vec<Option<i64>>> {
+        // A value that is read to its end would claim certainty for sums that only lead toward the answer.
+        let focus = Focus::of(&plan.recipe).filter(|_| plan.second_pass.is_none());
+        focus.map_or_else(|| Ok(vec![None; self.groups()]), |focus| focus.values(&groups.keys))
     }
 
     pub(crate) fn keep_only_sums(&mut self) {
         self.spread = Spread::Needless;
     }
 
-    /// Adds joined rows with no regard for their slices, unless they are matches of a shuffled join. Those
-    /// come once with the marks of each side that is still being sampled, and are summed with the left's.
-    pub(crate) fn add_rows(&mut self, recipe: &Recipe, side: Side, frame: &Frame) -> Result<()> {
+    /// Adds joined rows with no regard for their slices.
+    pub(crate) fn add_rows(&mut self, recipe: &Recipe, frame: &Frame) -> Result<()> {
+        let (ids, values) = self.measure(recipe, frame)?;
+        values.iter().enumerate().try_for_each(|(at, values)| self.add(at, values, &ids))
+    }
+
+    /// Adds the matches of a shuffled join to the margins of some sides. They are summed with the left's.
+    pub(crate) fn add_matches(&mut self, recipe: &Recipe, frame: &Frame, sides: [bool; 2]) -> Result<()> {
+        let (ids, values) = self.measure(recipe, frame)?;
+        let Spread::TwoSides(margins) = &mut self.spread else {
+            return Err(Error::bug("one side is sampled"));
+        };
+        let floats = |(values, measure): (&ArrayRef, &Measure)| match measure {
+            Measure::Sum(_) => Ok(Numbers::of(values)?.floats().into_owned()),
+            Measure::Min(_) | Measure::Max(_) => Ok(vec![0.0; ids.len()]),
+        };
+        let floats = values.iter().zip(&recipe.measures).map(floats).collect::<Result<Vec<_>>>()?;
+        (0..2).filter(|&side| sides[side]).for_each(|side| margins.add(side, &ids, &frame.origins, &floats));
+        values.iter().enumerate().filter(|_| sides[0]).try_for_each(|(at, values)| self.add(at, values, &ids))
+    }
+
+    /// Each row's group, and for each measure its value.
+    fn measure(&mut self, recipe: &Recipe, frame: &Frame) -> Result<(Vec<u32>, Vec<ArrayRef>)> {
         let ids = self.intern(&frame.keys(&recipe.groups)?, frame.rows())?;
-        for (at, measure) in recipe.measures.iter().enumerate() {
-            let values = match measure {
-                Measure::Sum(polynomial) => frame.numbers(polynomial)?.into_array(),
-                Measure::Min(of) | Measure::Max(of) => frame.key(of)?,
-            };
-            if let (Measure::Sum(_), Spread::TwoSides(margins)) = (measure, &mut self.spread) {
-                margins.add(side as usize, at, &ids, &frame.origins, &Numbers::of(&values)?.floats());
-            }
-            if side == Side::Left {
-                self.add(at, &values, &ids)?;
-            }
-        }
-        Ok(())
+        let values = recipe.measures.iter().map(|measure| match measure {
+            Measure::Sum(polynomial) => frame.numbers(polynomial).map(Numbers::into_array),
+            Measure::Min(of) | Measure::Max(of) => frame.key(of),
+        });
+        Ok((ids, values.collect::<Result<_>>()?))
     }
 
     /// The groups so far, with their measures in their declared types.
@@ -320,6 +341,11 @@ impl Totals {
         self.counts.iter_mut().zip(counts).for_each(|(ours, &theirs)| *ours += theirs);
     }
 
+    /// Before a round in which the owners of a shuffled join look at its whole rectangle again.
+    pub fn forget_sightings(&mut self, input: usize) {
+        self.counts[input].sightings = Sightings::default();
+    }
+
     pub(crate) fn close(&mut self, pairs: &mut Pairs) {
         if let Spread::OneSide(moments) = &mut self.spread {
             pairs.close(moments);
@@ -365,7 +391,7 @@ impl Total {
     }
 }
 
-fn contenders(answer: &Answer, values: &[Option<i64>], sample: &PairedSample) -> Option<Vec<Contender>> {
+fn contenders(answer: &Answer, values: &[Option<i64>], sample: &dyn Estimator) -> Option<Vec<Contender>> {
     let mut errors = BTreeMap::<i64, Option<Width>>::new();
     for &(group, error) in &answer.contenders {
         let worst = errors.entry(values[group as usize]?).or_insert(error);

@@ -28,12 +28,16 @@ fn start(flags: &str) -> Result<Harness> {
 }
 
 fn request(sql: &str, without: &[&str]) -> Value {
-    json!({"sql": sql, "max_step": 0.1, "without": ([without, &["cached_lookups", "gathered_lookups"]].concat())})
+    json!({"sql": sql, "max_step": 0.1, "without": ([without, &["cached_lookups", "gathered_lookups", "sought_lookups"]].concat())})
 }
 
 /// Requires DuckDB's answer from a shuffle, and returns what EXPLAIN ANALYZE says of it.
-fn check(harness: &Harness, sql: &str, without: &[&str]) -> Result<String> {
-    let answer = |sql: &str| anyhow::Ok(harness.client().query(request(sql, without))?.finish()?.table);
+fn check(harness: &Harness, mut request: Value) -> Result<String> {
+    let sql = &request["sql"].as_str().context("no SQL")?.to_owned();
+    let mut answer = |sql: &str| {
+        request["sql"] = json!(sql);
+        anyhow::Ok(harness.client().query(request.clone())?.finish()?.table)
+    };
     answer(sql)?.must_answer(sql, &harness.duckdb)?;
     let lines = answer(&format!("EXPLAIN ANALYZE {sql}"))?.rows;
     let analysis = lines.iter().filter_map(|row| row[0].as_str()).collect::<Vec<_>>().join("\n");
@@ -52,7 +56,17 @@ fn read_until(updates: &mut Updates, wanted: impl Fn(&Update) -> bool) -> Result
 
 #[test]
 fn every_kind_of_join_is_exact_under_every_skew() -> Result<()> {
-    let harness = start("--workers 3")?;
+    check_every_kind("--workers 3")
+}
+
+/// Everything spills, and each range's right side is joined in several portions.
+#[test]
+fn every_kind_of_join_is_exact_with_no_memory() -> Result<()> {
+    check_every_kind("--workers 2 --worker-flag=--shuffle-memory=0")
+}
+
+fn check_every_kind(flags: &str) -> Result<()> {
+    let harness = start(flags)?;
     let conditions = [
         "b.k = t.k",
         "b.k = t.k AND b.v < t.v",
@@ -65,41 +79,47 @@ fn every_kind_of_join_is_exact_under_every_skew() -> Result<()> {
         "b.k = t.k AND b.v % 2 = 3",
         "b.k = t.k AND b.id < 0",
     ];
-    for on in conditions {
-        let measures = "t.g, COUNT(*), SUM(t.v)";
-        for join in ["JOIN", "LEFT JOIN"] {
-            let sql = format!(
-                "SELECT {measures}, SUM(b.v), MAX(b.v) FROM trips t {join} bids b ON {on} GROUP BY 1"
-            );
-            check(&harness, &sql, &[])?;
-        }
-        for test in ["EXISTS", "NOT EXISTS"] {
-            let sql = format!(
-                "SELECT {measures} FROM trips t WHERE {test} (SELECT 1 FROM bids b WHERE {on}) GROUP BY 1"
-            );
-            check(&harness, &sql, &[])?;
-        }
+    for sql in conditions.into_iter().flat_map(every_kind) {
+        harness.client().query(request(&sql, &[]))?.finish()?.table.must_answer(&sql, &harness.duckdb)?;
+        let plan = harness.client().query(request(&format!("EXPLAIN {sql}"), &[]))?.finish()?.table.rows;
+        ensure!(json!(plan).to_string().contains("shuffled ripple"), "{sql} was not shuffled");
     }
     Ok(())
+}
+
+/// An inner, a left, a semi and an anti join.
+fn every_kind(on: &str) -> [String; 4] {
+    let measures = "t.g, COUNT(*), SUM(t.v)";
+    let [inner, left] = ["JOIN", "LEFT JOIN"].map(|join| {
+        format!("SELECT {measures}, SUM(b.v), MAX(b.v) FROM trips t {join} bids b ON {on} GROUP BY 1")
+    });
+    let [semi, anti] = ["EXISTS", "NOT EXISTS"].map(|test| {
+        format!("SELECT {measures} FROM trips t WHERE {test} (SELECT 1 FROM bids b WHERE {on}) GROUP BY 1")
+    });
+    [inner, left, semi, anti]
 }
 
 #[test]
 fn a_hot_key_on_either_side_floods_no_owner() -> Result<()> {
     let harness = start("--workers 8")?;
-    // The filter leaves the left side little to send, so that the right side's hot key is what counts.
-    for on in ["b.id = t.hot", "b.hot = t.id AND t.id % 8 = 7"] {
-        let sql = format!("SELECT SUM(t.v - b.v) FROM trips t JOIN bids b ON {on} AND b.v < t.v");
-        let imbalance = |without| {
-            let analysis = check(&harness, &sql, without)?;
-            anyhow::Ok(
-                number_after("fullest joined", &analysis)? / number_after("a range averages", &analysis)?,
-            )
+    // In the second, the filter leaves the left side little to send, so that the right side's hot key is what
+    // counts. Of the left rows with that key, some have a partner at every owner, some at one, and some at none.
+    let on_the_right = "b.hot = t.id % 4000 AND t.id % 8 = 7 AND b.id < (t.v - 500) * (t.v % 7)";
+    for sql in ["b.id = t.hot AND b.v < t.v", on_the_right].into_iter().flat_map(every_kind) {
+        // For the fullest range and then the busiest worker, how many times the mean it has.
+        let imbalance = |without: &[&str]| {
+            let analysis =
+                check(&harness, request(&sql, &[without, &["key_summaries", "parcel_packing"]].concat()))?;
+            let number = |words| number_after(words, &analysis);
+            let of_a_range = number("fullest joined")? / number("a range averages")?;
+            // A worker that is slow for a moment loses its range to a neighbour, which then has two.
+            let of_a_worker = number("busiest received")? / number("the mean is")?;
+            anyhow::Ok((of_a_range, of_a_worker, number("ranges moved")?))
         };
-        let (split, whole) = (imbalance(&[])?, imbalance(&["hot_key_splitting"])?);
-        ensure!(
-            split < 2.0 && split < whole,
-            "on {on}, the fullest range has {split} times the mean; unsplit, {whole}"
-        );
+        let (range, worker, moves) = imbalance(&[])?;
+        ensure!(range < 2.0 && worker < 2.0 + moves, "{sql}: {range} and {worker}, with {moves} moves");
+        let (range, ..) = imbalance(&["hot_key_splitting"])?;
+        ensure!(range >= 2.0, "{sql} floods nobody even unsplit: {range}");
     }
     Ok(())
 }
@@ -107,12 +127,31 @@ fn a_hot_key_on_either_side_floods_no_owner() -> Result<()> {
 #[test]
 fn rows_without_a_partner_stay_at_home() -> Result<()> {
     let harness = start("--workers 3")?;
-    let sql = "SELECT SUM(t.v - b.v) FROM trips t JOIN bids b ON b.k = t.k AND b.v < t.v WHERE b.id < 1000";
-    let analysis = check(&harness, sql, &[])?;
-    let passed = number_after("key summaries:", &analysis)?;
-    let asked = number_after(&format!("{passed} of"), &analysis)?;
-    ensure!(asked > 100_000.0 && passed < 0.03 * asked, "{analysis}");
-    ensure!(!check(&harness, sql, &["key_summaries"])?.contains("key summaries"));
+    // Right rows are deferred only while the rounds are few, and once that side is whole.
+    let cases = [
+        ("JOIN", "b.id < 1000", 0.1, "key summaries:"),
+        ("JOIN", "b.id % 200 = 0", 0.1, "key summaries:"),
+        ("LEFT JOIN", "t.id % 1000 = 0", 0.25, "summaries of the sample:"),
+    ];
+    for (join, filter, step, summaries) in cases {
+        let sql = format!(
+            "SELECT SUM(t.v - b.v) FROM trips t {join} bids b ON b.k = t.k AND b.v < t.v WHERE {filter}"
+        );
+        let analysis = |without| {
+            let mut request = request(&sql, without);
+            request["max_step"] = json!(step);
+            check(&harness, request)
+        };
+        let (sifted, plain) = (analysis(&[])?, analysis(&["key_summaries"])?);
+        let passed = number_after(summaries, &sifted)?;
+        let asked = number_after(&format!("{passed} of"), &sifted)?;
+        ensure!(asked > 100_000.0 && passed < 0.03 * asked, "{sifted}");
+        ensure!(!plain.contains("summaries"), "{plain}");
+        ensure!(
+            2.0 * number_after("the mean is", &sifted)? < number_after("the mean is", &plain)?,
+            "{sifted}\n{plain}"
+        );
+    }
     Ok(())
 }
 
@@ -125,27 +164,44 @@ fn a_join_that_spills_goes_on_estimating_and_ends_exact() -> Result<()> {
     estimated.dedup();
     ensure!(estimated.len() >= 3, "estimates came only at {estimated:?}");
     harness.question("gaps", SQL)?.must_be_exact(updates.last().context("no update")?)?;
-    ensure!(number_after("hot keys split,", &check(&harness, SQL, &[])?)? > 0.0, "nothing spilled");
+    ensure!(number_after("hot keys split,", &check(&harness, request(SQL, &[]))?)? > 0.0, "nothing spilled");
     Ok(())
 }
 
-/// Every worker both sends and owns. Harms one while both sides are partly read and parcels are everywhere, and
-/// another once the right side is whole, as that of an outer join is from the first round on.
+/// Every worker both sends and owns. An inner join loses one while both sides are partly read and parcels are
+/// everywhere, and another once the right side is whole and its summaries are out.
 fn survive(harm: impl Fn(&Harness, &str) -> Result<()>) -> Result<()> {
     let harness = start("--workers 4 --copies 3")?;
-    let outer = SQL.replace("JOIN", "LEFT JOIN");
-    for (worker, sql, right_is_whole) in [("worker-0", SQL, false), ("worker-1", &outer, true)] {
-        let mut request = request(sql, &[]);
-        // Many small rounds, and a target that is never met, so that the right side is not hurried.
-        (request["max_step"], request["until"]) = (json!(0.004), json!(1e-12));
-        let mut updates = harness.client().query(request)?;
+    let sql = SQL.replace("GROUP BY", "WHERE b.id % 5 = 0 GROUP BY");
+    let mut updates = harness.client().query(in_small_rounds(&sql))?;
+    let early = read_until(&mut updates, |update| update.inputs["t"] >= 0.05)?;
+    harm(&harness, "worker-0")?;
+    let late = read_until(&mut updates, |update| update.inputs["b"] == 1.0)?;
+    harm(&harness, "worker-1")?;
+    ensure!(early.inputs["b"] < 0.5 && late.inputs["t"] < 0.9, "at {:?} and {:?}", early.inputs, late.inputs);
+    harness.question("gaps", &sql)?.must_be_exact(&updates.finish()?)?;
+    let analysis = harness.client().query(in_small_rounds(&format!("EXPLAIN ANALYZE {sql}")))?.finish()?;
+    ensure!(json!(analysis.table.rows).to_string().contains("key summaries"), "it used no summaries");
+
+    // An outer join, whose hot key on the right is split, so that its owners' verdicts must survive too.
+    let harness = start("--workers 4 --copies 3")?;
+    let hot = "(b.hot = t.id % 40000 AND b.id < t.v - 500)";
+    for (worker, on) in [("worker-0", "b.k = t.k"), ("worker-1", hot)] {
+        let sql = SQL.replace("JOIN", "LEFT JOIN").replace("b.k = t.k", on);
+        let mut updates = harness.client().query(in_small_rounds(&sql))?;
         let reached = read_until(&mut updates, |update| update.inputs["t"] >= 0.05)?;
         harm(&harness, worker)?;
-        ensure!((reached.inputs["b"] == 1.0) == right_is_whole, "harmed at {:?}", reached.inputs);
-        ensure!(reached.state != State::Exact, "the query was over before {worker} was harmed");
-        harness.question("gaps", sql)?.must_be_exact(&updates.finish()?)?;
+        ensure!(reached.inputs["b"] == 1.0 && reached.state != State::Exact, "at {:?}", reached.inputs);
+        harness.question("gaps", &sql)?.must_be_exact(&updates.finish()?)?;
     }
     Ok(())
+}
+
+/// With a target that is never met, so that the right side is not hurried.
+fn in_small_rounds(sql: &str) -> Value {
+    let mut request = request(sql, &[]);
+    (request["max_step"], request["until"]) = (json!(0.004), json!(1e-12));
+    request
 }
 
 #[test]

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use ballpark_execute::{Counts, Routing};
+use ballpark_execute::Counts;
+use ballpark_execute::shuffle::Routing;
 use ballpark_plan::{ExactPlan, OnlinePlan};
 
 use super::run::Ending;
-use crate::task::{Effort, Owners, Traffic};
+use crate::task::Effort;
+use crate::task::shuffle::{Owners, Traffic};
 
 #[derive(Default)]
 pub(super) struct Analysis {
@@ -38,13 +40,18 @@ impl Analysis {
         let (ranges, hot, spilled) = (routing.ranges(), routing.hot_keys(), traffic.spilled_bytes);
         self.shuffle = vec![
             format!("shuffle: {ranges} key ranges, {hot} hot keys split, {spilled} bytes spilled"),
-            format!("key ranges: the fullest joined {fullest} bytes, a range averages {usual}"),
-            format!("owners: the busiest received {most} bytes, the mean is {mean}"),
+            format!("key ranges: the fullest joined {fullest} rows, a range averages {usual}"),
+            format!(
+                "owners: the busiest received {most} bytes, the mean is {mean} and ranges moved {} times",
+                owners.moves
+            ),
         ];
-        let [asked, passed] = traffic.sifted;
-        if asked > 0 {
-            let rate = 100.0 * passed as f64 / asked as f64;
-            self.shuffle.push(format!("key summaries: {passed} of {asked} rows passed ({rate:.2}%)"));
+        for (name, [asked, passed]) in ["key summaries", "summaries of the sample"].iter().zip(traffic.sifted)
+        {
+            if asked > 0 {
+                let rate = 100.0 * passed as f64 / asked as f64;
+                self.shuffle.push(format!("{name}: {passed} of {asked} rows passed ({rate:.2}%)"));
+            }
         }
     }
 

@@ -33,6 +33,7 @@ use self::metrics::Metrics;
 use self::publisher::Publisher;
 use self::registry::Registry;
 use self::resume::Bookmark;
+use self::ripple::Ended;
 use self::run::Run;
 pub use self::update::{QueryRequest, RunningQuery, State, Update};
 use crate::pool::Priority;
@@ -45,6 +46,7 @@ pub(crate) struct Queries {
     registry: Arc<Registry>,
     undelivered: Undelivered,
     metrics: Metrics,
+    ended_shuffles: Ended,
 }
 
 impl Queries {
@@ -60,6 +62,7 @@ impl Queries {
             registry: Arc::default(),
             undelivered: Undelivered::default(),
             metrics: Metrics::default(),
+            ended_shuffles: Ended::default(),
         }
     }
 

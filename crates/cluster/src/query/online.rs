@@ -49,14 +49,14 @@ pub(super) struct Online<'a> {
     pub run: &'a mut Run,
     pub plan: &'a Arc<OnlinePlan>,
     pub analysis: &'a mut Analysis,
-    id: Uuid,
+    pub id: Uuid,
     pub sampling: Sampling,
     pub harvest: Harvest,
     pub supplies: Arc<Supplies>,
     /// For each input, the rows of its segments, and how many of those have been read.
     pub rows: Vec<u64>,
     read: Vec<u64>,
-    done: Extent,
+    pub done: Extent,
     /// Seconds for each row read, in the last round.
     pub cost: f64,
     /// The same, in the last round that read for only some groups.
@@ -116,7 +116,12 @@ impl<'a> Online<'a> {
 
         let target = self.run.request.until.unwrap_or(USABLE);
         let pacing = Pacing::new(self.sampling, self.sampled_rows(), self.run.request.max_step);
-        let replayed = self.run.publisher.bookmark().pairs;
+        let mut replayed = self.run.publisher.bookmark().pairs;
+        if replayed > 0 && self.ripple.is_some() {
+            // Each owner judges the heavy keys of its own range, so other owners may find other bounds in the
+            // same rows. They are shown only once there is more behind them.
+            replayed = all.min(replayed + 1);
+        }
         let mut wanted =
             if replayed > 0 { Extent::even(replayed) } else { pacing.aim(target, &self.done, None, &[]) };
         let mut was_within = false;
@@ -161,7 +166,7 @@ impl<'a> Online<'a> {
                 (false, false) => pacing.aim(target, &self.done, error, &contenders),
             };
             if let Some(ripple) = &self.ripple {
-                wanted = Extent::even(ripple.temper(wanted.pairs));
+                wanted = ripple.temper(&self, wanted);
             }
             if within(target)
                 && !std::mem::replace(&mut was_within, true)
@@ -197,7 +202,7 @@ impl<'a> Online<'a> {
                 (effort, effort.cpu)
             }
             Some(mut ripple) => {
-                let spent = ripple.round(self, pairs.clone()).await?;
+                let spent = ripple.round(self, &to).await?;
                 self.ripple = Some(ripple);
                 spent
             }
@@ -254,17 +259,21 @@ impl<'a> Online<'a> {
     }
 
     async fn answer(&mut self, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
-        if let Some(mut ripple) = self.ripple.take() {
-            let answer = ripple.answer(self).await;
-            self.ripple = Some(ripple);
-            return Ok((answer?, Vec::new()));
-        }
-        let (plan, sampling) = (self.plan.clone(), self.sampling);
-        let (confidence, max_rows) = (self.run.request.confidence, self.run.request.max_rows);
-        let answer = move |totals: &Totals, stop: Stop| {
-            totals.answer(&plan, (sampling, &extent), confidence, max_rows, stop)
+        let (answer, mut contenders) = match self.ripple.take() {
+            Some(mut ripple) => {
+                let answer = ripple.answer(self, extent).await?;
+                self.ripple = Some(ripple);
+                answer
+            }
+            None => {
+                let (plan, sampling) = (self.plan.clone(), self.sampling);
+                let (confidence, max_rows) = (self.run.request.confidence, self.run.request.max_rows);
+                let answer = move |totals: &Totals, stop: Stop| {
+                    totals.answer(&plan, (sampling, &extent), confidence, max_rows, stop)
+                };
+                self.harvest.read(self.priority, answer).await?
+            }
         };
-        let (answer, mut contenders) = self.harvest.read(self.priority, answer).await?;
         contenders.retain(|_| self.run.request.uses(Technique::Focus));
         Ok((answer, contenders))
     }

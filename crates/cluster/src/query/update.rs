@@ -33,6 +33,7 @@ pub struct QueryRequest {
 pub enum Technique {
     Focus,
     KeySummaries,
+    ParcelPacking,
     HotKeySplitting,
     CachedLookups,
     SoughtLookups,

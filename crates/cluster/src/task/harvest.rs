@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ballpark_error::{Error, Result};
-use ballpark_execute::{Stop, Survey, Totals};
+use ballpark_execute::{Stop, Totals};
 use ballpark_plan::Recipe;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::{Dispatcher, Done, Effort, Job, Output, Receipt};
+use super::shuffle::Findings;
+use super::{Dispatcher, Done, Effort, Job, Output};
 use crate::pool::{Pool, Priority};
 
 /// Every worker gets a copy of a gathered lookup, and indexes it.
@@ -77,8 +78,7 @@ struct Crop {
     totals: Totals,
     pieces: Vec<Bytes>,
     gathered_bytes: usize,
-    survey: Survey,
-    receipts: Vec<Receipt>,
+    findings: Findings,
     effort: Effort,
     reservation: Reservation,
 }
@@ -89,8 +89,7 @@ impl Harvest {
             totals: Totals::new(recipe)?,
             pieces: Vec::new(),
             gathered_bytes: 0,
-            survey: Survey::default(),
-            receipts: Vec::new(),
+            findings: Findings::default(),
             effort: Effort::default(),
             reservation: Reservation { memory: dispatcher.memory.clone(), bytes: 0 },
         };
@@ -125,12 +124,13 @@ impl Harvest {
         std::mem::take(&mut self.crop.lock().pieces)
     }
 
-    pub fn take_survey(&self) -> Survey {
-        std::mem::take(&mut self.crop.lock().survey)
+    /// What the errands of a shuffled join have found since the last call.
+    pub fn take_findings(&self) -> Findings {
+        std::mem::take(&mut self.crop.lock().findings)
     }
 
-    pub fn take_receipts(&self) -> Vec<Receipt> {
-        std::mem::take(&mut self.crop.lock().receipts)
+    pub fn forget_sightings(&self, input: usize) {
+        self.crop.lock().totals.forget_sightings(input);
     }
 
     /// Computes something from the totals, on the pool.
@@ -148,11 +148,11 @@ impl Harvest {
         let crop = Arc::into_inner(crop).ok_or_else(|| Error::bug("a merge is still running"))?.into_inner();
         match job {
             Job::Gather { .. } => Ok(Output::Pieces(crop.pieces)),
-            Job::Survey { .. } => Ok(Output::Survey(crop.survey)),
-            Job::Send(_) => Ok(Output::Sent(crop.receipts, vec![crop.totals.counts().to_vec()])),
-            Job::Round { .. } | Job::Meet(_) => {
-                pool.run(priority, || crop.totals.into_partial().map(Output::Totals)).await
+            Job::Shuffle(_) => {
+                let counts = vec![crop.totals.counts().to_vec()];
+                Ok(Output::Shuffled(None, Findings { counts, ..crop.findings }))
             }
+            Job::Round { .. } => pool.run(priority, || crop.totals.into_partial().map(Output::Totals)).await,
         }
     }
 }
@@ -163,12 +163,11 @@ impl Crop {
         self.effort += done.effort;
         match done.output {
             Output::Totals(partial) => self.totals.merge(partial, stop)?,
-            Output::Survey(survey) => self.survey.merge(survey),
-            Output::Sent(receipts, counts) => {
-                self.receipts.extend(receipts);
-                counts.iter().for_each(|counts| self.totals.count(counts));
+            Output::Shuffled(partial, mut findings) => {
+                partial.map_or(Ok(()), |partial| self.totals.merge(partial, stop))?;
+                findings.counts.drain(..).for_each(|counts| self.totals.count(&counts));
+                self.findings.merge(findings);
             }
-            Output::Missing(_) => {}
             Output::Pieces(pieces) => {
                 self.gathered_bytes += pieces.iter().map(Bytes::len).sum::<usize>();
                 self.pieces.extend(pieces);

@@ -6,31 +6,28 @@
 //! that has forgotten the query loses only time. The one thing left out is the rows of gathered lookups,
 //! which may be large: a worker that lacks them says so, and is supplied once.
 
-mod exchange;
 mod fanout;
 mod harvest;
 mod layout;
 mod lookups;
-mod meeting;
-mod shelf;
+pub mod shuffle;
 mod worker;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_estimate::Sampling;
-use ballpark_execute::{Counts, Extent, Partial, Survey};
-use ballpark_plan::{Recipe, Side, Source};
+use ballpark_execute::{Extent, Partial};
+use ballpark_plan::{Recipe, Source};
 use ballpark_transport::Request;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-pub use self::exchange::{Meeting, Receipt, Sending, Traffic};
 pub use self::fanout::{Dispatcher, Fanout, Progress, Supplies};
 pub use self::harvest::{Harvest, Memory};
 pub use self::layout::Layout;
-pub use self::meeting::{Meetings, Met, Owners};
+use self::shuffle::{Errand, Findings, Traffic};
 pub use self::worker::{Tasks, routes};
 use crate::pool::Priority;
 
@@ -48,23 +45,9 @@ pub struct Stage {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
-    Gather {
-        lookup: usize,
-        partitions: u32,
-    },
-    Round {
-        sampling: Sampling,
-        from: Extent,
-        to: Extent,
-    },
-    /// Look for hot keys in the first pair of one side of a shuffled join.
-    Survey {
-        side: Side,
-        sampling: Sampling,
-    },
-    Send(Sending),
-    /// The one job that reads no partition.
-    Meet(Meeting),
+    Gather { lookup: usize, partitions: u32 },
+    Round { sampling: Sampling, from: Extent, to: Extent },
+    Shuffle(Errand),
 }
 
 impl Job {
@@ -78,11 +61,8 @@ impl Job {
     pub fn inputs(&self, recipe: &Recipe) -> Vec<usize> {
         match self {
             Self::Gather { lookup, .. } => recipe.lookups[*lookup].rows.aligned_inputs(),
-            Self::Survey { side: Side::Right, .. } | Self::Send(Sending { side: Side::Right, .. }) => {
-                recipe.shuffled().map_or_else(Vec::new, |(_, right)| right.rows.aligned_inputs())
-            }
-            Self::Round { .. } | Self::Survey { .. } | Self::Send(_) => recipe.rows.aligned_inputs(),
-            Self::Meet(_) => Vec::new(),
+            Self::Round { .. } => recipe.rows.aligned_inputs(),
+            Self::Shuffle(errand) => errand.inputs(recipe),
         }
     }
 }
@@ -121,10 +101,8 @@ struct Done {
 enum Output {
     Totals(Partial),
     Pieces(Vec<Bytes>),
-    Survey(Survey),
-    Sent(Vec<Receipt>, Vec<Vec<Counts>>),
-    /// The receipts whose parcels an owner could not get.
-    Missing(Vec<usize>),
+    /// Only a meeting has totals.
+    Shuffled(Option<Partial>, Findings),
 }
 
 /// What some accepted tasks cost.

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
-use ballpark_execute::{Border, Program, Segments};
+use ballpark_execute::{Program, Segments};
 use ballpark_plan::Source;
 use ballpark_transport::{Lease, Peers, Router};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,15 +15,12 @@ use nix::time::ClockId;
 use tracing::Instrument;
 use uuid::Uuid;
 
-use super::exchange::{self, Collector, Exchange};
 use super::lookups::Indexes;
-use super::shelf::Room;
+use super::shuffle::{self, Exchange, Room, Workplace};
 use super::{
     Dispatcher, Done, Effort, Fanout, Harvest, Job, Memory, Output, Progress, Reply, Supplies, Supply, Task,
-    Traffic,
 };
 use crate::WorkerNode;
-use crate::copies::with;
 
 /// Nobody tells a worker that a query has ended. It forgets one that has sent no task for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(15);
@@ -59,7 +56,7 @@ impl Tasks {
             .weigher(move |id, run| weigh(id, run) as u32)
             .time_to_idle(FORGET_AFTER);
         Self {
-            room: Room::new(shuffle_memory.unwrap_or(dispatcher.memory.limit() / 4), dir),
+            room: Room::new(shuffle_memory.unwrap_or(dispatcher.memory.limit() / 2), dir),
             indexes: Indexes::new(dispatcher.memory.limit()),
             runs: runs.build(),
             dispatcher,
@@ -74,19 +71,24 @@ impl Tasks {
         }
     }
 
+    /// Frees at once what an ended query's shuffled join holds.
+    pub(super) fn forget(&self, id: &Uuid) {
+        self.runs.remove(id).inspect(|run| run.exchange.clear());
+    }
+
     pub(super) fn run(&self, id: Uuid) -> Arc<Run> {
         self.runs.get_with(id, Arc::default)
     }
 }
 
 pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    let (for_tasks, for_supplies) = (node.clone(), node.clone());
+    let (for_tasks, for_pulls, for_supplies) = (node.clone(), node.clone(), node.clone());
     router
         .task(move |task: Task, lease| {
             let span = tracing::info_span!("task", query_id = task.stage.query_id);
             answer(for_tasks.clone(), task, lease).instrument(span)
         })
-        .call(with(node, exchange::supply))
+        .task(move |pull, lease| shuffle::supply(for_pulls.clone(), pull, lease))
         .call(move |supply: Supply| {
             let run = for_supplies.tasks.run(supply.run);
             run.supplies.add(supply.lookup, supply.pieces);
@@ -126,45 +128,31 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
         node.tasks.prepare(stage.run, &program, lookup, &segments, run.supplies.get(lookup), &lease).await?;
     }
 
-    let exchange = run.exchange.clone();
-    let (mut effort, mut border) = (Effort::default(), Ok(Border::default()));
-    if let Job::Meet(meeting) = &stage.job {
-        let collector = Collector {
-            node,
-            exchange: &exchange,
-            program: &program,
-            stage,
-            meeting,
-            lease: &lease,
-            effort: effort.into(),
-        };
-        border = collector.border().await?;
-        effort = collector.effort.into_inner();
-    }
-
-    let (worker, job, which) = (node.clone(), stage.job.clone(), layout.partitions());
     let pool = &node.tasks.dispatcher.pool;
-    let threads = pool.threads();
+    let (job, which, threads) = (stage.job.clone(), layout.partitions(), pool.threads());
+    if let Job::Shuffle(errand) = job {
+        let place = Workplace::new(
+            node,
+            run.exchange.clone(),
+            (program, segments),
+            (stage.run, stage.priority),
+            lease,
+        );
+        let (output, effort) = place.run(errand, which).await?;
+        return Ok(Done { output, missing: Vec::new(), effort, threads });
+    }
     let work = move || {
         let (began, stop) = (thread_time()?, &|| lease.check());
-        let mut traffic = Traffic::default();
-        let output = match (job, border) {
-            (Job::Gather { lookup, partitions }, _) => {
+        let output = match job {
+            Job::Gather { lookup, partitions } => {
                 Output::Pieces(vec![program.gather(lookup, partitions, &which, &segments, stop)?])
             }
-            (Job::Round { sampling, from, to }, _) => {
+            Job::Round { sampling, from, to } => {
                 Output::Totals(program.run(sampling, (&from, &to), &which, &segments, stop)?)
             }
-            (Job::Survey { side, sampling }, _) => {
-                Output::Survey(program.survey(side, sampling, &which, &segments, stop)?)
-            }
-            (Job::Send(sending), _) => {
-                exchange.send(&worker, &program, sending, (&which, &segments), &mut traffic, stop)?
-            }
-            (Job::Meet(_), Ok(border)) => Output::Totals(program.meet(&border, &segments, stop)?),
-            (Job::Meet(_), Err(missing)) => Output::Missing(missing),
+            Job::Shuffle(_) => unreachable!("errands have a workplace of their own"),
         };
-        effort += Effort { tasks: 1, cpu: thread_time()? - began, bytes_moved: 0, traffic };
+        let effort = Effort { tasks: 1, cpu: thread_time()? - began, ..Effort::default() };
         Ok(Done { output, missing: Vec::new(), effort, threads })
     };
     pool.run(stage.priority, work).await

@@ -1,47 +1,55 @@
 //! Which owner each row of a shuffled join goes to.
 //!
 //! A row goes to the range of its key's hash, unless the key is hot. Then the side with more of its rows is
-//! spread over all ranges and the other is copied to all, so that each pair still meets exactly once and no
-//! owner is flooded. Which keys count as hot affects only the balance, never the answer.
+//! *spread* over all ranges. The other side's go to one more range, the *common* one, which every owner adds to
+//! its own. So each pair still meets exactly once, and no owner is flooded. Which keys count as hot affects
+//! only the balance, never the answer.
 
-use ballpark_plan::{JoinKind, Side};
+use ballpark_plan::Side;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 
+/// A range is meant to have no more right rows than this, so that its index is quick and fits in one portion.
+const RANGE_ROWS: u64 = 512 << 10;
+const MOST_RANGES: u64 = 1024;
 /// A survey keeps the counts of about this many keys, the commonest.
 const SURVEYED_KEYS: usize = 1024;
 /// A key is hot if it would be more than this share of a fair range on its own.
 const HOT_SHARE: f64 = 0.1;
-/// Fewer sightings than this are chance.
-const LEAST_SIGHTINGS: u64 = 64;
 
-/// The commonest keys in a sample of one side, by Misra and Gries: no count is too high, and none too low by
-/// more than a thousandth of the rows.
+/// The commonest keys of one side, from a sample, by Misra and Gries: no count is too high, and none too low
+/// by more than a thousandth of the rows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Survey {
     rows: u64,
     counts: std::collections::HashMap<u64, u64>,
+    /// The most rows that one sampled row stands for.
+    grain: u64,
 }
 
 impl Survey {
-    pub(super) fn add(&mut self, hashes: &[Option<u64>]) {
+    /// Fewer sightings than this are chance.
+    const LEAST_SIGHTINGS: u64 = 32;
+
+    /// Each row stands for `times` as many.
+    pub(super) fn add(&mut self, hashes: &[Option<u64>], times: u64) {
         let mut counts = HashMap::<u64, u64>::new();
-        hashes.iter().flatten().for_each(|&hash| *counts.entry(hash).or_default() += 1);
-        self.absorb(hashes.len() as u64, counts);
+        hashes.iter().flatten().for_each(|&hash| *counts.entry(hash).or_default() += times);
+        self.absorb(hashes.len() as u64 * times, counts, times);
     }
 
     pub fn merge(&mut self, other: Self) {
-        self.absorb(other.rows, other.counts.into_iter().collect());
+        self.absorb(other.rows, other.counts.into_iter().collect(), other.grain);
     }
 
-    fn absorb(&mut self, rows: u64, mut counts: HashMap<u64, u64>) {
+    fn absorb(&mut self, rows: u64, mut counts: HashMap<u64, u64>, grain: u64) {
         self.counts.drain().for_each(|(hash, count)| *counts.entry(hash).or_default() += count);
         let mut sizes: Vec<u64> = counts.values().copied().collect();
         let excess = sizes.len().checked_sub(SURVEYED_KEYS + 1);
         let floor = excess.map_or(0, |rank| *sizes.select_nth_unstable(rank).1);
         self.counts =
             counts.into_iter().filter(|&(_, n)| n > floor).map(|(hash, n)| (hash, n - floor)).collect();
-        self.rows += rows;
+        (self.rows, self.grain) = (self.rows + rows, self.grain.max(grain));
     }
 }
 
@@ -53,24 +61,20 @@ pub struct Routing {
 }
 
 impl Routing {
-    /// `surveys` are of the left and the right side, each with the share of its side that it saw.
-    pub fn new(ranges: u32, kind: JoinKind, surveys: [(&Survey, f64); 2]) -> Self {
-        let all_rows: f64 = surveys.iter().map(|(survey, share)| survey.rows as f64 / share).sum();
+    /// How many ranges a right side of so many rows needs.
+    pub fn ranges_for(right_rows: u64) -> u64 {
+        right_rows.div_ceil(RANGE_ROWS).clamp(1, MOST_RANGES)
+    }
+
+    /// `surveys` are of the left and the right side.
+    pub fn new(ranges: u32, surveys: &[Survey; 2]) -> Self {
+        let fair = surveys.iter().map(|survey| survey.rows as f64).sum::<f64>() / f64::from(ranges);
         let mut hot = Vec::new();
-        for (survey, _) in surveys {
-            for (&hash, _) in survey.counts.iter().filter(|&(_, &count)| count >= LEAST_SIGHTINGS) {
-                let [left, right] =
-                    surveys.map(|(of, share)| of.counts.get(&hash).map_or(0.0, |&n| n as f64 / share));
-                // Whether a left row has no partner can only be decided where all its partners are.
-                let side = if left >= right {
-                    Some(Side::Left)
-                } else {
-                    (kind == JoinKind::Inner).then_some(Side::Right)
-                };
-                hot.extend(
-                    side.filter(|_| left.max(right) > HOT_SHARE * all_rows / f64::from(ranges))
-                        .map(|side| (hash, side)),
-                );
+        for survey in surveys {
+            let least = (Survey::LEAST_SIGHTINGS * survey.grain).max((HOT_SHARE * fair) as u64);
+            for (&hash, _) in survey.counts.iter().filter(|&(_, &count)| count > least) {
+                let [left, right] = surveys.each_ref().map(|of| of.counts.get(&hash));
+                hot.push((hash, if left >= right { Side::Left } else { Side::Right }));
             }
         }
         hot.sort_unstable_by_key(|&(hash, _)| hash);
@@ -78,37 +82,49 @@ impl Routing {
         Self { ranges, hot }
     }
 
-    pub fn ranges(&self) -> usize {
-        self.ranges as usize
+    /// Those that have owners. It is also the number of the common range.
+    pub fn ranges(&self) -> u32 {
+        self.ranges
     }
 
     pub fn hot_keys(&self) -> usize {
         self.hot.len()
     }
 
-    /// For each range, the rows that go to it. A key with a NULL has no hash, and no partner.
+    /// Whether some rows of a side may be in the common range.
+    pub fn has_common(&self, side: Side) -> bool {
+        self.hot.iter().any(|&(_, spread)| spread != side)
+    }
+
+    /// For each range and then the common one, the rows that go to it. A key with a NULL has no hash, and no
+    /// partner. `turn` is the range that the last spread row went to.
     pub(super) fn route(
         &self,
         side: Side,
         hashes: &[Option<u64>],
-        marks: &[u32],
         keeps_unmatched: bool,
+        turn: &mut u32,
     ) -> Vec<Vec<u32>> {
-        let mut ranges = vec![Vec::with_capacity(hashes.len() / self.ranges() + 16); self.ranges()];
-        let range_of = |bits: u32| ((u64::from(bits) * u64::from(self.ranges)) >> 32) as usize;
-        for (row, (hash, mark)) in (0..).zip(hashes.iter().zip(marks)) {
-            let anywhere = range_of(mark.wrapping_mul(0x9e37_79b9));
-            let Some(hash) = hash else {
-                ranges[anywhere].extend(keeps_unmatched.then_some(row));
-                continue;
+        let usual = hashes.len() / self.ranges as usize * 9 / 8;
+        let mut ranges: Vec<_> = (0..=self.ranges).map(|_| Vec::with_capacity(usual)).collect();
+        let mut anywhere = || {
+            *turn = (*turn + 1) % self.ranges;
+            *turn
+        };
+        for (row, hash) in (0..).zip(hashes) {
+            let range = match hash.map(|hash| (hash, self.spread_side(hash))) {
+                Some((hash, None)) => (((hash >> 32) * u64::from(self.ranges)) >> 32) as u32,
+                Some((_, Some(spread))) if spread != side => self.ranges,
+                None if !keeps_unmatched => continue,
+                _ => anywhere(),
             };
-            match self.hot.binary_search_by_key(hash, |&(hash, _)| hash).map(|at| self.hot[at].1) {
-                Err(_) => ranges[range_of((hash >> 32) as u32)].push(row),
-                Ok(spread) if spread == side => ranges[anywhere].push(row),
-                Ok(_) => ranges.iter_mut().for_each(|range| range.push(row)),
-            }
+            ranges[range as usize].push(row);
         }
         ranges
+    }
+
+    fn spread_side(&self, hash: u64) -> Option<Side> {
+        self.hot.binary_search_by_key(&hash, |&(hash, _)| hash).ok().map(|at| self.hot[at].1)
     }
 }
 
@@ -123,23 +139,20 @@ mod tests {
         let right: Vec<_> = (0..20_000).map(|n| key(if n % 2 == 0 { 7 } else { n % 3000 })).collect();
         let surveys = [&left, &right].map(|hashes| {
             let mut survey = Survey::default();
-            hashes.chunks(1500).for_each(|chunk| survey.add(chunk));
+            hashes.chunks(1500).for_each(|chunk| survey.add(chunk, 1));
             survey
         });
-        let routing = Routing::new(8, JoinKind::Inner, [(&surveys[0], 1.0), (&surveys[1], 1.0)]);
-        let marks: Vec<u32> = (0..20_000).collect();
-        let (lefts, rights) = (
-            routing.route(Side::Left, &left, &marks, false),
-            routing.route(Side::Right, &right, &marks, false),
-        );
+        let routing = Routing::new(8, &surveys);
+        let lefts = routing.route(Side::Left, &left, false, &mut 0);
+        let rights = routing.route(Side::Right, &right, false, &mut 0);
         assert!(rights.iter().all(|range| range.len() < 20_000 / 8 * 3 / 2));
 
-        let partners = |key, rows: &[u32]| rows.iter().filter(|&&row| right[row as usize] == key).count();
-        let met: usize = lefts
-            .iter()
-            .zip(&rights)
-            .flat_map(|(l, r)| l.iter().map(|&row| partners(left[row as usize], r)))
-            .sum();
-        assert_eq!(met, left.iter().map(|&key| partners(key, &marks)).sum::<usize>());
+        let with_common = |ranges: &[Vec<u32>], at: usize| [&ranges[at][..], &ranges[8]].concat();
+        let pairs = |lefts: Vec<u32>, rights: Vec<u32>| {
+            let partners = |key| rights.iter().filter(|&&row| right[row as usize] == key).count();
+            lefts.iter().map(|&row| partners(left[row as usize])).sum::<usize>()
+        };
+        let met: usize = (0..8).map(|at| pairs(with_common(&lefts, at), with_common(&rights, at))).sum();
+        assert_eq!(met, pairs((0..2000).collect(), (0..20_000).collect()));
     }
 }

@@ -7,10 +7,11 @@ use ballpark_error::Result;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use super::fanout::send;
-use super::{Dispatcher, Done, Harvest, Job, Layout, Meeting, Output, Stage, Supplies, Task};
+use super::{Duty, Errand};
 use crate::pool::Priority;
 use crate::scatter::{Address, Event, Scatter, TASK_COST, Work};
+use crate::task::fanout::send;
+use crate::task::{Dispatcher, Done, Harvest, Job, Layout, Output, Stage, Supplies, Task};
 
 /// A new owner must fetch all that the old one has, so an owner is given longer than a scan would be.
 const PATIENCE: f64 = 3.0;
@@ -24,13 +25,15 @@ pub struct Owners {
     received: Vec<u64>,
     /// By range, whoever owned it.
     joined: Vec<u64>,
+    /// How often a range has gone to another worker.
+    pub moves: usize,
 }
 
 impl Owners {
     /// `first` spreads the queries that have fewer ranges than there are workers.
     pub fn new(workers: Vec<Address>, ranges: usize, first: usize) -> Self {
         let of_range = (0..ranges).map(|range| (first + range) % workers.len().max(1)).collect();
-        Self { received: vec![0; workers.len()], joined: vec![0; ranges], workers, of_range }
+        Self { received: vec![0; workers.len()], joined: vec![0; ranges], workers, of_range, moves: 0 }
     }
 
     /// The most bytes that one owner has fetched, and the mean.
@@ -39,7 +42,7 @@ impl Owners {
         (self.received.iter().copied().max().unwrap_or(0), self.received.iter().sum::<u64>() / owners as u64)
     }
 
-    /// The most bytes that one range has joined, and the mean.
+    /// The most rows that one range has joined, and the mean.
     pub fn joined(&self) -> (u64, u64) {
         (
             self.joined.iter().copied().max().unwrap_or(0),
@@ -50,14 +53,15 @@ impl Owners {
     pub fn pass_on(&mut self, range: u32) {
         let owner = &mut self.of_range[range as usize];
         *owner = (*owner + 1) % self.workers.len();
+        self.moves += 1;
     }
 }
 
 pub enum Met {
     /// The range's border is now in the harvest.
     Harvested(u32),
-    /// Its owner could not get the parcels of these receipts.
-    Missing { range: u32, receipts: Vec<usize> },
+    /// Its owner could not get some parcels, which the harvest's findings name.
+    Missing(u32),
     /// Some range has no worker to turn to. Repeated while that lasts.
     Stranded,
 }
@@ -68,7 +72,7 @@ pub struct Meetings {
 }
 
 impl Meetings {
-    /// `stages` holds a [`Job::Meet`] for each range that is due.
+    /// `stages` holds a [`Duty::Meet`] for each range that is due.
     pub fn new(
         dispatcher: &Dispatcher,
         supplies: &Arc<Supplies>,
@@ -98,11 +102,12 @@ impl Meetings {
             None => return Ok(None),
         };
         let range = range_of(stage);
-        owners.of_range[range as usize] = worker;
+        owners.moves +=
+            usize::from(std::mem::replace(&mut owners.of_range[range as usize], worker) != worker);
         owners.received[worker] += done.effort.bytes_moved;
-        owners.joined[range as usize] += done.effort.traffic.joined_bytes;
+        owners.joined[range as usize] += done.effort.traffic.joined_rows;
         let met = match &done.output {
-            Output::Missing(receipts) => Met::Missing { range, receipts: receipts.clone() },
+            Output::Shuffled(None, _) => Met::Missing(range),
             _ => Met::Harvested(range),
         };
         harvest.add(done, stage.priority).await?;
@@ -155,6 +160,8 @@ impl Work for Appointments {
 }
 
 fn range_of(stage: &Stage) -> u32 {
-    let Job::Meet(Meeting { range, .. }) = stage.job else { unreachable!("only meetings have owners") };
-    range
+    match &stage.job {
+        Job::Shuffle(Errand { duty: Duty::Meet(meeting), .. }) => meeting.range,
+        _ => unreachable!("only meetings have owners"),
+    }
 }

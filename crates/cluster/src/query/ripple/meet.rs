@@ -1,0 +1,83 @@
+//! Seeing a round's meetings through, whichever senders and owners are lost meanwhile.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_error::Result;
+use ballpark_execute::shuffle::Verdicts;
+use itertools::Itertools;
+
+use super::{Ripple, owning_workers};
+use crate::query::online::Online;
+use crate::task::shuffle::{Duty, Meeting, Meetings, Met, Owners};
+use crate::task::{Harvest, Layout};
+
+/// Seconds that an owner takes for each row of its border.
+const COST_PER_ROW: f64 = 80e-9;
+
+impl Ripple {
+    /// Has these ranges met, each as `like` says, and returns all their verdicts.
+    pub(super) async fn meet(
+        &mut self,
+        query: &mut Online<'_>,
+        mut due: BTreeSet<u32>,
+        like: &Meeting,
+    ) -> Result<Verdicts> {
+        let coordinator = query.run.coordinator.clone();
+        let rows: u64 = self.receipts.iter().map(|receipt| receipt.rows).sum();
+        let ranges = self.routing.ranges();
+        let cost = Duration::from_secs_f64(COST_PER_ROW * rows as f64 / f64::from(ranges));
+        let mut verdicts = Verdicts::default();
+        for attempt in 0.. {
+            let (known, receipts) = (coordinator.catalog.known(), Arc::new(self.receipts.clone()));
+            let job =
+                |range| self.job(Duty::Meet(Meeting { range, receipts: receipts.clone(), ..like.clone() }));
+            let stages = due.iter().map(|&range| query.describe(job(range), 0.0)).collect();
+            let layout = Layout::new(query.plan, &job(0), &known);
+            let dispatcher = &coordinator.queries.dispatcher;
+            let mut meetings = Meetings::new(dispatcher, &query.supplies, stages, layout, &self.owners, cost);
+            while let Some(met) = meetings.next(&query.harvest, &mut self.owners).await? {
+                match met {
+                    Met::Harvested(range) => drop(due.remove(&range)),
+                    // It may be the owner that is cut off.
+                    Met::Missing(range) if attempt > 0 => self.owners.pass_on(range),
+                    Met::Missing(_) => {}
+                    Met::Stranded => {
+                        query.report_unreachable(&self.sending(self.consignments.len() as u32 - 1));
+                        if coordinator.catalog.known().workers != known.workers {
+                            self.owners = Owners::new(owning_workers(query), ranges as usize, 0);
+                            break;
+                        }
+                    }
+                }
+            }
+            let findings = query.harvest.take_findings();
+            verdicts.merge(findings.verdicts);
+            if due.is_empty() {
+                break;
+            }
+            self.send_again(query, findings.missing).await?;
+        }
+        Ok(verdicts)
+    }
+
+    /// Makes lost parcels again, on other copies where there are any. Their rows were counted the first time.
+    async fn send_again(&mut self, query: &mut Online<'_>, missing: Vec<usize>) -> Result<()> {
+        let lost = missing.into_iter().unique().filter(|&at| at < self.receipts.len());
+        for (number, lost) in lost.into_group_map_by(|&at| self.receipts[at].consignment) {
+            let avoided: Vec<_> = lost
+                .iter()
+                .map(|&at| (self.receipts[at].partition, self.receipts[at].sender.clone()))
+                .collect();
+            let apart = Harvest::new(&query.run.coordinator.queries.dispatcher, &query.plan.recipe)?;
+            let stage = query.describe(self.sending(number), self.cost_of(query, number));
+            query.fan_out(stage, &apart, |layout| layout.again(&avoided)).await?;
+            for receipt in apart.take_findings().receipts {
+                let same = lost.iter().find(|&&at| self.receipts[at].partition == receipt.partition);
+                same.into_iter().for_each(|&at| self.receipts[at] = receipt.clone());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,310 @@
+//! The rounds of a shuffled ripple join: widen the rectangle, then have the owners join its new border.
+//!
+//! The left side sets the pace, like any driver, and can be focused like one. The right follows at an *aspect
+//! ratio* that puts the next rows where they remove the most variance, and is never behind. Once it is whole
+//! the join is a lookup: only the left is sampled, and no left row is kept.
+
+mod meet;
+mod sifting;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_error::Result;
+use ballpark_estimate::Sampling;
+use ballpark_execute::shuffle::{Consignment, Routing, Survey};
+use ballpark_execute::{Contender, Extent, Stop, Totals};
+use ballpark_plan::{Answer, Join, JoinKind, Lookup, Side, Step};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use uuid::Uuid;
+
+use self::sifting::{Outlook, Sifting};
+use super::online::Online;
+use super::update::Technique;
+use crate::pool::Priority;
+use crate::scatter::Address;
+use crate::task::shuffle::{Duty, Errand, Meeting, Owners, Receipt, Sending};
+use crate::task::{Dispatcher, Effort, Job};
+
+/// Sampling both sides makes a round several times dearer. So the right side is finished as soon as what is
+/// left of it is no more than this many times the left rows so far.
+const FINISHING: f64 = 4.0;
+/// `max_step` does not hold back a lookup, nor the rest of a right side that is this share of the left or less.
+const LIKE_A_LOOKUP: f64 = 1.0 / 16.0;
+const BLIND_GROWTH: f64 = 2.0;
+/// A query that is not yet usable is taken to have this many times its left rows at hand still to join.
+const URGENT_HORIZON: f64 = 4.0;
+/// A large left side wants a range for every so many rows, up to so many for each owner.
+const LEFT_ROWS_PER_RANGE: u64 = 8 << 20;
+const LEFT_RANGES_PER_OWNER: u64 = 3;
+const USUAL_OWNERS: usize = 32;
+const MOST_OWNERS: usize = 64;
+/// A survey reads about this many rows of each side.
+const SURVEYED_ROWS: u64 = 256 << 10;
+const REMEMBERED_ENDINGS: usize = 16;
+
+/// A coordinator's last few shuffled joins to have ended. The errands of the next ones spread the word.
+#[derive(Clone, Default)]
+pub(super) struct Ended(Arc<Mutex<VecDeque<Uuid>>>);
+
+pub(super) struct Ripple {
+    run: Uuid,
+    ended: Ended,
+    kind: JoinKind,
+    /// By [`Side`].
+    sampling: [Sampling; 2],
+    rows: [u64; 2],
+    /// Of the right rows, the share that is likely to pass their filters.
+    right_passing: f64,
+    /// For the left side, those of the value that is furthest.
+    pairs_done: [u32; 2],
+    /// How many times further than the left side the right should be read.
+    aspect: f64,
+    routing: Arc<Routing>,
+    owners: Owners,
+    consignments: Vec<Consignment>,
+    /// Of every parcel that may be needed again.
+    receipts: Vec<Receipt>,
+    sifting: Sifting,
+}
+
+impl Ripple {
+    /// `None` for a query that shuffles nothing.
+    pub async fn begin(query: &mut Online<'_>) -> Result<Option<Self>> {
+        let plan = query.plan;
+        let Some((join, lookup)) = plan.recipe.shuffled() else { return Ok(None) };
+        let rows = [&join.left, &lookup.rows].map(|step| query.rows[step.driver()]);
+        let Sampling { seed, partitions, .. } = query.sampling;
+        // The two orders must be independent, also where both tables have the same shard key.
+        let sampling =
+            [query.sampling, Sampling::choose(!seed, partitions, rows[1], query.run.request.max_step)];
+
+        let workers = owning_workers(query);
+        let owners = workers.len().clamp(1, USUAL_OWNERS) as u64;
+        let for_left = (rows[0] / LEFT_ROWS_PER_RANGE).min(LEFT_RANGES_PER_OWNER * owners);
+        let ranges = Routing::ranges_for(lookup.expected_rows).max(for_left).next_multiple_of(owners);
+        let surveys = survey(query, (join, lookup), sampling, rows).await?;
+
+        let summaries = query.run.request.uses(Technique::KeySummaries);
+        let drops_unmatched = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
+        // A folded side is small, and the weight of one of its keys cannot be told from its rows.
+        let is_unfolded = !matches!(lookup.rows, Step::Fold { .. });
+        let senders = query.run.snapshot.workers.len().min(partitions as usize);
+        Ok(Some(Self {
+            run: query.id,
+            ended: query.run.coordinator.queries.ended_shuffles.clone(),
+            kind: join.kind,
+            sampling,
+            rows,
+            right_passing: (lookup.expected_rows as f64 / rows[1] as f64).min(1.0),
+            pairs_done: [0; 2],
+            aspect: (rows[0] as f64 / rows[1] as f64).sqrt().max(1.0),
+            routing: Arc::new(Routing::new(ranges as u32, &surveys)),
+            owners: Owners::new(workers, ranges as usize, seed as u16 as usize),
+            consignments: Vec::new(),
+            receipts: Vec::new(),
+            sifting: Sifting::new(senders, [drops_unmatched, is_unfolded].map(|may| may && summaries)),
+        }))
+    }
+
+    /// Reads the left side up to `to`, and as much of the right as goes with it. With the effort comes the part
+    /// of its CPU that grows with the left rows. Pacing by the rest would shrink rounds for no gain.
+    pub async fn round(&mut self, query: &mut Online<'_>, to: &Extent) -> Result<(Effort, Duration)> {
+        let (before, first_new) = (query.harvest.effort(), self.consignments.len() as u32);
+        if self.is_whole(Side::Right) {
+            self.receipts.retain(|receipt| receipt.side == Side::Right);
+            self.sifting.keys[0] = Default::default();
+        } else if let Some((join, lookup)) = query.plan.recipe.shuffled() {
+            query.harvest.forget_sightings(join.left.driver());
+            query.harvest.forget_sightings(lookup.rows.driver());
+        }
+        self.pairs_done[0] = to.ahead.values().fold(to.pairs, |furthest, &pairs| furthest.max(pairs));
+        let right_end = self.right_end(query);
+        let sampled = [to.pairs < self.sampling[0].pairs(), right_end < self.sampling[1].pairs()];
+        while self.pairs_done[1] < right_end {
+            let from = self.pairs_done[1];
+            let most = query.affordable_of(query.cost * self.rows[1] as f64, self.sampling[1]).max(1);
+            self.pairs_done[1] = right_end.min(from.saturating_add(most));
+            self.send(query, Side::Right, [from, self.pairs_done[1]].map(Extent::even), sampled[1]).await?;
+        }
+        let with_right = query.harvest.effort();
+        self.send(query, Side::Left, [query.done.clone(), to.clone()], sampled[0]).await?;
+
+        let has_deferred = self.sifting.has_deferred();
+        let sift = self.sifting.decide(self.outlook(query, to));
+        let weigh = sift[1] && sampled[0] && !has_deferred;
+        let (routing, receipts) = (self.routing.clone(), Arc::default());
+        let mut meeting =
+            Meeting { range: 0, routing, receipts, first_new, sampled, sift, weigh, verdicts: None };
+        let verdicts = self.meet(query, (0..self.routing.ranges()).collect(), &meeting).await?;
+        if self.kind != JoinKind::Inner && self.routing.has_common(Side::Left) {
+            meeting.verdicts = Some(verdicts);
+            self.meet(query, [0].into(), &meeting).await?;
+        }
+
+        let effort = query.harvest.effort();
+        self.sifting.learn(effort.traffic.sifted);
+        query.analysis.shuffled(&self.routing, effort.traffic, &self.owners);
+        let indexing = effort.traffic.indexing - with_right.traffic.indexing;
+        Ok((effort - before, (effort - with_right).cpu.saturating_sub(indexing)))
+    }
+
+    pub async fn answer(&mut self, query: &Online<'_>, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
+        let (plan, sampling, fractions) = (query.plan.clone(), self.sampling[0], self.fractions());
+        let (confidence, max_rows) = (query.run.request.confidence, query.run.request.max_rows);
+        let answer = move |totals: &Totals, stop: Stop| {
+            totals.answer_rectangle(&plan, (sampling, &extent, fractions[1]), confidence, max_rows, stop)
+        };
+        let (answer, contenders, left_share) = query.harvest.read(query.priority, answer).await?;
+        if let Some(left_share) = left_share.filter(|_| !self.is_whole(Side::Right)) {
+            // A side's variance is σ²(1/f − 1) and its cost is f · rows, so the best f goes as σ / √rows.
+            let shares = [left_share, 1.0 - left_share];
+            let best = [0, 1]
+                .map(|side| (shares[side] / (1.0 / fractions[side] - 1.0) / self.rows[side] as f64).sqrt());
+            self.aspect = (best[1] / best[0]).max(1.0);
+        }
+        if answer.error.is_none() {
+            // The evidence is thin, and the right side is the cheaper one to have more of.
+            self.aspect *= BLIND_GROWTH;
+        }
+        // The planner can only guess what a filter leaves. Now it has been seen.
+        self.right_passing = self.total(Side::Right, |it| it.rows) / fractions[1] / self.rows[1] as f64;
+        Ok((answer, contenders))
+    }
+
+    /// How far the left side should go, given how far it would have to on its own. While the right side grows
+    /// with it, matches grow as the square. Falling short costs only one more round.
+    pub fn temper(&self, query: &Online<'_>, mut alone: Extent) -> Extent {
+        if !self.is_whole(Side::Right) && query.priority != Priority::Background {
+            let temper = |done: u32, alone: u32| (f64::from(done) * f64::from(alone)).sqrt().ceil() as u32;
+            alone.pairs = temper(query.done.pairs, alone.pairs);
+            alone.ahead.iter_mut().for_each(|(&value, to)| *to = temper(query.done.of(Some(value)), *to));
+        }
+        alone
+    }
+
+    /// Over the parcels that may be needed again.
+    fn total(&self, side: Side, of: fn(&Receipt) -> u64) -> f64 {
+        self.receipts.iter().filter(|receipt| receipt.side == side).map(of).sum::<u64>() as f64
+    }
+
+    fn fractions(&self) -> [f64; 2] {
+        [0, 1].map(|side| f64::from(self.pairs_done[side]) / f64::from(self.sampling[side].pairs()))
+    }
+
+    fn is_whole(&self, side: Side) -> bool {
+        self.pairs_done[side as usize] == self.sampling[side as usize].pairs()
+    }
+
+    /// How far the right side goes in this round. On the way to exact it is finished first, so that the left
+    /// need not be kept. Whether a left row has no partner cannot be told from a sample at all.
+    fn right_end(&self, query: &Online<'_>) -> u32 {
+        let ([left, right], all) = (self.fractions(), f64::from(self.sampling[1].pairs()));
+        let [left_rows, unread] = [self.rows[0] as f64, (1.0 - right) * self.rows[1] as f64];
+        // A row that fails its filter costs less than one that is sent, but not nothing.
+        let finishes = unread * self.right_passing.sqrt() <= FINISHING * left * left_rows;
+        let wanted =
+            if finishes || query.priority == Priority::Background { 1.0 } else { left * self.aspect };
+        let is_lookup = unread * self.right_passing <= LIKE_A_LOOKUP * left_rows;
+        let step = query.run.request.max_step.filter(|_| !is_lookup);
+        let allowed = step.map_or(all, |step| f64::from(self.pairs_done[1]) + (step * all).floor());
+        let least = if self.kind == JoinKind::Inner { left } else { 1.0 };
+        ((wanted * all).min(allowed).max(least * all).min(all).ceil() as u32).max(self.pairs_done[1])
+    }
+
+    fn outlook(&self, query: &Online<'_>, to: &Extent) -> Outlook {
+        let pairs = query.done.span(to);
+        let remaining = f64::from(self.sampling[0].pairs() - pairs.start) / pairs.len() as f64;
+        Outlook {
+            bytes: [Side::Left, Side::Right].map(|side| self.total(side, |receipt| receipt.bytes)),
+            right_is_whole: self.is_whole(Side::Right),
+            horizon: if query.priority == Priority::Background {
+                remaining
+            } else {
+                remaining.min(URGENT_HORIZON)
+            },
+        }
+    }
+
+    async fn send(
+        &mut self,
+        query: &mut Online<'_>,
+        side: Side,
+        [from, to]: [Extent; 2],
+        is_sample: bool,
+    ) -> Result<()> {
+        let (sampling, routing) = (self.sampling[side as usize], self.routing.clone());
+        let (number, packing) =
+            (self.consignments.len() as u32, query.run.request.uses(Technique::ParcelPacking));
+        self.consignments.push(Consignment { side, sampling, from, to, routing, is_sample, packing });
+        query.stage(self.sending(number), self.cost_of(query, number)).await?;
+        let findings = query.harvest.take_findings();
+        self.receipts.extend(findings.receipts.into_iter().sorted_by_key(|receipt| receipt.partition));
+        self.sifting.keys[side as usize].merge(findings.keys);
+        Ok(())
+    }
+
+    /// The job of making the parcels of one consignment.
+    fn sending(&self, number: u32) -> Job {
+        let left = self.receipts.iter().filter(|receipt| receipt.side == Side::Left);
+        let keep_left_from = left.map(|receipt| receipt.consignment).min().unwrap_or(number);
+        let consignment = self.consignments[number as usize].clone();
+        let sift = self.sifting.sifts_left() && consignment.side == Side::Left;
+        self.job(Duty::Send(Sending { number, consignment, keep_left_from, sift }))
+    }
+
+    /// Its seconds for each row that a partition holds.
+    fn cost_of(&self, query: &Online<'_>, consignment: u32) -> f64 {
+        let Consignment { sampling, from, to, .. } = &self.consignments[consignment as usize];
+        query.cost * from.span(to).len() as f64 / f64::from(sampling.pairs())
+    }
+
+    fn job(&self, duty: Duty) -> Job {
+        Job::Shuffle(Errand { duty, ended: self.ended.0.lock().iter().copied().collect() })
+    }
+}
+
+impl Drop for Ripple {
+    fn drop(&mut self) {
+        let mut ended = self.ended.0.lock();
+        ended.push_front(self.run);
+        ended.truncate(REMEMBERED_ENDINGS);
+    }
+}
+
+/// Looks for hot keys in a small sample of each side, of finer slices than the join's.
+async fn survey(
+    query: &mut Online<'_>,
+    (join, lookup): (&Join, &Lookup),
+    sampling: [Sampling; 2],
+    rows: [u64; 2],
+) -> Result<[Survey; 2]> {
+    // Folded by little but its key, a side sends a few rows for each key and slice, and none of them is hot.
+    let is_tame = |step: &Step, keys: usize| matches!(step, Step::Fold { keys: by, .. } if by.len() == keys);
+    let tame = [is_tame(&join.left, join.left_keys.len()), is_tame(&lookup.rows, lookup.keys.len())];
+    let samplings = [0, 1].map(|side| {
+        let pairs = (rows[side] / SURVEYED_ROWS).clamp(sampling[side].pairs().min(16).into(), 1 << 15);
+        (!tame[side]).then_some(Sampling { grain: 2 * pairs.next_power_of_two() as u32, ..sampling[side] })
+    });
+    if tame != [true; 2] && query.run.request.uses(Technique::HotKeySplitting) {
+        let job = Job::Shuffle(Errand { duty: Duty::Survey(samplings), ended: Vec::new() });
+        query.stage(job, query.cost * (SURVEYED_ROWS as f64 / rows[0] as f64).min(1.0)).await?;
+    }
+    Ok(query.harvest.take_findings().surveys)
+}
+
+/// The workers that may own ranges. Every owner talks to every sender, so in a large cluster they are always
+/// the same few, taken at even steps through the hosts: otherwise connections would grow with its square.
+/// Every round waits for every owner, so the slow and the silent are left out, as long as they are few.
+fn owning_workers(query: &Online<'_>) -> Vec<Address> {
+    let known = query.run.coordinator.catalog.known();
+    let by_host = known.workers.values().sorted_by_key(|worker| &worker.host);
+    let step = known.workers.len().div_ceil(MOST_OWNERS).max(1);
+    let all: Vec<Address> = by_host.step_by(step).map(|worker| worker.address.as_str().into()).collect();
+    let Dispatcher { crew, peers, .. } = &query.run.coordinator.queries.dispatcher;
+    let is_well = |worker: &&Address| !crew.is_shunned(worker) && !peers.is_silent(worker);
+    let well: Vec<_> = all.iter().filter(is_well).cloned().collect();
+    if 2 * well.len() > all.len() { well } else { all }
+}

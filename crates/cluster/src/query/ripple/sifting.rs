@@ -1,0 +1,94 @@
+//! Whether key summaries pay in a round. Pure.
+//!
+//! Every sender must be given every range's summary, so one of `k` keys costs `1.2 · k · senders` bytes, and it
+//! saves the bytes of the rows that have no partner. Senders report a sample of their keys, which tells both
+//! before anything has moved. Say 2 million left rows of 8 bytes wait on 6 senders, 1 in 100 has a partner among
+//! 4 million right keys, and four times as many are likely to follow. The summary costs 29 MB and saves 63.
+
+use ballpark_execute::shuffle::{KeySample, KeySummary};
+
+/// A summary that lets more than this share through costs more to ask than it saves.
+const USELESS_PASS_RATE: f64 = 0.7;
+/// Sifting the right side once more is as bad as moving this share of it.
+const RESIFTING: f64 = 1.0 / 16.0;
+/// A forecast that stays wrong for so many rounds is given up.
+const MOST_DEFERRALS: u32 = 12;
+
+pub struct Sifting {
+    senders: f64,
+    /// For each side, of the parcels that may be needed again.
+    pub keys: [KeySample; 2],
+    left: Left,
+    /// How many more times right rows may be deferred. Once they have been pulled, none.
+    deferrals: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Left {
+    NotYet,
+    Sifted,
+    Never,
+}
+
+/// What waits on the senders' shelves, and what is to come.
+pub struct Outlook {
+    /// For each side.
+    pub bytes: [f64; 2],
+    pub right_is_whole: bool,
+    /// The left rows that the query is likely to join from now on, over those at hand.
+    pub horizon: f64,
+}
+
+impl Sifting {
+    /// `allowed` is for each side.
+    pub fn new(senders: usize, allowed: [bool; 2]) -> Self {
+        Self {
+            senders: senders as f64,
+            keys: Default::default(),
+            left: if allowed[0] { Left::NotYet } else { Left::Never },
+            deferrals: if allowed[1] { MOST_DEFERRALS } else { 0 },
+        }
+    }
+
+    pub fn sifts_left(&self) -> bool {
+        self.left == Left::Sifted
+    }
+
+    /// It says nothing once deferring has been given up.
+    pub fn has_deferred(&self) -> bool {
+        self.deferrals < MOST_DEFERRALS
+    }
+
+    /// For each side, whether its rows should pass a summary in this round.
+    pub fn decide(&mut self, Outlook { bytes, right_is_whole, horizon }: Outlook) -> [bool; 2] {
+        if !right_is_whole {
+            return [false; 2];
+        }
+        let [left, right] = &self.keys;
+        let summary = |keys: f64| keys * KeySummary::BYTES_PER_KEY * self.senders;
+        let passing =
+            |ours: &KeySample, theirs| ours.share_with_partners(theirs) + KeySummary::FALSE_POSITIVES;
+
+        let mut left_keys = left.keys();
+        let left_passing = passing(left, right);
+        let saved = horizon * bytes[0] * (1.0 - left_passing);
+        if self.left == Left::NotYet && left_passing < USELESS_PASS_RATE && summary(right.keys()) < saved {
+            self.left = Left::Sifted;
+            left_keys *= left_passing;
+        }
+
+        // Deferring is paid for again in each round, and pulling the right side only once.
+        let deferring = summary(left_keys) + bytes[1] * (passing(right, left) + RESIFTING);
+        let defers = self.deferrals > 0 && horizon * deferring < bytes[1];
+        self.deferrals = if defers { self.deferrals - 1 } else { 0 };
+        [self.sifts_left(), defers]
+    }
+
+    /// A sample of keys may miss the hot ones, which make up most of the rows. `sifted` is what really
+    /// happened: for each side, the rows that were asked about and that passed.
+    pub fn learn(&mut self, sifted: [[u64; 2]; 2]) {
+        let [left, right] = sifted.map(|[asked, passed]| passed as f64 > USELESS_PASS_RATE * asked as f64);
+        self.left = if left { Left::Never } else { self.left };
+        self.deferrals = if right { 0 } else { self.deferrals };
+    }
+}

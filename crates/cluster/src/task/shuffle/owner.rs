@@ -1,0 +1,153 @@
+//! One range's meeting: its parcels are pulled, behind summaries where the coordinator has asked for those,
+//! and joined.
+//!
+//! | Sifted | The owner pulls |
+//! |---|---|
+//! | Neither side | The right rows, and the left rows |
+//! | The left | The right rows, and the left rows that pass their summary |
+//! | The right | The left rows, and the right rows that pass their summary |
+//! | Both | Only the right *keys*, the left rows that pass their summary, and the right rows that pass *theirs* |
+//!
+//! The common range is never sifted, and its keys are in every summary.
+
+use std::sync::Arc;
+
+use ballpark_error::{Error, Result};
+use ballpark_execute::Partial;
+use ballpark_execute::shuffle::{Arrivals, Border, Encounter, Parcel, Shuffle};
+use ballpark_plan::Side;
+
+use super::sender::Form;
+use super::shelf::{KeptPartners, Topic};
+use super::{Findings, Meeting, Traffic, Workplace};
+use crate::task::worker::thread_time;
+
+/// What a meeting takes besides its index: a few frames, and the totals.
+const JOINING_BYTES: usize = 16 << 20;
+/// What making a summary takes for each row.
+const SUMMARY_BYTES_PER_ROW: usize = 20;
+
+type Parcels = Vec<(usize, Parcel)>;
+
+/// Why a border could not be collected.
+enum Setback {
+    /// The parcels of these receipts.
+    Missing(Vec<usize>),
+    Failed(Error),
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl Workplace {
+    pub(super) async fn meet(&self, meeting: Meeting) -> Result<(Option<Partial>, Findings)> {
+        let kept = self.exchange.partners(meeting.range);
+        let border = match self.collect(&meeting, kept.is_some()).await {
+            Ok(border) => border,
+            Err(Setback::Missing(missing)) => return Ok((None, Findings { missing, ..Findings::default() })),
+            Err(Setback::Failed(error)) => return Err(error),
+        };
+        let desk = JOINING_BYTES + border.working_bytes().min(self.room().portion());
+        let join = move |place: &Self, shuffle: Shuffle| {
+            let mut encounter = Encounter::new(shuffle, &border, place.room().portion())?;
+            if let Some(verdicts) = &meeting.verdicts {
+                return Ok((Some(encounter.settle(verdicts)?), Findings::default()));
+            }
+            match kept {
+                Some(kept) => kept.iter().try_for_each(|(partners, _)| encounter.meet(partners))?,
+                None => place.index_and_meet(&mut encounter, &meeting)?,
+            }
+            let (partial, verdicts) = encounter.finish()?;
+            let new =
+                [&border.left, &border.common_left, &border.right].into_iter().flat_map(|side| &side.new);
+            place.note(Traffic { joined_rows: new.map(|it| it.rows() as u64).sum(), ..Traffic::default() });
+            Ok((Some(partial), Findings { verdicts, ..Findings::default() }))
+        };
+        self.compute(desk, join).await
+    }
+
+    /// The indexes of a whole right side are kept for the rounds to come, if there is room for all of them.
+    fn index_and_meet(&self, encounter: &mut Encounter, meeting: &Meeting) -> Result<()> {
+        let mut kept = (meeting.sampled == [true, false] && !meeting.sift[1]).then(Vec::new);
+        let (mut portions, mut began) = (encounter.partners(), thread_time()?);
+        while let Some(partners) = portions.next().transpose()? {
+            self.note(Traffic { indexing: thread_time()? - began, ..Traffic::default() });
+            encounter.meet(&partners)?;
+            kept = kept.and_then(|mut kept| {
+                let claim = self.room().claim(partners.bytes())?;
+                kept.push((partners, claim));
+                Some(kept)
+            });
+            began = thread_time()?;
+        }
+        kept.into_iter().for_each(|kept| self.exchange.keep_partners(meeting.range, KeptPartners::new(kept)));
+        Ok(())
+    }
+
+    async fn collect(&self, meeting: &Meeting, is_indexed: bool) -> Result<Border, Setback> {
+        let &Meeting { range, sampled, sift, first_new, ref routing, .. } = meeting;
+        let pull = async |side, range, form| {
+            self.pull(meeting, (side, range), form).await?.map_err(Setback::Missing)
+        };
+        let common = async |side| match routing.has_common(side) {
+            true => pull(side, routing.ranges(), Form::Rows).await,
+            false => Ok(Vec::new()),
+        };
+        let by_age = |parcels: Parcels| {
+            let (old, new): (Parcels, _) =
+                parcels.into_iter().partition(|&(at, _)| meeting.receipts[at].consignment < first_new);
+            Arrivals { old: bare(old), new: bare(new) }
+        };
+        let common_left = common(Side::Left).await?;
+        let mut border = Border { common_left: by_age(common_left.clone()), sampled, ..Border::default() };
+        if meeting.verdicts.is_some() {
+            return Ok(border);
+        }
+
+        let of_right = Topic { range, left_round: None };
+        let known = self.exchange.summary(of_right);
+        let mut right = Vec::new();
+        if !is_indexed || (sift[0] && known.is_none()) {
+            right = common(Side::Right).await?;
+            if !sift[1] {
+                right.extend(pull(Side::Right, range, Form::Rows).await?);
+            }
+        }
+        let wants_keys = meeting.weigh || (sift == [true; 2] && known.is_none());
+        let keys = if wants_keys { pull(Side::Right, range, Form::Keys).await? } else { Vec::new() };
+        let wanted = match (sift[0], known) {
+            (false, _) => Form::Rows,
+            (true, Some(known)) => Form::Passing(of_right, Some(known)),
+            (true, None) => self.passing(of_right, right.clone(), keys.clone()).await?,
+        };
+        border.right_keys = if meeting.weigh { bare(keys) } else { Vec::new() };
+        let left = pull(Side::Left, range, wanted).await?;
+        if sift[1] && !is_indexed {
+            let of_left = Topic { range, left_round: Some(first_new) };
+            let wanted = self.passing(of_left, [&left[..], &common_left].concat(), Vec::new()).await?;
+            right.extend(pull(Side::Right, range, wanted).await?);
+        }
+        (border.left, border.right) = (by_age(left), by_age(right));
+        Ok(border)
+    }
+
+    /// Makes a summary, and the request for the other side's rows that pass it.
+    async fn passing(&self, topic: Topic, rows: Parcels, keys: Parcels) -> Result<Form> {
+        let (rows, keys) = (bare(rows), bare(keys));
+        let desk = SUMMARY_BYTES_PER_ROW * rows.iter().chain(&keys).map(Parcel::rows).sum::<usize>();
+        let side = if topic.left_round.is_some() { Side::Left } else { Side::Right };
+        let summary =
+            self.compute(desk, move |_, shuffle| shuffle.summarize(side, &rows, &keys).map(Arc::new));
+        let summary = summary.await?;
+        // With no room even for that, rows had better come unsifted.
+        let is_kept = self.exchange.keep_summary(self.room(), topic, &summary);
+        Ok(if is_kept { Form::Passing(topic, Some(summary)) } else { Form::Rows })
+    }
+}
+
+fn bare(parcels: Parcels) -> Vec<Parcel> {
+    parcels.into_iter().map(|(_, parcel)| parcel).collect()
+}

@@ -1,0 +1,121 @@
+//! Collecting one side's parcels of one range: from the owner's own shelf where they are, and else from their
+//! senders. Whatever arrives is put on the room's account, or on disk, before the next page is asked for.
+
+use std::time::Duration;
+
+use ballpark_error::Result;
+use ballpark_execute::shuffle::Parcel;
+use ballpark_plan::Side;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+
+use super::sender::{Form, Page, Pull};
+use super::{Meeting, Traffic, Workplace};
+use crate::copies::blocking;
+use crate::scatter::Address;
+use crate::task::{Effort, size};
+
+const SENDERS_AT_ONCE: usize = 8;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// Parcels, each with the place of its receipt; or else the receipts whose parcels could not be had.
+pub(super) type Pulled = Result<Vec<(usize, Parcel)>, Vec<usize>>;
+
+impl Workplace {
+    /// In the order of the receipts.
+    pub(super) async fn pull(
+        &self,
+        meeting: &Meeting,
+        (side, range): (Side, u32),
+        form: Form,
+    ) -> Result<Pulled> {
+        let wanted = meeting.receipts.iter().enumerate().filter(|(_, receipt)| receipt.side == side);
+        let by_sender = wanted.into_group_map_by(|(_, receipt)| {
+            Some(receipt.sender.clone()).filter(|_| self.exchange.stock(&receipt.label(range)).is_none())
+        });
+        let mut pulls = Vec::new();
+        for (sender, receipts) in by_sender {
+            let receipts = receipts.into_iter().map(|(at, _)| at).collect();
+            pulls.push(self.pull_from(sender, meeting, receipts, range, &form));
+        }
+        let pulled: Vec<_> = stream::iter(pulls).buffer_unordered(SENDERS_AT_ONCE).try_collect().await?;
+        let (parcels, missing): (Vec<_>, Vec<_>) = pulled.into_iter().partition_result();
+        let parcels = parcels.into_iter().flatten().sorted_by_key(|&(receipt, _)| receipt).collect();
+        Ok(if missing.is_empty() { Ok(parcels) } else { Err(missing.concat()) })
+    }
+
+    /// With no sender, from this worker's own shelf.
+    async fn pull_from(
+        &self,
+        sender: Option<Address>,
+        meeting: &Meeting,
+        receipts: Vec<usize>,
+        range: u32,
+        form: &Form,
+    ) -> Result<Pulled> {
+        let label = |&at: &usize| meeting.receipts[at].label(range);
+        let (mut parcels, mut due, mut from) = (Vec::new(), &receipts[..], None);
+        loop {
+            let (labels, form) = (due.iter().map(label).collect(), form.clone());
+            let pull = Pull { run: self.run, priority: self.priority, labels, from, form };
+            let Some(page) = self.receive(sender.as_ref(), pull).await? else { return Ok(Err(receipts)) };
+            parcels.extend(page.parcels.into_iter().filter_map(|(at, parcel)| Some((*due.get(at)?, parcel))));
+            let Some((at, bookmark)) = page.next else { break };
+            (due, from) = (due.get(at..).unwrap_or_default(), Some(bookmark));
+        }
+        // Once the right side is whole, no left row is met twice.
+        let is_needed_again =
+            meeting.sampled[1] || (meeting.sampled[0] && label(&receipts[0]).side == Side::Right);
+        if matches!(form, Form::Rows) && (is_needed_again || range == meeting.routing.ranges()) {
+            let mut stocks = parcels.iter().cloned().into_group_map();
+            receipts
+                .iter()
+                .for_each(|at| self.exchange.put(label(at), stocks.remove(at).unwrap_or_default(), false));
+        }
+        Ok(Ok(parcels))
+    }
+
+    async fn receive(&self, sender: Option<&Address>, mut pull: Pull) -> Result<Option<Page>> {
+        let Some(sender) = sender else {
+            let page = self.page(&pull).await?;
+            return if matches!(pull.form, Form::Rows) { Ok(page) } else { self.keep(page).await };
+        };
+        if let Form::Passing(topic, summary) = &mut pull.form {
+            summary.take_if(|_| self.exchange.has_told(*topic, sender));
+        }
+        let _door = self.room().door().await?;
+        let page = self.ask(sender, &pull).await?;
+        if let Some(page) = &page {
+            *self.effort.lock() += Effort { bytes_moved: size(&pull) + size(page), ..page.effort };
+            if let Form::Passing(topic, _) = pull.form {
+                self.exchange.set_told(topic, sender, page.keeps_summary);
+            }
+        }
+        self.keep(page).await
+    }
+
+    async fn keep(&self, page: Option<Page>) -> Result<Option<Page>> {
+        let (Some(mut page), room) = (page, self.room().clone()) else { return Ok(None) };
+        let (spilled_bytes, page) = blocking(move || Ok((room.keep(&mut page.parcels)?, page))).await?;
+        self.note(Traffic { spilled_bytes, ..Traffic::default() });
+        Ok(Some(page))
+    }
+
+    /// Gives up on a sender as soon as it falls silent, since its parcels are quickly made again.
+    async fn ask(&self, sender: &Address, pull: &Pull) -> Result<Option<Page>> {
+        let peers = &self.node.peers;
+        let silence = async {
+            tokio::time::sleep(LOOK_EVERY).await;
+            while !peers.is_silent(sender) {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            reply = peers.run(sender, pull) => match reply {
+                Err(error) if error.is_transient() => Ok(None),
+                reply => reply,
+            },
+            () = silence => Ok(None),
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Making parcels, and supplying them to their owners a page at a time.
+
+use std::sync::Arc;
+
+use ballpark_error::Result;
+use ballpark_estimate::Sampling;
+
+use ballpark_execute::shuffle::{KeySummary, Parcel, Sent, Shuffle, Survey};
+use ballpark_plan::Side;
+use ballpark_transport::{Lease, Request};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use super::room::PAGE_BYTES;
+use super::shelf::{Label, Topic};
+use super::{Findings, Receipt, Sending, Traffic, Workplace};
+use crate::WorkerNode;
+use crate::pool::Priority;
+use crate::task::Effort;
+
+/// Asks for the next page of the parcels with some labels, all of one side and one range.
+#[derive(Serialize, Deserialize)]
+pub struct Pull {
+    pub(super) run: Uuid,
+    pub(super) priority: Priority,
+    pub(super) labels: Vec<Label>,
+    pub(super) from: Option<Bookmark>,
+    pub(super) form: Form,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Form {
+    Rows,
+    /// Of the right side.
+    Keys,
+    /// The rows that pass a summary, which is sent once. A sender that has lost it lets every row through.
+    Passing(Topic, Option<Arc<KeySummary>>),
+}
+
+/// A place among the parcels of a label.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Bookmark {
+    edition: u64,
+    parcel: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    /// Each with the place of its label in the pull.
+    pub(super) parcels: Vec<(usize, Parcel)>,
+    /// The label and the parcel at which the next page begins, if there is one.
+    pub(super) next: Option<(usize, Bookmark)>,
+    pub(super) keeps_summary: bool,
+    pub(super) effort: Effort,
+}
+
+impl Request for Pull {
+    const METHOD: &'static str = "pull";
+    /// Nothing unless the sender has the parcels.
+    type Reply = Option<Page>;
+}
+
+pub async fn supply(node: Arc<WorkerNode>, pull: Pull, lease: Lease) -> Result<Option<Page>> {
+    let run = node.tasks.run(pull.run);
+    let Some(program) = run.program.get().cloned() else { return Ok(None) };
+    let place = Workplace::new(
+        &node,
+        run.exchange.clone(),
+        (program, Arc::default()),
+        (pull.run, pull.priority),
+        lease,
+    );
+    Ok(place.page(&pull).await?.map(|page| Page { effort: *place.effort.lock(), ..page }))
+}
+
+impl Workplace {
+    pub(super) async fn survey(
+        &self,
+        samplings: [Option<Sampling>; 2],
+        partitions: Vec<u32>,
+    ) -> Result<Findings> {
+        let survey = move |_: &Self, shuffle: Shuffle| {
+            let of = |side: Side| match samplings[side as usize] {
+                Some(sampling) => shuffle.survey(side, sampling, &partitions),
+                None => Ok(Survey::default()),
+            };
+            Ok(Findings { surveys: [of(Side::Left)?, of(Side::Right)?], ..Findings::default() })
+        };
+        self.compute(Shuffle::SENDING_BYTES, survey).await
+    }
+
+    pub(super) async fn send(
+        &self,
+        Sending { number, consignment, keep_left_from, sift }: Sending,
+        partitions: Vec<u32>,
+    ) -> Result<Findings> {
+        self.exchange.clear_left_before(keep_left_from);
+        let send = move |place: &Self, shuffle: Shuffle| {
+            let (side, ranges) = (consignment.side, consignment.routing.ranges());
+            let summary = |range| place.exchange.summary(Topic { range, left_round: None }).filter(|_| sift);
+            let summaries: Vec<_> = (0..=ranges).map(summary).collect();
+            let (mut sent, mut receipts) = (Sent::default(), Vec::new());
+            for partition in partitions {
+                let mut stocks = vec![Vec::new(); summaries.len()];
+                shuffle.send(&consignment, partition, &summaries, &mut sent, &mut |mut parcels| {
+                    let spilled_bytes = place.room().keep(&mut parcels)?;
+                    place.note(Traffic { spilled_bytes, ..Traffic::default() });
+                    parcels.into_iter().for_each(|(range, parcel)| stocks[range].push(parcel));
+                    Ok(())
+                })?;
+                let receipt = Receipt {
+                    side,
+                    consignment: number,
+                    partition,
+                    sender: place.node.address.as_str().into(),
+                    rows: stocks.iter().flatten().map(|parcel| parcel.rows() as u64).sum(),
+                    bytes: stocks.iter().flatten().map(|parcel| parcel.bytes.len() as u64).sum(),
+                };
+                for (range, parcels) in (0..).zip(stocks) {
+                    place.exchange.put(receipt.label(range), parcels, summaries[range as usize].is_some());
+                }
+                receipts.push(receipt);
+            }
+            place.note(Traffic::sifted(side, sent.sifted));
+            Ok(Findings { receipts, keys: sent.keys, counts: sent.counts, ..Findings::default() })
+        };
+        self.compute(Shuffle::SENDING_BYTES, send).await
+    }
+
+    pub(super) async fn page(&self, pull: &Pull) -> Result<Option<Page>> {
+        let Some((mut page, is_sifted)) = self.next_parcels(pull) else { return Ok(None) };
+        let (places, parcels): (Vec<_>, Vec<_>) = page.parcels.iter().cloned().unzip();
+        let Some(&Label { side, .. }) = pull.labels.first() else { return Ok(Some(page)) };
+        let desk = parcels.iter().map(Parcel::working_bytes).sum::<usize>() / 2;
+        match &pull.form {
+            Form::Keys if !parcels.is_empty() => {
+                let keys = self.compute(desk, move |_, shuffle| shuffle.keys_alone(&parcels));
+                page.parcels = vec![(0, keys.await?)];
+            }
+            Form::Passing(topic, given) => {
+                let kept = self.exchange.summary(*topic);
+                page.keeps_summary = kept.is_some()
+                    || given.as_ref().is_some_and(|it| self.exchange.keep_summary(self.room(), *topic, it));
+                if let Some(summary) = kept.or(given.clone()).filter(|_| !is_sifted) {
+                    let rows = |parcels: &[Parcel]| parcels.iter().map(|parcel| parcel.rows() as u64).sum();
+                    let asked = rows(&parcels);
+                    let passed = self.compute(desk, move |_, it| it.sift(side, &parcels, &summary)).await?;
+                    self.note(Traffic::sifted(side, [asked, rows(&passed)]));
+                    page.parcels = places.into_iter().zip(passed).filter(|(_, it)| it.rows() > 0).collect();
+                }
+            }
+            Form::Keys | Form::Rows => {}
+        }
+        Ok(Some(page))
+    }
+
+    /// The next page as it is on the shelf, and whether all of it was sifted when it was made.
+    fn next_parcels(&self, Pull { labels, from, .. }: &Pull) -> Option<(Page, bool)> {
+        let mut page =
+            Page { parcels: Vec::new(), next: None, keeps_summary: false, effort: Effort::default() };
+        let (mut bytes, mut is_sifted, mut from) = (0, true, *from);
+        for (at, label) in labels.iter().enumerate() {
+            let stock = self.exchange.stock(label)?;
+            let Bookmark { edition, parcel: first } =
+                from.take().unwrap_or(Bookmark { edition: stock.edition, parcel: 0 });
+            (edition == stock.edition).then_some(())?;
+            for (number, parcel) in stock.parcels.iter().enumerate().skip(first) {
+                if bytes >= PAGE_BYTES {
+                    page.next = Some((at, Bookmark { edition, parcel: number }));
+                    return Some((page, is_sifted));
+                }
+                // Rows that pack to nothing still take memory once they are opened.
+                bytes += parcel.bytes.len().max(parcel.rows() * size_of::<u32>());
+                is_sifted &= stock.is_sifted;
+                page.parcels.push((at, parcel.clone()));
+            }
+        }
+        Some((page, is_sifted))
+    }
+}

@@ -1,0 +1,107 @@
+//! What a worker keeps of one shuffled join. All of it can be made again.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use ballpark_execute::shuffle::{KeySummary, Parcel, Partners};
+use ballpark_plan::Side;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::room::{Claim, Room};
+use crate::scatter::Address;
+
+/// Names some parcels. Whichever worker makes them, they hold the same rows that have a partner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Label {
+    pub side: Side,
+    pub consignment: u32,
+    pub partition: u32,
+    pub range: u32,
+}
+
+/// The parcels of one label.
+pub struct Stock {
+    /// Random. Rows that are made again may be cut into other parcels.
+    pub edition: u64,
+    pub parcels: Vec<Parcel>,
+    /// The rows have passed the right side's summary.
+    pub is_sifted: bool,
+}
+
+/// Names a summary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Topic {
+    pub range: u32,
+    /// It is of the left side in the round that began with this consignment, or else of the whole right side.
+    pub left_round: Option<u32>,
+}
+
+#[derive(Default)]
+pub struct Exchange(Mutex<Shelf>);
+
+#[derive(Default)]
+struct Shelf {
+    stocks: HashMap<Label, Arc<Stock>>,
+    /// An owner's own, and those that a sender has been given.
+    summaries: HashMap<Topic, (Arc<KeySummary>, Arc<Claim>)>,
+    /// The senders that are keeping one of this owner's summaries.
+    told: HashSet<(Topic, Address)>,
+    /// By range: the indexes of a whole right side.
+    partners: HashMap<u32, KeptPartners>,
+}
+
+pub type KeptPartners = Arc<Vec<(Partners, Arc<Claim>)>>;
+
+impl Exchange {
+    pub(super) fn stock(&self, label: &Label) -> Option<Arc<Stock>> {
+        self.0.lock().stocks.get(label).cloned()
+    }
+
+    /// The first parcels to be put under a label stay, since an owner may be half way through them.
+    pub(super) fn put(&self, label: Label, parcels: Vec<Parcel>, is_sifted: bool) {
+        let stock = || Arc::new(Stock { edition: rand::random(), parcels, is_sifted });
+        self.0.lock().stocks.entry(label).or_insert_with(stock);
+    }
+
+    pub(super) fn summary(&self, topic: Topic) -> Option<Arc<KeySummary>> {
+        self.0.lock().summaries.get(&topic).map(|(summary, _)| summary.clone())
+    }
+
+    /// Whether there was room for it.
+    pub(super) fn keep_summary(&self, room: &Arc<Room>, topic: Topic, summary: &Arc<KeySummary>) -> bool {
+        let kept = room.claim(summary.bytes()).map(|claim| (summary.clone(), claim));
+        kept.map(|kept| self.0.lock().summaries.insert(topic, kept)).is_some()
+    }
+
+    pub(super) fn has_told(&self, topic: Topic, sender: &Address) -> bool {
+        self.0.lock().told.contains(&(topic, sender.clone()))
+    }
+
+    pub(super) fn set_told(&self, topic: Topic, sender: &Address, is_told: bool) {
+        let (told, who) = (&mut self.0.lock().told, (topic, sender.clone()));
+        let _changed = if is_told { told.insert(who) } else { told.remove(&who) };
+    }
+
+    pub(super) fn partners(&self, range: u32) -> Option<KeptPartners> {
+        self.0.lock().partners.get(&range).cloned()
+    }
+
+    pub(super) fn keep_partners(&self, range: u32, partners: KeptPartners) {
+        self.0.lock().partners.insert(range, partners);
+    }
+
+    /// Drops the left parcels of earlier consignments, which have met all that they ever will, and what was
+    /// said of them.
+    pub(super) fn clear_left_before(&self, consignment: u32) {
+        let Shelf { stocks, summaries, told, .. } = &mut *self.0.lock();
+        let is_wanted = |topic: &Topic| topic.left_round.is_none_or(|round| round >= consignment);
+        stocks.retain(|label, _| label.side == Side::Right || label.consignment >= consignment);
+        summaries.retain(|topic, _| is_wanted(topic));
+        told.retain(|(topic, _)| is_wanted(topic));
+    }
+
+    pub fn clear(&self) {
+        *self.0.lock() = Shelf::default();
+    }
+}

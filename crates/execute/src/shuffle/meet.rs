@@ -1,0 +1,344 @@
+//! An owner's part: one range's parcels to totals.
+//!
+//! The right side is indexed a *portion* at a time, as much as the owner has memory for, and the left side is
+//! looked up in each, parcel by parcel. One bit for each left row says whether it has had a partner, and
+//! after the last portion that decides its place in a semi, anti or left join. A left row of the common range
+//! meets a part of its partners at every owner. So owners return those bits as *verdicts*, and the row is
+//! settled once more, by one owner that is given them all.
+
+use arrow::buffer::BooleanBuffer;
+use ballpark_error::{Error, Result};
+use ballpark_estimate::Mark;
+use ballpark_plan::{JoinKind, Polynomial, Scalar, Side, Step, Term};
+use serde::{Deserialize, Serialize};
+
+use super::parcel::portions;
+use super::{Parcel, Shuffle};
+use crate::fold::HashFold;
+use crate::frame::Frame;
+use crate::heavy::{Found, Sightings};
+use crate::lineage::Weights;
+use crate::steps::{Feed, Sink};
+use crate::{Counts, Index, Partial, Totals};
+
+/// What a fold takes for each key, at most.
+const FOLD_BYTES_PER_KEY: usize = 128;
+
+/// One side's parcels.
+#[derive(Clone, Default)]
+pub struct Arrivals {
+    /// These have met the other side's old ones in earlier rounds.
+    pub old: Vec<Parcel>,
+    pub new: Vec<Parcel>,
+}
+
+/// What an owner joins in one round.
+#[derive(Default)]
+pub struct Border {
+    pub left: Arrivals,
+    /// In the order of their senders' receipts, which is the same at every owner.
+    pub common_left: Arrivals,
+    pub right: Arrivals,
+    /// Where right rows are deferred, all that side's keys, once. The heavy ones matter most while unmet.
+    pub right_keys: Vec<Parcel>,
+    /// For each side, whether some of it is still unread. Only then does it have margins.
+    pub sampled: [bool; 2],
+}
+
+/// A portion of the right side, ready for left rows to be looked up in.
+pub struct Partners {
+    /// For each pass, an index and how many of its rows, the first, are old.
+    indexes: Vec<(Index, u32)>,
+}
+
+/// For each new left row of the common range, whether it has a partner.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Verdicts(Vec<u64>);
+
+/// A border that is being joined.
+pub struct Encounter<'a> {
+    shuffle: Shuffle<'a>,
+    border: &'a Border,
+    /// The most memory for one index or one fold.
+    portion: usize,
+    totals: Totals,
+    /// For each new left parcel, the common ones last.
+    matched: Vec<BooleanBuffer>,
+}
+
+impl<'a> Encounter<'a> {
+    pub fn new(shuffle: Shuffle<'a>, border: &'a Border, portion: usize) -> Result<Self> {
+        if shuffle.join.kind != JoinKind::Inner && border.sampled[1] {
+            return Err(Error::bug("only an inner join can do with a sample of its right side"));
+        }
+        let mut totals = Totals::new(shuffle.program.recipe())?;
+        if border.sampled == [false; 2] {
+            totals.keep_only_sums();
+        }
+        let matched = border.new_left().map(|parcel| BooleanBuffer::new_unset(parcel.rows())).collect();
+        let mut encounter = Self { shuffle, border, portion, totals, matched };
+        if border.sampled[1] {
+            encounter.sight_heavy_left_keys()?;
+        }
+        encounter.note(shuffle.lookup.rows.driver(), shuffle.weigh(&border.right_keys)?);
+        Ok(encounter)
+    }
+
+    /// Indexes the right side, one portion each time that it is asked.
+    pub fn partners(&self) -> impl Iterator<Item = Result<Partners>> + use<'a> {
+        let &Self { shuffle, border: Border { right, sampled, .. }, portion, .. } = self;
+        let (passes, all) = (self.passes(), [&right.old[..], &right.new].concat());
+        let lengths: Vec<_> = portions(&all, portion / passes.len()).map(<[Parcel]>::len).collect();
+        let (mut old, mut new) = (&right.old[..], &right.new[..]);
+        lengths.into_iter().map(move |length| {
+            let old = old.split_off(..length.min(old.len())).unwrap_or_default();
+            let new = new.split_off(..length - old.len()).unwrap_or_default();
+            let index = |margins: &[bool; 2]| {
+                let (mut frames, mut rows) = (Vec::new(), [0; 2]);
+                for (parcels, rows) in [old, new].into_iter().zip(&mut rows) {
+                    let marking = Marking::of(margins[1], sampled[1]);
+                    shuffle.open_all(Side::Right, parcels, marking, portion, &mut |frame| {
+                        *rows += frame.rows() as u32;
+                        frames.push(frame);
+                        Ok(())
+                    })?;
+                }
+                Ok((Index::marked(shuffle.joined_up(Side::Right, frames)?, &shuffle.lookup.keys)?, rows[0]))
+            };
+            Ok(Partners { indexes: passes.iter().map(index).collect::<Result<_>>()? })
+        })
+    }
+
+    /// Joins the left side with one portion of the right.
+    pub fn meet(&mut self, partners: &Partners) -> Result<()> {
+        let Self { shuffle, border, portion, .. } = *self;
+        let (join, weights) = (shuffle.join, shuffle.weights(Side::Right));
+        let old_left: Vec<_> = border.old_left().cloned().collect();
+        let new_left: Vec<_> = border.new_left().cloned().collect();
+        for (margins, (index, old_rows)) in self.passes().into_iter().zip(&partners.indexes) {
+            let marking = if margins == [false, true] { Marking::Partner } else { Marking::Own };
+            let passes_weight = margins[0] && matches!(join.kind, JoinKind::Inner | JoinKind::Left);
+            let (mut sightings, mut matched) = (Sightings::default(), std::mem::take(&mut self.matched));
+            let mut meet = |frame: &Frame, from_row: u32, sink: Sink| {
+                let ids = index.find(frame, &join.left_keys)?;
+                if passes_weight {
+                    sightings += sight(index, &weights, (frame, &ids), join.kind == JoinKind::Left);
+                }
+                index.pair_up(join, frame, ids, from_row, sink)
+            };
+            self.add(margins, &mut |sink| {
+                shuffle.open_all(Side::Left, &old_left, marking, portion, &mut |frame| {
+                    meet(&frame, *old_rows, sink).map(drop)
+                })?;
+                let mut matched = matched.iter_mut().filter(|_| join.kind != JoinKind::Inner);
+                shuffle.open_all(Side::Left, &new_left, marking, portion, &mut |frame| {
+                    let here = meet(&frame, 0, sink)?;
+                    matched.next().into_iter().for_each(|so_far| *so_far = &*so_far | &here);
+                    Ok(())
+                })
+            })?;
+            self.matched = matched;
+            self.note(shuffle.lookup.rows.driver(), sightings);
+        }
+        Ok(())
+    }
+
+    /// Once every portion has been met. The left rows of the common range are left unsettled.
+    pub fn finish(mut self) -> Result<(Partial, Verdicts)> {
+        let mut matched = std::mem::take(&mut self.matched);
+        let verdicts = Verdicts::of(&matched.split_off(self.border.left.new.len()));
+        self.add_lone_rows(&self.border.left.new, matched)?;
+        Ok((self.totals.into_partial()?, verdicts))
+    }
+
+    /// Settles the left rows of the common range, by the verdicts of all the owners.
+    pub fn settle(mut self, verdicts: &Verdicts) -> Result<Partial> {
+        let (parcels, mut rows) = (&self.border.common_left.new, 0..);
+        let matched =
+            |parcel: &Parcel| rows.by_ref().take(parcel.rows()).map(|row| verdicts.get(row)).collect();
+        self.add_lone_rows(parcels, parcels.iter().map(matched).collect())?;
+        self.totals.into_partial()
+    }
+
+    fn add_lone_rows(&mut self, parcels: &[Parcel], matched: Vec<BooleanBuffer>) -> Result<()> {
+        let shuffle = self.shuffle;
+        if shuffle.join.kind == JoinKind::Inner {
+            return Ok(());
+        }
+        let nobody = Index::marked(shuffle.joined_up(Side::Right, Vec::new())?, &shuffle.lookup.keys)?;
+        self.add(self.border.sampled, &mut |sink| {
+            let mut rows = parcels.iter().zip(&matched);
+            rows.try_for_each(|(parcel, matched)| {
+                nobody.lone_rows(shuffle.join, &shuffle.open(parcel)?, matched, sink)
+            })
+        })
+    }
+
+    /// For each pass over the border, the sides whose margins it adds to. One pass nearly always does for both.
+    /// But where both sides are folded, each has a pass in which the other forgets its slices and folds further:
+    /// a key that was in a thousand slices on both sides then makes two thousand pairs, and not a million.
+    fn passes(&self) -> Vec<[bool; 2]> {
+        let is_folded = |side| matches!(self.shuffle.rows(side), Step::Fold { .. });
+        match self.border.sampled {
+            [true, true] if is_folded(Side::Left) && is_folded(Side::Right) => {
+                vec![[true, false], [false, true]]
+            }
+            sampled => vec![sampled],
+        }
+    }
+
+    /// Runs the rest of the recipe on some joined rows, and adds them up.
+    fn add(&mut self, margins: [bool; 2], joined: Feed) -> Result<()> {
+        let (program, totals) = (self.shuffle.program, &mut self.totals);
+        let counts = self.shuffle.runner().meet(joined, &mut |frame| match margins {
+            [false, false] => totals.add_rows(program.recipe(), &frame),
+            _ => totals.add_matches(program.recipe(), &frame, margins),
+        })?;
+        if margins[0] {
+            totals.count(&counts);
+        }
+        Ok(())
+    }
+
+    /// How often the sample of the right side has met the keys that outweigh the rest of the left.
+    fn sight_heavy_left_keys(&mut self) -> Result<()> {
+        let Self { shuffle, border, portion, .. } = *self;
+        let (left, weights) = (border.old_left().chain(border.new_left()), shuffle.weights(Side::Left));
+        for parcels in portions(&left.cloned().collect::<Vec<_>>(), portion) {
+            let frames = parcels.iter().map(|parcel| shuffle.open(parcel)).collect::<Result<_>>()?;
+            let index = Index::marked(shuffle.joined_up(Side::Left, frames)?, &shuffle.join.left_keys)?;
+
+            for parcel in border.right.old.iter().chain(&border.right.new) {
+                let frame = shuffle.open(parcel)?;
+                let ids = index.find(&frame, &shuffle.lookup.keys)?;
+                self.note(shuffle.join.left.driver(), sight(&index, &weights, (&frame, &ids), false));
+            }
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, input: usize, sightings: Sightings) {
+        let mut counts = vec![Counts::default(); input + 1];
+        counts[input].sightings = sightings;
+        self.totals.count(&counts);
+    }
+}
+
+/// What the rows of a frame, which found the keys with these ids, show of an index's heavy keys.
+fn sight(index: &Index, weights: &Weights, (frame, ids): (&Frame, &[u32]), is_outer: bool) -> Sightings {
+    let (mut by_certainty, mut sightings) =
+        ([Vec::with_capacity(ids.len()), Vec::new()], Sightings::default());
+    for (&id, &mark) in ids.iter().zip(&frame.origins) {
+        by_certainty[usize::from(Mark(mark) == Mark::CERTAIN)].push(id);
+    }
+    for (ids, are_certain) in by_certainty.iter().zip([false, true]) {
+        sightings += index.sight(weights, Found { ids, is_outer, are_certain });
+    }
+    sightings
+}
+
+impl Border {
+    /// The memory that it would take to join it in one portion.
+    pub fn working_bytes(&self) -> usize {
+        let right: usize = [&self.right.old, &self.right.new, &self.right_keys]
+            .into_iter()
+            .flatten()
+            .map(Parcel::working_bytes)
+            .sum();
+        let left: usize = self.old_left().chain(self.new_left()).map(Parcel::working_bytes).sum();
+        if self.sampled[1] { left.max(2 * right) } else { right }
+    }
+
+    fn old_left(&self) -> impl Iterator<Item = &Parcel> {
+        self.left.old.iter().chain(&self.common_left.old)
+    }
+
+    fn new_left(&self) -> impl Iterator<Item = &Parcel> {
+        self.left.new.iter().chain(&self.common_left.new)
+    }
+}
+
+impl Partners {
+    pub fn bytes(&self) -> usize {
+        self.indexes.iter().map(|(index, _)| index.bytes()).sum()
+    }
+}
+
+impl Verdicts {
+    fn of(matched: &[BooleanBuffer]) -> Self {
+        let all: BooleanBuffer = matched.iter().flatten().collect();
+        Self(all.bit_chunks().iter_padded().collect())
+    }
+
+    fn get(&self, row: usize) -> bool {
+        self.0.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours |= theirs);
+    }
+}
+
+/// How much of their marks the rows of one side keep in a pass.
+#[derive(Clone, Copy, PartialEq)]
+enum Marking {
+    Own,
+    /// Only whether they were sampled.
+    Partner,
+    /// Nothing, since the side is whole.
+    Certain,
+}
+
+impl Marking {
+    fn of(has_margins: bool, is_sampled: bool) -> Self {
+        match (has_margins, is_sampled) {
+            (true, _) => Self::Own,
+            (false, true) => Self::Partner,
+            (false, false) => Self::Certain,
+        }
+    }
+}
+
+impl Shuffle<'_> {
+    /// The rows of some parcels. With their own marks, they come as a frame for each parcel. Without, those of a
+    /// folded side are folded again.
+    fn open_all(
+        self,
+        side: Side,
+        parcels: &[Parcel],
+        marking: Marking,
+        portion: usize,
+        sink: Sink,
+    ) -> Result<()> {
+        let mut frames = parcels.iter().map(|parcel| {
+            let mut frame = self.open(parcel)?;
+            match marking {
+                Marking::Own => {}
+                Marking::Partner => {
+                    frame.origins.iter_mut().for_each(|mark| *mark = Mark(*mark).as_partner(side as usize).0)
+                }
+                Marking::Certain => frame.origins.fill(Mark::CERTAIN.0),
+            }
+            Ok::<_, Error>(frame)
+        });
+        let (Step::Fold { keys, sums, .. }, false) = (self.rows(side), marking == Marking::Own) else {
+            return frames.try_for_each(|frame| sink(frame?));
+        };
+        let column = |(at, key): (usize, &Scalar)| Scalar::column(at, key.data_type().clone());
+        let total = |(at, sum): (usize, &Polynomial)| {
+            let factors = vec![Scalar::column(keys.len() + at, sum.data_type())];
+            Polynomial { terms: vec![Term { coefficient: 1, factors }] }
+        };
+        let keys: Vec<_> = keys.iter().enumerate().map(column).collect();
+        let sums: Vec<_> = sums.iter().enumerate().map(total).collect();
+        let mut fold = HashFold::new(&keys, &sums, marking == Marking::Partner);
+        for frame in frames {
+            fold.add(&frame?)?;
+            if fold.keys() * FOLD_BYTES_PER_KEY >= portion {
+                sink(fold.drain()?)?;
+            }
+        }
+        if fold.keys() > 0 { sink(fold.drain()?) } else { Ok(()) }
+    }
+}
