@@ -12,7 +12,7 @@ use arrow::array::Array;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_storage::{Position, Rows, Segment};
+use ballpark_storage::{Position, Rows};
 
 use crate::dictionary::key_integers;
 
@@ -31,14 +31,6 @@ pub struct Choice {
 impl Choice {
     pub fn new(column: usize, due: Option<&[i64]>, done: &[i64]) -> Self {
         Self { column, due: due.and_then(Listed::new), done: Listed::new(done) }
-    }
-
-    /// False only if the segment's stored range rules out every value that is due or done.
-    pub fn may_be_in(&self, segment: &Segment) -> bool {
-        let range = segment.info().columns[self.column].range;
-        let mut values = self.due.iter().chain(&self.done).flat_map(|listed| &listed.slots);
-        self.due.is_none()
-            || range.is_some_and(|(low, high)| values.any(|value| (low..=high).contains(value)))
     }
 }
 

@@ -60,7 +60,6 @@ impl Slice {
     /// Reads it for only some of the driver's rows, which are then counted as they are found.
     pub fn narrow(&mut self, driver: usize, choice: &Arc<Choice>) {
         let has_partners = self.covered.iter().any(|&(input, _)| input != driver);
-        self.rows.retain(|(input, segment, _)| *input != driver || choice.may_be_in(segment));
         self.chosen = Some(Chosen::new(driver, choice.clone(), has_partners));
     }
 
