@@ -77,9 +77,11 @@ class Question:
 
 
 GATHERED = {"without": ["cached_lookups", "shuffled_joins"]}
+SOUGHT = {"without": ["cached_lookups", "gathered_lookups", "shuffled_joins"]}
 SHUFFLED = {"without": ["cached_lookups", "gathered_lookups"]}
 SESSION = "sessions s ON s.session = p.session"
 TRACK = "tracks t ON t.track = p.track"
+LISTENER = "listeners l ON l.listener = p.listener"
 POSTCODE = "listeners l ON l.postcode = p.postcode"
 QUESTIONS = {
     "census": Question("sample plays", "p.batch", "SUM(royalty)", "plays p"),
@@ -102,9 +104,8 @@ QUESTIONS = {
     "cached": Question("cached", "genre", "SUM(seconds * rate)", f"plays p JOIN {TRACK} WHERE rate > 0.3"),
     # It differs from the last only in a literal.
     "cached_again": Question("cached", "genre", "SUM(seconds * rate)", f"plays p JOIN {TRACK} WHERE rate > 0.8"),
-    "by_its_key": Question(
-        "listeners", "age // 10", "AVG(royalty - credit)", "plays p JOIN listeners l ON l.listener = p.listener"
-    ),
+    "sought": Question("sought", "age // 10", "AVG(royalty - credit)", f"plays p JOIN {LISTENER}", SOUGHT),
+    "sought_left": Question("sought", "country", "SUM(credit)", f"plays p LEFT JOIN {LISTENER} AND age > 40", SOUGHT),
     "four_tables": Question(
         "aligned",
         "country",

@@ -239,10 +239,11 @@ def a_line_each_second(history: History):
 
 
 def nodes_stay_up(history: History):
-    """No node dies unless it is killed. One whose files are damaged under it may, and so may a full etcd."""
+    """No node dies unless it is killed. Only a worker must outlive damage to its files, and etcd may die when full."""
     for event in history.all("died"):
         kinds = [it["kind"] for it in history.faults_during(event["at"], event["at"]) if event["node"] in it["nodes"]]
-        if not {"corrupt", "truncate", event["node"].startswith("catalog") and "fill"} & set(kinds):
+        excuses = {"coordinator": {"corrupt", "truncate"}, "catalog": {"corrupt", "truncate", "fill"}}
+        if not excuses.get(event["node"].split("-")[0], set()) & set(kinds):
             yield event, f"{event['node']} died"
 
 
