@@ -21,6 +21,8 @@ MANY_RUNS = 100
 RISK = 1e-5
 # An honest interval of a large group never misses by this many half-widths: it is ten standard errors.
 WILD = 5
+# A median of whole numbers that misses at all, as one in twenty may, misses by a whole step.
+STEPS = {("percentiles", 1): 1}
 THROUGHOUT = "throughout"
 
 
@@ -57,8 +59,9 @@ def never_precisely_wrong(history: History):
     """No interval of a large group lies far from the truth, as it does when a machine's sums are dropped."""
     for query in history.queries:
         for event, update in query.updates():
-            for size, _, low, high, truth in _claims(history, query["shape"], update):
-                if size == "large" and not abs(truth - (low + high) / 2) <= WILD * (high - low) / 2 + 1e-9 * abs(truth):
+            for size, column, low, high, truth in _claims(history, query["shape"], update):
+                slack = STEPS.get((query["shape"], column), 1e-9 * abs(truth))
+                if size == "large" and not abs(truth - (low + high) / 2) <= WILD * (high - low) / 2 + slack:
                     yield event, f"{query} at {update['inputs']} put {truth} in [{low}, {high}]"
                     break
 

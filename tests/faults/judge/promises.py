@@ -310,7 +310,8 @@ def _within(cell, half_width: float) -> bool:
 
 
 def _same(a: tuple[float, float], b: tuple[float, float]) -> bool:
-    return all(math.isclose(x, y, rel_tol=1e-6) for x, y in zip(a, b))
+    """A bound near zero is a difference of two larger numbers, and has their rounding."""
+    return all(abs(x - y) <= 1e-6 * max(map(abs, a)) for x, y in zip(a, b))
 
 
 def _narrower(before: dict, after: dict) -> bool:
