@@ -1,6 +1,6 @@
 //! Queries that cannot be estimated: they equal DuckDB, and keep the promises while workers fail.
 
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -123,6 +123,25 @@ fn a_query_outlives_a_killed_and_a_paused_worker() -> Result<()> {
     harness.cluster.pause("worker-2")?;
     must_finish(&harness, updates, SLOW)?;
     harness.cluster.resume("worker-2")
+}
+
+/// No set of members lasts as long as the query takes.
+#[test]
+fn a_query_ends_though_its_workers_keep_failing() -> Result<()> {
+    let harness = cluster("--workers 3", 6_000_000)?;
+    let updates = harness.client().query(json!({"sql": SLOW}))?;
+    thread::scope(|scope| {
+        let query = scope.spawn(|| updates.finish());
+        for worker in
+            ["worker-0", "worker-1", "worker-2"].into_iter().cycle().take_while(|_| !query.is_finished())
+        {
+            // Whichever are up may be members, so the next goes as soon as the last is back.
+            harness.cluster.kill(worker)?;
+            sleep(Duration::from_millis(300));
+            harness.cluster.start(worker)?;
+        }
+        query.join().expect("the client panicked")?.table.must_answer(SLOW, &harness.duckdb)
+    })
 }
 
 /// Their sandboxes close, which ends their streams as if they were whole.

@@ -67,7 +67,6 @@ fn no_query_takes_a_node_down() -> Result<()> {
             .map_err(|error| format!("{error:#}"));
         let peaks: Vec<_> =
             pids.iter().map(|&pid| peak_mebibytes(pid)).try_collect().context(shown.to_owned())?;
-        println!("{shown}\n    {peaks:?} MiB, {outcome:?}");
         ensure!(peaks.iter().all(|&peak| peak < MEBIBYTES), "{peaks:?} MiB after {shown}");
         let is_clear =
             |error: &str| ["too_large", "out_of_memory", "unsupported"].iter().any(|it| error.contains(it));
@@ -75,6 +74,14 @@ fn no_query_takes_a_node_down() -> Result<()> {
         harness.check("SELECT k, SUM(id) FROM t GROUP BY k")?;
     }
     Ok(())
+}
+
+#[test]
+fn groups_that_outgrow_the_coordinator_still_give_a_small_answer() -> Result<()> {
+    let harness = Harness::start("--workers 2 --coordinator-flag=--query-memory=8")?;
+    harness.load("t", "SELECT i AS id, i * 7919 % 300007 AS k FROM range(600000) r(i)", "--shard-key id")?;
+    assert_eq!(harness.client().refusal("SELECT k, SUM(id) FROM t GROUP BY k")?.code, "too_large");
+    harness.check("SELECT k, SUM(id) FROM t GROUP BY k ORDER BY 2 DESC, 1 LIMIT 5")
 }
 
 fn peak_mebibytes(pid: impl std::fmt::Display) -> Result<u64> {

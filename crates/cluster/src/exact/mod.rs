@@ -17,6 +17,7 @@
 //! An input's fraction is the share of its rows that have been read at least once, by any attempt.
 
 mod attempt;
+mod budget;
 mod host;
 mod interrupt;
 mod pieces;

@@ -16,12 +16,12 @@ use std::sync::{Arc, Once, OnceLock};
 use ballpark_error::{Error, Result};
 use ballpark_memory::Watch;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::memory_pool::FairSpillPool;
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use super::budget::Budget;
 use crate::pool::give_way;
 
 const MEMORY_PER_THREAD: usize = 512 << 20;
@@ -75,7 +75,7 @@ impl Sandbox {
         let room = disk.map_or(0, |disk| disk.blocks_available() * disk.fragment_size() / 8);
         let environment = |disk| {
             RuntimeEnvBuilder::new()
-                .with_memory_pool(Arc::new(FairSpillPool::new(memory)))
+                .with_memory_pool(Arc::new(Budget::new(memory)))
                 .with_disk_manager_builder(
                     DiskManagerBuilder::default().with_mode(disk).with_max_temp_directory_size(room),
                 )

@@ -16,7 +16,7 @@ use datafusion::logical_expr::{Expr, cast};
 
 use super::delta::Cell;
 use super::formula::{Formula, Node, holds};
-use super::{Aggregate, View};
+use super::{Aggregate, Stop, View, order};
 use crate::Scalar;
 use crate::online::{Outline, Scope};
 
@@ -89,7 +89,8 @@ pub fn confidences(
         let differences = view.floats(&criterion.value, &all)?;
         let is_above = |group: u32| differences.value(group as usize) > 0.0;
         let (above, below): (Vec<u32>, _) = all.iter().partition(|&&group| is_above(group));
-        let (above, below) = (Crowd::new(&differences, &above), Crowd::new(&differences, &below));
+        let (above, below) =
+            (Crowd::new(&differences, &above, view.stop)?, Crowd::new(&differences, &below, view.stop)?);
         for ((miss, &group), reach) in misses.iter_mut().zip(rows).zip(reaches(criterion.formula.as_ref())?) {
             let (ours, others) = if is_above(group) { (&above, &below) } else { (&below, &above) };
             *miss *= ours.odds(others, differences.value(group as usize), reach).powf(PASSING_BY_LUCK);
@@ -110,7 +111,8 @@ pub fn confidences(
         let mut is_shown = vec![false; all.len()];
         shown.iter().for_each(|&group| is_shown[group as usize] = true);
         let beaten: Vec<u32> = passing.iter().copied().filter(|&group| !is_shown[group as usize]).collect();
-        let (winners, beaten) = (Crowd::new(&values, shown), Crowd::new(&values, &beaten));
+        let (winners, beaten) =
+            (Crowd::new(&values, shown, view.stop)?, Crowd::new(&values, &beaten, view.stop)?);
         for ((miss, &group), reach) in misses.iter_mut().zip(rows).zip(reaches(formula)?) {
             if is_shown[group as usize] {
                 *miss *= winners.odds(&beaten, values.value(group as usize), reach);
@@ -126,12 +128,11 @@ pub fn confidences(
 struct Crowd(Vec<f64>);
 
 impl Crowd {
-    fn new(values: &Float64Array, groups: &[u32]) -> Self {
+    fn new(values: &Float64Array, groups: &[u32], stop: Stop) -> Result<Self> {
         let known = groups.iter().filter(|&&group| values.is_valid(group as usize));
         let mut values: Vec<f64> = known.map(|&group| values.value(group as usize)).collect();
         values.retain(|value| !value.is_nan());
-        values.sort_unstable_by(f64::total_cmp);
-        Self(values)
+        order::first(values, usize::MAX, f64::total_cmp, stop).map(Self)
     }
 
     /// With no reach, nothing can be told apart.

@@ -49,6 +49,22 @@ fn check(harness: &Harness, sql: &str, expected: &str, words: &str) -> Result<()
     Ok(())
 }
 
+/// DuckDB is itself off in the fifth digit here, so it is asked about the same values less their offset.
+#[test]
+fn a_small_deviation_of_large_values_keeps_its_digits() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    harness.load(
+        "t",
+        "SELECT i, 1e12 + hash(i) % 7000 / 1000 AS x FROM range(300000) r(i)",
+        "--shard-key i",
+    )?;
+    for grouping in ["", "GROUP BY i % 3"] {
+        let sql = |x| format!("SELECT STDDEV({x}), VAR_POP({x}) FILTER (WHERE i > 9) FROM t {grouping}");
+        harness.client().answer(&sql("x"))?.must_answer(&sql("x - 1e12"), &harness.duckdb)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn every_case_does_what_its_comment_says() -> Result<()> {
     let harness = start()?;
