@@ -3,6 +3,7 @@
 //! Each query of the mix is asked with fresh literals several times, after one warm-up that is not
 //! counted, and the medians are reported. A wrong exact answer ends the run.
 
+use std::iter::repeat;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
@@ -21,10 +22,12 @@ use crate::{DataSet, HEADLINE, MIX, Part, Query, Table, parse_count, write_parqu
 
 /// The work that a query leaves behind when it is dropped is charged to it for this long.
 const AFTERMATH: Duration = Duration::from_millis(200);
+/// A larger table is loaded in parts, so that its files need not all be on disk at once.
+const PART_ROWS: u64 = 500_000_000;
 
 #[derive(clap::Args)]
 pub struct Bench {
-    /// The sizes to measure, in shipment events. Each needs about 90 bytes of disk for an event.
+    /// The sizes to measure, in shipment events. Each engine needs some 15 bytes of disk for each copy of an event.
     #[arg(long, value_delimiter = ',', value_parser = parse_count, default_value = "40e6,400e6")]
     events: Vec<u64>,
     #[arg(long, default_value_t = 6)]
@@ -39,12 +42,15 @@ pub struct Bench {
     /// Fixes the data and the literals.
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Where to keep the data while it is measured.
+    /// Where to keep Ballpark's data while it is measured. DuckDB's is in the temporary folder.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
     /// Leave the stopped cluster, with its data, in DIR/ballpark-bench-*/cluster.
     #[arg(long)]
     keep: bool,
+    /// Leave DuckDB out, for a size at which both do not fit. Answers are then judged by Ballpark's own.
+    #[arg(long)]
+    alone: bool,
     /// Measure another build of Ballpark, such as the baseline.
     #[arg(long)]
     binary: Option<PathBuf>,
@@ -65,7 +71,9 @@ impl Bench {
         let binary = self.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let flags = format!("--workers {workers} --copies {copies}");
         let cluster = Cluster::up(&binary, &dir.path().join("cluster"), &flags)?;
-        let duckdb = DuckDb::open(dir.path().join("reference.duckdb"))?;
+        let theirs = tempfile::tempdir()?;
+        let duckdb =
+            (!self.alone).then(|| DuckDb::open(theirs.path().join("reference.duckdb"))).transpose()?;
         let rig = Rig { client: cluster.client()?, cluster, duckdb };
         let size = format!("{}M", events as f64 / 1e6);
         println!(
@@ -121,15 +129,16 @@ impl Bench {
 struct Rig {
     cluster: Cluster,
     client: Client,
-    duckdb: DuckDb,
+    duckdb: Option<DuckDb>,
 }
 
 impl Rig {
     /// Has each engine import the same Parquet files, and returns what each spent.
     fn load(&self, data: DataSet, dir: &Path) -> Result<(Spent, Cost)> {
         let (mut ours, mut theirs) = (Spent::default(), Cost::default());
-        for table in Table::ALL {
-            let (name, paths) = (table.name(), write_parquet(data, table, Part::WHOLE, dir)?);
+        let parts = |table| Part::all(data.rows(table).div_ceil(PART_ROWS)).enumerate();
+        for (table, (nth, part)) in Table::ALL.into_iter().flat_map(|it| repeat(it).zip(parts(it))) {
+            let (name, paths) = (table.name(), write_parquet(data, table, part, dir)?);
             let files: Vec<_> = paths.iter().map(|path| path.to_str().context("not UTF-8")).try_collect()?;
             let before = children_cpu_seconds()?;
             let args = [&["load", name], &files[..], &table.load_flags()].concat();
@@ -139,8 +148,9 @@ impl Rig {
             ours.memory = ours.memory.max(spent.memory);
 
             let files = files.iter().map(|file| format!("'{file}'")).join(", ");
-            let import = format!("CREATE TABLE {name} AS FROM read_parquet([{files}]); CHECKPOINT");
-            let (_, cost) = self.duckdb.timed(&import)?;
+            let import =
+                if nth == 0 { format!("CREATE TABLE {name} AS") } else { format!("INSERT INTO {name}") };
+            let cost = self.in_duckdb(&format!("{import} FROM read_parquet([{files}]); CHECKPOINT"))?;
             theirs.seconds += cost.seconds;
             theirs.cpu_seconds += cost.cpu_seconds;
             paths.iter().try_for_each(fs::remove_file)?;
@@ -151,12 +161,21 @@ impl Rig {
     /// What one question costs to usable, to exact, and in DuckDB.
     fn compare(&self, query: &Query, random: &mut StdRng) -> Result<[Spent; 3]> {
         let draft = query.draw(random);
-        let question = draft.ask(&self.duckdb)?;
-        let (_, Cost { seconds, cpu_seconds }) = self.duckdb.timed(&draft.reference_sql)?;
+        let question = match &self.duckdb {
+            Some(duckdb) => draft.ask(duckdb)?,
+            None => draft.ask(&self.client)?,
+        };
+        let Cost { seconds, cpu_seconds } = self.in_duckdb(&draft.reference_sql)?;
         let (_, usable) = self.measure(|| self.ask_until(&question, |update| question.is_usable(update)))?;
         let (last, exact) = self.measure(|| self.ask_until(&question, |update| update.state.is_last()))?;
         question.must_be_exact(&last)?;
         Ok([usable, exact, Spent { seconds, cpu_seconds, ..Spent::default() }])
+    }
+
+    /// Not a number if DuckDB is left out.
+    fn in_duckdb(&self, sql: &str) -> Result<Cost> {
+        let unknown = Cost { seconds: f64::NAN, cpu_seconds: f64::NAN };
+        self.duckdb.as_ref().map_or(Ok(unknown), |duckdb| Ok(duckdb.timed(sql)?.1))
     }
 
     fn ask_until(&self, question: &Question, enough: impl Fn(&Update) -> bool) -> Result<Update> {
@@ -188,11 +207,12 @@ impl Rig {
     }
 
     /// The rows that queries have read, and the bytes sent between nodes, by the coordinator's account.
+    /// Not a number where an older build keeps none.
     fn counters(&self) -> Result<[f64; 2]> {
         let metrics = self.client.get("/metrics")?;
         let read = |name: &str| {
             let line = metrics.lines().find_map(|line| line.strip_prefix(name));
-            anyhow::Ok(line.with_context(|| format!("no metric {name}"))?.trim().parse::<f64>()?)
+            line.map_or(Ok(f64::NAN), |line| line.trim().parse::<f64>())
         };
         Ok([read("ballpark_rows_read_total")?, read("ballpark_query_bytes_moved_total")?])
     }

@@ -27,6 +27,10 @@ pub struct Part {
 impl Part {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
 
+    pub fn all(count: u64) -> impl Iterator<Item = Self> {
+        (0..count).map(move |index| Self { index, count })
+    }
+
     pub fn of(self, rows: u64) -> Range<u64> {
         rows * self.index / self.count..rows * (self.index + 1) / self.count
     }
