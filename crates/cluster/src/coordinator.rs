@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::{Backend, Catalog, Change, Settings};
+use ballpark_catalog::{Backend, Catalog, Change, Settings, Stored};
 use ballpark_error::Result;
 use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
@@ -94,6 +94,17 @@ impl Coordinator {
             () = self.repeat_cancels() => Ok(()),
             () = self.keep_up() => Ok(()),
         }
+    }
+
+    /// A query waits out an outage, but files that have been removed will never come back.
+    pub(crate) async fn require_files(&self, snapshot: u64, segments: &[Vec<Arc<Stored>>]) -> Result<()> {
+        if let Err(gone) = self.catalog.at(snapshot).await {
+            let kept = self.catalog.referenced();
+            if segments.iter().flatten().any(|stored| !kept.contains(&stored.info.id)) {
+                return Err(gone);
+            }
+        }
+        Ok(())
     }
 
     async fn follow_catalog(&self) {

@@ -3,13 +3,15 @@
 //! Every key column becomes one 64-bit word for each row, so one tight loop serves all types, and two narrow
 //! columns share a word. A lone small word, which is what most ids are, indexes an array and is never hashed.
 
+use std::ops::Range;
+
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
 use arrow::row::{RowConverter, SortField};
 use ballpark_error::Result;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashTable};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::frame::{concatenate, take_all};
@@ -49,8 +51,11 @@ impl Dictionary {
     }
 
     pub fn bytes(&self) -> usize {
-        let spelled: usize =
-            self.spellings.iter().map(|words| 32 * words.short.len() + words.long_bytes).sum();
+        let spelled: usize = self
+            .spellings
+            .iter()
+            .map(|words| 32 * (words.short.len() + words.long.len()) + words.text.len())
+            .sum();
         4 * self.direct.len()
             + 4 * self.table.slots.len()
             + 8 * self.table.entries.len()
@@ -272,8 +277,9 @@ enum Wide<'a> {
 #[derive(Debug, Default)]
 struct Spellings {
     short: HashMap<u128, u32>,
-    long: HashMap<Box<[u8]>, u32>,
-    long_bytes: usize,
+    /// Each one's hash, place in `text`, and number. Millions of boxes would take seconds to free or to hash again.
+    long: HashTable<(u64, Range<usize>, u32)>,
+    text: Vec<u8>,
 }
 
 impl Spellings {
@@ -282,9 +288,10 @@ impl Spellings {
         let next = (self.short.len() + self.long.len()) as u32;
         u64::from(match value {
             Wide::Short(value) => *self.short.entry(value).or_insert(next),
-            Wide::Long(value) => self.long.get(value).copied().unwrap_or_else(|| {
-                self.long_bytes += value.len() + 32;
-                self.long.insert(value.into(), next);
+            Wide::Long(value) => self.find_long(value).copied().unwrap_or_else(|| {
+                let (hash, start) = (xxh3_64(value), self.text.len());
+                self.text.extend_from_slice(value);
+                self.long.insert_unique(hash, (hash, start..self.text.len(), next), |(hash, ..)| *hash);
                 next
             }),
         })
@@ -294,9 +301,15 @@ impl Spellings {
     fn find(&self, value: Wide) -> u64 {
         let word = match value {
             Wide::Short(value) => self.short.get(&value),
-            Wide::Long(value) => self.long.get(value),
+            Wide::Long(value) => self.find_long(value),
         };
         u64::from(word.copied().unwrap_or(ABSENT))
+    }
+
+    #[inline(always)]
+    fn find_long(&self, value: &[u8]) -> Option<&u32> {
+        let found = self.long.find(xxh3_64(value), |(_, place, _)| self.text[place.clone()] == *value);
+        found.map(|(.., number)| number)
     }
 }
 

@@ -161,8 +161,8 @@ impl Query<'_> {
                 }
             }
             sleep(RETRY_PAUSE).await;
-            // Once the catalog has forgotten the snapshot, its files may be gone for good.
-            if let Ok(Err(error)) = timeout(ROLL_CALL, catalog.at(self.snapshot.version)).await
+            let files = self.coordinator.require_files(self.snapshot.version, &plan.segments);
+            if let Ok(Err(error)) = timeout(ROLL_CALL, files).await
                 && !error.is_transient()
             {
                 return Err(error);

@@ -58,7 +58,7 @@ impl Online<'_> {
                         fanout.relocate(layout.clone());
                     }
                     self.report(&layout, &due, &stranded);
-                    self.require_snapshot().await?;
+                    coordinator.require_files(self.run.snapshot.version, &self.plan.segments).await?;
                 }
             }
         }
@@ -74,17 +74,5 @@ impl Online<'_> {
         let cut_off = layout.cut_off(|address| !self.run.coordinator.peers.is_silent(address));
         let is_out = |partition: &u32| stranded.contains(partition) || cut_off.contains(partition);
         self.run.publisher.unreachable(due.iter().copied().filter(is_out).collect());
-    }
-
-    /// An outage is waited out, but files that have been removed will never come back.
-    async fn require_snapshot(&self) -> Result<()> {
-        let catalog = &self.run.coordinator.catalog;
-        if let Err(gone) = catalog.at(self.run.snapshot.version).await {
-            let kept = catalog.referenced();
-            if self.plan.segments.iter().flatten().any(|stored| !kept.contains(&stored.info.id)) {
-                return Err(gone);
-            }
-        }
-        Ok(())
     }
 }
