@@ -27,7 +27,7 @@ pub struct Warnings {
     /// The rows of a usual key, and the partners of a usual row. A large group cannot tell, since its keys are
     /// undercounted.
     pub key_rows: f64,
-    pub fan_out: Option<f64>,
+    pub fan_out: f64,
     /// The rows of all groups that were watched for values which only an expression makes.
     pub pooled_rows: f64,
 }
@@ -111,8 +111,7 @@ impl Warnings {
             each.fold(0.0, f64::max)
         };
         let pooled = STRANGERS.min(POOLED_STRANGERS * rows / self.pooled_rows);
-        let key =
-            f64::min(rows / keys, self.fan_out.map_or(f64::INFINITY, |fan_out| fan_out * self.key_rows));
+        let key = f64::min(rows / keys, self.fan_out * self.key_rows);
         let with_one_partner = key.min(self.key_rows * row_weight);
         let computed = f64::max(
             key * reach(&|values| values.computed.filter(|_| !values.takes_two), 0.0),

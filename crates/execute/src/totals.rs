@@ -215,7 +215,7 @@ impl Totals {
             read,
             sampling,
             pairs_done,
-            warnings: &warnings(plan, self, Side::Left, Some(read[0].iter().sum())),
+            warnings: &warnings(plan, self, Side::Left),
         };
         let answer = plan.finish.estimate(&groups, &sample, confidence, max_rows, stop)?;
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
@@ -243,7 +243,7 @@ impl Totals {
         let rectangle = Rectangle::new(
             margins,
             &fractions,
-            [Side::Left, Side::Right].map(|side| warnings(plan, self, side, None)),
+            [Side::Left, Side::Right].map(|side| warnings(plan, self, side)),
         );
         let answer = plan.finish.estimate(&groups, &rectangle, confidence, max_rows, stop)?;
         let contenders = contenders(&answer, &values, &rectangle).unwrap_or_default();
@@ -255,6 +255,12 @@ impl Totals {
         // A value that is read to its end would claim certainty for sums that only lead toward the answer.
         let focus = Focus::of(&plan.recipe).filter(|_| plan.second_pass.is_none());
         focus.map_or_else(|| Ok(vec![None; self.groups()]), |focus| focus.values(&groups.keys))
+    }
+
+    /// Over all groups.
+    pub(crate) fn joined_rows(&self) -> f64 {
+        let Total::Sum(counts) = &self.measures[0] else { unreachable!("the first measure counts rows") };
+        counts.numbers().floats().iter().sum()
     }
 
     pub(crate) fn keep_only_sums(&mut self) {

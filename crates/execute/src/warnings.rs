@@ -12,19 +12,25 @@ use ballpark_plan::{Measure, OnlinePlan, Side};
 use crate::Totals;
 use crate::lineage::summed_by;
 
-/// For sampling one side, which is the left unless the join is shuffled. `joined` is the joined rows so far,
-/// where the estimator goes by those.
-pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side, joined: Option<f64>) -> Warnings {
+/// For sampling one side, which is the left unless the join is shuffled.
+pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
     let (recipe, counts) = (&plan.recipe, totals.counts());
     let driver = recipe.rows.driver();
     let on_the_right = recipe.shuffled().map_or_else(Vec::new, |(_, lookup)| lookup.rows.aligned_inputs());
-    let fan_out = joined.map(|joined| (joined / counts[driver].passed as f64).max(1.0));
+    let (sampled, other) = match side {
+        Side::Left => (driver, on_the_right.first().copied()),
+        Side::Right => (on_the_right[0], Some(driver)),
+    };
+    let rows_of = |input: usize| plan.segments[input].iter().map(|it| it.info.rows as f64).sum::<f64>();
+    // As if all of the other side had been read.
+    let joined =
+        totals.joined_rows() * other.map_or(1.0, |other| rows_of(other) / counts[other].covered as f64);
+    let fan_out = (joined / counts[sampled].passed as f64).max(1.0);
 
     // The driver's heavy keys are sighted by the right side, and all others by the driver.
     let sighted = counts.iter().enumerate().filter(|&(input, _)| (input == driver) == (side == Side::Right));
     let heavy = sighted.filter_map(|(_, counts)| counts.sightings.heavy_keys(side as usize)).collect();
     let mut key_sizes = Tail::default();
-    let sampled = if side == Side::Left { driver } else { on_the_right[0] };
     plan.segments[sampled].iter().for_each(|stored| key_sizes += stored.info.key_sizes);
 
     let of_measure = |(at, measure): (usize, &Measure)| {
@@ -34,15 +40,15 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side, joined: Option<f
         for (input, column) in
             summed.filter(|(input, _)| on_the_right.contains(input) == (side == Side::Right))
         {
-            let (mut tail, mut rows) = (Tail::default(), 0.0);
-            for stored in &plan.segments[input] {
-                tail += stored.info.columns[column].tail.unwrap_or_default();
-                rows += stored.info.rows as f64;
-            }
-            let rate = tail.carriers().map_or(f64::INFINITY, |carriers| carriers / rows);
-            match fan_out {
-                Some(fan_out) if input == driver => warning.per_row = warning.per_row.min(rate / fan_out),
-                _ => warning.per_key = warning.per_key.min(rate),
+            let mut tail = Tail::default();
+            plan.segments[input]
+                .iter()
+                .for_each(|it| tail += it.info.columns[column].tail.unwrap_or_default());
+            let rate = tail.carriers().map_or(f64::INFINITY, |carriers| carriers / rows_of(input));
+            if input == sampled {
+                warning.per_row = warning.per_row.min(rate / fan_out);
+            } else {
+                warning.per_key = warning.per_key.min(rate);
             }
         }
         warning
@@ -50,9 +56,9 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side, joined: Option<f
     Warnings {
         measures: recipe.measures.iter().enumerate().map(of_measure).collect(),
         heavy,
-        large_keys: key_sizes.carriers_per_unit(),
+        large_keys: key_sizes.carriers_per_unit().filter(|_| sampled != driver || !plan.groups_are_keys),
         key_rows: key_sizes.rows_per_unit().unwrap_or(1.0),
         fan_out,
-        pooled_rows: joined.unwrap_or(0.0),
+        pooled_rows: if other.is_none() { joined } else { 0.0 },
     }
 }
