@@ -14,7 +14,7 @@ use crate::warnings::Unseen;
 /// No interval rests on fewer independent contributions than this.
 const LEAST_EVIDENCE: f64 = 30.0;
 /// Nor on fewer degrees of freedom.
-const LEAST_FREEDOM: f64 = 8.0;
+pub(crate) const LEAST_FREEDOM: f64 = 8.0;
 /// Nor before it can expect so many of the values that carry its variance: it then lacks them 1 time in 150.
 const LEAST_CARRIERS: f64 = 5.0;
 /// Analysts stop at the first update that looks good, which favours variances that came out low.

@@ -14,7 +14,7 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Serialize};
 
-use crate::interval::{self, Evidence, contributions};
+use crate::interval::{self, Evidence, LEAST_FREEDOM, contributions};
 use crate::warnings::Seen;
 use crate::{Estimator, Warnings, Width, raw};
 
@@ -76,7 +76,7 @@ pub struct Margins {
     /// The cells that were touched, each as its group times [`CELLS`] plus its place among them.
     #[serde(with = "raw")]
     touched: Vec<u32>,
-    /// For each of those, the total of each measure.
+    /// For each of those, the total of each measure, and then its joined rows whatever their signs.
     #[serde(with = "raw")]
     totals: Vec<f64>,
     /// For each cell, one more than its place in `touched`, or else zero.
@@ -113,7 +113,7 @@ impl Margins {
 
     pub fn has_shape(&self, measures: usize, groups: usize) -> bool {
         self.measures == measures
-            && self.totals.len() == self.touched.len() * measures
+            && self.totals.len() == self.touched.len() * (measures + 1)
             && self.touched.iter().all(|&cell| (cell as usize) < groups * CELLS)
             && self.registers.iter().all(|registers| registers.0.len() <= groups * REGISTERS)
     }
@@ -133,6 +133,7 @@ impl Margins {
             let mut add = |at: usize, sign: f64| {
                 let totals = self.totals_of(cell_of(group, at, mark.is_sampled(1 - side)));
                 totals.iter_mut().zip(values).for_each(|(total, values)| *total += sign * values[row]);
+                totals[values.len()] += values[0][row];
             };
             if side == 0 {
                 add(usize::from(mark.is_sampled(0)), 1.0);
@@ -148,7 +149,7 @@ impl Margins {
 
     /// Adds the other's group `i` to our group `into[i]`.
     pub fn merge(&mut self, other: &Self, into: &[u32]) {
-        for (&cell, theirs) in other.touched.iter().zip(other.totals.chunks_exact(self.measures)) {
+        for (&cell, theirs) in other.touched.iter().zip(other.totals.chunks_exact(self.measures + 1)) {
             let ours = self.totals_of(into[cell as usize / CELLS] as usize * CELLS + cell as usize % CELLS);
             ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| *ours += theirs);
         }
@@ -160,17 +161,18 @@ impl Margins {
 
     #[inline]
     fn totals_of(&mut self, cell: usize) -> &mut [f64] {
+        let each = self.measures + 1;
         if self.places[cell] == 0 {
             self.touched.push(cell as u32);
-            self.totals.resize(self.touched.len() * self.measures, 0.0);
+            self.totals.resize(self.touched.len() * each, 0.0);
             self.places[cell] = self.touched.len() as u32;
         }
-        &mut self.totals[(self.places[cell] as usize - 1) * self.measures..][..self.measures]
+        &mut self.totals[(self.places[cell] as usize - 1) * each..][..each]
     }
 
     fn total(&self, cell: usize, measure: usize) -> f64 {
         let place = (self.places[cell] as usize).checked_sub(1);
-        place.map_or(0.0, |place| self.totals[place * self.measures + measure])
+        place.map_or(0.0, |place| self.totals[place * (self.measures + 1) + measure])
     }
 
     fn keys(&self, group: usize, side: usize) -> f64 {
@@ -229,9 +231,22 @@ impl<'a> Rectangle<'a> {
         let sample =
             Seen { rows: total(0) * fraction, keys, row_weight: self.fractions[group][1 - side].recip() };
         let unseen = self.warnings[side].unseen(gradient, &total, sample);
-        // Satterthwaite's rule: a few buckets that outweigh the rest are worth only a few.
-        let freedom = f64::min(buckets, 3.0 * squares * squares / fourths);
+        // Satterthwaite's rule: a few buckets that outweigh the rest are worth only a few. But it must not withhold
+        // an interval, or the only ones stated would be those of samples that lack the large values.
+        let freedom = f64::max(3.0 * squares * squares / fourths, LEAST_FREEDOM);
+        let freedom = freedom.min(buckets).min(self.freedom_by_sizes(group, side, buckets));
         Some((squares, Evidence { freedom, seen, fraction, unseen }))
+    }
+
+    /// A hot key can put most of a group in one partition, whose few pairs then decide, even when their
+    /// differences happen to be small.
+    fn freedom_by_sizes(&self, group: usize, side: usize, buckets: f64) -> f64 {
+        let rows =
+            |bucket| self.cell(group, self.margins.measures, CORNERS + side * BUCKETS + bucket, 1 - side);
+        let (sum, squares) =
+            (0..BUCKETS).map(rows).fold((0.0, 0.0), |(a, b), rows| (a + rows, b + rows * rows));
+        let effective = sum * sum / squares;
+        if effective < buckets / 2.0 { effective / 2.0 } else { effective }
     }
 }
 

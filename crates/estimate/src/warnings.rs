@@ -12,6 +12,8 @@
 const STRANGERS: f64 = 2.0;
 /// Some strangers would have been noticed in any group. All groups together get this many, by their shares.
 const POOLED_STRANGERS: f64 = 6.0;
+/// A key is a hub with this many times the usual number of partners.
+const HUB: f64 = 10.0;
 
 /// A least and a greatest value.
 pub type Ends = (f64, f64);
@@ -48,10 +50,11 @@ pub struct Values {
     pub count: usize,
     /// Out of stored values that are ordinary for their table.
     pub usual: Option<Ends>,
-    /// Out of all that are not read in full, if the expression can make extremes of them.
-    pub computed: Option<Ends>,
-    /// Whether that takes the rows of two inputs together, so that a row's other partners are not affected.
-    pub takes_two: bool,
+    /// Out of all that are not read in full.
+    pub sampled: Option<Ends>,
+    /// If the expression can make extremes out of those, the fewest inputs whose rows it needs for that. With two,
+    /// a row's other partners are not affected.
+    pub curved_in: Option<u32>,
     /// Out of usual ones of the driver and any at all of the other inputs, and then the other way round.
     pub joined: [Option<Ends>; 2],
 }
@@ -63,8 +66,10 @@ pub struct HeavyKeys {
     pub side: usize,
     /// How common the matches are that carry the variance.
     pub rate: f64,
-    /// While the sample has hardly met the heaviest of them, the most partners that one row can have.
-    pub unmet: Option<f64>,
+    /// The most partners that one row can have. Infinite if that is not known.
+    pub fan_out: f64,
+    /// Whether the sample has hardly met the heaviest of them.
+    pub is_unmet: bool,
 }
 
 /// One group's sample.
@@ -114,8 +119,8 @@ impl Warnings {
         let key = f64::min(rows / keys, self.fan_out * self.key_rows);
         let with_one_partner = key.min(self.key_rows * row_weight);
         let computed = f64::max(
-            key * reach(&|values| values.computed.filter(|_| !values.takes_two), 0.0),
-            with_one_partner * reach(&|values| values.computed, 0.0),
+            key * reach(&|values| values.sampled.filter(|_| values.curved_in == Some(1)), 0.0),
+            with_one_partner * reach(&|values| values.sampled.filter(|_| values.curved_in.is_some()), 0.0),
         );
         let usual = key * reach(&|values| values.usual, 0.0);
         let mut strangers = f64::max(STRANGERS * usual * usual, pooled * computed * computed);
@@ -124,13 +129,17 @@ impl Warnings {
         let mut carriers =
             rarest.chain(self.large_keys.map(|rate| rate * keys)).fold(f64::INFINITY, f64::min);
 
-        for &HeavyKeys { side, rate, unmet } in &self.heavy {
+        for &HeavyKeys { side, rate, fan_out, is_unmet } in &self.heavy {
             carriers = carriers.min(rate * keys);
-            // They may never be joined at all, so it is no use waiting for them.
-            if let Some(fan_out) = unmet {
+            if is_unmet {
+                // They may never be joined at all, so it is no use waiting for them.
                 let usual_row = used().map(|(m, (_, slope))| slope * total(m)).sum::<f64>().abs() / total(0);
                 let row = usual_row + reach(&|values| values.joined[side], f64::INFINITY);
                 strangers = strangers.max(pooled * (key * fan_out * row).powi(2));
+            } else if (HUB * self.fan_out..f64::INFINITY).contains(&(fan_out * row_weight)) {
+                // The rows that join a hub are a small sample of their own, and may lack any value at all.
+                let row = fan_out * with_one_partner * reach(&|values| values.sampled, 0.0);
+                strangers = strangers.max(STRANGERS * row * row);
             }
         }
         Unseen { carriers, strangers }

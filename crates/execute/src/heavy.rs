@@ -119,8 +119,13 @@ impl Sightings {
     pub fn heavy_keys(&self, side: usize) -> Option<HeavyKeys> {
         let ([sampled, certain], matches) = (self.heaviest, self.matches.map(|matches| matches.max(1)));
         let are_set_aside = sampled == 0 && certain * matches[0] >= NO_COINCIDENCE * matches[1];
-        let unmet = (sampled < ENOUGH_SIGHTINGS && !are_set_aside).then_some(self.fan_out);
-        (self.weight > 0.0).then(|| HeavyKeys { side, rate: self.tail.rate().unwrap_or(1.0), unmet })
+        let is_unmet = sampled < ENOUGH_SIGHTINGS && !are_set_aside;
+        (self.weight > 0.0).then(|| HeavyKeys {
+            side,
+            rate: self.tail.rate().unwrap_or(1.0),
+            fan_out: self.fan_out,
+            is_unmet,
+        })
     }
 }
 
@@ -150,7 +155,7 @@ mod tests {
     }
 
     fn verdict(sightings: Sightings) -> (f64, bool) {
-        sightings.heavy_keys(0).map(|keys| ((1.0 / keys.rate).round(), keys.unmet.is_some())).unwrap()
+        sightings.heavy_keys(0).map(|keys| ((1.0 / keys.rate).round(), keys.is_unmet)).unwrap()
     }
 
     #[test]

@@ -43,8 +43,8 @@ impl Summed<'_> {
         Values {
             count,
             usual: ends(0, false),
-            computed: ends(Inputs::MAX, false).filter(|_| !curves.is_empty()),
-            takes_two: curves.iter().all(|inputs| inputs.count_ones() > 1),
+            sampled: ends(Inputs::MAX, false),
+            curved_in: curves.iter().map(|inputs| inputs.count_ones()).min(),
             joined: [ends(!(1 << driver), true), ends(1 << driver, true)],
         }
     }

@@ -24,8 +24,8 @@ const FINE_ROUNDS: u32 = 128;
 const MAX_ROWS: usize = 40;
 const USABLE: f64 = 0.01;
 const AT_ONCE: usize = 8;
-/// No table here is large enough to be sought of its own accord.
-const ALL_BUT_SEEKING: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
+/// What tables as small as these would get in place of a shuffle, and of a sought lookup.
+const PREFERRED: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
 
 #[test]
 fn hard_cases_cover() -> Result<()> {
@@ -69,7 +69,11 @@ fn judge(runs: u64, only: &str, clusters: usize) -> Result<Report> {
 
 fn judge_case(harness: &Harness, heading: &str, sql: &str, runs: u64) -> Result<Report> {
     let (title, shape) = heading.split_once(": ").unwrap_or((heading, "sample"));
-    let without = if shape == "sought" { &ALL_BUT_SEEKING[..] } else { &[] };
+    let without = match shape {
+        "shuffled" => &PREFERRED[..2],
+        "sought" => &PREFERRED[..],
+        _ => &[],
+    };
     let explain = json!({"sql": format!("EXPLAIN {sql}"), "without": without});
     let plan = serde_json::to_string(&harness.client().query(explain)?.finish()?.table.rows)?;
     ensure!(plan.contains(shape) && !plan.contains("exact only"), "it is not {shape}: {plan}");

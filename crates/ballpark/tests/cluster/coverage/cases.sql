@@ -52,10 +52,12 @@ SELECT AVG(fee) AS mean, SUM(fee) AS total, STDDEV(fee) AS deviation FROM unalik
 SELECT g, COUNT(*) AS count, AVG(failed) AS share, AVG(delay) AS mean FROM bursts GROUP BY g
 
 -- Groups that are mostly one hot key
-SELECT g, COUNT(*) AS count, AVG(amount) AS mean, AVG(rate) AS "mean, fixed for the key" FROM whales GROUP BY g
+SELECT g, COUNT(*) AS count, AVG(amount) AS mean, AVG(rate) AS "mean, fixed for the key", AVG(unsteady) AS "mean, unsteady in the key"
+FROM whales GROUP BY g
 
 -- Percentiles of groups that are mostly one hot key
-SELECT g, MEDIAN(amount) AS median, QUANTILE_CONT(amount, 0.9) AS "90th", QUANTILE_CONT(rate, 0.2) AS "20th, fixed for the key" FROM whales GROUP BY g
+SELECT g, MEDIAN(amount) AS median, QUANTILE_CONT(amount, 0.9) AS "90th", QUANTILE_CONT(rate, 0.2) AS "20th, fixed for the key",
+  QUANTILE_CONT(unsteady, 0.8) AS "80th, unsteady in the key" FROM whales GROUP BY g
 
 -- Rare events
 SELECT COUNT(*) FILTER (WHERE u < 0.0005) AS count, AVG((u < 0.001)::INTEGER) AS rate, SUM(bell) FILTER (WHERE u < 0.001) / SUM(bell) AS share,
@@ -196,7 +198,11 @@ SELECT COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids 
 SELECT COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids b ON b.parcel + 1 = t.hot_parcel
 
 -- Shuffled join, groups that are mostly one hot key: shuffled
-SELECT w.g, COUNT(*) AS count, AVG(w.amount * b.cost) AS mean FROM whales w JOIN bids b ON b.lane = w.lane AND b.parcel % 50 = w.g GROUP BY w.g
+SELECT w.g, COUNT(*) AS count, AVG(w.amount * b.cost) AS mean, AVG(w.unsteady) AS "mean, unsteady in the key"
+FROM whales w JOIN bids b ON b.lane = w.lane AND b.parcel % 50 = w.g GROUP BY w.g
+
+-- Shuffled join, one key hot on both sides: shuffled
+SELECT t.g % 4 AS kind, AVG(t.toll) AS "Pareto mean" FROM trips t JOIN bids b ON b.depot = t.depot GROUP BY t.g % 4
 
 -- Shuffled join, extremes that only an expression makes: shuffled
 SELECT AVG(s.bell / NULLIF(s.hours, 0) * b.cost) AS quotient, AVG(EXP(s.growth) * b.cost) AS "EXP", SUM(s.price * s.quantity) AS product,

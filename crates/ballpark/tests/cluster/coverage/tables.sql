@@ -45,7 +45,8 @@ SELECT id, zipf(id, 0, 40) AS g, (uniform(id, 1) < IF(is_burst, 1, 0.3))::INTEGE
 FROM (SELECT i AS id, uniform(i, 3) < 0.01 AS is_burst, unnest(range(IF(uniform(i, 3) < 0.01, 32, 1))) FROM range(240000) r(i))
 
 -- whales --shard-key id
-SELECT id, g, pick(i, 4, 1000) AS lane, IF(id < 0, 3, 1) * exp(normal(i, 2) / 2) AS amount, IF(id < 0, 100 + g, 100 + 50 * normal(i, 3)) AS rate
+SELECT id, g, pick(i, 4, 1000) AS lane, IF(id < 0, 3, 1) * exp(normal(i, 2) / 2) AS amount, IF(id < 0, 100 + g, 100 + 50 * normal(i, 3)) AS rate,
+  100 + IF(id < 0, 30, 1) * normal(i, 5) AS unsteady
 FROM (SELECT i, zipf(i, 0, 40) AS g, IF(uniform(i, 1) < 0.45 + zipf(i, 0, 40) % 5 / 8, -zipf(i, 0, 40), i) AS id FROM range(330000) r(i))
 
 -- by_time --shard-key id --time-column day
@@ -107,9 +108,11 @@ FROM range(80000) r(i)
 -- trips --shard-key id
 SELECT i AS id, zipf(i, 0, 40) AS g, pick(i, 1, 1000) AS lane, pick(i, 1, 1000) // 2 AS region, exp(normal(i, 2)) AS amount, pareto(i, 3, 1.5) AS claim,
   pick(i, 4, 3000000) AS parcel, IF(uniform(i, 5) < 0.2, zipf(i, 6, 1000) * 997, pick(i, 4, 3000000)) AS hot_parcel,
-  IF(uniform(i, 5) < 0.2, pick(i, 6, 400) * 997, pick(i, 4, 3000000)) AS warm_parcel
+  IF(uniform(i, 5) < 0.2, pick(i, 6, 400) * 997, pick(i, 4, 3000000)) AS warm_parcel,
+  IF(uniform(i, 7) < 0.004, -1, pick(i, 4, 300000)) AS depot, pareto(i, 8, 2.5) AS toll
 FROM range(330000) r(i)
 
 -- bids --shard-key id
-SELECT i AS id, pick(i, 11, 1000) AS lane, pick(i, 11, 1000) // 2 AS region, exp(normal(i, 12)) AS cost, pick(i, 14, 3000000) AS parcel
+SELECT i AS id, pick(i, 11, 1000) AS lane, pick(i, 11, 1000) // 2 AS region, exp(normal(i, 12)) AS cost, pick(i, 14, 3000000) AS parcel,
+  IF(i % 1000 = 1, -1, pick(i, 14, 300000)) AS depot
 FROM range(310000) r(i)
