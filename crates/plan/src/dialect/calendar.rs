@@ -6,9 +6,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Date32Array, TimestampMicrosecondArray};
-use arrow::compute::{max, min};
-use arrow::datatypes::TimestampMicrosecondType;
+use arrow::array::{
+    ArrayRef, ArrowPrimitiveType, AsArray, Date32Array, IntervalMonthDayNanoArray, TimestampMicrosecondArray,
+};
+use arrow::compute::{cast, max, min, try_binary};
+use arrow::datatypes::{
+    DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType,
+};
+use arrow::error::ArrowError;
 use ballpark_error::{Error, Result};
 use chrono::{Datelike, NaiveDate};
 
@@ -97,4 +102,26 @@ pub fn dates(times: &ArrayRef) -> ArrayRef {
     let dates: Date32Array =
         times.as_primitive::<TimestampMicrosecondType>().unary(|time| time.div_euclid(DAY) as i32);
     Arc::new(dates)
+}
+
+/// Takes intervals and whole numbers.
+pub fn stretched(args: &[ArrayRef]) -> Result<ArrayRef> {
+    let spans = cast(&args[0], &IntervalMonthDayNanoType::DATA_TYPE)?;
+    let times = cast(&args[1], &DataType::Int64)?;
+    let stretch = |span: IntervalMonthDayNano, times: i64| {
+        let part = |part: i32| i32::try_from(times.checked_mul(part.into())?).ok();
+        Some(IntervalMonthDayNano::new(
+            part(span.months)?,
+            part(span.days)?,
+            span.nanoseconds.checked_mul(times)?,
+        ))
+    };
+    let stretched: IntervalMonthDayNanoArray = try_binary(
+        spans.as_primitive::<IntervalMonthDayNanoType>(),
+        times.as_primitive::<Int64Type>(),
+        |span, times| {
+            stretch(span, times).ok_or_else(|| ArrowError::ArithmeticOverflow("an interval".into()))
+        },
+    )?;
+    Ok(cast(&stretched, args[0].data_type())?)
 }

@@ -41,10 +41,12 @@ pub enum Kernel {
     Comparable,
     /// Its argument, unless that is a longer text than a query may make.
     Short,
+    /// An interval times a whole number.
+    Stretch,
 }
 
 impl Kernel {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
@@ -58,6 +60,7 @@ impl Kernel {
         Self::Date,
         Self::Comparable,
         Self::Short,
+        Self::Stretch,
     ];
 
     pub fn of(self, args: Vec<Expr>) -> Expr {
@@ -125,6 +128,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Date => "date_of",
             Self::Comparable => "comparable",
             Self::Short => "short",
+            Self::Stretch => "stretch",
         }
     }
 
@@ -146,7 +150,8 @@ impl ScalarUDFImpl for Kernel {
                 | Self::Labelled
                 | Self::Round
                 | Self::Comparable
-                | Self::Short,
+                | Self::Short
+                | Self::Stretch,
                 of,
             ) => of.clone(),
             (Self::Truncate, _) => TIMESTAMP,
@@ -176,6 +181,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Quotient => return Ok(quotient(&arrays()?, call.return_type())?.into()),
             Self::Labelled => return Ok(call.args[0].clone()),
             Self::Short => return text::short(call.args[0].clone()),
+            Self::Stretch => return Ok(calendar::stretched(&arrays()?)?.into()),
             Self::Round => return Ok(round(&arrays()?)?.into()),
             Self::Comparable => return Ok(floats::canonical(&arrays()?[0]).into()),
             Self::Date => return Ok(calendar::dates(&arrays()?[0]).into()),

@@ -93,8 +93,8 @@ impl TypePlanner for Dialect {
 
 impl ExprPlanner for Dialect {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{Divide, DuckIntegerDivide, Minus, PGExp, Plus};
-        if !matches!(raw.op, Divide | DuckIntegerDivide | Plus | Minus | PGExp) {
+        use BinaryOperator::{Divide, DuckIntegerDivide, Minus, Multiply, PGExp, Plus};
+        if !matches!(raw.op, Divide | DuckIntegerDivide | Plus | Minus | Multiply | PGExp) {
             return Ok(PlannerResult::Original(raw));
         }
         let (Ok(left), Ok(right)) = (raw.left.get_type(schema), raw.right.get_type(schema)) else {
@@ -115,6 +115,12 @@ impl ExprPlanner for Dialect {
             )),
             (PGExp, _) => {
                 PlannerResult::Planned(power(cast(left, DataType::Float64), cast(right, DataType::Float64)))
+            }
+            (Multiply, [DataType::Interval(_), times]) if times.is_integer() => {
+                PlannerResult::Planned(Kernel::Stretch.of(vec![left, right]))
+            }
+            (Multiply, [times, DataType::Interval(_)]) if times.is_integer() => {
+                PlannerResult::Planned(Kernel::Stretch.of(vec![right, left]))
             }
             (_, [DataType::Date32, DataType::Interval(_)]) => {
                 PlannerResult::Original(RawBinaryExpr { op, left: cast(left, TIMESTAMP), right })

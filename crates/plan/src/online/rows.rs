@@ -101,17 +101,12 @@ impl Flattener<'_> {
         for condition in keys.chain(join.filter.clone()) {
             on.extend(self.conditions(substitute(&condition, &schema, &both)?));
         }
-        let has_no_null = |key: &Expr| {
-            let is_stated = self.scope.uncast(key).clone().is_not_null();
-            !self.scope.may_be_null(key)
-                || [&left, &right].iter().any(|side| side.0.predicates.contains(&is_stated))
-        };
-        let never_null = |(a, b)| has_no_null(a) && has_no_null(b);
+        let never_null = |(a, b)| [a, b].into_iter().all(|key| self.is_never_null(key, [&left.0, &right.0]));
         if join.null_aware && !on.iter().all(|condition| equality(condition).is_some_and(never_null)) {
             return obstacle("one unread NULL could empty its NOT IN; NOT EXISTS has no such rule");
         }
 
-        let (kind, (mut block, kept), (mut other, filled)) = match join.join_type {
+        let (kind, (mut block, kept), (other, filled)) = match join.join_type {
             JoinType::Inner if lists_keys => (JoinKind::Semi, left, right),
             JoinType::Inner => (JoinKind::Inner, left, right),
             JoinType::Left => (JoinKind::Left, left, right),
@@ -141,16 +136,23 @@ impl Flattener<'_> {
             (_, keys) if lists_keys => filled.iter().map(|it| self.own_key(it, &keys)).try_collect()?,
             _ => Vec::new(),
         };
-        if kind == JoinKind::Left {
-            self.scope
-                .inputs
-                .iter_mut()
-                .for_each(|(input, facts)| facts.optional |= inside >> input & 1 == 1);
+        block.attached.push(self.attached(kind, other, on));
+        Ok((block, if join.join_type == JoinType::Right { [filled, kept] } else { [kept, filled] }.concat()))
+    }
+
+    fn is_never_null(&self, key: &Expr, blocks: [&Block; 2]) -> bool {
+        let stated = self.scope.uncast(key).clone().is_not_null();
+        !self.scope.may_be_null(key) || blocks.iter().any(|block| block.predicates.contains(&stated))
+    }
+
+    fn attached(&mut self, kind: JoinKind, mut block: Block, on: Vec<Expr>) -> Attached {
+        let inside = block.inputs();
+        for (input, facts) in &mut self.scope.inputs {
+            facts.optional |= kind == JoinKind::Left && inside >> input & 1 == 1;
         }
         let (own, on): (Vec<_>, _) = on.into_iter().partition(|it| self.scope.inputs_of(it) & !inside == 0);
-        other.predicates.extend(own);
-        block.attached.push(Attached { kind, block: other, on });
-        Ok((block, if join.join_type == JoinType::Right { [filled, kept] } else { [kept, filled] }.concat()))
+        block.predicates.extend(own);
+        Attached { kind, block, on }
     }
 
     /// A row that meets a list of distinct keys has at most one partner, whose columns equal its own keys.

@@ -14,7 +14,7 @@ use datafusion::sql::sqlparser::ast::{
     self, ColumnOption, CreateTable, CreateTableOptions, Ident, ObjectName, SqlOption,
 };
 
-use super::query::column_types;
+use super::library::column_types;
 use crate::Statement;
 
 pub fn table_name(name: &ObjectName) -> Result<String> {

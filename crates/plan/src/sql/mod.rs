@@ -8,6 +8,7 @@ mod clauses;
 mod definitions;
 mod duplicates;
 mod errors;
+mod library;
 mod parse;
 mod query;
 mod shorthand;

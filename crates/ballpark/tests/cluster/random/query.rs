@@ -87,6 +87,10 @@ impl Sources {
                 self.with.push(format!("some_{alias} AS ({some_rows})"));
                 format!("some_{alias} {alias}")
             }
+            2 => {
+                let computed = "COALESCE(n, 3) AS n, UPPER(kind) AS kind, flag IS NULL AS flag";
+                format!("(SELECT id, k, j, name, {computed}, price, x, day, moment FROM {table}) {alias}")
+            }
             _ => format!("{table} {alias}"),
         }
     }
@@ -113,7 +117,12 @@ impl Sources {
             0 => return self.conditions.push(format!("{not}EXISTS (SELECT 1 FROM {source} WHERE {on})")),
             1 => {
                 let (ours, theirs) = (dice.pick(&["k", "j", "id"]), dice.pick(&["k", "id"]));
-                let subquery = format!("SELECT {alias}.{theirs} FROM {source} WHERE {}", own.test());
+                let (distinct, test) = (dice.pick(&["", "DISTINCT "]), own.test());
+                let subquery = format!("SELECT {distinct}{alias}.{theirs} FROM {source} WHERE {test}");
+                if !commas && dice.one_in(4) {
+                    let keys = format!("(SELECT DISTINCT * FROM ({subquery}) s) {alias}");
+                    return self.from += &format!(" JOIN {keys} ON {partner}.{ours} = {alias}.{theirs}");
+                }
                 return self.conditions.push(format!("{partner}.{ours} {not}IN ({subquery})"));
             }
             _ if commas => {
@@ -129,7 +138,7 @@ impl Sources {
 }
 
 fn equal_keys(dice: &Dice, a: &str, b: &str) -> String {
-    match dice.below(16) {
+    match dice.below(18) {
         0..3 => format!("{a}.k = {b}.id"),
         3..7 => format!("{a}.k = {b}.k"),
         7 => format!("{b}.k = {a}.id"),
@@ -139,6 +148,13 @@ fn equal_keys(dice: &Dice, a: &str, b: &str) -> String {
         11 | 12 => format!("{a}.k = {b}.k AND {a}.{0} = {b}.{0}", dice.pick(&["j", "kind", "day", "flag"])),
         13 => format!("{a}.j = {b}.j AND CAST({a}.moment AS DATE) = {b}.day"),
         14 => format!("{a}.k + 1 = {b}.id"),
+        15 => {
+            format!("{a}.{0} IS NOT DISTINCT FROM {b}.{1}", dice.pick(&["k", "j"]), dice.pick(&["k", "id"]))
+        }
+        16 => format!(
+            "({a}.{0} = {b}.{0} OR {a}.{0} IS NULL AND {b}.{0} IS NULL) AND {a}.k = {b}.k",
+            dice.pick(&["j", "kind", "day"])
+        ),
         _ => format!("{a}.id % 1000 = {b}.k"),
     }
 }

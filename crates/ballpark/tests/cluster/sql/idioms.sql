@@ -27,6 +27,7 @@ SELECT product_id, SUM(price) FROM lines GROUP BY 1 ORDER BY 1 OFFSET 3 ROWS FET
 SELECT * FROM (SELECT product_id, SUM(price) FROM lines GROUP BY 1 ORDER BY 1 LIMIT 10 OFFSET 2) t LIMIT 5 OFFSET 7;
 SELECT COUNT(DISTINCT CASE WHEN l.returned THEN l.order_id END), COUNT(DISTINCT o.id), COUNT(DISTINCT l.order_id) FROM lines l LEFT JOIN orders o ON o.id = l.order_id;
 SELECT dayname(sold), monthname(sold), isodow(sold), weekday(sold), mod(quantity, 2), len(mode), mean(price) FROM lines WHERE regexp_matches(mode, 'a.') GROUP BY ALL;
+SELECT placed + -EXTRACT(dow FROM placed) * INTERVAL '1 day', placed - INTERVAL '1 month 2 hours' * (customer % 3), COUNT(*) FROM orders GROUP BY ALL;
 SELECT last_day(placed), date(date_add(placed, INTERVAL 1 MONTH)), weekofyear(placed), isoyear(placed), COUNT(*) FROM orders GROUP BY ALL;
 
 -- online: rows with no partner were left out

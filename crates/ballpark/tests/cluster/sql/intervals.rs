@@ -8,7 +8,7 @@ use crate::harness::Harness;
 const RUNS: u64 = 100;
 
 /// Events of one quote are alike, some quotes are hot, and a few prices are 200 times the rest.
-const COLUMNS: [&str; 9] = [
+const COLUMNS: [&str; 10] = [
     "MEDIAN(e.revenue - q.cost)",
     "MEDIAN(e.weight_lb)",
     "QUANTILE_CONT(q.cost, 0.9)",
@@ -17,6 +17,7 @@ const COLUMNS: [&str; 9] = [
     "VAR_POP(e.weight_lb / 1000)",
     "SUM(e.revenue) / COUNT(DISTINCT e.quote_id)",
     "ROUND(100 * SUM(e.revenue - q.cost) / NULLIF(SUM(e.revenue), 0), 1)",
+    "CASE WHEN SUM(q.cost) IS NULL OR e.lane_id = 0 THEN NULL ELSE GREATEST(SUM(e.revenue), 0) / SUM(q.cost) END",
     "LN(AVG(e.revenue) FILTER (WHERE q.kind = 'spot')) - LN(AVG(q.cost))",
 ];
 

@@ -1,0 +1,160 @@
+//! What the names in a query stand for: tables from the snapshot, and the functions and rules that every query shares.
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, SchemaRef};
+use ballpark_catalog::Snapshot;
+use ballpark_error::{Error, Result};
+use datafusion::common::TableReference;
+use datafusion::common::config::ConfigOptions;
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::provider_as_source;
+use datafusion::error::Result as Planned;
+use datafusion::execution::SessionStateDefaults;
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
+use datafusion::optimizer::{Analyzer, Optimizer};
+use datafusion::sql::planner::SqlToRel;
+use datafusion::sql::sqlparser::ast;
+
+use super::Reference;
+use crate::dialect::{self, Dialect, Kernel};
+
+pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
+    let schema = Names { snapshot: None }.planner().build_schema(columns.to_vec())?;
+    Ok(schema.fields().iter().map(|field| field.data_type().clone()).collect())
+}
+
+/// All that planning needs which is the same for every query.
+pub struct Library {
+    pub options: Arc<ConfigOptions>,
+    planners: Vec<Arc<dyn ExprPlanner>>,
+    scalars: HashMap<String, Arc<ScalarUDF>>,
+    aggregates: HashMap<String, Arc<AggregateUDF>>,
+    windows: HashMap<String, Arc<WindowUDF>>,
+    pub analyzer: Analyzer,
+    pub all_rules: Optimizer,
+    pub online_rules: Optimizer,
+}
+
+const ONLINE_RULES: [&str; 4] = [
+    "rewrite_set_comparison",
+    "simplify_expressions",
+    "decorrelate_predicate_subquery",
+    "eliminate_outer_join",
+];
+
+pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
+    let mut options = ConfigOptions::default();
+    options.sql_parser.parse_float_as_decimal = true;
+    options.sql_parser.collect_spans = true;
+    options.sql_parser.default_null_ordering = "nulls_last".into();
+
+    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Dialect)];
+    planners.extend(SessionStateDefaults::default_expr_planners());
+    let mut scalars = SessionStateDefaults::default_scalar_functions();
+    scalars.retain(|function| !["struct", "named_struct"].contains(&function.name()));
+    scalars.push(Arc::new(Kernel::Labelled.into()));
+    let mut aggregates = SessionStateDefaults::default_aggregate_functions();
+    // These would be estimates marked exact.
+    aggregates.retain(|function| !function.name().starts_with("approx_"));
+    // Lists are not supported, and this one would have no bound.
+    aggregates.retain(|function| function.name() != "array_agg");
+    aggregates.extend(dialect::aggregate_functions().into_iter().map(Arc::new));
+    let mut online_rules = Optimizer::new();
+    online_rules.rules.retain(|rule| ONLINE_RULES.contains(&rule.name()));
+    Library {
+        options: Arc::new(options),
+        planners,
+        scalars: by_name(scalars, |f| (f.name(), f.aliases())),
+        aggregates: by_name(aggregates, |f| (f.name(), f.aliases())),
+        windows: by_name(SessionStateDefaults::default_window_functions(), |f| (f.name(), f.aliases())),
+        analyzer: Analyzer::new(),
+        all_rules: Optimizer::new(),
+        online_rules,
+    }
+});
+
+/// Later functions take the names of earlier ones.
+fn by_name<F>(functions: Vec<Arc<F>>, names: fn(&F) -> (&str, &[String])) -> HashMap<String, Arc<F>> {
+    let mut named = HashMap::new();
+    for function in &functions {
+        let (name, aliases) = names(function);
+        named.extend(aliases.iter().cloned().chain([name.into()]).map(|name| (name, function.clone())));
+    }
+    named
+}
+
+pub struct Names<'a> {
+    pub snapshot: Option<&'a Snapshot>,
+}
+
+impl Names<'_> {
+    pub fn planner(&self) -> SqlToRel<'_, Self> {
+        SqlToRel::new(self)
+    }
+}
+
+impl ContextProvider for Names<'_> {
+    fn get_table_source(&self, name: TableReference) -> Planned<Arc<dyn TableSource>> {
+        let (Some(snapshot), None | Some("public")) = (self.snapshot, name.schema()) else {
+            return Err(
+                Error::user("unknown_table", format!("there is no table {name}; try SHOW TABLES")).into()
+            );
+        };
+        Ok(Arc::new(Reference { input: 0, table: snapshot.table(name.table())?.clone() }))
+    }
+
+    fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Planned<Arc<dyn TableSource>> {
+        Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        &LIBRARY.planners
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(Arc::new(Dialect))
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        LIBRARY.scalars.get(name).cloned()
+    }
+
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        LIBRARY.aggregates.get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        LIBRARY.windows.get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        &LIBRARY.options
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        LIBRARY.scalars.keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        LIBRARY.aggregates.keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        LIBRARY.windows.keys().cloned().collect()
+    }
+}
