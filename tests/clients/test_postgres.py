@@ -107,6 +107,27 @@ def test_errors_leave_the_connection_usable(db, tmp_path):
     assert not os.listdir(tmp_path)
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT " + "CAST(" * 40 + "oid" + " + AS TEXT)" * 40 + " FROM pg_class",
+        "SELECT length(s) FROM " + "(SELECT s || s AS s FROM " * 14 + f"(SELECT '{'x' * 4000}' AS s FROM pg_class) t" + ") t" * 14,
+        f"SELECT '{'x' * 4000}' FROM " + ", ".join(f"pg_attribute t{n}" for n in range(4)),
+        "WITH RECURSIVE r AS (SELECT relname AS s FROM pg_class UNION ALL SELECT s || s FROM r) SELECT s FROM r",
+    ],
+    ids=["parsing", "doubling", "crossing", "recurring"],
+)
+def test_the_catalog_cannot_be_made_to_fill_the_coordinator(db, sql):
+    with pytest.raises(psycopg.Error, match="too much|too deeply"):
+        db.execute(sql)
+
+
+def test_a_connection_keeps_only_so_much_sql(db):
+    with pytest.raises(psycopg.Error, match="close some"):
+        for n in range(12):
+            db.execute(f"SET application_name = '{n}{'x' * 900_000}'", prepare=True)
+
+
 def test_a_token_is_needed_and_its_revocation_reaches_an_open_connection(cluster):
     with pytest.raises(psycopg.OperationalError, match="token"):
         psycopg.connect(address(cluster, "wrong"))

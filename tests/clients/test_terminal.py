@@ -64,6 +64,13 @@ def test_the_shell_cancels_and_remembers(cluster, tmp_path):
     again.shows(r"2000001[\s\S]*exact")
 
 
+def test_a_log_shows_the_table_converging(cluster):
+    command = [BINARY, "query", BY_REGION, "--format", "table", "--max-step", "0.01"]
+    done = subprocess.run(command, env=cluster.environment, capture_output=True, text=True)
+    errors = [float(error) for error in re.findall(r"within ±([\d.]+)%", done.stderr)]
+    assert len(errors) >= 3 and errors[0] > 3 * errors[2] and done.stdout.count("region") == 1
+
+
 def test_pipes_get_plain_text(cluster, reference):
     states = [json.loads(line)["state"] for line in cluster.run("query", BY_REGION).splitlines()]
     assert states[0] == "running" and states[-1] == "exact"

@@ -22,5 +22,5 @@ pub use dialect::{Extreme, aggregate_functions, scalar_functions};
 pub use finish::{Answer, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Stop};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
-pub use sql::{plan, plan_avoiding, plan_exactly, type_name};
+pub use sql::{check_limits, plan, plan_avoiding, plan_exactly, type_name};
 pub use statement::{ExactPlan, OnlinePlan, Statement};

@@ -99,9 +99,7 @@ impl Gateway {
     /// The columns of the exact answer, and which of them come with bounds.
     async fn columns(&self, sql: &str, precision: Precision) -> Result<(SchemaRef, Vec<bool>)> {
         check_length(sql)?;
-        let (snapshot, sql) = (self.coordinator.catalog.latest().await?, sql.to_owned());
-        let planning = tokio::task::spawn_blocking(move || ballpark_plan::plan(&sql, &snapshot));
-        Ok(match planning.await.map_err(Error::bug)?? {
+        Ok(match self.coordinator.plan(sql).await? {
             Statement::Online(plan) if precision.until.is_some() => {
                 (plan.schema, plan.finish.estimated_columns())
             }

@@ -23,6 +23,7 @@ use parking_lot::RwLock;
 
 use crate::{Segment, SegmentId};
 
+const KEPT: &str = "segments";
 /// Linux allows a process 65,530 mappings by default. These limits together stay well under that.
 const MAX_OPEN_SEGMENTS: u64 = 32_768;
 const CACHE_KIB: u64 = 4 << 20;
@@ -52,7 +53,7 @@ impl Store {
     /// Creates the folder if need be, and clears away what a crash left half written.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
         let dir = std::path::absolute(dir)?;
-        let (kept_dir, scratch_dir) = (dir.join("segments"), dir.join("unfinished"));
+        let (kept_dir, scratch_dir) = (dir.join(KEPT), dir.join("unfinished"));
         let quarantine_dir = dir.join("quarantine");
         let existing = dir.ancestors().position(Path::exists).unwrap_or(0);
         unless_missing(fs::remove_dir_all(&scratch_dir))?;
@@ -89,6 +90,11 @@ impl Store {
             cached,
             names: RwLock::new(()),
         })
+    }
+
+    /// Reads a kept segment of a folder without writing anything there, as for a backup.
+    pub fn peek(dir: &Path, id: SegmentId) -> Result<Segment> {
+        named(id, Segment::open(dir.join(KEPT).join(file_name(id))))
     }
 
     /// Drawn when the folder was first used, so a worker that returns with an empty disk has a new one.
@@ -188,12 +194,16 @@ impl Store {
     }
 
     fn path(&self, id: SegmentId) -> PathBuf {
-        self.kept_dir.join(format!("{id}.segment"))
+        self.kept_dir.join(file_name(id))
     }
 
     fn quarantined_path(&self, id: SegmentId) -> PathBuf {
-        self.quarantine_dir.join(format!("{id}.segment"))
+        self.quarantine_dir.join(file_name(id))
     }
+}
+
+fn file_name(id: SegmentId) -> String {
+    format!("{id}.segment")
 }
 
 fn list(dir: &Path) -> Result<Vec<Kept>> {

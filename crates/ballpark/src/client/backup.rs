@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use ballpark_cluster::{BackedUpTable, Backup};
 use ballpark_error::{Error, Result};
-use ballpark_storage::{Segment, SegmentId, Store};
+use ballpark_storage::{SegmentId, Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use reqwest::Method;
@@ -38,10 +38,19 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
             format!("{} is a worker's folder; choose another", dir.display()),
         ));
     }
+    let earlier = dir.join(LIST_FILE).exists().then(|| read_list(dir)).transpose()?;
     let store = Arc::new(Store::open(dir)?);
     let (backup, ids) = loop {
         let backup: Backup =
             client.ask_any(Method::GET, &["backup"]).await?.json().await.map_err(Error::bug)?;
+        // A cluster that was lost and started afresh must not replace the only copy of what it had.
+        if earlier.as_ref().is_some_and(|it| it.cluster != backup.cluster || it.snapshot > backup.snapshot) {
+            let what = "a backup of another cluster, or of a later snapshot";
+            return Err(Error::user(
+                "other_cluster",
+                format!("{} has {what}; choose another", dir.display()),
+            ));
+        }
         let ids = backup.tables.iter().map(segment_ids).collect::<Result<Vec<_>>>()?.concat();
         let bar = ProgressBar::new(ids.len() as u64).with_finish(ProgressFinish::AndClear);
         let copies = stream::iter(&ids).map(|&id| copy(client, backup.snapshot, id, store.clone()));
@@ -73,7 +82,7 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
 /// Fetches a segment, unless the folder has a sound copy.
 async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) -> Result<()> {
     let folder = store.clone();
-    if spawn_blocking(move || open(&folder, id)?.verify()).await.map_err(Error::bug)?.is_ok() {
+    if spawn_blocking(move || folder.get(id).ok()??.verify().ok()).await.map_err(Error::bug)?.is_some() {
         return Ok(());
     }
     let mut failures = 0;
@@ -110,7 +119,6 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         }
     }
 
-    let store = Arc::new(Store::open(dir)?);
     for table in &tables {
         let (definition, ids) = (&table.definition, segment_ids(table)?);
         let name_of =
@@ -123,10 +131,10 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             load_id: Some("restored from a backup".into()),
         };
         let source = || {
-            let (store, schema) = (store.clone(), definition.schema.clone());
+            let (dir, schema) = (dir.to_owned(), definition.schema.clone());
             let batches = ids.clone().into_iter().flat_map(move |id| -> Box<dyn Iterator<Item = _> + Send> {
-                match open(&store, id) {
-                    Ok(segment) => Box::new(segment.batches(&schema)),
+                match Store::peek(&dir, id) {
+                    Ok(segment) => Box::new(Arc::new(segment).batches(&schema)),
                     Err(error) => Box::new(std::iter::once(Err(error))),
                 }
             });
@@ -153,8 +161,4 @@ fn read_list(dir: &Path) -> Result<Backup> {
 
 fn segment_ids(table: &BackedUpTable) -> Result<Vec<SegmentId>> {
     table.segments.iter().map(|id| id.parse()).collect()
-}
-
-fn open(store: &Store, id: SegmentId) -> Result<Arc<Segment>> {
-    store.get(id)?.ok_or_else(|| Error::user("bad_backup", format!("the backup lacks segment {id}")))
 }

@@ -12,6 +12,7 @@ use super::table::{Screen, frame};
 use super::update::{Cell, Query, State, Update};
 
 const FRAME: Duration = Duration::from_millis(50);
+const ROWS_LOGGED: usize = 3;
 
 #[derive(Clone, clap::Args)]
 pub struct Options {
@@ -54,7 +55,7 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     let mut last = None;
     let following = async {
         let mut updates = client.query(query);
-        let mut drawn_at: Option<Instant> = None;
+        let (mut drawn_at, mut logged_error) = (None::<Instant>, f64::INFINITY);
         while let Some(update) = updates.try_next().await? {
             if format == Format::Ndjson {
                 match stdout().write_all(&update.line) {
@@ -68,6 +69,13 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
             {
                 screen.draw(&frame(&update, screen.room(&update), confidence), false)?;
                 drawn_at = Some(Instant::now());
+            }
+            // Where a table cannot be drawn over, a short one is logged each time that the error has halved.
+            if let (Format::Table, None, State::Running) = (format, &screen, update.state)
+                && let Some(error) = update.relative_error.filter(|error| *error < logged_error / 2.0)
+            {
+                eprintln!("{}\n", frame(&update, ROWS_LOGGED, confidence).join("\n"));
+                logged_error = error;
             }
             last = Some(update);
         }

@@ -197,6 +197,7 @@ fn a_backup_outlives_its_cluster() -> Result<()> {
     let new = Harness::start("--workers 2 --partitions 8")?;
     new.duckdb
         .execute(&format!("CREATE TABLE t AS {}; CREATE TABLE empty (x DECIMAL(20, 3))", rows(0..402_000)))?;
+    assert!(new.cluster.run(&["backup", dir]).unwrap_err().to_string().contains("another cluster"));
     new.cluster.run(&["restore", dir])?;
     new.check(TOTALS)?;
     new.check("SELECT COUNT(x) FROM empty")?;

@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use ballpark_error::Result;
+use ballpark_plan::Statement;
 use ballpark_transport::Peers;
 use futures::stream::BoxStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -78,6 +79,17 @@ impl Queries {
 }
 
 impl Coordinator {
+    /// Plans a statement without running it. It is admitted, and waits its turn, like any query.
+    pub async fn plan(&self, sql: &str) -> Result<Statement> {
+        let _admitted = self.queries.registry.admit()?;
+        let (snapshot, sql) = (self.catalog.latest().await?, sql.to_owned());
+        self.queries
+            .dispatcher
+            .pool
+            .run(urgent_from_now(), move || ballpark_plan::plan(&sql, &snapshot))
+            .await
+    }
+
     /// Runs one statement. The stream ends with an update in a final state; dropping it sooner cancels.
     /// No work is done while `has_client` says no.
     pub async fn query(
@@ -86,8 +98,7 @@ impl Coordinator {
         caller: &Caller,
         has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<BoxStream<'static, Update>> {
-        let began = Instant::now();
-        let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let (began, urgent) = (Instant::now(), urgent_from_now());
         request.check()?;
         let admitted = self.queries.registry.admit().inspect_err(|_| self.queries.metrics.refused())?;
 
@@ -101,7 +112,6 @@ impl Coordinator {
                 (snapshot.clone(), Bookmark::new(&request, caller, snapshot.version))
             }
         };
-        let urgent = Priority::Urgent { since };
         let (avoided, sql, planned_on) = (request.avoided_sources(), request.sql.clone(), snapshot.clone());
         let plan = move || ballpark_plan::plan_avoiding(&avoided, &sql, &planned_on);
         let statement = self.queries.dispatcher.pool.run(urgent, plan);
@@ -119,4 +129,8 @@ impl Coordinator {
         let task = tokio::spawn(run.finish(query, feed.cancellation(), has_client).instrument(span));
         Ok(feed.into_stream((listed, AbortOnDropHandle::new(task))))
     }
+}
+
+fn urgent_from_now() -> Priority {
+    Priority::Urgent { since: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64 }
 }

@@ -13,6 +13,7 @@ use crate::{Coordinator, Located};
 #[derive(Serialize, Deserialize)]
 pub struct Backup {
     pub format: u32,
+    pub cluster: uuid::Uuid,
     pub snapshot: u64,
     pub tables: Vec<BackedUpTable>,
 }
@@ -27,7 +28,7 @@ pub struct BackedUpTable {
 }
 
 impl Backup {
-    pub const FORMAT: u32 = 2;
+    pub const FORMAT: u32 = 3;
 }
 
 impl BackedUpTable {
@@ -43,7 +44,8 @@ impl Coordinator {
     pub async fn backup(&self) -> Result<Backup> {
         let snapshot = self.catalog.latest().await?;
         let tables = snapshot.tables.values().map(|table| BackedUpTable::of(table)).collect();
-        Ok(Backup { format: Backup::FORMAT, snapshot: snapshot.version, tables })
+        let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
+        Ok(Backup { format: Backup::FORMAT, cluster, snapshot: snapshot.version, tables })
     }
 
     /// The file of a segment that the snapshot has, or that the latest one still does.

@@ -22,6 +22,11 @@ pub use definitions::type_name;
 pub(crate) use query::Reference;
 use query::Typed;
 
+/// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.
+pub fn check_limits(sql: &str) -> Result<()> {
+    parse::parse(sql).map(drop)
+}
+
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
     plan_avoiding(&[], sql, snapshot)
 }

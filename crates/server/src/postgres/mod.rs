@@ -36,6 +36,8 @@ use wire::Wire;
 /// How many prepared statements, and how many portals, a connection may keep.
 const MAX_STATEMENTS: usize = 1024;
 const MAX_PORTALS: usize = 16;
+const MAX_NAME_BYTES: usize = 256;
+const MAX_STATEMENT_BYTES: usize = 8 << 20;
 
 pub struct Postgres {
     gateway: Arc<Gateway>,
@@ -179,6 +181,13 @@ impl Conversation {
             _ => return Err(Error::user("bad_sql", "only one statement can be prepared at a time")),
         };
         type_oids.resize(type_oids.len().max(text::parameter_count(&sql)), 0);
+        let kept = self.statements.values().map(|it| it.sql.len() + size_of_val(&it.parameter_types[..]));
+        if kept.sum::<usize>() + sql.len() > MAX_STATEMENT_BYTES {
+            return Err(Error::user(
+                "too_large",
+                "this connection's prepared statements are too long; close some",
+            ));
+        }
         let prepared = Prepared { sql, parameter_types: type_oids, described: None };
         keep(&mut self.statements, name.unwrap_or_default(), prepared, MAX_STATEMENTS)?;
         Ok(Out::ParseComplete(ParseComplete::new()))
@@ -287,6 +296,9 @@ fn find<'a, T>(kept: &'a mut HashMap<String, T>, name: &str) -> Result<&'a mut T
 }
 
 fn keep<T>(kept: &mut HashMap<String, T>, name: String, value: T, limit: usize) -> Result<()> {
+    if name.len() > MAX_NAME_BYTES {
+        return Err(Error::user("too_large", format!("a name is limited to {MAX_NAME_BYTES} bytes")));
+    }
     if kept.len() >= limit && !kept.contains_key(&name) {
         return Err(Error::user("too_large", format!("this connection keeps {limit} of these; close some")));
     }

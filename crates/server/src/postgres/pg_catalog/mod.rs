@@ -1,0 +1,198 @@
+//! Answering what psql's `\d` and a BI tool's table browser ask of `pg_catalog`.
+//!
+//! They ask in SQL, so the catalog is a few views of the snapshot, which DataFusion queries right here. Their
+//! SQL is first made `plain`.
+
+mod plain;
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray};
+use arrow::compute::concat_batches;
+use arrow::datatypes::{DataType, Int64Type};
+use ballpark_catalog::Snapshot;
+use ballpark_error::{Error, Result};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
+use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion::sql::sqlparser::ast::{Query, Statement, VisitMut};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::Token;
+use futures::TryStreamExt;
+use pgwire::api::Type;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use self::plain::{MakePlain, constant};
+use super::values::pg_type;
+use crate::text;
+
+/// These queries run on the coordinator, outside the scheduler, so they are kept small.
+const MAX_SQL_BYTES: usize = 16 << 10;
+/// Each `||` may double a string.
+const MAX_DOUBLINGS: usize = 4;
+const BATCH_ROWS: usize = 32;
+const MAX_MEMORY: usize = 64 << 20;
+const MAX_TIME: Duration = Duration::from_secs(5);
+/// Lower object ids are PostgreSQL's own.
+const FIRST_OID: i64 = 16_384;
+
+static TURNS: Semaphore = Semaphore::const_new(2);
+static VIEWS: LazyLock<Vec<&str>> = LazyLock::new(|| text::statements(include_str!("views.sql")));
+
+pub fn is_asked_by(sql: &str) -> bool {
+    let tokens = text::tokens(sql).unwrap_or_default();
+    let word = |at: usize| match tokens.get(at) {
+        Some((Token::Word(word), _)) => word.value.to_lowercase(),
+        _ => String::new(),
+    };
+    let is_call = |at: usize| matches!(tokens.get(at + 1), Some((Token::LParen, _)));
+    (0..tokens.len()).any(|at| match word(at).as_str() {
+        "pg_catalog" | "information_schema" => true,
+        "from" | "join" => has_view(&word(at + 1)),
+        name => is_call(at) && constant(name).is_some(),
+    })
+}
+
+pub async fn answer(sql: &str, snapshot: Arc<Snapshot>) -> Result<RecordBatch> {
+    let too_large = || Error::user("too_large", "this is too much to ask of the PostgreSQL catalog");
+    if sql.len() > MAX_SQL_BYTES || may_multiply(sql) {
+        return Err(too_large());
+    }
+    let sql = sql.to_owned();
+    let asking = async move {
+        let mut query = parse(&sql)?;
+        let _ = VisitMut::visit(&mut query, &mut MakePlain);
+        let mut rows = context(&snapshot).await?.sql(&query.to_string()).await?.execute_stream().await?;
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        while let Some(batch) = rows.try_next().await? {
+            let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+            bytes += sizes.sum::<Result<usize, _>>()?;
+            if bytes > MAX_MEMORY {
+                return Err(too_large());
+            }
+            batches.push(batch);
+        }
+        Ok(concat_batches(&rows.schema(), &batches)?)
+    };
+    // A join can compute for long without yielding, so it is kept off the threads that serve clients.
+    let aside = async {
+        let (turn, runtime) = (TURNS.acquire().await.map_err(Error::bug)?, Handle::current());
+        let running = spawn_blocking(move || (runtime.block_on(timeout(MAX_TIME, asking)), turn).0);
+        running.await.map_err(Error::bug)?.map_err(|_| too_large())?
+    };
+    timeout(2 * MAX_TIME, aside).await.map_err(|_| too_large())?
+}
+
+/// A WITH can use each of its tables twice in the next, or recur. psql and JDBC have no need of one.
+fn may_multiply(sql: &str) -> bool {
+    let doublings = |(token, _): (Token, _)| match token {
+        Token::Word(word) if word.keyword == Keyword::WITH => MAX_DOUBLINGS + 1,
+        token => usize::from(token == Token::StringConcat),
+    };
+    text::tokens(sql).into_iter().flatten().map(doublings).sum::<usize>() > MAX_DOUBLINGS
+}
+
+/// Only a query is let through: DataFusion's other statements read and write files.
+fn parse(sql: &str) -> Result<Query> {
+    ballpark_plan::check_limits(sql)?;
+    let statements =
+        Parser::parse_sql(&PostgreSqlDialect {}, sql).map_err(|error| Error::user("bad_sql", error))?;
+    match <[_; 1]>::try_from(statements) {
+        Ok([Statement::Query(query)]) => Ok(*query),
+        _ => Err(Error::user("unsupported", "the PostgreSQL catalog can only be read")),
+    }
+}
+
+async fn context(snapshot: &Snapshot) -> Result<SessionContext> {
+    let config = SessionConfig::new()
+        .with_target_partitions(1)
+        .with_batch_size(BATCH_ROWS)
+        .set_str("datafusion.sql_parser.dialect", "postgresql");
+    let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+    let runtime = RuntimeEnvBuilder::new().with_memory_limit(MAX_MEMORY, 1.0).with_disk_manager_builder(disk);
+    let context = SessionContext::new_with_config_rt(config, runtime.build_arc()?);
+    // Nothing may make much out of little.
+    for name in context.state().scalar_functions().keys() {
+        if !["nullif", "coalesce", "lower", "upper", "substr", "length"].contains(&name.as_str()) {
+            context.deregister_udf(name);
+        }
+    }
+    ["array_agg", "string_agg"].into_iter().for_each(|name| context.deregister_udaf(name));
+    ["generate_series", "range"].into_iter().for_each(|name| context.deregister_udtf(name));
+    context.register_udf(format_type());
+
+    let oid = |id: u64| FIRST_OID + id as i64;
+    let tables: Vec<_> = snapshot.tables.values().collect();
+    let rows = [
+        ("oid", numbers(tables.iter().map(|table| oid(table.id)))),
+        ("name", names(tables.iter().map(|table| &table.name))),
+        ("row_count", numbers(tables.iter().map(|table| table.rows() as i64))),
+    ];
+    context.register_batch("ballpark_tables", RecordBatch::try_from_iter(rows)?)?;
+    let columns = tables
+        .iter()
+        .flat_map(|table| (1..).zip(table.schema.fields()).map(|(at, field)| (table.id, at, field)));
+    let columns: Vec<_> = columns.collect();
+    let types = || columns.iter().map(|(.., field)| pg_type(field.data_type()));
+    let rows = [
+        ("table_oid", numbers(columns.iter().map(|(table, ..)| oid(*table)))),
+        ("place", numbers(columns.iter().map(|(_, at, _)| *at))),
+        ("name", names(columns.iter().map(|(.., field)| field.name()))),
+        ("type_oid", numbers(types().map(|(kind, _)| kind.oid().into()))),
+        ("type_modifier", numbers(types().map(|(_, modifier)| modifier.into()))),
+    ];
+    context.register_batch("ballpark_columns", RecordBatch::try_from_iter(rows)?)?;
+    for view in VIEWS.iter() {
+        context.sql(view).await?;
+    }
+    Ok(context)
+}
+
+fn numbers(values: impl Iterator<Item = i64>) -> ArrayRef {
+    Arc::new(Int64Array::from_iter_values(values))
+}
+
+fn names<'a>(values: impl Iterator<Item = &'a String>) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(values))
+}
+
+fn format_type() -> ScalarUDF {
+    let name = |(oid, modifier): (Option<i64>, Option<i64>)| {
+        Some(match (Type::from_oid(oid?.try_into().ok()?)?, modifier) {
+            (Type::BOOL, _) => "boolean".into(),
+            (Type::INT2, _) => "smallint".into(),
+            (Type::INT4, _) => "integer".into(),
+            (Type::INT8, _) => "bigint".into(),
+            (Type::FLOAT4, _) => "real".into(),
+            (Type::FLOAT8, _) => "double precision".into(),
+            (Type::TIMESTAMP, _) => "timestamp without time zone".into(),
+            (Type::NUMERIC, Some(modifier @ 4..)) => {
+                format!("numeric({},{})", modifier >> 16, (modifier - 4) & 0xffff)
+            }
+            (other, _) => other.name().to_owned(),
+        })
+    };
+    let function = move |arguments: &[ColumnarValue]| {
+        let arguments = ColumnarValue::values_to_arrays(arguments)?;
+        let [oids, modifiers] = [0, 1].map(|at| arguments[at].as_primitive::<Int64Type>());
+        Ok(ColumnarValue::Array(Arc::new(oids.iter().zip(modifiers).map(name).collect::<StringArray>())))
+    };
+    create_udf(
+        "format_type",
+        vec![DataType::Int64; 2],
+        DataType::Utf8,
+        Volatility::Immutable,
+        Arc::new(function),
+    )
+}
+
+fn has_view(name: &str) -> bool {
+    VIEWS.iter().any(|view| view.split_whitespace().nth(2) == Some(name))
+}
