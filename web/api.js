@@ -23,6 +23,8 @@ async function request(method, path, options) {
 }
 
 export const status = async () => (await request('GET', 'status')).json();
+export const focus = (id, groups) =>
+  request('PUT', `query/${encodeURIComponent(id)}/focus`, { body: JSON.stringify(groups) });
 export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}`);
 
 /**

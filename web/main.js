@@ -16,6 +16,7 @@ const editor = new Editor();
 const grid = new Grid(redraw);
 const plot = new Plot();
 let running = null;
+let query = null;
 let trail = null;
 let frame = 0;
 
@@ -24,6 +25,7 @@ function redraw() {
     frame = 0;
     const hasTable = Boolean(trail?.last?.columns.length);
     byId('results').hidden = byId('export').disabled = !hasTable;
+    byId('focus').disabled = !(running && trail?.followedGroup());
     if (trail?.last) drawVerdict(trail);
     if (hasTable) [plot, grid].forEach((part) => part.draw(trail));
   });
@@ -35,7 +37,7 @@ async function run() {
   editor.dismissCompletions();
   running?.abort();
   const [mine, began] = [(running = new AbortController()), performance.now()];
-  const query = {
+  query = {
     sql,
     until: Number(byId('until').value) || undefined,
     max_rows: Number(byId('max-rows').value),
@@ -57,8 +59,15 @@ async function run() {
   }
   if (running !== mine) return;
   running = null;
-  byId('cancel').disabled = true;
+  byId('cancel').disabled = byId('focus').disabled = true;
   await refresh();
+}
+
+/** The query keeps its focus if it has to be resumed. */
+async function focus() {
+  query.focus = trail.followedGroup();
+  const done = api.focus(trail.last.query_id, query.focus);
+  toast(await done.then(() => `Reading first for ${query.focus.values}.`).catch(({ message }) => message));
 }
 
 function showEnd(error, cancelled) {
@@ -99,7 +108,11 @@ async function share() {
     () => true,
     () => false,
   );
-  byId('toast').textContent = copied ? 'Link copied.' : 'The link is in the address bar.';
+  toast(copied ? 'Link copied.' : 'The link is in the address bar.');
+}
+
+function toast(text) {
+  byId('toast').textContent = text;
   setTimeout(() => {
     byId('toast').textContent = '';
   }, 3000);
@@ -119,6 +132,7 @@ function openLink() {
 byId('run').onclick = run;
 byId('cancel').onclick = () => running?.abort();
 byId('export').onclick = () => download(trail.last);
+byId('focus').onclick = focus;
 byId('share').onclick = share;
 byId('show-query').onclick = () => showPage('query');
 byId('show-cluster').onclick = () => showPage('cluster');

@@ -63,6 +63,14 @@ export class Trail {
     return this.arranged.followed;
   }
 
+  /** The followed row, by the first column that tells rows apart. */
+  followedGroup() {
+    if (!this.measures.size) return null;
+    const at = this.last.columns.findIndex((_, at) => !this.measures.has(at));
+    const value = this.rows[this.followedRow()]?.[at] ?? null;
+    return value === null ? null : { column: this.last.columns[at].name, values: [String(value)] };
+  }
+
   followedColumn() {
     return this.followed?.column ?? Math.min(...this.measures, this.last.columns.length - 1);
   }

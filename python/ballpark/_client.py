@@ -10,7 +10,7 @@ import sys
 import time
 import uuid
 from collections import deque
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from typing import Any
@@ -64,11 +64,13 @@ class Client:
         seed: int | None = None,
         max_rows: int | None = None,
         max_step: float | None = None,
+        focus: tuple[str, Iterable[object]] | None = None,
     ) -> Query:
         """A query, which runs when it is iterated or asked for an answer.
 
         `max_rows` is how many groups an estimate carries: by default 1,000 when iterating, and all of them
-        for `until`. `max_step` is the largest share of an input to read between two updates.
+        for `until`. `max_step` is the largest share of an input to read between two updates. `focus`, such as
+        `("lane_id", [417, 9])`, names groups to read first, which then decide `until` in place of the largest.
         """
         fields = {
             "sql": sql,
@@ -76,6 +78,7 @@ class Client:
             "seed": seed,
             "max_rows": max_rows,
             "max_step": max_step,
+            "focus": focus and {"column": focus[0], "values": [str(value) for value in focus[1]]},
         }
         return Query(self._coordinators, {name: value for name, value in fields.items() if value is not None})
 

@@ -8,20 +8,20 @@ use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use arrow::array::Array;
+use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_storage::{Position, Rows};
 
-use crate::dictionary::key_integers;
+use crate::focus::{Focus, numbers};
 
 /// A slice with more positions than this tells only groups of neighbours apart.
 const MOST_BITS: u32 = 22;
 
 /// Which values of the focus column a visit is for. It is the same for a pair in every partition.
 pub struct Choice {
-    column: usize,
+    focus: Focus,
     /// Absent on the last visit, which is for all that are not done.
     due: Option<Listed>,
     /// By earlier visits.
@@ -29,8 +29,15 @@ pub struct Choice {
 }
 
 impl Choice {
-    pub fn new(column: usize, due: Option<&[i64]>, done: &[i64]) -> Self {
-        Self { column, due: due.and_then(Listed::new), done: Listed::new(done) }
+    pub fn new(focus: Focus, due: Option<&[i64]>, done: &[i64]) -> Self {
+        Self { focus, due: due.and_then(Listed::new), done: Listed::new(done) }
+    }
+
+    fn among(&self, rows: &Rows, listed: &Listed) -> Result<Rows> {
+        match self.focus {
+            Focus { column, is_text: true, .. } => rows.matching(column, |strings| listed.each(&strings)),
+            Focus { column, .. } => rows.passing(column, |value| listed.has(value), false),
+        }
     }
 }
 
@@ -54,8 +61,8 @@ impl Chosen {
     /// The rows to decode, and how many of them are due. On the last visit most are, and it is cheaper to decode
     /// all and drop the others afterwards, by [`Self::are_due`].
     pub fn narrow(&self, rows: Rows) -> Result<(Rows, u64)> {
-        let Choice { column, due, done } = &*self.choice;
-        let among = |listed: &Listed| rows.passing(*column, |value| listed.has(value), false);
+        let Choice { due, done, .. } = &*self.choice;
+        let among = |listed| self.choice.among(&rows, listed);
         let done = done.as_ref().filter(|_| self.is_last() || self.met.is_some()).map(among).transpose()?;
         let due = due.as_ref().map(among).transpose()?;
         if let Some(met) = &self.met {
@@ -72,15 +79,15 @@ impl Chosen {
     /// How many of these rows earlier visits were for.
     pub fn count_done(&self, rows: &Rows) -> Result<u64> {
         let Some(done) = &self.choice.done else { return Ok(0) };
-        Ok(rows.passing(self.choice.column, |value| done.has(value), false)?.len() as u64)
+        Ok(self.choice.among(rows, done)?.len() as u64)
     }
 
     /// For each row, whether the last visit is for it.
     pub fn are_due(&self, rows: &Rows, types: &[DataType]) -> Result<BooleanBuffer> {
-        let column = rows.read(self.choice.column, &types[self.choice.column])?;
-        let values = key_integers(&column)?;
-        let is_done = |row: usize| self.choice.done.as_ref().is_some_and(|done| done.has(values[row]));
-        Ok(BooleanBuffer::collect_bool(rows.len(), |row| !(is_done(row) && column.is_valid(row))))
+        let Choice { focus, done: Some(done), .. } = &*self.choice else {
+            return Ok(BooleanBuffer::new_set(rows.len()));
+        };
+        Ok(!&done.each(&rows.read(focus.column, &types[focus.column])?)?)
     }
 
     /// Once the driver has been scanned: how many of a slice's rows of one partner this visit has done. Those
@@ -125,6 +132,13 @@ impl Listed {
             }
         }
         Some(listed)
+    }
+
+    /// For each value, whether it is listed. NULL is not.
+    fn each(&self, values: &ArrayRef) -> Result<BooleanBuffer> {
+        let numbers = numbers(values)?;
+        let listed = BooleanBuffer::collect_bool(numbers.len(), |row| self.has(numbers[row]));
+        Ok(values.nulls().map_or_else(|| listed.clone(), |valid| &listed & valid.inner()))
     }
 
     #[inline]

@@ -11,10 +11,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_plan::Recipe;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::dictionary::{is_integer, key_integers};
 use crate::lineage::stored_column;
@@ -76,15 +79,16 @@ pub struct Focus {
     pub key: usize,
     /// In the driver's table.
     pub column: usize,
+    pub is_text: bool,
 }
 
 impl Focus {
-    /// The first key that is a stored integer or date of the driver, unchanged.
+    /// The first key that is a stored integer, date or string of the driver, unchanged.
     pub fn of(recipe: &Recipe) -> Option<Self> {
         let focus = |(key, scalar): (usize, &ballpark_plan::Scalar)| {
-            let column =
-                stored_column(recipe, &recipe.rows, scalar).filter(|_| is_integer(scalar.data_type()))?;
-            Some(Self { key, column })
+            let is_text = *scalar.data_type() == DataType::Utf8View;
+            let column = stored_column(recipe, &recipe.rows, scalar)?;
+            (is_text || is_integer(scalar.data_type())).then_some(Self { key, column, is_text })
         };
         recipe.groups.iter().enumerate().find_map(focus)
     }
@@ -92,11 +96,15 @@ impl Focus {
     /// Each group's value.
     pub(crate) fn values(&self, keys: &[ArrayRef]) -> Result<Vec<Option<i64>>> {
         let key = &keys[self.key];
-        Ok(key_integers(key)?
-            .iter()
-            .enumerate()
-            .map(|(row, &value)| key.is_valid(row).then_some(value))
-            .collect())
+        Ok(numbers(key)?.iter().enumerate().map(|(row, &value)| key.is_valid(row).then_some(value)).collect())
+    }
+}
+
+/// A string goes by its hash. Two that share one are merely read for together.
+pub(crate) fn numbers(values: &ArrayRef) -> Result<ScalarBuffer<i64>> {
+    match values.as_string_view_opt() {
+        Some(strings) => Ok(strings.bytes_iter().map(|bytes| xxh3_64(bytes) as i64).collect()),
+        None => key_integers(values),
     }
 }
 

@@ -108,7 +108,7 @@ impl Program {
             None if done.is_empty() => Visit::Whole,
             due => {
                 let focus = self.focus.ok_or_else(|| Error::bug("the query cannot be focused"))?;
-                Visit::For(Arc::new(Choice::new(focus.column, due, &done)))
+                Visit::For(Arc::new(Choice::new(focus, due, &done)))
             }
         })
     }

@@ -10,7 +10,9 @@ use ballpark_error::{Error, Result};
 use ballpark_estimate::{
     Estimator, Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Tail, Width,
 };
-use ballpark_plan::{Answer, Extreme, GROUPS_IN_A_STEP, Groups, Measure, OnlinePlan, Recipe, Side, Stop};
+use ballpark_plan::{
+    Answer, Asked, Extreme, GROUPS_IN_A_STEP, Groups, Measure, OnlinePlan, Recipe, Side, Stop,
+};
 use bytes::Bytes;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::{AggregateUDF, EmitTo, GroupsAccumulator};
@@ -193,8 +195,7 @@ impl Totals {
         &self,
         plan: &OnlinePlan,
         (sampling, extent): (Sampling, &Extent),
-        confidence: f64,
-        max_rows: usize,
+        asked: &Asked,
         stop: Stop,
     ) -> Result<(Answer, Vec<Contender>)> {
         let groups = self.read(&plan.recipe)?;
@@ -217,7 +218,7 @@ impl Totals {
             pairs_done,
             warnings: &warnings(plan, self, Side::Left),
         };
-        let answer = plan.finish.estimate(&groups, &sample, confidence, max_rows, stop)?;
+        let answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         Ok((answer, contenders))
     }
@@ -228,8 +229,7 @@ impl Totals {
         &self,
         plan: &OnlinePlan,
         (sampling, extent, right): (Sampling, &Extent, f64),
-        confidence: f64,
-        max_rows: usize,
+        asked: &Asked,
         stop: Stop,
     ) -> Result<(Answer, Vec<Contender>, Option<f64>)> {
         let groups = self.read(&plan.recipe)?;
@@ -245,7 +245,7 @@ impl Totals {
             &fractions,
             [Side::Left, Side::Right].map(|side| warnings(plan, self, side)),
         );
-        let answer = plan.finish.estimate(&groups, &rectangle, confidence, max_rows, stop)?;
+        let answer = plan.finish.estimate(&groups, &rectangle, asked, stop)?;
         let contenders = contenders(&answer, &values, &rectangle).unwrap_or_default();
         Ok((answer, contenders, rectangle.left_share()))
     }

@@ -19,7 +19,7 @@ mod sql;
 mod statement;
 
 pub use dialect::{Extreme, aggregate_functions, scalar_functions};
-pub use finish::{Answer, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Stop};
+pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Stop};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
 pub use sql::{check_limits, plan, plan_avoiding, plan_exactly, type_name};

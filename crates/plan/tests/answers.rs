@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type, Schema};
 use ballpark_catalog::{Snapshot, Stored, Table};
 use ballpark_estimate::{Estimator, Width};
-use ballpark_plan::{Answer, Groups, Statement, plan};
+use ballpark_plan::{Answer, Asked, Groups, Statement, plan};
 use ballpark_storage::{ColumnStats, SegmentId, SegmentInfo};
 
 /// One table, `t (k, a, b)`, whose values lie between 0 and 500.
@@ -58,7 +58,9 @@ fn estimate(sql: &str, known: Known, max_rows: usize) -> Answer {
         keys: vec![Arc::new(Int64Array::from_iter_values(0..known.groups() as i64))],
         measures: (0..plan.recipe.measures.len()).map(totals).collect(),
     };
-    plan.finish.estimate(&groups, &known, 0.95, max_rows, &|| Ok(())).unwrap()
+    plan.finish
+        .estimate(&groups, &known, &Asked { confidence: 0.95, max_rows, interest: None }, &|| Ok(()))
+        .unwrap()
 }
 
 /// The value and bounds of `column` for one group of 100 rows with these other measures.

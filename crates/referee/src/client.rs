@@ -100,6 +100,11 @@ impl Client {
         let request = self.http.get(format!("{}{path}", self.urls[0])).bearer_auth(&self.token);
         Ok(accepted(request.send()?)?.text()?)
     }
+
+    pub fn put(&self, path: &str, body: &Value) -> Result<()> {
+        let request = self.http.put(format!("{}{path}", self.urls[0])).bearer_auth(&self.token);
+        accepted(request.json(body).send()?).map(drop)
+    }
 }
 
 impl Oracle for Client {

@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 use crate::harness::Harness;
 
 /// Each joins `facts f` to `partners p` on their shard key, and can be focused.
-const QUERIES: [&str; 6] = [
+const QUERIES: [&str; 7] = [
+    "SELECT f.name, AVG(f.v + p.w) FROM facts f JOIN partners p ON p.k = f.k GROUP BY 1",
     "SELECT f.g, AVG(f.v + p.w), COUNT(p.w) / COUNT(*) FROM facts f JOIN partners p ON p.k = f.k GROUP BY 1",
     "SELECT f.g, AVG(f.v + COALESCE(p.w, 0)) FROM facts f LEFT JOIN partners p ON p.k = f.k AND p.w > 9 GROUP BY 1",
     "SELECT f.g, AVG(f.v) FROM facts f WHERE NOT EXISTS (SELECT 1 FROM partners p WHERE p.k = f.k AND p.w > 40) GROUP BY 1",
@@ -27,7 +28,7 @@ fn start() -> Result<Harness> {
     for (first, end) in [(0, 2_000_000), (2_000_000, 3_500_000), (3_500_000, 3_503_000)] {
         let facts = format!(
             "SELECT CASE WHEN i % 50 = 0 THEN 7 WHEN i % 97 > 0 THEN (hash(i) % 600000)::BIGINT END AS k, \
-             {} AS g, DATE '1970-01-01' + g AS day, ({})::BIGINT AS of_key, \
+             {} AS g, DATE '1970-01-01' + g AS day, 'the name of group ' || g AS name, ({})::BIGINT AS of_key, \
              CASE WHEN i % 700001 = 0 THEN 90000 ELSE 300 + hash(i, 3) % 200 END::INTEGER AS v \
              FROM range({first}, {end}) r(i)",
             skewed("i"),
@@ -101,7 +102,7 @@ fn a_partner_counts_as_soon_as_it_is_joined() -> Result<()> {
 
 #[test]
 fn a_query_is_resumed_in_mid_focus() -> Result<()> {
-    let (harness, sql) = (start()?, QUERIES[1]);
+    let (harness, sql) = (start()?, QUERIES[2]);
     let (urls, token) = (harness.cluster.urls()?, harness.cluster.token()?);
     let through = |n: usize| Client::new(vec![urls[n].clone()], &token);
     let truth = harness.duckdb.answer(sql)?;
@@ -123,4 +124,38 @@ fn a_query_is_resumed_in_mid_focus() -> Result<()> {
         assert!(stopped.state == State::Stopped && stopped.states_an_interval());
     }
     Ok(())
+}
+
+#[test]
+fn an_analyst_focuses_a_running_query_through_another_coordinator() -> Result<()> {
+    let (harness, sql) = (start()?, QUERIES[1]);
+    let (urls, token) = (harness.cluster.urls()?, harness.cluster.token()?);
+    let through = |n: usize| Client::new(vec![urls[n].clone()], &token);
+    let small = json!({"column": "g", "values": ["-98"]});
+    let shows_small = |update: &Update| update.table.rows.iter().any(|row| row[0] == -98);
+
+    // It is held at its start, until the focus has been changed.
+    let workers = ["worker-0", "worker-1", "worker-2"];
+    workers.iter().try_for_each(|worker| harness.cluster.pause(worker))?;
+    let mut updates =
+        through(0)?.query(json!({"sql": sql, "max_rows": 5, "until": 0.012, "max_step": 0.1}))?;
+    let id = updates.next().context("no update")??.query_id;
+    let focus = |on: Value| through(1)?.put(&format!("/v1/query/{id}/focus"), &on);
+    for (column, value, complaint) in [("h", "1", "grouping columns"), ("g", "one", "one")] {
+        let refusal = focus(json!({"column": column, "values": [value]})).unwrap_err().to_string();
+        assert!(refusal.contains(complaint), "{refusal}");
+    }
+    focus(small.clone())?;
+    workers.iter().try_for_each(|worker| harness.cluster.resume(worker))?;
+    let last = updates.finish()?;
+    assert!(last.state == State::Stopped && shows_small(&last));
+    let evenly = json!({"sql": sql, "until": 0.012, "max_step": 0.1, "focus": small, "without": ["focus"]});
+    let evenly = through(0)?.query(evenly)?.finish()?;
+    assert!(2.0 * last.inputs["f"] < evenly.inputs["f"], "{:?} against {:?}", last.inputs, evenly.inputs);
+
+    // A group that does not exist is never precise.
+    let absent = json!({"sql": sql, "until": 0.5, "focus": {"column": "g", "values": ["-98", "999999"]}});
+    assert_eq!(through(0)?.query(absent)?.finish()?.state, State::Exact);
+    let whole = json!({"sql": sql, "max_step": 0.1, "focus": small});
+    harness.question("focused", sql)?.must_be_exact(&through(0)?.query(whole)?.finish()?)
 }

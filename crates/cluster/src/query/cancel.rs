@@ -20,11 +20,11 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::RunningQuery;
+use super::{RunningQuery, steer};
 use crate::{Caller, Coordinator};
 
 /// How long a client waits for the other coordinators.
-const PATIENCE: Duration = Duration::from_secs(1);
+pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 
 const RELAY_AFTER: Duration = Duration::from_millis(200);
 const RELAYS: usize = 3;
@@ -80,7 +80,7 @@ impl Undelivered {
 
 pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     let (to_cancel, to_list) = (coordinator.queries.registry.clone(), coordinator.queries.registry.clone());
-    router
+    steer::routes(router, coordinator)
         .call(move |Cancel { query_id, caller }| ready(Ok(to_cancel.cancel(&query_id, &caller))))
         .call(move |List(caller)| ready(Ok(to_list.list(&caller))))
 }
@@ -91,6 +91,10 @@ pub(crate) fn worker_routes(router: Router, peers: &Peers) -> Router {
         let peers = peers.clone();
         async move { peers.call(&to, &cancel).await }
     })
+}
+
+pub(super) fn unknown_query(query_id: &str) -> Error {
+    Error::user("unknown_query", format!("you have no running query {query_id}"))
 }
 
 impl Coordinator {
@@ -104,7 +108,7 @@ impl Coordinator {
             return Ok(());
         }
         if !answers.contains(&None) {
-            return Err(Error::user("unknown_query", format!("you have no running query {query_id}")));
+            return Err(unknown_query(query_id));
         }
         let unanswered = others.into_iter().zip(answers).filter(|(_, answer)| answer.is_none());
         self.queries.undelivered.add(unanswered.map(|(other, _)| (other, Instant::now())));
@@ -155,7 +159,7 @@ impl Coordinator {
         Some(timeout(PATIENCE, select_ok(relayed.chain([direct]))).await.ok()?.ok()?.0)
     }
 
-    fn others(&self) -> Vec<String> {
+    pub(super) fn others(&self) -> Vec<String> {
         self.catalog.known().coordinators.values().filter(|other| **other != self.address).cloned().collect()
     }
 }

@@ -15,6 +15,7 @@ mod resume;
 mod ripple;
 mod run;
 mod statement;
+mod steer;
 mod update;
 mod waiting;
 
@@ -116,16 +117,19 @@ impl Coordinator {
         let plan = move || ballpark_plan::plan_avoiding(&avoided, &sql, &planned_on);
         let statement = self.queries.dispatcher.pool.run(urgent, plan);
         let query = self.prepare(statement.await?, caller).await?;
+        let helm = steer::Helm::of(&query);
+        helm.turn(request.focus.clone())?;
 
         let span = tracing::info_span!("query", query_id = bookmark.query_id);
         span.in_scope(|| {
             tracing::info!(owner = bookmark.owner, sql = request.sql, snapshot.version, "began")
         });
         let (publisher, feed) = Publisher::new(bookmark, self.secret, query.schema(), query.aliases(), began);
-        let mut run = Run { coordinator: self.clone(), request, snapshot, urgent, publisher };
+        let interest = helm.interest.clone();
+        let mut run = Run { coordinator: self.clone(), request, snapshot, urgent, publisher, interest };
         run.announce(&query);
 
-        let listed = admitted.list(run.publisher.owner(), &run.request.sql, &feed);
+        let listed = admitted.list(run.publisher.owner(), &run.request.sql, &feed, helm);
         let task = tokio::spawn(run.finish(query, feed.cancellation(), has_client).instrument(span));
         Ok(feed.into_stream((listed, AbortOnDropHandle::new(task))))
     }

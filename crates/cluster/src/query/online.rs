@@ -40,6 +40,9 @@ const LONGEST_TASK: Duration = Duration::from_millis(150);
 /// A group in one partition has only that partition's pairs as evidence, so they must be many and small.
 const STEP_WITHIN_A_KEY: f64 = 1.0 / 256.0;
 
+/// An analyst who keeps changing the focus must not make the test of a row grow without end.
+const MOST_AHEAD: usize = 256;
+
 /// Seconds for each row read, until a round has shown better.
 const GUESSED_COST: f64 = 10e-9;
 /// What a focus leaves of that, likewise.
@@ -159,6 +162,8 @@ impl<'a> Online<'a> {
             let is_settled = within(BEYOND_DOUBT * target);
             if is_settled || self.harvest.effort().cpu > URGENT_BUDGET * self.threads() as u32 {
                 self.priority = Priority::Background;
+            } else if self.run.interest.lock().is_some() {
+                self.priority = self.run.urgent;
             }
             wanted = match (is_settled, within(target)) {
                 (true, _) => Extent::even(all),
@@ -267,14 +272,14 @@ impl<'a> Online<'a> {
             }
             None => {
                 let (plan, sampling) = (self.plan.clone(), self.sampling);
-                let (confidence, max_rows) = (self.run.request.confidence, self.run.request.max_rows);
+                let asked = self.run.asked();
                 let answer = move |totals: &Totals, stop: Stop| {
-                    totals.answer(&plan, (sampling, &extent), confidence, max_rows, stop)
+                    totals.answer(&plan, (sampling, &extent), &asked, stop)
                 };
                 self.harvest.read(self.priority, answer).await?
             }
         };
-        contenders.retain(|_| self.run.request.uses(Technique::Focus));
+        contenders.retain(|_| self.run.request.uses(Technique::Focus) && self.done.ahead.len() < MOST_AHEAD);
         Ok((answer, contenders))
     }
 

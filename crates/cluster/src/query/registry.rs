@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::publisher::Feed;
+use super::steer::{Helm, Steer};
 use super::{RunningQuery, Update};
 use crate::Caller;
 
@@ -32,6 +33,7 @@ struct Entry {
     began: Instant,
     latest: Arc<Mutex<Update>>,
     cancellation: CancellationToken,
+    helm: Helm,
 }
 
 /// A query's place, given up when dropped.
@@ -65,9 +67,15 @@ impl Registry {
     /// Whether there was such a query. Another's is not to be told from none.
     pub fn cancel(&self, query_id: &str, caller: &Caller) -> bool {
         let places = self.0.lock();
-        let entries = places.taken.values().flatten();
-        let named = entries.filter(|entry| entry.query_id == query_id && caller.oversees(&entry.owner));
-        named.map(|entry| entry.cancellation.cancel()).count() > 0
+        places.named(query_id, caller).map(|entry| entry.cancellation.cancel()).count() > 0
+    }
+
+    /// Likewise.
+    pub fn steer(&self, Steer { query_id, caller, interest }: &Steer) -> Result<bool> {
+        let places = self.0.lock();
+        places
+            .named(query_id, caller)
+            .try_fold(false, |_, entry| entry.helm.turn(interest.clone()).map(|()| true))
     }
 
     pub fn list(&self, caller: &Caller) -> Vec<RunningQuery> {
@@ -76,6 +84,13 @@ impl Registry {
         let visible =
             entries.filter(|entry| caller.oversees(&entry.owner) && !entry.cancellation.is_cancelled());
         visible.map(Entry::describe).collect()
+    }
+}
+
+impl Places {
+    fn named(&self, query_id: &str, caller: &Caller) -> impl Iterator<Item = &Entry> {
+        let entries = self.taken.values().flatten();
+        entries.filter(move |entry| entry.query_id == query_id && caller.oversees(&entry.owner))
     }
 }
 
@@ -96,7 +111,7 @@ impl Entry {
 }
 
 impl Admitted {
-    pub fn list(self, owner: &str, sql: &str, feed: &Feed) -> Self {
+    pub fn list(self, owner: &str, sql: &str, feed: &Feed, helm: Helm) -> Self {
         let entry = Entry {
             query_id: feed.latest.lock().query_id.clone(),
             owner: owner.into(),
@@ -104,6 +119,7 @@ impl Admitted {
             began: feed.began,
             latest: feed.latest.clone(),
             cancellation: feed.cancellation(),
+            helm,
         };
         self.registry.0.lock().taken.insert(self.place, Some(entry));
         self

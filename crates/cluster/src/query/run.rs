@@ -8,6 +8,7 @@ use arrow::array::RecordBatch;
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
 use ballpark_memory::OUT_OF_MEMORY;
+use ballpark_plan::Asked;
 use ballpark_plan::ExactPlan;
 use futures::FutureExt;
 use tokio::sync::watch;
@@ -17,6 +18,7 @@ use super::analysis::Analysis;
 use super::online::Online;
 use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
+use super::steer::SharedInterest;
 use super::{QueryRequest, State};
 use crate::pool::Priority;
 use crate::{Coordinator, exact};
@@ -30,6 +32,7 @@ pub(super) struct Run {
     /// The priority of this query until it is usable.
     pub urgent: Priority,
     pub publisher: Publisher,
+    pub interest: SharedInterest,
 }
 
 pub(super) enum Ending {
@@ -39,6 +42,11 @@ pub(super) enum Ending {
 }
 
 impl Run {
+    pub fn asked(&self) -> Asked {
+        let QueryRequest { confidence, max_rows, .. } = self.request;
+        Asked { confidence, max_rows, interest: self.interest.lock().clone() }
+    }
+
     /// Publishes the first update.
     pub fn announce(&mut self, query: &Query) {
         match query {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Answer, Source};
+use ballpark_plan::{Answer, Interest, Source};
 use serde::{Deserialize, Serialize};
 
 /// Reads from the JSON body of a query request.
@@ -20,6 +20,8 @@ pub struct QueryRequest {
     pub until: Option<f64>,
     /// How many groups an inexact update carries.
     pub max_rows: usize,
+    /// The groups to put first, in place of the largest.
+    pub focus: Option<Interest>,
     /// The token of an earlier update of the same SQL, from which to carry on.
     pub resume: Option<String>,
     /// The largest share of an input to read between two updates.
@@ -49,6 +51,7 @@ impl Default for QueryRequest {
             seed: None,
             until: None,
             max_rows: 1000,
+            focus: None,
             resume: None,
             max_step: None,
             without: Vec::new(),

@@ -7,6 +7,7 @@
 mod aggregate;
 mod delta;
 mod formula;
+mod interest;
 mod luck;
 mod order;
 
@@ -26,6 +27,7 @@ use crate::{Scalar, widen};
 pub(crate) use aggregate::Aggregate;
 use delta::{Cell, Evidence};
 use formula::Formula;
+pub use interest::Interest;
 use luck::{Confidence, Criterion};
 
 /// How many of the largest groups must be precise for an answer to be usable.
@@ -36,6 +38,14 @@ pub const GROUPS_IN_A_STEP: usize = 64 << 10;
 
 /// Called between the steps of long work. It fails once the work is no longer wanted.
 pub type Stop<'a> = &'a dyn Fn() -> Result<()>;
+
+/// What an estimate is to show.
+#[derive(Clone, Debug)]
+pub struct Asked {
+    pub confidence: f64,
+    pub max_rows: usize,
+    pub interest: Option<Interest>,
+}
 
 /// What the committed rounds have found, one element for each group.
 #[derive(Clone, Debug)]
@@ -194,14 +204,23 @@ impl Finish {
         &self,
         groups: &Groups,
         estimator: &dyn Estimator,
-        confidence: f64,
-        max_rows: usize,
+        &Asked { confidence, max_rows, ref interest }: &Asked,
         stop: Stop,
     ) -> Result<Answer> {
         let view = View { finish: self, groups, estimator: Some(estimator), stop };
         let passing = self.passing(&view)?;
-        let (shown, largest, count) = self.choose(&view, estimator, passing.clone(), max_rows)?;
-        let rivals = rivals(&view, estimator, &largest, confidence)?;
+        let returned = self.returned(&view, estimator, passing.clone())?;
+        let met = interest.as_ref().map(|interest| interest.among(&view, &returned)).transpose()?;
+        let (count, is_known) = (returned.len(), met.as_ref().is_none_or(|met| met.are_all));
+        let (mut shown, mut largest) = self.choose(&view, estimator, returned, max_rows)?;
+        let rivals = match met {
+            None => rivals(&view, estimator, &largest, confidence)?,
+            Some(met) => {
+                largest = view.largest(&met.groups, |group| estimator.total(group, 0), MOST_CONTENDERS)?;
+                shown.extend(largest.iter().filter(|group| !shown.contains(group)).collect_vec());
+                is_known.then(Vec::new)
+            }
+        };
         let rows: Vec<u32> = shown.iter().chain(&largest).chain(rivals.iter().flatten()).copied().collect();
         let confidences = luck::confidences(&view, estimator, &rows, (&shown, &passing), confidence)?;
 
@@ -231,40 +250,49 @@ impl Finish {
             columns.push(Arc::new(column(|cell| cell.value)));
             bounds.push(Some(Bounds { low: column(|cell| cell.low), high: column(|cell| cell.high) }));
         }
-        let error = errors[..largest.len()].iter().copied().reduce(worse).flatten();
+        let error = errors[..largest.len()].iter().copied().reduce(worse).flatten().filter(|_| is_known);
         let contenders =
             rivals.map_or_else(Vec::new, |_| rows[shown.len()..].iter().copied().zip(errors).collect());
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
         Ok(Answer { rows, bounds, error, groups: count, contenders })
     }
 
-    /// Which of `rows` to show, the largest of the whole answer, and how many it has.
+    /// Those of `rows` that OFFSET and LIMIT leave.
+    fn returned(&self, view: &View, estimator: &dyn Estimator, rows: Vec<u32>) -> Result<Vec<u32>> {
+        match (self.is_cut(), self.order.is_empty()) {
+            (false, _) => Ok(rows),
+            (true, false) => self.ordered(view, rows, self.fetch),
+            (true, true) => {
+                let wanted = self.skip.saturating_add(self.fetch.unwrap_or(usize::MAX));
+                let largest = view.largest(&rows, |group| estimator.total(group, 0), wanted)?;
+                Ok(largest.into_iter().skip(self.skip).collect())
+            }
+        }
+    }
+
+    fn is_cut(&self) -> bool {
+        self.fetch.is_some() || self.skip > 0
+    }
+
+    /// Which of the returned `rows` to show, and the largest of them all.
     fn choose(
         &self,
         view: &View,
         estimator: &dyn Estimator,
-        mut rows: Vec<u32>,
+        rows: Vec<u32>,
         max_rows: usize,
-    ) -> Result<(Vec<u32>, Vec<u32>, usize)> {
+    ) -> Result<(Vec<u32>, Vec<u32>)> {
         let size = |group| estimator.total(group, 0);
-        let is_cut = self.fetch.is_some() || self.skip > 0;
-        if is_cut && self.order.is_empty() {
-            let wanted = self.skip.saturating_add(self.fetch.unwrap_or(usize::MAX));
-            rows = view.largest(&rows, size, wanted)?.into_iter().skip(self.skip).collect();
-        } else if is_cut {
-            rows = self.ordered(view, rows, self.fetch)?;
-        }
-        let count = rows.len();
         let mut by_size =
             view.largest(&rows, size, if self.order.is_empty() { max_rows.max(LARGEST) } else { LARGEST })?;
-        let mut shown = match (self.order.is_empty(), is_cut) {
+        let mut shown = match (self.order.is_empty(), self.is_cut()) {
             (true, _) => by_size.clone(),
             (false, true) => rows,
             (false, false) => self.ordered(view, rows, Some(max_rows))?,
         };
         shown.truncate(max_rows);
         by_size.truncate(LARGEST);
-        Ok((shown, by_size, count))
+        Ok((shown, by_size))
     }
 
     /// With no GROUP BY there is one group, even if no row has reached it.

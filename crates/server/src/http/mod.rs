@@ -15,7 +15,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{delete, get, post};
+use axum::routing::{delete, get, post, put};
 use axum::{Extension, Json, Router};
 use ballpark_cluster::{Backup, Caller, QueryRequest, Role};
 use ballpark_error::{Error, Kind};
@@ -36,6 +36,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
     Router::new()
         .route("/v1/query", post(query))
         .route("/v1/query/{id}", delete(cancel))
+        .route("/v1/query/{id}/focus", put(focus))
         .route("/v1/tables/{name}/load", post(load::load))
         .route("/v1/tables/{name}/schema", get(table))
         .route("/v1/workers/{name}", delete(retire))
@@ -99,6 +100,19 @@ async fn cancel(
     Path(id): Path<String>,
 ) -> Result<Json<Value>, Refusal> {
     gateway.coordinator.cancel(&id, &caller).await?;
+    Ok(Json(json!({ "query_id": id })))
+}
+
+async fn focus(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(id): Path<String>,
+    body: Bytes,
+) -> Result<Json<Value>, Refusal> {
+    let advice = r#"send {"column": "lane_id", "values": ["417"]}, or null"#;
+    let interest = serde_json::from_slice(&body);
+    let interest = interest.map_err(|error| Error::user("bad_request", format!("{error}; {advice}")))?;
+    gateway.coordinator.focus(&id, interest, &caller).await?;
     Ok(Json(json!({ "query_id": id })))
 }
 

@@ -153,9 +153,9 @@ impl Ripple {
 
     pub async fn answer(&mut self, query: &Online<'_>, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
         let (plan, sampling, fractions) = (query.plan.clone(), self.sampling[0], self.fractions());
-        let (confidence, max_rows) = (query.run.request.confidence, query.run.request.max_rows);
+        let asked = query.run.asked();
         let answer = move |totals: &Totals, stop: Stop| {
-            totals.answer_rectangle(&plan, (sampling, &extent, fractions[1]), confidence, max_rows, stop)
+            totals.answer_rectangle(&plan, (sampling, &extent, fractions[1]), &asked, stop)
         };
         let (answer, contenders, left_share) = query.harvest.read(query.priority, answer).await?;
         if let Some(left_share) = left_share.filter(|_| !self.is_whole(Side::Right)) {
