@@ -1,4 +1,4 @@
-# A lookup table too large to cache (open)
+# A lookup table too large to cache
 
 ## The problem
 
@@ -13,7 +13,7 @@ On 1,024 workers and 64 machines its first usable update took 93 s, and then 57 
 | There was a key range for every two threads, 512, and every owner fetched from every sender. | 38,823 connections on one machine; 6,712 "fell silent" on it; 30 to 41 GB moved | At most 64 workers own ranges, always the same ones | 8.9 s and 7.5 s, 4.0 GB |
 | Summaries of 20 million keys went to 512 senders, and stopped no row. They had been weighed against the rows of a whole run to exact. | 14 GB moved by `margin_share_by_region` | They must be smaller than the round at hand | Not measured again |
 
-## What is left
+## The shape was wrong
 
 7.5 s for one query on an idle cluster is a miss, and 200 analysts would swamp it. Queries that do not join the
 tariffs take 0.2 to 2 s on the same cluster. The shape is wrong for this join:
@@ -22,6 +22,38 @@ tariffs take 0.2 to 2 s on the same cluster. The shape is wrong for this join:
 - Each owner returns 2 KB of margins for each of 20,000 groups, where a lookup returns 84 bytes.
 - A shuffled query cannot be focused.
 
-The tariffs are sharded by their key, so the right shape is a lookup that sends a slice's distinct keys to their
-partitions' holders and gets the rows back. It is not built. Where a machine runs one large worker, raising the
-cache limit would also do: the index takes about 28 bytes a row. With 16 workers in 16 GB it did not fit.
+The tariffs are sharded by their key, so a slice's keys can be found without reading the rest.
+
+| Option | Outcome |
+|---|---|
+| Index more rows on each worker | 28 bytes a row is 1.4 GB for production's tariffs, again for each set of columns that is asked for, and seconds to build after every restart. With 16 workers in 16 GB it did not fit. |
+| Send each slice's keys to their holders, as first planned | Not built. Every task would call every partition, which is the square of the cluster. And it would wait for the slowest of them, behind the back of the hedging. |
+| **Seek them in a copy of the segments** | `544dffb`. Chosen. |
+
+A worker can already fetch any segment into its cache on disk, and a segment is already an index by position. So a
+task sorts its slice's keys by position, reads the pages that hold them, and indexes only what it found. Nothing is
+built, no task depends on another node, and the join is a plain lookup again, which can be focused. The tariffs
+take 10 bytes a row that way.
+
+With the 500,000 tariffs of 400 million events, forced to be sought; core-seconds, means of 6 and of 3:
+
+| | Indexed, to usable | Sought | Indexed, to exact | Sought |
+|---|---|---|---|---|
+| `margin_per_lane` | 1.10 | 2.45 | 6.5 | 13.3 |
+| `margin_share_by_region` | 0.62 | 1.22 | 4.1 | 9.1 |
+| `top_carriers` | 0.36 | 1.03 | 1.5 | 6.8 |
+
+So a table is still indexed wherever it fits, and sought only in place of a shuffle. [The runs on separate
+machines](../docs/separate-machines.md) have the figures at 16 billion events.
+
+## What it took to stay honest
+
+An index shows its heavy keys, such as one tariff with a fee of millions, before any row has met them. A sought table
+has no index. Its footers do list extreme values and hot keys, so those keys and a fair sample of the others are indexed
+as a *witness*, and the sample's matches are weighed against that.
+
+## Wrong guesses
+
+- My first rule sought a table only if copying it to every worker cost less than shuffling the query's driver once. That
+  left `top_carriers`, whose driver is the quotes, shuffling tariffs that every worker held already. The copy serves all
+  queries, so it is now weighed against the cluster's largest table.

@@ -11,8 +11,8 @@ profile was flat, with no function over 13%, so no faster loop would have change
 | Option | Outcome |
 |---|---|
 | Whole keys, read evenly | `baseline`. Still there, as `"without": ["focus"]`. |
-| Strata on disk, for the busy values of a declared column | **Not built.** Somebody must declare the column, it serves one column only, and it multiplies segments, which turned out to be the main cost at 2 billion rows (below). |
-| Thinning within keys | **Not built.** A key's events are already folded into one row as they are decoded. What costs is the work for each key, and thinning reads *more* keys. That is an argument, not a measurement. |
+| Strata on disk, for the busy values of a declared column | Tried in `a00250c`, removed in `0470656`: [below](#strata-on-disk-and-thinning). |
+| Thinning within keys | The same. |
 | **Focus**: strata made by the query | `d3ed407`. Chosen. |
 
 After the first round, the groups that may be among the 20 largest are known. Each gets its own count of pairs,
@@ -36,10 +36,62 @@ It is a real trade-off. The headline costs 1.5x more to exact, because slices ar
 in ten cancelled, its mean cost falls from 3.7 to 2.9. And the small groups' intervals stay as the first round left
 them, about ±20% at the median, until the query goes on.
 
+## Searching each pair once
+
+The rounds' log showed that a focused pair costs 25 to 30 ms whether it is read for 29 lanes or for 5: the search
+is the cost, and the rows that it finds are nearly free. Yet each lane was aimed at just what it needed, by an
+error measured on one pair. Half of them fell short, and the next round searched pairs 4 to 16 all over again.
+Two lanes that are nearly all one hot key had no interval yet, and crept forward by fourfold steps.
+
+So (`7fdd4e8`) each value now goes twice as far as it seems to need, but none beyond a common horizon, from which
+the next round carries on. The first horizon ignores the greatest quarter of the needs, since the worst of 27 noisy
+errors is too bad. Asked in turn with the build before, 12 queries each, the headline took **0.69x** the CPU to
+usable (1.09 against 1.58 core-s, on a busy host), and one round fewer.
+
+## Strata on disk, and thinning
+
+`scripts/layouts.py` at `a00250c` makes both from the same 400 million events, for the real engine to load.
+
+- **Strata.** Lanes 1 to 7, 8 to 63 and the rest lie in segments of their own, and a focused round skips a segment
+  whose range has no chosen value. The quotes are not stratified, since nothing verifies that a key has one lane.
+- **Thinning.** A table with an eighth of each key's events is what a thinned table's first pass would read. This
+  flatters thinning: the engine takes that table for the whole, and owes no variance for the rest.
+
+Core-seconds to usable and to exact, of three clusters asked in turn with the same literals and seeds. Means of 9 and
+of 3, on a busy host.
+
+| Query | Whole keys, focused | With strata | Thinned | To exact: whole keys | With strata |
+|---|---|---|---|---|---|
+| `margin_per_lane` | 1.14 | 1.01 | 5.05 | 7.22 | 7.17 |
+| `revenue_by_month` | 0.47 | 0.49 | 0.21 | 1.43 | 1.47 |
+| `margin_share_by_region` | 0.68 | 0.65 | 1.09 | 4.80 | 5.31 |
+| `one_lane_spot_or_contract` | 0.62 | 0.27 | 0.95 | 1.10 | 0.47 |
+| `one_carriers_market` | 1.59 | 1.76 | 0.38 | 1.74 | 1.88 |
+| These five, by their weights in the mix | 0.91 | 0.81 | 2.74 | | |
+
+Without the focus the headline took 3.63 on whole keys, and 5.40 thinned. Strata took the same disk (5.1 GB) and 1,812
+segments against about 1,000. Their load took 73 s against 52, on a busier host.
+
+**Thinning loses.** The variance lies between keys and so does the cost, and a thinned key costs as much and says
+less. Its two wins are the queries that join nothing by key, and `one_carriers_market`'s is void: it ran to the
+thinned table's "exact" answer, which is not within 1% of the true one.
+
+**Strata win 11% of the mean, and nothing at the tail**, which is `one_carriers_market` and `price_against_market`.
+I had expected 2x on the headline. But the quotes are still searched, and the rows that are found cost what they did. The
+one real gain, a filter on the declared column, is ordinary clustering. That is too little for asking whoever
+loads a table to foresee its questions, so the focus stays alone.
+
+## The analyst's own focus
+
+A query's strata can be changed while it runs, which those on disk cannot. `PUT /v1/query/ID/focus` names groups
+that take the place of the twenty largest. Lane 417 of 400 million events went from ±25% to ±2.9% in 86 ms, and
+the share of the events that was joined rose from 1.566% to 1.572%. Sending the focus with a resume token would
+have needed no new call, but it reads everything again, and shows nothing until it is as far as before.
+
 ## Wrong guesses
 
 - I expected 3x on the headline, and got 1.6x. A fifth of the rows are joined, but nearly every page holds one of
-  them, and a fifth of the time is the first touch of those pages. Only strata on disk would avoid that.
+  them, and a fifth of the time is the first touch of those pages. I thought that strata on disk would avoid that.
 - Prefetching the next page moved that cost and did not lower it (`38e60e3`, removed in `cda9d45`).
 - Catching up by listing the rows to keep cost 9.4 to 10.8 core-seconds. Decoding all and dropping a few costs 8.9.
 - On one data set the focus never began. The twentieth lane was nearly all one hot key, had no interval, and so

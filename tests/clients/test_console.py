@@ -2,6 +2,7 @@ import csv
 import os
 import shutil
 import signal
+from contextlib import ExitStack
 
 import pytest
 from conftest import BY_REGION, HOSTILE, eventually, require_estimate
@@ -156,4 +157,19 @@ def test_a_query_carries_on_once_its_coordinator_is_back(page, cluster):
         os.kill(cluster.pid("coordinator-0"), signal.SIGKILL)
         expect(page.locator("#detail")).to_contain_text("the coordinator does not answer")
     cluster.manage("start", "coordinator-0")
+    expect_state(page, "Exact")
+
+
+def test_a_running_query_is_focused_on_a_row(page, cluster):
+    page.get_by_label("Small steps").check()
+    # The workers are paused by the page itself, as soon as it has a row, so that the query is still running.
+    with ExitStack() as pause:
+        page.expose_function("hold", lambda: pause.enter_context(cluster.paused("worker")))
+        page.evaluate("const rows = document.getElementById('grid-body');"
+                      "new MutationObserver((_, it) => hold(it.disconnect())).observe(rows, {childList: true})")
+        run(page, "SELECT shop, SUM(amount) AS total FROM sales GROUP BY shop ORDER BY shop")
+        with page.expect_request("**/focus") as request:
+            page.get_by_text("Focus on this row").click()
+        shop = request.value.post_data_json["values"][0]
+        expect(page.locator("#toast")).to_have_text(f"Reading first for {shop}.")
     expect_state(page, "Exact")

@@ -30,6 +30,13 @@ def test_until_gives_bounds_as_columns(client, reference):
     require_estimate(answer.to_polars().rows(), reference)
 
 
+def test_a_focus_adds_its_groups_to_those_shown(client):
+    sql = "SELECT shop, SUM(amount) FROM sales GROUP BY shop ORDER BY shop"
+    updates = client.query(sql, max_rows=1, max_step=0.3, focus=("shop", [19_999]))
+    *_, last_estimate, _ = updates
+    assert [shop for shop, _ in last_estimate.rows] == [0, 19_999]
+
+
 def test_every_type_survives_a_round_trip(client, reference):
     answer = client.query(KINDS).exact()
     assert answer.rows == reference(KINDS)

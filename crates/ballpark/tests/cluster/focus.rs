@@ -128,7 +128,7 @@ fn a_query_is_resumed_in_mid_focus() -> Result<()> {
 
 #[test]
 fn an_analyst_focuses_a_running_query_through_another_coordinator() -> Result<()> {
-    let (harness, sql) = (start()?, QUERIES[1]);
+    let (harness, sql) = (start()?, QUERIES[2]);
     let (urls, token) = (harness.cluster.urls()?, harness.cluster.token()?);
     let through = |n: usize| Client::new(vec![urls[n].clone()], &token);
     let small = json!({"column": "g", "values": ["-98"]});
@@ -138,7 +138,7 @@ fn an_analyst_focuses_a_running_query_through_another_coordinator() -> Result<()
     let workers = ["worker-0", "worker-1", "worker-2"];
     workers.iter().try_for_each(|worker| harness.cluster.pause(worker))?;
     let mut updates =
-        through(0)?.query(json!({"sql": sql, "max_rows": 5, "until": 0.012, "max_step": 0.1}))?;
+        through(0)?.query(json!({"sql": sql, "max_rows": 5, "until": 0.02, "max_step": 0.1}))?;
     let id = updates.next().context("no update")??.query_id;
     let focus = |on: Value| through(1)?.put(&format!("/v1/query/{id}/focus"), &on);
     for (column, value, complaint) in [("h", "1", "grouping columns"), ("g", "one", "one")] {
@@ -148,8 +148,8 @@ fn an_analyst_focuses_a_running_query_through_another_coordinator() -> Result<()
     focus(small.clone())?;
     workers.iter().try_for_each(|worker| harness.cluster.resume(worker))?;
     let last = updates.finish()?;
-    assert!(last.state == State::Stopped && shows_small(&last));
-    let evenly = json!({"sql": sql, "until": 0.012, "max_step": 0.1, "focus": small, "without": ["focus"]});
+    assert!(last.state == State::Stopped && shows_small(&last), "{:?} at {:?}", last.state, last.inputs);
+    let evenly = json!({"sql": sql, "until": 0.02, "max_step": 0.1, "focus": small, "without": ["focus"]});
     let evenly = through(0)?.query(evenly)?.finish()?;
     assert!(2.0 * last.inputs["f"] < evenly.inputs["f"], "{:?} against {:?}", last.inputs, evenly.inputs);
 

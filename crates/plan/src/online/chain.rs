@@ -147,7 +147,7 @@ impl Chain {
         };
         if aligned.is_none() {
             let mut source = link.choose_source(inside, scope);
-            if source == Source::Gathered && link.seek_by_shard_key(self.driver, scope) {
+            if source == Source::Gathered && link.seek_by_shard_key(scope) {
                 source = Source::Sought;
             }
             link.shape = Shape::Lookup(source);
@@ -255,19 +255,18 @@ impl Link {
         }
     }
 
-    /// Puts the right side's shard key first, if its rows are better sought by that than sent. Copying its
-    /// tables to every worker, which is done once for all queries, must cost less than one shuffle of the driver.
-    fn seek_by_shard_key(&mut self, driver: usize, scope: &Scope) -> bool {
+    /// Puts the right side's shard key first, if its rows are better sought by that than sent. Its tables are
+    /// copied to every worker, once for all queries.
+    fn seek_by_shard_key(&mut self, scope: &Scope) -> bool {
         let Some(shard_key) = scope.facts(self.right.driver).shard_key() else { return false };
         let by = self.keys.iter().position(|(left, right)| {
             scope.uncast(right) == shard_key
                 && positions_agree(&scope.type_of(left), &scope.type_of(shard_key))
         });
         let bytes = stored_bytes(self.right.inputs(), scope);
-        let pays = self.right_rows > GATHERED_ROWS
-            && !self.fans_out
-            && bytes * scope.readers <= stored_bytes(1 << driver, scope);
         let avoids = |source| scope.avoided.contains(&source);
+        let is_cheap = bytes <= scope.copied_bytes || bytes <= CACHED_BYTES && !avoids(Source::Cached);
+        let pays = is_cheap && self.right_rows > GATHERED_ROWS && !self.fans_out;
         let is_last_resort = avoids(Source::Gathered) && avoids(Source::Shuffled);
         let fits = bytes <= SOUGHT_BYTES && !self.gathers() && !avoids(Source::Sought);
         by.filter(|_| fits && (pays || is_last_resort)).map(|by| self.keys.swap(0, by)).is_some()

@@ -26,8 +26,8 @@ pub struct Scope {
     pub inputs: BTreeMap<usize, Facts>,
     /// Where the right sides of joins should not come from.
     pub avoided: Vec<Source>,
-    /// How many workers would need a copy of a table that every task reads.
-    pub readers: u64,
+    /// The largest table that is cheaper to copy to every worker than the cluster's largest is to shuffle once.
+    pub copied_bytes: u64,
     columns: HashMap<String, Known>,
 }
 
