@@ -54,6 +54,8 @@ fn every_kind_of_select_equals_duckdb() -> Result<()> {
         "SELECT k % 3 AS a, name, COUNT(*) FROM big GROUP BY ROLLUP (k % 3, name)",
         "SELECT k, SUM(r) FROM (SELECT k, RANK() OVER (PARTITION BY k ORDER BY price) AS r FROM big) AS t GROUP BY k",
         "SELECT MAX(s) FROM (SELECT SUM(price) OVER (ORDER BY id) AS s FROM big) AS t",
+        "SELECT id, COUNT(*) OVER w, MAX(price) OVER w, AVG(k) OVER w FROM big WHERE k < 9 \
+         WINDOW w AS (PARTITION BY k ORDER BY id ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING)",
         "SELECT id FROM big WHERE k = 3 UNION ALL SELECT k FROM small UNION ALL SELECT 5 UNION ALL SELECT v FROM other",
         "SELECT k FROM big UNION SELECT k FROM small EXCEPT SELECT v FROM other",
         "SELECT k FROM big INTERSECT SELECT v FROM other",
@@ -191,14 +193,21 @@ fn until_idle(harness: &Harness) -> Result<()> {
 }
 
 #[test]
-fn endless_joins_stop_when_cancelled_and_when_their_coordinator_is_paused() -> Result<()> {
+fn endless_queries_stop_when_cancelled_and_when_their_coordinator_is_paused() -> Result<()> {
     let harness = cluster("--workers 2", 3_000_000)?;
     let gives_nothing = "SELECT DISTINCT a.id FROM big a JOIN big b ON a.id * 2 + b.id * 4 = 1";
     let gives_everything = "SELECT COUNT(DISTINCT a.k + b.k) FROM big a, big b";
-    for sql in [gives_nothing, gives_everything] {
+    let has_huge_frames = "SELECT SUM(m) FROM (SELECT MEDIAN(id) OVER (ORDER BY id \
+        ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS m FROM big) AS t";
+    for sql in [gives_nothing, gives_everything, has_huge_frames] {
         for pause in [false, true] {
             let mut updates = harness.client().query(json!({"sql": sql}))?;
             let started = wait_for(&mut updates, |update| update.inputs.values().all(|&read| read > 0.0))?;
+            if sql == has_huge_frames {
+                // Its work begins only when all the rows are in, and sorted.
+                wait_for(&mut updates, |update| update.inputs["big"] == 1.0)?;
+                updates.nth(2).context("the query ended")??;
+            }
             if pause {
                 harness.cluster.pause("coordinator-0")?;
                 until_idle(&harness)?;

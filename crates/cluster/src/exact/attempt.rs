@@ -24,7 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
 use super::host::{Host, Report};
-use super::interrupt::with_stoppable_condition;
+use super::interrupt::{with_stoppable_aggregates, with_stoppable_condition};
 use super::pieces::{Pieces, Tally};
 use super::read::{Reader, compacted};
 use super::sandbox::{Allowance, Sandbox};
@@ -117,7 +117,7 @@ async fn answer(planner: Planner, plan: ExactPlan, pieces: Arc<Pieces>) -> Resul
     as_promised(&collect(&planner, &logical).await?, plan.schema)
 }
 
-/// Gives each scan its pieces, and lets each join be stopped.
+/// Gives each scan its pieces, and lets each join and window be stopped.
 fn runnable(logical: LogicalPlan, pieces: &Arc<Pieces>) -> Result<LogicalPlan> {
     let rewritten = logical.transform_up_with_subqueries(|node| {
         Ok(Transformed::yes(match node {
@@ -130,6 +130,7 @@ fn runnable(logical: LogicalPlan, pieces: &Arc<Pieces>) -> Result<LogicalPlan> {
                 None => LogicalPlan::TableScan(scan),
             },
             LogicalPlan::Join(join) => LogicalPlan::Join(with_stoppable_condition(join)),
+            LogicalPlan::Window(window) => LogicalPlan::Window(with_stoppable_aggregates(window)?),
             other => other,
         }))
     });

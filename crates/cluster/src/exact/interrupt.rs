@@ -1,16 +1,23 @@
-//! Lets a join be stopped.
+//! Lets joins and windows be stopped.
 //!
 //! A closed sandbox ends each task when it next yields, and DataFusion yields only where rows come in. A
 //! join can work for hours on one batch of them. If it gives rows, it is made to yield as it gives them.
 //! If its condition rejects them all, the condition itself fails once the sandbox has closed.
+//! A window can take as long over one batch, if each row's frame is large, so its aggregate fails likewise.
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Result, exec_err};
+use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::config::ConfigOptions;
-use datafusion::logical_expr::{ColumnarValue, Join, ScalarUDF, Volatility, create_udf};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, Join, ScalarUDF, Signature, Volatility,
+    Window, WindowFunctionDefinition, create_udf,
+};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coop::CooperativeExec;
@@ -18,11 +25,13 @@ use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJo
 
 use super::sandbox::Sandbox;
 
+fn require_open() -> Result<()> {
+    if Sandbox::is_closed_here() { exec_err!("the attempt is over") } else { Ok(()) }
+}
+
 /// Returns its argument, while the sandbox is open.
 pub fn while_open() -> ScalarUDF {
-    let pass = |arguments: &[ColumnarValue]| {
-        if Sandbox::is_closed_here() { exec_err!("the attempt is over") } else { Ok(arguments[0].clone()) }
-    };
+    let pass = |arguments: &[ColumnarValue]| require_open().map(|()| arguments[0].clone());
     create_udf(
         "while_open",
         vec![DataType::Boolean],
@@ -34,6 +43,110 @@ pub fn while_open() -> ScalarUDF {
 
 pub fn with_stoppable_condition(join: Join) -> Join {
     Join { filter: join.filter.map(|condition| while_open().call(vec![condition])), ..join }
+}
+
+pub fn with_stoppable_aggregates(window: Window) -> Result<Window> {
+    let names = NamePreserver::new_for_projection();
+    let stoppable = |expr: Expr| {
+        let name = names.save(&expr);
+        let mut expr = expr.unalias();
+        if let Expr::WindowFunction(call) = &mut expr
+            && let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun
+        {
+            *function = Stoppable::of(function);
+        }
+        name.restore(expr)
+    };
+    Window::try_new_with_schema(
+        window.window_expr.into_iter().map(stoppable).collect(),
+        window.input,
+        window.schema,
+    )
+}
+
+/// An aggregate that gives no more values once the sandbox has closed.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Stoppable {
+    name: String,
+    function: Arc<AggregateUDF>,
+}
+
+impl Stoppable {
+    pub fn of(function: &Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+        Arc::new(Self { name: format!("stoppable_{}", function.name()), function: function.clone() }.into())
+    }
+}
+
+impl AggregateUDFImpl for Stoppable {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        self.function.signature()
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        self.function.coerce_types(types)
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.function.return_type(types)
+    }
+
+    fn return_field(&self, arguments: &[FieldRef]) -> Result<FieldRef> {
+        self.function.return_field(arguments)
+    }
+
+    fn is_nullable(&self) -> bool {
+        self.function.is_nullable()
+    }
+
+    fn default_value(&self, of: &DataType) -> Result<ScalarValue> {
+        self.function.default_value(of)
+    }
+
+    fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(Box::new(WhileOpen(self.function.accumulator(arguments)?)))
+    }
+
+    fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(Box::new(WhileOpen(self.function.create_sliding_accumulator(arguments)?)))
+    }
+}
+
+#[derive(Debug)]
+struct WhileOpen(Box<dyn Accumulator>);
+
+impl Accumulator for WhileOpen {
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        require_open()?;
+        self.0.evaluate()
+    }
+
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.0.update_batch(values)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.0.retract_batch(values)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        self.0.supports_retract_batch()
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.0.state()
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.0.merge_batch(states)
+    }
+
+    fn size(&self) -> usize {
+        self.0.size()
+    }
 }
 
 #[derive(Debug)]

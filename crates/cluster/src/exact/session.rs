@@ -24,7 +24,7 @@ use url::Url;
 use uuid::Uuid;
 
 use super::SMALL_ROWS;
-use super::interrupt::{YieldAfterJoins, while_open};
+use super::interrupt::{Stoppable, YieldAfterJoins, while_open};
 use super::pieces::deal;
 use super::read::Reader;
 use super::sandbox::Sandbox;
@@ -87,6 +87,7 @@ impl Setting {
         scalars.extend(ballpark_plan::scalar_functions().into_iter().chain([while_open()]).map(Arc::new));
         let mut aggregates = SessionStateDefaults::default_aggregate_functions();
         aggregates.extend(ballpark_plan::aggregate_functions().into_iter().map(Arc::new));
+        aggregates.extend(aggregates.iter().map(Stoppable::of).collect::<Vec<_>>());
         SessionStateBuilder::new()
             .with_default_features()
             .with_scalar_functions(scalars)
