@@ -92,10 +92,22 @@ impl Chain {
             // An attached block leaves about as many rows as it finds, so it waits for links that leave fewer.
             let (kind, right, on) = match (best, ready) {
                 (Some((cost, input)), _) if ready.is_none() || cost < 1.5 => {
-                    tables.retain(|&other| other != input);
-                    let on =
-                        predicates.extract_if(.., |it| scope.inputs_of(it) & !(joined | 1 << input) == 0);
-                    (JoinKind::Inner, Block { tables: vec![input], ..Block::default() }, on.collect())
+                    let sieve = sieve_of(
+                        input,
+                        partners(input, joined, &predicates, scope),
+                        &tables,
+                        &predicates,
+                        scope,
+                    );
+                    let mut right =
+                        Block { tables: [input].into_iter().chain(sieve).collect(), ..Block::default() };
+                    tables.retain(|other| !right.tables.contains(other));
+                    let inside = right.inputs();
+                    let on = predicates.extract_if(.., |it| scope.inputs_of(it) & !(joined | inside) == 0);
+                    let (own, on) =
+                        on.partition(|it| sieve.is_some_and(|sieve| scope.inputs_of(it) >> sieve & 1 == 1));
+                    right.predicates = own;
+                    (JoinKind::Inner, right, on)
                 }
                 (_, Some(at)) => {
                     let next = attached.remove(at);
@@ -155,15 +167,12 @@ impl Chain {
         Ok(link)
     }
 
-    /// How many rows of `input` each joined row is likely to meet, with penalties for joins that should wait.
+    /// Its [`partners`], with penalties for joins that should wait.
     fn cost(&self, input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> f64 {
-        let usable = predicates.iter().filter(|it| scope.inputs_of(it) & !(joined | 1 << input) == 0);
-        let keys: Vec<_> = usable.filter_map(|it| as_key(it, 1 << input, scope)).collect();
         let (facts, rows) = (scope.facts(input), expected_rows(input, scope));
-        let values = keys.iter().map(|(_, key)| distinct(key, scope)).product::<f64>();
-        let partners = rows / values.min(facts.table_rows().max(1.0));
+        let partners = partners(input, joined, predicates, scope);
         let is_cached = facts.table_rows() <= CACHED_ROWS && partners < 1.5;
-        if keys.is_empty() {
+        if keys_of(input, joined, predicates, scope).is_empty() {
             1e18 * (1.0 + partners)
         } else if rows > GATHERED_ROWS
             && !is_cached
@@ -307,6 +316,47 @@ impl Link {
 
 fn stored_bytes(inputs: Inputs, scope: &Scope) -> u64 {
     scope.facts_of(inputs).flat_map(|facts| &facts.table.segments).map(|stored| stored.info.bytes).sum()
+}
+
+/// The keys by which `input` could be joined to the inputs so far.
+fn keys_of<'a>(
+    input: usize,
+    joined: Inputs,
+    predicates: &'a [Expr],
+    scope: &Scope,
+) -> Vec<(&'a Expr, &'a Expr)> {
+    let usable = predicates.iter().filter(|it| scope.inputs_of(it) & !(joined | 1 << input) == 0);
+    usable.filter_map(|it| as_key(it, 1 << input, scope)).collect()
+}
+
+/// How many rows of `input` each joined row is likely to meet.
+fn partners(input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> f64 {
+    let values = keys_of(input, joined, predicates, scope)
+        .iter()
+        .map(|(_, key)| distinct(key, scope))
+        .product::<f64>();
+    expected_rows(input, scope) / values.min(scope.facts(input).table_rows().max(1.0))
+}
+
+/// A small table that hangs on `input` alone and would undo its fan-out. The two are joined first, or every
+/// pair would be listed only to be dropped.
+fn sieve_of(
+    input: usize,
+    partners: f64,
+    tables: &[usize],
+    predicates: &[Expr],
+    scope: &Scope,
+) -> Option<usize> {
+    let undoes = |&other: &usize| {
+        let mut reads =
+            predicates.iter().map(|it| scope.inputs_of(it)).filter(|reads| reads >> other & 1 == 1);
+        let keys = keys_of(other, 1 << input, predicates, scope);
+        let values = keys.iter().map(|(key, _)| distinct(key, scope)).reduce(f64::max);
+        reads.all(|reads| reads == 1 << input | 1 << other)
+            && scope.facts(other).table_rows() <= TRIFLING_ROWS
+            && values.is_some_and(|values| partners * expected_rows(other, scope) / values <= 2.0)
+    };
+    tables.iter().copied().filter(|&other| other != input && partners >= 10.0).find(undoes)
 }
 
 /// The first of them, if several are as large.

@@ -15,3 +15,14 @@ SELECT COUNT(*) FROM lines l LEFT JOIN orders o ON o.id = l.order_id JOIN visits
 
 -- exact
 SELECT COUNT(DISTINCT mode), AVG(CASE WHEN price > weight THEN price ELSE 0 END) FROM lines;
+
+-- A hot key met all its partners before anything was folded.
+-- online: fold into count(c)
+SELECT SUM(c.weight) FROM lines c JOIN payments b ON b.order_id = c.order_id WHERE c.quantity = 1 AND c.mode = 'air';
+
+-- Every pair was listed before a small table dropped nearly all of them.
+-- online:   join on b.id = a.id
+SELECT COUNT(*), SUM(v.seconds) FROM visits v JOIN payments b ON b.method = v.channel AND b.amount > v.seconds JOIN products a ON a.id = b.id WHERE a.name = 'p7';
+
+-- exact: Aggregate: groupBy=[[__correlated_sq_1.order_id]]
+SELECT COUNT(*) FROM lines WHERE order_id NOT IN (SELECT order_id FROM lines WHERE id % 53 > 0 AND price > 0);
