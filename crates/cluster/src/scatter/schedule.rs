@@ -101,8 +101,7 @@ impl Attempt {
     }
 }
 
-/// An attempt on a worker that has fallen silent, or is known to be slow, is as good as failed once it is late.
-/// Replacing it is no gamble.
+/// Whether its worker has neither fallen silent nor been found slow, either of which would explain its lateness.
 fn is_promising(attempt: &Attempt, holders: &[Address], now: Time, roster: &Roster) -> bool {
     holders.contains(&attempt.worker) && !roster.is_shunned(&attempt.worker, now)
 }
@@ -250,16 +249,20 @@ impl Schedule {
     ) {
         let Item { attempts, failures, stranded, .. } = &mut self.items[item];
         *stranded |= attempts.is_empty() && holders.iter().all(|holder| failures.contains_key(holder));
-        let is_gamble = attempts.iter().any(|id| is_promising(&self.live[id], &holders, now, roster));
+        // An attempt on a worker that has fallen silent is as good as failed, and replacing it is no gamble.
+        let is_gamble = attempts.iter().any(|id| holders.contains(&self.live[id].worker));
+        let may_be_queued = attempts.iter().any(|id| is_promising(&self.live[id], &holders, now, roster));
         let mut candidates = self.candidates(item, holders, now, roster);
-        if is_gamble && self.stretches.is_empty() {
-            // With no reply yet, lateness may only mean that all are busy.
+        if may_be_queued {
+            // It would gain nothing by joining another queue.
             candidates.retain(|holder| roster.load(holder) < 1.0);
         }
 
+        // A slow worker gets each item as a task of its own, so that more of its threads work on them.
         let open = self.live.range(first_new..).find(|(_, attempt)| {
             candidates.contains(&attempt.worker)
-                && self.can_share(item, attempt, roster.slowness(&attempt.worker, now))
+                && !roster.is_shunned(&attempt.worker, now)
+                && self.can_share(item, attempt)
         });
         let id = match open {
             Some((&id, _)) => id,
@@ -288,11 +291,9 @@ impl Schedule {
         holders
     }
 
-    /// A slow worker's tasks are smaller, so that more of its threads work on them. A stranded item travels
-    /// alone, since it may be what makes its tasks fail.
-    fn can_share(&self, item: usize, attempt: &Attempt, slowness: f64) -> bool {
-        (attempt.cost + self.items[item].cost).mul_f64(slowness)
-            <= TASK_COST / if crate::trial("small-tasks") { 3 } else { 1 }
+    /// A stranded item travels alone, since it may be what makes its tasks fail.
+    fn can_share(&self, item: usize, attempt: &Attempt) -> bool {
+        attempt.cost + self.items[item].cost <= TASK_COST
             && !self.items[item].stranded
             && !self.items[attempt.items[0]].stranded
     }

@@ -37,6 +37,10 @@ impl Indexes {
             .time_to_idle(Duration::from_secs(3600));
         Self { kept: kept.build(), turnstiles: std::array::from_fn(|_| Arc::default()) }
     }
+
+    pub fn tidy(&self) {
+        self.kept.run_pending_tasks();
+    }
 }
 
 impl Tasks {

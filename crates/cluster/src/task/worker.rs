@@ -68,6 +68,7 @@ impl Tasks {
         loop {
             tokio::time::sleep(TIDY_EVERY).await;
             self.runs.run_pending_tasks();
+            self.indexes.tidy();
         }
     }
 
