@@ -2,7 +2,7 @@
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, GroupByExpr, JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query, Select,
-    SelectItem, SetExpr, TableFactor, Value,
+    SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
 };
 
 use super::shorthand::fill;
@@ -97,8 +97,32 @@ pub fn of_comparison(expr: &Expr) -> Option<Expr> {
             equalities
                 .reduce(|a, b| Expr::BinaryOp { left: a.into(), op: And, right: b.into() })
                 .filter(|_| left.len() == right.len() && left.len() <= MOST_KEYS)
+                .map(|all| Expr::Nested(all.into()))
         }
         _ => None,
+    }
+}
+
+/// The parser takes all that follows `IS DISTINCT FROM` for its operand, and so reads `NOT a IS DISTINCT FROM b AND
+/// c` as `NOT (a IS DISTINCT FROM (b AND c))`. Called from the leaves up, this lifts each AND and OR to its place.
+/// Parentheses are nodes of the tree, so what the query itself groups is left alone.
+pub fn regroup(expr: &mut Expr) {
+    use BinaryOperator::{And, Or};
+    let binds_tighter_than_and = !matches!(expr, Expr::BinaryOp { .. });
+    let (Expr::IsDistinctFrom(_, last)
+    | Expr::IsNotDistinctFrom(_, last)
+    | Expr::UnaryOp { op: UnaryOperator::Not, expr: last }
+    | Expr::BinaryOp { op: And, right: last, .. }) = expr
+    else {
+        return;
+    };
+    if let Expr::BinaryOp { left, op, right } = &**last
+        && (*op == Or || *op == And && binds_tighter_than_and)
+    {
+        let (op, right) = (op.clone(), right.clone());
+        *last = left.clone();
+        regroup(expr);
+        *expr = Expr::BinaryOp { left: expr.clone().into(), op, right };
     }
 }
 

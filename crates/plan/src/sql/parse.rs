@@ -141,6 +141,7 @@ impl VisitorMut for Prepare {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.depth -= 1;
         self.doublings -= usize::from(doubles(expr));
+        clauses::regroup(expr);
         shorthand::label_cast(expr);
         shorthand::spell_out(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
         match expr {

@@ -26,3 +26,9 @@ SELECT COUNT(*), SUM(v.seconds) FROM visits v JOIN payments b ON b.method = v.ch
 
 -- exact: Aggregate: groupBy=[[__correlated_sq_1.order_id]]
 SELECT COUNT(*) FROM lines WHERE order_id NOT IN (SELECT order_id FROM lines WHERE id % 53 > 0 AND price > 0);
+
+-- IS DISTINCT FROM took the rest of the condition for its operand.
+-- online
+SELECT COUNT(*) FROM lines WHERE quantity IS NOT DISTINCT FROM product_id AND price > 0;
+SELECT COUNT(*) FROM lines WHERE id > 9000 AND NOT returned IS DISTINCT FROM (price > 0) AND quantity > 4 OR mode IS DISTINCT FROM 'air' AND id < 500 OR id = 700;
+SELECT COUNT(*) FROM lines WHERE returned IS DISTINCT FROM (price > 0 AND id > 9) AND NOT (quantity, mode) = (1, 'air');
