@@ -7,3 +7,20 @@
 | A screenshot | Estimates list the largest groups first, but the exact answer came in hash order, so the table being watched was shuffled at the last moment. | Without ORDER BY, both are largest first. |
 | Reading the retry loop | CREATE and DROP are never sent twice, so with one coordinator of several down they failed whenever the client happened to pick it. | The client first finds one that answers. |
 | Running CREATE TABLE by hand | It returns a row that says what it did, but PostgreSQL drivers had been told to expect none. | Those protocols send only its tag. |
+
+## Found by using it as an analyst would
+
+- **A backup could destroy itself.** It forgets what the cluster no longer has. Pointed at a cluster that had been
+  lost and started afresh, as a nightly job would be, it would have removed everything. It now names its cluster.
+- **The runbook's upgrade could not work.** A backup is in the old format, so the new release cannot read it. The old
+  release restores it instead; that was run from segment format 2 to 3.
+- **`pg_catalog` queries skipped the planner's limits.** They were parsed unguarded, on a thread that serves clients,
+  and could cross a long literal with a million rows. Found by reading.
+- **`until(0.01).to_pandas()` had `_low` and `_high` columns or not**, by whether the query happened to reach exact.
+  Updates now say which columns are estimated. Integers with a NULL among them also became floats.
+- **pandas' `read_sql` could not connect**: SQLAlchemy opens with a SAVEPOINT.
+- **`make demo` into a log** printed 19,920 exact rows and nothing converging.
+- **The console** cut a string at its first newline, let one reverse its cell, called a query without estimates "not
+  enough data yet", went on saying "estimating" while its coordinator was gone, and had no way to find one of 20,000
+  groups: the browser's own search sees only the rows in view. All clients blanked their table when a resumed query
+  had to wait.

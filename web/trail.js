@@ -7,7 +7,7 @@ const MOMENTS = 200;
 const ROWS_KEPT = 1000;
 
 export class Trail {
-  /** The columns that have held estimates. The others tell rows apart. */
+  /** The columns that hold estimates until they are exact. The others tell rows apart. */
   measures = new Set();
   moments = [];
   /** The cell that the plot follows: a row's key and a column. */
@@ -23,7 +23,7 @@ export class Trail {
   }
 
   add(update, ms) {
-    update.rows[0]?.forEach((cell, at) => isEstimate(cell) && this.measures.add(at));
+    update.estimated.forEach((is, at) => is && this.measures.add(at));
     this.last = update;
     this.arranged = null;
     const rows = new Map(update.rows.slice(0, ROWS_KEPT).map((row) => [this.keyOf(row), row]));

@@ -190,7 +190,7 @@ class Query:
                         # While a coordinator replays, what has been shown is still the newest answer.
                         if fields["resume"] == resume and not fields["rows"] and fields["state"] != "exact":
                             fields = {**last, "state": fields["state"], "unreachable": fields["unreachable"]}
-                        yield Update(fields, request["confidence"])
+                        yield Update(fields, request["confidence"], request.get("until") is not None)
                         if fields["state"] not in ("running", "waiting"):
                             return
                         last, give_up_at, failures = fields, time.monotonic() + OUTAGE, 0

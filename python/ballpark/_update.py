@@ -66,8 +66,9 @@ class Estimate:
 class Update:
     """All that is known of a query at one moment. Each stands alone."""
 
-    def __init__(self, fields: dict[str, Any], confidence: float) -> None:
+    def __init__(self, fields: dict[str, Any], confidence: float, always_bounded: bool = False) -> None:
         self._fields = fields
+        self._always_bounded = always_bounded
         self.confidence = confidence
         self.query_id: str = fields["query_id"]
         self.state: State = fields["state"]
@@ -99,10 +100,14 @@ class Update:
         )
 
     def to_arrow(self) -> pa.Table:
-        """Each estimated column `x` is followed by `x_low` and `x_high`. An exact answer has no such columns."""
+        """Each estimated column `x` is followed by `x_low` and `x_high`.
+
+        An exact answer has them only if it came from `until`, whose columns do not depend on where it stopped.
+        """
         names, arrays = [], []
-        for column, cells in self._cells():
-            if _is_estimated(cells):
+        for (column, cells), estimable in zip(self._cells(), self._fields["estimated"]):
+            if estimable and (self._always_bounded or self.state != "exact"):
+                cells = [cell if isinstance(cell, dict) else _certain(cell) for cell in cells]
                 names += [column.name, f"{column.name}_low", f"{column.name}_high"]
                 arrays += [
                     pa.array([cell[part] for cell in cells], pa.float64())
@@ -170,6 +175,10 @@ class Update:
 
 def _is_estimated(cells: list[Any]) -> bool:
     return bool(cells) and isinstance(cells[0], dict)
+
+
+def _certain(value: Any) -> dict[str, float | None]:
+    return dict.fromkeys(("value", "low", "high"), None if value is None else float(value))
 
 
 def _array(column: Column, cells: list[Any]) -> pa.Array:

@@ -4,8 +4,10 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pandas as pd
 import psycopg
 import pytest
+import sqlalchemy
 from conftest import BY_REGION, KINDS, eventually, require_estimate
 
 
@@ -39,6 +41,7 @@ def db(cluster):
         (r"\d", "public|kinds|table|ballpark"),
         (r"\d sales", "amount|numeric(12,2)|||"),
         (r"\d+ kinds", "moment|timestamp without time zone|"),
+        (r"\di", "Did not find any relations"),
         (r"\l", "ballpark|ballpark|UTF8"),
         ("SELECT 'a;b'; SELECT COUNT(*) FROM sales", "a;b\n2000000"),
         ("SELECT data_type FROM information_schema.columns WHERE column_name = 'ratio'", "double precision"),
@@ -158,6 +161,13 @@ def test_a_disconnect_behind_pipelined_messages_cancels(cluster):
         db.pgconn.flush()
         eventually(cluster.queries)
         db.close()
+
+
+def test_pandas_reads_through_sqlalchemy(cluster, means):
+    engine = sqlalchemy.create_engine(address(cluster).replace("postgres", "postgresql+psycopg"))
+    assert list(pd.read_sql(BY_REGION, engine).itertuples(index=False, name=None)) == means
+    assert "sales" in sqlalchemy.inspect(engine).get_table_names()
+    engine.dispose()
 
 
 def test_jdbc(cluster):

@@ -37,6 +37,12 @@ def test_a_focus_adds_its_groups_to_those_shown(client):
     assert [shop for shop, _ in last_estimate.rows] == [0, 19_999]
 
 
+def test_until_gives_the_same_columns_if_it_reaches_exact(client):
+    answer = client.query("SELECT flag, COUNT(*) AS n FROM kinds GROUP BY flag").until(0.01)
+    assert answer.state == "exact" and list(answer.to_pandas()) == ["flag", "n", "n_low", "n_high"]
+    assert answer.to_pandas()["n_high"].tolist() == [1, 1, 1]
+
+
 def test_every_type_survives_a_round_trip(client, reference):
     answer = client.query(KINDS).exact()
     assert answer.rows == reference(KINDS)

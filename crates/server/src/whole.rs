@@ -39,8 +39,19 @@ pub struct Whole {
 impl Gateway {
     /// The columns that [`Self::whole`] will give: none for a statement without rows.
     pub async fn describe(&self, sql: &str, precision: Precision) -> Result<SchemaRef> {
-        let (schema, estimated) = self.columns(sql, precision).await?;
-        Ok(with_bounds(&schema, &estimated))
+        check_length(sql)?;
+        Ok(match self.coordinator.plan(sql).await? {
+            Statement::Online(plan) if precision.until.is_some() => {
+                with_bounds(&plan.schema, &plan.finish.estimated_columns())
+            }
+            Statement::Online(plan) => with_bounds(&plan.schema, &[]),
+            Statement::Exact(plan) => with_bounds(&plan.schema, &[]),
+            Statement::Listing(rows) => with_bounds(&rows.schema(), &[]),
+            Statement::ExplainAnalyze(_) => {
+                Schema::new(vec![Field::new("analysis", DataType::Utf8, true)]).into()
+            }
+            Statement::CreateTable { .. } | Statement::DropTable { .. } => Schema::empty().into(),
+        })
     }
 
     pub async fn whole(
@@ -53,7 +64,6 @@ impl Gateway {
         let Precision { until, confidence } = precision;
         // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
         let max_rows = if until.is_some() { usize::MAX } else { 1 };
-        let estimated = if until.is_some() { self.columns(sql, precision).await?.1 } else { Vec::new() };
         let updates = self.query(
             QueryRequest { until, confidence, max_rows, ..QueryRequest::new(sql) },
             caller,
@@ -61,6 +71,7 @@ impl Gateway {
         );
         let last = updates.await?.fold(None, async |_, update| Some(update)).await;
         let last = last.ok_or_else(|| Error::bug("a query gave no update"))?;
+        let estimated = if until.is_some() { &last.estimated[..] } else { &[] };
         let notice = match last.state {
             State::Exact if estimated.contains(&true) => Some("this result is exact".into()),
             State::Exact => last.notice.clone().filter(|_| until.is_some()),
@@ -78,41 +89,19 @@ impl Gateway {
         let mut arrays: Vec<ArrayRef> = Vec::new();
         for (at, values) in last.answer.rows.columns().iter().enumerate() {
             arrays.push(values.clone());
-            match (estimated.get(at) == Some(&true), last.answer.bounds.get(at).and_then(Option::as_ref)) {
-                (true, Some(bounds)) => {
+            match last.answer.bounds.get(at).and_then(Option::as_ref) {
+                Some(bounds) => {
                     arrays.extend([&bounds.low, &bounds.high].map(|side| Arc::new(side.clone()) as _))
                 }
-                (true, None) => arrays.extend([values.clone(), values.clone()]),
-                (false, Some(_)) => {
-                    return Err(Error::transient("unavailable", "a table changed; ask again"));
-                }
-                (false, None) => {}
+                None if estimated.get(at) == Some(&true) => arrays.extend([values.clone(), values.clone()]),
+                None => {}
             }
         }
-        let schema = with_bounds(&last.schema, &estimated);
+        let schema = with_bounds(&last.schema, estimated);
         let arrays = arrays.iter().zip(schema.fields()).map(|(array, field)| cast(array, field.data_type()));
         let arrays = arrays.collect::<Result<_, _>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(last.answer.rows.num_rows()));
         Ok(Whole { rows: RecordBatch::try_new_with_options(schema, arrays, &options)?, notice })
-    }
-
-    /// The columns of the exact answer, and which of them come with bounds.
-    async fn columns(&self, sql: &str, precision: Precision) -> Result<(SchemaRef, Vec<bool>)> {
-        check_length(sql)?;
-        Ok(match self.coordinator.plan(sql).await? {
-            Statement::Online(plan) if precision.until.is_some() => {
-                (plan.schema, plan.finish.estimated_columns())
-            }
-            Statement::Online(plan) => (plan.schema, Vec::new()),
-            Statement::Exact(plan) => (plan.schema, Vec::new()),
-            Statement::Listing(rows) => (rows.schema(), Vec::new()),
-            Statement::ExplainAnalyze(_) => {
-                (Schema::new(vec![Field::new("analysis", DataType::Utf8, true)]).into(), Vec::new())
-            }
-            Statement::CreateTable { .. } | Statement::DropTable { .. } => {
-                (Schema::empty().into(), Vec::new())
-            }
-        })
     }
 }
 

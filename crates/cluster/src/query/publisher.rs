@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use ballpark_error::Result;
 use ballpark_estimate::Width;
 use ballpark_plan::Answer;
@@ -21,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::resume::Bookmark;
 use super::run::Ending;
+use super::statement::Query;
 use super::{State, Update};
 
 /// Enough that a client which keeps up sees every round, even when several end in the same instant.
@@ -56,13 +56,8 @@ pub(super) struct Feed {
 
 impl Publisher {
     /// A resumed query starts from its bookmark's fractions, and shows no rows until it is back there.
-    pub fn new(
-        mut bookmark: Bookmark,
-        secret: [u8; 32],
-        schema: SchemaRef,
-        aliases: Vec<String>,
-        began: Instant,
-    ) -> (Self, Feed) {
+    pub fn new(mut bookmark: Bookmark, secret: [u8; 32], query: &Query, began: Instant) -> (Self, Feed) {
+        let (schema, aliases) = (query.schema(), query.aliases());
         bookmark.fractions.resize(aliases.len(), 0.0);
         let next = Update {
             query_id: bookmark.query_id.clone(),
@@ -75,6 +70,7 @@ impl Publisher {
             unreachable: Vec::new(),
             answer: plain(RecordBatch::new_empty(schema.clone()), None),
             schema,
+            estimated: query.estimated_columns(),
             notice: (bookmark.pairs > 0).then(|| REPLAYING.into()),
             error: None,
             rows_read: 0,

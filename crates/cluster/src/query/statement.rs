@@ -30,6 +30,14 @@ impl Query {
         }
     }
 
+    /// For each column, whether it has bounds until it is exact.
+    pub fn estimated_columns(&self) -> Vec<bool> {
+        match self {
+            Self::Reads { reading: Reading::Online(plan), analyze: false } => plan.finish.estimated_columns(),
+            _ => vec![false; self.schema().fields().len()],
+        }
+    }
+
     pub fn aliases(&self) -> Vec<String> {
         let inputs = match self {
             Self::Answered(_) => return Vec::new(),

@@ -132,6 +132,8 @@ pub struct Update {
     pub unreachable: Vec<u32>,
     /// The columns of the exact answer.
     pub schema: SchemaRef,
+    /// For each of them, whether it has bounds until then.
+    pub estimated: Vec<bool>,
     /// Without rows before the first round. An update that repeats an answer shares its allocation.
     pub answer: Arc<Answer>,
     /// Something the analyst should know, such as why there are no estimates.

@@ -84,6 +84,7 @@ fn head(update: &Update) -> Vec<u8> {
         "rows_read": update.rows_read,
         "bytes_moved": update.bytes_moved,
         "columns": columns,
+        "estimated": update.estimated,
     });
     if let Some(notice) = &update.notice {
         head["notice"] = json!(notice);

@@ -62,6 +62,8 @@ impl Reply {
 enum Command {
     Begin,
     End(&'static str),
+    /// There is nothing to save, or to go back to.
+    Savepoint(&'static str),
     /// With no value, back to the default.
     Set(String, Option<String>),
     Show(String),
@@ -82,6 +84,9 @@ impl Command {
         match &tokens.iter().map(String::as_str).collect::<Vec<_>>()[..] {
             ["begin", ..] | ["start", "transaction", ..] => Self::Begin,
             ["commit" | "end", ..] => Self::End("COMMIT"),
+            ["savepoint", _] => Self::Savepoint("SAVEPOINT"),
+            ["release", ..] => Self::Savepoint("RELEASE"),
+            ["rollback", "to", ..] => Self::Savepoint("ROLLBACK"),
             ["rollback" | "abort", ..] => Self::End("ROLLBACK"),
             ["set", "session", rest @ ..] | ["set", rest @ ..] => {
                 match rest.iter().position(|word| matches!(*word, "=" | "to")) {
@@ -129,6 +134,7 @@ impl Session {
                 self.in_transaction = false;
                 Reply::tag(tag)
             }
+            Command::Savepoint(tag) => Reply::tag(tag),
             Command::Set(name, value) => {
                 Reply { notice: self.set(&name, value.as_deref())?, ..Reply::tag("SET") }
             }

@@ -26,7 +26,9 @@ pub fn constant(function: &str) -> Option<Value> {
         "pg_encoding_to_char" => text("UTF8"),
         "version" => text(&format!("PostgreSQL {SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"))),
         "array_to_string" => text(""),
-        "pg_get_expr" | "obj_description" | "col_description" | "pg_size_pretty" => Value::Null,
+        "pg_get_expr" | "obj_description" | "col_description" | "pg_size_pretty" | "to_regtype" => {
+            Value::Null
+        }
         _ => return None,
     })
 }
@@ -43,7 +45,7 @@ fn is_empty(body: &SetExpr) -> bool {
         TableFactor::Table { name, args: None, .. } => {
             let name = plain_name(name);
             (name.starts_with("pg_") || name.starts_with("information_schema_")) && !has_view(&name)
-                || ["pg_attrdef", "pg_description"].contains(&name.as_str())
+                || ["pg_attrdef", "pg_description", "pg_index"].contains(&name.as_str())
         }
         TableFactor::Derived { subquery, .. } => is_empty(&subquery.body),
         _ => false,
@@ -136,6 +138,11 @@ impl VisitorMut for MakePlain {
             }
             Expr::BinaryOp { op, .. } if op.to_string() == "OPERATOR(pg_catalog.~)" => {
                 *op = BinaryOperator::PGRegexMatch;
+            }
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
+                if let Expr::Array(values) = &**right {
+                    *expr = Expr::InList { expr: left.clone(), list: values.elem.clone(), negated: false };
+                }
             }
             Expr::Function(call) => match constant(&plain_name(&call.name)) {
                 Some(value) => *expr = Expr::value(value),

@@ -34,6 +34,7 @@ SELECT 'public' AS schemaname, name AS tablename, 'ballpark' AS tableowner FROM 
 
 -- Empty, but outer joins name their columns.
 CREATE VIEW pg_am AS SELECT 0 AS oid, '' AS amname WHERE false;
+CREATE VIEW pg_index AS SELECT 0 AS indexrelid, 0 AS indrelid WHERE false;
 CREATE VIEW pg_attrdef AS SELECT 0 AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
 CREATE VIEW pg_description AS SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false;
 
