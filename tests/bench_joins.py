@@ -12,18 +12,21 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import cache
+from itertools import product
 from statistics import mean, median
 
 from local_cluster import ROOT, LocalCluster
 
-#: MiB. A worker gives a quarter of its memory for queries to what shuffles keep between rounds.
-WORKER_MEMORY = 1024
-FLAGS = f"--workers 6 --copies 2 --worker-flag=--shuffle-memory={WORKER_MEMORY // 4}"
+#: MiB, for all of a worker's shuffles together.
+SHUFFLE_MEMORY = 256
+FLAGS = f"--workers 6 --copies 2 --worker-flag=--shuffle-memory={SHUFFLE_MEMORY}"
 EVENTS = 40_000_000
 SHAPES = {
     "cached": [],
-    "gathered": ["cached_lookups", "shuffled_joins"],
-    "shuffled": ["cached_lookups", "gathered_lookups"],
+    "gathered": ["cached_lookups", "sought_lookups", "shuffled_joins"],
+    "sought": ["cached_lookups", "gathered_lookups", "shuffled_joins"],
+    "shuffled": ["cached_lookups", "gathered_lookups", "sought_lookups"],
 }
 missed: list[str] = []
 
@@ -47,36 +50,35 @@ class Bench(LocalCluster):
         found = re.findall(r"\d+ +\d+ +(\S+) +(\S+) .*?pid=(\d+).*?bytes_received:(\d+)", sockets)
         return Counter({(int(pid), here, there): int(count) for here, there, pid, count in found})
 
-    def cpu(self) -> float:
-        ticks = [open(f"/proc/{node['pid']}/stat").read().split()[13:15] for node in self.nodes]
-        return sum(int(user) + int(system) for user, system in ticks) / 100
-
     def restart(self) -> None:
         """Forgets every index and parcel, and gives memory back."""
         self.manage("down")
         self.manage("up")
 
-    def run(self, sql: str, without: list[str], truth: str | None = None, **fields) -> Run:
-        """`truth` is the same question in a form that DuckDB answers sooner."""
+    def ask(self, sql: str, without: list[str], at_once: int = 1, **fields) -> Run:
         workers = [node for node in self.nodes if node["role"] == "worker"]
         before, cpu, idle, growth = self.received(), self.cpu(), list(map(self.memory, workers)), 0
-        with ThreadPoolExecutor() as pool:
-            asking = pool.submit(lambda: list(self.updates(sql, without=without, **fields))[-1])
-            while not asking.done():
+        with ThreadPoolExecutor(at_once) as pool:
+            asking = [pool.submit(lambda: list(self.updates(sql, without=without, **fields))[-1]) for _ in range(at_once)]
+            while not all(each.done() for each in asking):
                 growth = max(growth, *(self.memory(node) - held for node, held in zip(workers, idle)))
                 time.sleep(0.02)
-        last, cpu, by_pid = asking.result(), self.cpu() - cpu, Counter()
+        cpu, by_pid = self.cpu() - cpu, Counter()
         for (pid, *_), count in (self.received() - before).items():
             by_pid[pid] += count
-        assert last["state"] in ("exact", "stopped"), last
-        if last["state"] == "exact" and not sql.startswith("EXPLAIN"):
-            wanted = sorted(self.duckdb.execute(truth or sql).fetchall())
-            assert sorted(tuple(map(int, row)) for row in last["rows"]) == wanted, f"{sql} is wrong"
+        for last in (each.result() for each in asking):
+            assert last["state"] in ("exact", "stopped"), last
+            if last["state"] == "exact" and not sql.startswith("EXPLAIN"):
+                assert sorted(tuple(map(int, row)) for row in last["rows"]) == self.truth(sql), f"{sql} is wrong"
         moved = sum(by_pid[node["pid"]] for node in self.nodes)
         return Run([by_pid[node["pid"]] for node in workers], moved, cpu, growth, last)
 
+    @cache
+    def truth(self, sql: str) -> list[tuple]:
+        return sorted(self.duckdb.execute(sql).fetchall())
+
     def analysis(self, sql: str, without: list[str]) -> str:
-        return json.dumps(self.run(f"EXPLAIN ANALYZE {sql}", without).last["rows"])
+        return json.dumps(self.ask(f"EXPLAIN ANALYZE {sql}", without).last["rows"])
 
     def load_partners(self, table: str, rows: int, key: str) -> None:
         columns = f"i AS id, ({key})::BIGINT AS k, (hash(i, 5) % 100000)::INTEGER AS cost, i % 1000 AS tag"
@@ -110,23 +112,24 @@ def aligned(bench: Bench) -> None:
     # The query names every column, and the two copies of each segment are the same size.
     read = sum(file.stat().st_size for file in bench.folder.glob("**/segments/**/*") if file.is_file()) / 2
     heading("MB read", "MB moved", "Share")
-    bench.run(sql, [])
-    moved = bench.run(sql, []).moved
+    bench.ask(sql, [])
+    moved = bench.ask(sql, []).moved
     row(mb(read), mb(moved), f"{moved / read:.3%}")
     require(moved < 0.001 * read, "an aligned join moves under 0.1%")
 
 
 def selective(bench: Bench) -> None:
-    heading("Right rows", "Of them with a partner", "Plain shuffle, MB", "With summaries, MB", "Share", "As planned, MB")
+    heading("Right rows", "Of them with a partner", "Plain, MB", "Packed, MB", "Packed and sifted, MB", "Of plain", "Of packed")
     for rows in (EVENTS // 100, EVENTS // 10):
         table, every = f"partners_{rows}", rows * 100 // EVENTS
         bench.load_partners(table, rows, f"CASE WHEN i % {every} = 0 THEN i // {every} * 100 ELSE -i END")
-        shuffled = SHAPES["shuffled"]
-        plain, sifted, planned = (
-            bench.run(joined(table), without).moved for without in (shuffled + ["key_summaries"], shuffled, [])
+        plain, packed, sifted = (
+            bench.ask(joined(table), SHAPES["shuffled"] + without).moved
+            for without in (["key_summaries", "parcel_packing"], ["key_summaries"], [])
         )
-        row(f"{rows:,}", f"{1 / every:.0%}", mb(plain), mb(sifted), f"{sifted / plain:.1%}", mb(planned))
-        require(every > 1 or sifted < 0.05 * plain, "a join with 1% partners moves under 5%")
+        shares = f"{sifted / plain:.1%}", f"{sifted / packed:.1%}"
+        row(f"{rows:,}", f"{1 / every:.0%}", mb(plain), mb(packed), mb(sifted), *shares)
+        require(sifted < 0.05 * plain, f"a join with 1% partners among {rows:,} right rows moves under 5%")
 
 
 def false_positives(bench: Bench) -> None:
@@ -146,32 +149,53 @@ def false_positives(bench: Bench) -> None:
 
 def hot_key(bench: Bench) -> None:
     bench.load_partners("quotes", 12_000_000, "CASE WHEN i % 6 > 0 THEN 7 ELSE i END")
-    heading("Events", "Hot keys", "Busiest worker, MB", "Mean, MB", "Ratio", "Most memory, MB", "CPU, s")
-    for events, condition in (("all", "true"), ("1 in 20", "e.k % 20 = 7")):
+    pairs, few = "p.k = e.k AND e.revenue > p.cost", "e.k % 20 = 7"
+    lone = f"SELECT kind, COUNT(*) FROM events e WHERE {few} AND {{}} (SELECT 1 FROM quotes p WHERE {pairs}) GROUP BY 1"
+    joins = {
+        "inner": joined("quotes"),
+        "inner, 1 event in 20": joined("quotes", f"e.revenue > p.cost AND {few}"),
+        "left, 1 event in 20": f"SELECT kind, COUNT(*), COUNT(cost) FROM events e LEFT JOIN quotes p ON {pairs} WHERE {few} GROUP BY 1",
+        "semi, 1 event in 20": lone.format("EXISTS"),
+        "anti, 1 event in 20": lone.format("NOT EXISTS"),
+    }
+    heading("Join", "Hot keys", "Busiest worker, MB", "Mean, MB", "Ratio", "Most memory, MB", "CPU, s")
+    for kind, sql in joins.items():
         for name, without in (("split", []), ("not split", ["hot_key_splitting"])):
             bench.restart()
-            run = bench.run(joined("quotes", f"e.revenue > p.cost AND {condition}"), without)
+            run = bench.ask(sql, SHAPES["shuffled"] + without)
             most, usual = max(run.received), mean(run.received)
-            row(events, name, mb(most), mb(usual), f"{most / usual:.2f}", mb(run.memory), f"{run.cpu:.1f}")
-            require(bool(without) or most < 2 * usual, "no worker receives twice the mean")
-            require(bool(without) or run.memory < WORKER_MEMORY << 20, "no worker passes its memory limit")
+            row(kind, name, mb(most), mb(usual), f"{most / usual:.2f}", mb(run.memory), f"{run.cpu:.1f}")
+            require(bool(without) or most < 2 * usual, f"no worker receives twice the mean ({kind})")
+            require(run.memory < SHUFFLE_MEMORY << 20, f"no worker passes its memory limit ({kind}, {name})")
+
+
+def crowded(bench: Bench) -> None:
+    """Each of the queries would fill the workers' memory on its own."""
+    bench.load_partners("rivals", EVENTS // 4, "i * 4")
+    heading("Queries at once", "MB moved", "Most memory, MB", "CPU, s")
+    for at_once in (1, 8):
+        bench.restart()
+        run = bench.ask(joined("rivals"), SHAPES["shuffled"] + ["key_summaries", "parcel_packing"], at_once)
+        row(at_once, mb(run.moved), mb(run.memory), f"{run.cpu:.1f}")
+        require(run.memory < SHUFFLE_MEMORY << 20, f"no worker passes its memory limit ({at_once} at once)")
 
 
 def shapes(bench: Bench) -> None:
-    """Each right row has a key of its own, and every event has one partner before the right side's filter."""
+    """The right side is sharded by its key, and every event has one partner before that side's filter."""
     heading("Right rows", "Pass its filter", "Shape", "To 1%: CPU, s", "MB", "To exact: CPU, s", "MB")
-    for rows, passing in ((30_000, 1000), (300_000, 1000), (3_000_000, 1000), (3_000_000, 100), (3_000_000, 10)):
-        if passing == 1000:
-            bench.load_partners(f"keys_{rows}", rows, "i")
-        sql = joined(f"keys_{rows}", f"e.revenue > p.cost AND p.tag < {passing}", f"p.k = e.k % {rows}")
-        for shape, without in SHAPES.items():
-            early = [bench.run(sql, without, until=0.01, seed=seed) for seed in range(3)]
-            exact = bench.run(sql, without)
+    for rows, shares in ((300_000, [100]), (1_000_000, [100]), (3_000_000, [100, 10, 1]), (12_000_000, [100, 10])):
+        bench.load_partners(f"keys_{rows}", rows, "i")
+        for share, (shape, without) in product(shares, SHAPES.items()):
+            sql = joined(f"keys_{rows}", f"e.revenue > p.cost AND p.tag < {10 * share}", f"p.id = e.k % {rows}")
+            if shape not in json.dumps(bench.ask(f"EXPLAIN {sql}", without).last["rows"]):
+                continue
+            early = [bench.ask(sql, without, until=0.01, seed=seed) for seed in range(3)]
+            exact = bench.ask(sql, without)
             cpu, moved = median(run.cpu for run in early), median(run.moved for run in early)
-            row(f"{rows:,}", f"{passing / 1000:.0%}", shape, f"{cpu:.2f}", mb(moved), f"{exact.cpu:.1f}", mb(exact.moved))
+            row(f"{rows:,}", f"{share}%", shape, f"{cpu:.2f}", mb(moved), f"{exact.cpu:.1f}", mb(exact.moved))
 
 
-SECTIONS = {section.__name__: section for section in (aligned, selective, false_positives, hot_key, shapes)}
+SECTIONS = {section.__name__: section for section in (aligned, selective, false_positives, hot_key, crowded, shapes)}
 
 
 def load_events(bench: Bench) -> None:

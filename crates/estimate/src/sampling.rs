@@ -33,6 +33,12 @@ impl Sampling {
         Self { seed, partitions, grain: grain as u32 }
     }
 
+    /// For a table of so many rows that is read whole: as few slices as keep each of the usual size.
+    pub fn coarsest(self, rows: u64) -> Self {
+        let for_size = rows / u64::from(self.partitions) / ROWS_PER_SLICE;
+        Self { grain: for_size.clamp(2, FINEST_GRAIN).next_power_of_two() as u32, ..self }
+    }
+
     /// Pairs of slices in each partition.
     pub fn pairs(&self) -> u32 {
         self.grain / 2

@@ -375,6 +375,10 @@ impl Keys {
         self.dictionary.bytes() + 16 * self.types.len() * self.len()
     }
 
+    pub fn expect(&mut self, keys: usize) {
+        self.dictionary.table.expected = keys;
+    }
+
     /// Each row's id, and the row at which each new key first appeared.
     pub fn intern(&mut self, keys: &[ArrayRef], rows: usize) -> Result<(Vec<u32>, UInt32Array)> {
         let known = self.len();

@@ -58,6 +58,11 @@ impl<'a> HashFold<'a> {
         Ok(())
     }
 
+    /// Makes room at once for so many keys, if it has none yet.
+    pub fn expect(&mut self, keys: usize) {
+        self.keys.expect(keys);
+    }
+
     pub fn keys(&self) -> usize {
         self.keys.len()
     }

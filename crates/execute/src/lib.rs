@@ -28,4 +28,4 @@ pub use ballpark_plan::Stop;
 pub use focus::Extent;
 pub use join::Index;
 pub use program::{Program, Segments};
-pub use totals::{Contender, Counts, Partial, Totals};
+pub use totals::{Blame, Contender, Counts, Partial, Totals};

@@ -40,6 +40,15 @@ pub struct Contender {
     pub error: Option<Width>,
 }
 
+/// Where the variance of a shuffled join comes from.
+#[derive(Clone, Copy, Debug)]
+pub struct Blame {
+    /// For the largest groups, the part that is due to sampling the left side.
+    pub left_share: f64,
+    /// How many partners a left row has met, on average.
+    pub partners: f64,
+}
+
 /// Rows of one input.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counts {
@@ -223,15 +232,14 @@ impl Totals {
         Ok((answer, contenders))
     }
 
-    /// The same for a shuffled join, once `extent` of its left side has met this share of its right. With it
-    /// comes, for the largest groups, the part of the variance that is due to sampling the left side.
+    /// The same for a shuffled join, once `extent` of its left side has met this share of its right.
     pub fn answer_rectangle(
         &self,
         plan: &OnlinePlan,
         (sampling, extent, right): (Sampling, &Extent, f64),
         asked: &Asked,
         stop: Stop,
-    ) -> Result<(Answer, Vec<Contender>, Option<f64>)> {
+    ) -> Result<(Answer, Vec<Contender>, Option<Blame>)> {
         let groups = self.read(&plan.recipe)?;
         if extent.pairs == sampling.pairs() {
             return Ok((plan.finish.exact(&groups, stop)?, Vec::new(), None));
@@ -247,7 +255,9 @@ impl Totals {
         );
         let answer = plan.finish.estimate(&groups, &rectangle, asked, stop)?;
         let contenders = contenders(&answer, &values, &rectangle).unwrap_or_default();
-        Ok((answer, contenders, rectangle.left_share()))
+        let joined: f64 = Numbers::of(&groups.measures[0])?.floats().iter().sum();
+        let partners = joined / self.counts[plan.recipe.rows.driver()].passed as f64;
+        Ok((answer, contenders, rectangle.left_share().map(|left_share| Blame { left_share, partners })))
     }
 
     /// Each group's value of the column that the query can be focused by.

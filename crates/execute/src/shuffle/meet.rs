@@ -333,6 +333,7 @@ impl Shuffle<'_> {
         let keys: Vec<_> = keys.iter().enumerate().map(column).collect();
         let sums: Vec<_> = sums.iter().enumerate().map(total).collect();
         let mut fold = HashFold::new(&keys, &sums, marking == Marking::Partner);
+        fold.expect((parcels.iter().map(Parcel::rows).sum::<usize>() / 2).min(portion / FOLD_BYTES_PER_KEY));
         for frame in frames {
             fold.add(&frame?)?;
             if fold.keys() * FOLD_BYTES_PER_KEY >= portion {

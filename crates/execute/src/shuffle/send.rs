@@ -4,17 +4,28 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_estimate::{Mark, Sampling};
-use ballpark_plan::Side;
+use ballpark_plan::{Reach, Scalar, Side, Step};
 use serde::{Deserialize, Serialize};
 
 use super::summary::fingerprint;
 use super::{KeySample, KeySummary, Parcel, Routing, Shuffle, Survey};
+use crate::dictionary::Dictionary;
+use crate::fold::{self, HashFold};
 use crate::frame::{FRAME_ROWS, Frame, compact};
+use crate::slices::Slice;
+use crate::steps::{Runner, Sink};
 use crate::{Counts, Extent};
 
 /// Rows wait until there are this many bytes of them for each range, or less if that would be too many in all.
 const PARCEL_BYTES: usize = 256 << 10;
 const MOST_WAITING: usize = 4 << 20;
+
+/// A fold is tried on so many runs of so many rows, and is worth it if it merges this share of them. All of a
+/// slice then merges far better.
+const TRIED_RUNS: usize = 16;
+const TRIED_RUN: usize = 64;
+const WORTH_FOLDING: f64 = 0.03;
+const MOST_FOLDED: usize = 64 << 10;
 
 /// What is sent of one side at one time: in every partition, what lies between two extents.
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,54 +81,91 @@ impl Shuffle<'_> {
             ship(parcels)
         };
         let (mut waiting, mut bytes, mut turn) = (vec![Vec::new(); ranges + 1], 0, partition);
-        let (step, runner) = (self.rows(side), self.runner());
+        let runner = self.runner();
         let itinerary = self.program.itinerary(sampling, from, to)?;
-        self.program.each_slice(step, &itinerary, &[partition], self.segments, |slice, _, drawn| {
-            runner.run(step, slice, &mut |mut frame| {
-                let mark =
-                    |at| drawn.filter(|_| is_sample).map(|it| Mark::new(side as usize, at, partition, it));
-                frame
-                    .origins
-                    .iter_mut()
-                    .for_each(|origin| *origin = mark(*origin).unwrap_or(Mark::CERTAIN).0);
-                let hashes = self.hashes(side, &frame)?;
-                let routed = routing.route(side, &hashes, self.keeps_unmatched(side), &mut turn);
-                for (range, mut rows) in routed.into_iter().enumerate() {
-                    let key = |row: &u32| hashes[*row as usize].map(fingerprint);
-                    if let Some(Some(summary)) = summaries.get(range) {
-                        sent.sifted[0] += rows.len() as u64;
-                        rows.retain(|row| key(row).is_some_and(|key| summary.may_hold(key)));
-                        sent.sifted[1] += rows.len() as u64;
+        self.program.each_slice(
+            self.rows(side),
+            &itinerary,
+            &[partition],
+            self.segments,
+            |slice, _, drawn| {
+                self.read(side, &runner, slice, &mut |mut frame| {
+                    let mark = |at| {
+                        drawn.filter(|_| is_sample).map(|it| Mark::new(side as usize, at, partition, it))
+                    };
+                    frame
+                        .origins
+                        .iter_mut()
+                        .for_each(|origin| *origin = mark(*origin).unwrap_or(Mark::CERTAIN).0);
+                    let hashes = self.hashes(side, &frame)?;
+                    let routed = routing.route(side, &hashes, self.keeps_unmatched(side), &mut turn);
+                    for (range, mut rows) in routed.into_iter().enumerate() {
+                        let key = |row: &u32| hashes[*row as usize].map(fingerprint);
+                        if let Some(Some(summary)) = summaries.get(range) {
+                            sent.sifted[0] += rows.len() as u64;
+                            rows.retain(|row| key(row).is_some_and(|key| summary.may_hold(key)));
+                            sent.sifted[1] += rows.len() as u64;
+                        }
+                        if !rows.is_empty() {
+                            rows.iter().filter_map(key).for_each(|key| sent.keys.add(key, 1));
+                            let mut taken = frame.take(&rows.into())?;
+                            taken.columns = taken.columns.iter().map(compact).collect();
+                            bytes += taken.bytes();
+                            waiting[range].push(taken);
+                        }
                     }
-                    if !rows.is_empty() {
-                        rows.iter().filter_map(key).for_each(|key| sent.keys.add(key, 1));
-                        let mut taken = frame.take(&rows.into())?;
-                        taken.columns = taken.columns.iter().map(compact).collect();
-                        bytes += taken.bytes();
-                        waiting[range].push(taken);
+                    if bytes >= MOST_WAITING.min(ranges * PARCEL_BYTES) {
+                        bytes = 0;
+                        flush(&mut waiting)?;
                     }
-                }
-                if bytes >= MOST_WAITING.min(ranges * PARCEL_BYTES) {
-                    bytes = 0;
-                    flush(&mut waiting)?;
-                }
-                Ok(())
-            })
-        })?;
+                    Ok(())
+                })
+            },
+        )?;
         sent.counts.push(runner.into_counts());
         flush(&mut waiting)
     }
 
     /// Looks for hot join keys in the first pair of some partitions of one side.
     pub fn survey(self, side: Side, sampling: Sampling, partitions: &[u32]) -> Result<Survey> {
-        let (step, runner, mut survey) = (self.rows(side), self.runner(), Survey::default());
+        let (runner, mut survey) = (self.runner(), Survey::default());
         let first = self.program.itinerary(sampling, &Extent::default(), &Extent::even(1))?;
-        self.program.each_slice(step, &first, partitions, self.segments, |slice, _, drawn| {
-            runner.run(step, slice, &mut |frame| {
+        self.program.each_slice(self.rows(side), &first, partitions, self.segments, |slice, _, drawn| {
+            self.read(side, &runner, slice, &mut |frame| {
                 survey.add(&self.hashes(side, &frame)?, drawn.map_or(1, |_| sampling.pairs().into()));
                 Ok(())
             })
         })?;
         Ok(survey)
     }
+
+    /// Runs a side's steps on one slice. A fold on top is passed over wherever it would merge next to nothing,
+    /// since it then costs more than all the rest of sending.
+    fn read(self, side: Side, runner: &Runner, slice: &Slice, sink: Sink) -> Result<()> {
+        let Step::Fold { input, keys, sums, reach: Reach::Hashed } = self.rows(side) else {
+            return runner.run(self.rows(side), slice, sink);
+        };
+        let mut fold = HashFold::new(keys, sums, false);
+        runner.run(input, slice, &mut |frame| {
+            if !has_repeats(&frame, keys)? {
+                return sink(fold::each_row(frame, keys, sums)?);
+            }
+            fold.expect(frame.rows());
+            fold.add(&frame)?;
+            if fold.keys() >= MOST_FOLDED { sink(fold.drain()?) } else { Ok(()) }
+        })?;
+        if fold.keys() > 0 { sink(fold.drain()?) } else { Ok(()) }
+    }
+}
+
+/// Whether enough of a frame's rows share their keys, judging by some runs of them from all over it.
+fn has_repeats(frame: &Frame, keys: &[Scalar]) -> Result<bool> {
+    if frame.rows() < 2 * TRIED_RUNS * TRIED_RUN {
+        return Ok(true);
+    }
+    let starts = (0..TRIED_RUNS).map(|run| run * frame.rows() / TRIED_RUNS);
+    let tried = frame.take(&starts.flat_map(|start| start as u32..(start + TRIED_RUN) as u32).collect())?;
+    let mut distinct = Dictionary::new(keys.len(), tried.rows());
+    distinct.intern(&tried.keys(keys)?, tried.rows())?;
+    Ok((tried.rows() - distinct.len()) as f64 >= WORTH_FOLDING * tried.rows() as f64)
 }

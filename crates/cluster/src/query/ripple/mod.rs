@@ -14,8 +14,8 @@ use std::time::Duration;
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
 use ballpark_execute::shuffle::{Consignment, Routing, Survey};
-use ballpark_execute::{Contender, Extent, Stop, Totals};
-use ballpark_plan::{Answer, Join, JoinKind, Lookup, Side, Step};
+use ballpark_execute::{Blame, Contender, Extent, Stop, Totals};
+use ballpark_plan::{Answer, JoinKind, Side, Step};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use uuid::Uuid;
@@ -33,6 +33,8 @@ use crate::task::{Dispatcher, Effort, Job};
 const FINISHING: f64 = 4.0;
 /// `max_step` does not hold back a lookup, nor the rest of a right side that is this share of the left or less.
 const LIKE_A_LOOKUP: f64 = 1.0 / 16.0;
+/// A join is dense once a left row has met this many partners.
+const DENSE: f64 = 4.0;
 const BLIND_GROWTH: f64 = 2.0;
 /// A query that is not yet usable is taken to have this many times its left rows at hand still to join.
 const URGENT_HORIZON: f64 = 4.0;
@@ -62,6 +64,7 @@ pub(super) struct Ripple {
     pairs_done: [u32; 2],
     /// How many times further than the left side the right should be read.
     aspect: f64,
+    is_dense: bool,
     routing: Arc<Routing>,
     owners: Owners,
     consignments: Vec<Consignment>,
@@ -85,7 +88,7 @@ impl Ripple {
         let owners = workers.len().clamp(1, USUAL_OWNERS) as u64;
         let for_left = (rows[0] / LEFT_ROWS_PER_RANGE).min(LEFT_RANGES_PER_OWNER * owners);
         let ranges = Routing::ranges_for(lookup.expected_rows).max(for_left).next_multiple_of(owners);
-        let surveys = survey(query, (join, lookup), sampling, rows).await?;
+        let surveys = survey(query, rows).await?;
 
         let summaries = query.run.request.uses(Technique::KeySummaries);
         let drops_unmatched = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
@@ -101,6 +104,7 @@ impl Ripple {
             right_passing: (lookup.expected_rows as f64 / rows[1] as f64).min(1.0),
             pairs_done: [0; 2],
             aspect: (rows[0] as f64 / rows[1] as f64).sqrt().max(1.0),
+            is_dense: false,
             routing: Arc::new(Routing::new(ranges as u32, &surveys)),
             owners: Owners::new(workers, ranges as usize, seed as u16 as usize),
             consignments: Vec::new(),
@@ -121,7 +125,12 @@ impl Ripple {
             query.harvest.forget_sightings(lookup.rows.driver());
         }
         self.pairs_done[0] = to.ahead.values().fold(to.pairs, |furthest, &pairs| furthest.max(pairs));
-        let right_end = self.right_end(query);
+        let mut right_end = self.right_end(query);
+        if (self.pairs_done[1], right_end) == (0, self.sampling[1].pairs()) {
+            // It will never be a sample, so its slices need not be many.
+            self.sampling[1] = self.sampling[1].coarsest(self.rows[1]);
+            right_end = self.sampling[1].pairs();
+        }
         let sampled = [to.pairs < self.sampling[0].pairs(), right_end < self.sampling[1].pairs()];
         while self.pairs_done[1] < right_end {
             let from = self.pairs_done[1];
@@ -157,8 +166,9 @@ impl Ripple {
         let answer = move |totals: &Totals, stop: Stop| {
             totals.answer_rectangle(&plan, (sampling, &extent, fractions[1]), &asked, stop)
         };
-        let (answer, contenders, left_share) = query.harvest.read(query.priority, answer).await?;
-        if let Some(left_share) = left_share.filter(|_| !self.is_whole(Side::Right)) {
+        let (answer, contenders, blame) = query.harvest.read(query.priority, answer).await?;
+        if let Some(Blame { left_share, partners }) = blame.filter(|_| !self.is_whole(Side::Right)) {
+            self.is_dense = partners >= DENSE;
             // A side's variance is σ²(1/f − 1) and its cost is f · rows, so the best f goes as σ / √rows.
             let shares = [left_share, 1.0 - left_share];
             let best = [0, 1]
@@ -174,10 +184,10 @@ impl Ripple {
         Ok((answer, contenders))
     }
 
-    /// How far the left side should go, given how far it would have to on its own. While the right side grows
-    /// with it, matches grow as the square. Falling short costs only one more round.
+    /// How far the left side should go, given how far it would have to on its own. In a sparse join the
+    /// evidence is the matches, which grow as the square while the right side grows too. In a dense one it is the rows.
     pub fn temper(&self, query: &Online<'_>, mut alone: Extent) -> Extent {
-        if !self.is_whole(Side::Right) && query.priority != Priority::Background {
+        if !self.is_whole(Side::Right) && !self.is_dense && query.priority != Priority::Background {
             let temper = |done: u32, alone: u32| (f64::from(done) * f64::from(alone)).sqrt().ceil() as u32;
             alone.pairs = temper(query.done.pairs, alone.pairs);
             alone.ahead.iter_mut().for_each(|(&value, to)| *to = temper(query.done.of(Some(value)), *to));
@@ -275,22 +285,12 @@ impl Drop for Ripple {
 }
 
 /// Looks for hot keys in a small sample of each side, of finer slices than the join's.
-async fn survey(
-    query: &mut Online<'_>,
-    (join, lookup): (&Join, &Lookup),
-    sampling: [Sampling; 2],
-    rows: [u64; 2],
-) -> Result<[Survey; 2]> {
-    // Folded by little but its key, a side sends a few rows for each key and slice, and none of them is hot.
-    let is_tame = |step: &Step, keys: usize| matches!(step, Step::Fold { keys: by, .. } if by.len() == keys);
-    let tame = [is_tame(&join.left, join.left_keys.len()), is_tame(&lookup.rows, lookup.keys.len())];
-    let samplings = [0, 1].map(|side| {
-        let pairs = (rows[side] / SURVEYED_ROWS).clamp(sampling[side].pairs().min(16).into(), 1 << 15);
-        (!tame[side]).then_some(Sampling { grain: 2 * pairs.next_power_of_two() as u32, ..sampling[side] })
-    });
-    if tame != [true; 2] && query.run.request.uses(Technique::HotKeySplitting) {
+async fn survey(query: &mut Online<'_>, rows: [u64; 2]) -> Result<[Survey; 2]> {
+    if query.run.request.uses(Technique::HotKeySplitting) {
+        let pairs = rows.map(|rows| (rows / SURVEYED_ROWS).clamp(16, 1 << 15).next_power_of_two() as u32);
+        let samplings = pairs.map(|pairs| Sampling { grain: 2 * pairs, ..query.sampling });
         let job = Job::Shuffle(Errand { duty: Duty::Survey(samplings), ended: Vec::new() });
-        query.stage(job, query.cost * (SURVEYED_ROWS as f64 / rows[0] as f64).min(1.0)).await?;
+        query.stage(job, query.cost / f64::from(pairs[0])).await?;
     }
     Ok(query.harvest.take_findings().surveys)
 }

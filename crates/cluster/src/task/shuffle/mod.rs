@@ -55,8 +55,8 @@ pub struct Errand {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Duty {
-    /// Look for hot keys in the first pair of each side that has a sampling here.
-    Survey([Option<Sampling>; 2]),
+    /// Look for hot keys in the first pair of each side.
+    Survey([Sampling; 2]),
     Send(Sending),
     /// The one job that reads no partition.
     Meet(Meeting),
@@ -134,7 +134,7 @@ impl Errand {
     pub(super) fn inputs(&self, recipe: &Recipe) -> Vec<usize> {
         let Some((join, right)) = recipe.shuffled() else { return Vec::new() };
         let is_read = |side: Side| match &self.duty {
-            Duty::Survey(samplings) => samplings[side as usize].is_some(),
+            Duty::Survey(_) => true,
             Duty::Send(sending) => sending.consignment.side == side,
             Duty::Meet(_) => false,
         };

@@ -6,7 +6,8 @@
 //! | Desks | A job that computes: rows on their way into parcels, an index, totals | The job waits |
 //! | Doors | A page of parcels on its way in | The pull waits |
 //!
-//! The rest is slack for the allocator. Nothing can deadlock, because a desk is never held while waiting for
+//! The rest, over half, is slack: each thread's allocator keeps for a second what a job has freed.
+//! Nothing can deadlock, because a desk is never held while waiting for
 //! another node, and a page is supplied without a door.
 
 use std::io::Write;
@@ -19,9 +20,9 @@ use ballpark_execute::shuffle::Parcel;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-const SHELVES: f64 = 0.3;
-const DESKS: f64 = 0.3;
-const DOORS: f64 = 0.1;
+const SHELVES: f64 = 0.2;
+const DESKS: f64 = 0.2;
+const DOORS: f64 = 0.05;
 /// With no memory at all, one job at a time must still get by.
 const LEAST_DESKS: usize = 4 << 20;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
 
-use ballpark_execute::shuffle::{KeySummary, Parcel, Sent, Shuffle, Survey};
+use ballpark_execute::shuffle::{KeySummary, Parcel, Sent, Shuffle};
 use ballpark_plan::Side;
 use ballpark_transport::{Lease, Request};
 use serde::{Deserialize, Serialize};
@@ -74,16 +74,9 @@ pub async fn supply(node: Arc<WorkerNode>, pull: Pull, lease: Lease) -> Result<O
 }
 
 impl Workplace {
-    pub(super) async fn survey(
-        &self,
-        samplings: [Option<Sampling>; 2],
-        partitions: Vec<u32>,
-    ) -> Result<Findings> {
+    pub(super) async fn survey(&self, samplings: [Sampling; 2], partitions: Vec<u32>) -> Result<Findings> {
         let survey = move |_: &Self, shuffle: Shuffle| {
-            let of = |side: Side| match samplings[side as usize] {
-                Some(sampling) => shuffle.survey(side, sampling, &partitions),
-                None => Ok(Survey::default()),
-            };
+            let of = |side: Side| shuffle.survey(side, samplings[side as usize], &partitions);
             Ok(Findings { surveys: [of(Side::Left)?, of(Side::Right)?], ..Findings::default() })
         };
         self.compute(Shuffle::SENDING_BYTES, survey).await
