@@ -92,8 +92,14 @@ fn free(held: usize) -> usize {
     [machine("MemAvailable:"), in_container(), own].into_iter().flatten().min().unwrap_or(usize::MAX)
 }
 
-/// Mapped files are left out, since the system takes them back when it needs to.
-fn held() -> Option<usize> {
+/// Has the allocator return at once what was freed, which it would keep for a second in case it is wanted again.
+pub fn give_back() {
+    // SAFETY: it releases only memory that is already free, and any thread may call it at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) };
+}
+
+/// This process's bytes. Mapped files are left out, since the system takes them back when it needs to.
+pub fn held() -> Option<usize> {
     let pages = read_to_string("/proc/self/statm").ok()?;
     let mut pages = pages.split(' ').skip(1).map_while(|count| count.parse::<usize>().ok());
     let (resident, mapped) = (pages.next()?, pages.next()?);

@@ -38,8 +38,7 @@ async fn collect_on_network_threads() {
     let mut tasks = JoinSet::new();
     for _ in 0..tokio::runtime::Handle::current().metrics().num_workers() {
         tasks.spawn(async {
-            // SAFETY: it releases only memory that is already free, and any thread may call it at any time.
-            unsafe { libmimalloc_sys::mi_collect(true) };
+            ballpark_memory::give_back();
             std::thread::sleep(Duration::from_millis(2));
         });
     }

@@ -30,7 +30,7 @@ pub struct WorkerCommand {
     /// to an eighth of --memory]
     #[arg(long, env = "BALLPARK_EXACT_MEMORY")]
     exact_memory: Option<usize>,
-    /// MiB for all shuffled joins together. What does not fit spills or waits [default: 1/8 of the machine's]
+    /// MiB for all shuffled joins together. What does not fit spills or waits [default: 1/4 of the machine's]
     #[arg(long, env = "BALLPARK_SHUFFLE_MEMORY")]
     shuffle_memory: Option<usize>,
 }

@@ -77,6 +77,21 @@ fn a_focused_query_ends_exact_having_read_each_row_once() -> Result<()> {
     Ok(())
 }
 
+/// The inner join is focused while its right side is still a sample.
+#[test]
+fn a_shuffled_join_is_focused_too() -> Result<()> {
+    let (harness, without) = (start()?, ["cached_lookups", "gathered_lookups", "sought_lookups"]);
+    for sql in QUERIES[..3].iter().map(|sql| sql.replace("p.k = f.k", "p.k * 2 = f.k * 2")) {
+        let request = |sql: &str| json!({"sql": sql, "seed": 1, "max_step": 0.03, "without": without});
+        let updates = all_updates(&harness.client(), request(&sql))?;
+        ensure!(!focused(&updates).is_empty(), "never focused: {sql}");
+        harness.question("focused", &sql)?.must_be_exact(&updates[updates.len() - 1])?;
+        let plan = harness.client().query(request(&format!("EXPLAIN {sql}")))?.finish()?.table.rows;
+        ensure!(json!(plan).to_string().contains("shuffled ripple"), "{sql} was not shuffled");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_partner_counts_as_soon_as_it_is_joined() -> Result<()> {
     let harness = Harness::start("--workers 2")?;

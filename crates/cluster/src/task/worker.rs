@@ -56,7 +56,7 @@ impl Tasks {
             .weigher(move |id, run| weigh(id, run) as u32)
             .time_to_idle(FORGET_AFTER);
         Self {
-            room: Room::new(shuffle_memory.unwrap_or(dispatcher.memory.limit()), dir),
+            room: Room::new(shuffle_memory.unwrap_or(ballpark_memory::total() / 4), dir),
             indexes: Indexes::new(dispatcher.memory.limit()),
             runs: runs.build(),
             dispatcher,

@@ -204,6 +204,9 @@ FROM whales w JOIN bids b ON b.lane = w.lane AND b.parcel % 50 = w.g GROUP BY w.
 -- Shuffled join, one key hot on both sides: shuffled
 SELECT t.g % 4 AS kind, AVG(t.toll) AS "Pareto mean" FROM trips t JOIN bids b ON b.depot = t.depot GROUP BY t.g % 4
 
+-- Shuffled join, a hub among right rows that are deferred: shuffled
+SELECT t.g % 4 AS kind, COUNT(*) AS count, SUM(b.cost) AS total FROM trips t LEFT JOIN bids b ON b.depot = t.depot WHERE t.id % 20 = 0 GROUP BY t.g % 4
+
 -- Shuffled join, extremes that only an expression makes: shuffled
 SELECT AVG(s.bell / NULLIF(s.hours, 0) * b.cost) AS quotient, AVG(EXP(s.growth) * b.cost) AS "EXP", SUM(s.price * s.quantity) AS product,
   AVG(CASE WHEN s.u < 0.0001 THEN 2000 ELSE 1 END * s.bell) AS "rare CASE" FROM spiky s JOIN bids b ON b.lane = s.lane AND b.parcel % 50 = s.g

@@ -69,14 +69,14 @@ impl Sifting {
         let passing =
             |ours: &KeySample, theirs| ours.share_with_partners(theirs) + KeySummary::FALSE_POSITIVES;
 
-        let mut left_keys = left.keys();
         let left_passing = passing(left, right);
         let saved = horizon * bytes[0] * (1.0 - left_passing);
         if self.left == Left::NotYet && left_passing < USELESS_PASS_RATE && summary(right.keys()) < saved {
             self.left = Left::Sifted;
-            left_keys *= left_passing;
         }
 
+        // Some senders may have sifted already, and about half of what they let through has a partner.
+        let left_keys = left.keys() * if self.sifts_left() { (2.0 * left_passing).min(1.0) } else { 1.0 };
         // Deferring is paid for again in each round, and pulling the right side only once.
         let deferring = summary(left_keys) + bytes[1] * (passing(right, left) + RESIFTING);
         let defers = self.deferrals > 0 && horizon * deferring < bytes[1];

@@ -217,10 +217,11 @@ impl Workplace {
         bytes: usize,
         work: impl FnOnce(&Self, Shuffle) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (desk, place) = (self.room().desk(bytes).await?, self.clone());
+        let (desk, place) = (self.room().desk(bytes, self.priority).await?, self.clone());
         let job = move || {
             let (_desk, began) = (desk, thread_time()?);
             let result = work(&place, Shuffle::of(&place.program, &place.segments, &|| place.lease.check())?);
+            place.room().sweep();
             place.effort.lock().cpu += thread_time()? - began;
             result
         };

@@ -81,6 +81,7 @@ impl Workplace {
                 kept.push((partners, claim));
                 Some(kept)
             });
+            self.room().sweep();
             began = thread_time()?;
         }
         kept.into_iter().for_each(|kept| self.exchange.keep_partners(meeting.range, KeptPartners::new(kept)));

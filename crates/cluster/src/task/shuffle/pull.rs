@@ -83,7 +83,7 @@ impl Workplace {
         if let Form::Passing(topic, summary) = &mut pull.form {
             summary.take_if(|_| self.exchange.has_told(*topic, sender));
         }
-        let _door = self.room().door().await?;
+        let _door = self.room().door(self.priority).await?;
         let page = self.ask(sender, &pull).await?;
         if let Some(page) = &page {
             *self.effort.lock() += Effort { bytes_moved: size(&pull) + size(page), ..page.effort };

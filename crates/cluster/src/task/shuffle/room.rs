@@ -6,9 +6,11 @@
 //! | Desks | A job that computes: rows on their way into parcels, an index, totals | The job waits |
 //! | Doors | A page of parcels on its way in | The pull waits |
 //!
-//! The rest, over half, is slack: each thread's allocator keeps for a second what a job has freed.
-//! Nothing can deadlock, because a desk is never held while waiting for
-//! another node, and a page is supplied without a door.
+//! The rest, over half, is slack for what jobs have freed and the allocator has not yet returned. It is made to
+//! whenever that slack runs short.
+//!
+//! Nothing can deadlock, because a desk is never held while waiting for another node, and a page is supplied
+//! without a door.
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -20,11 +22,15 @@ use ballpark_execute::shuffle::Parcel;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::pool::Priority;
+
 const SHELVES: f64 = 0.2;
 const DESKS: f64 = 0.2;
 const DOORS: f64 = 0.05;
+/// Once the process holds half the room's size, it is swept each time that it has grown by this share.
+const LITTER: f64 = 0.125;
 /// With no memory at all, one job at a time must still get by.
-const LEAST_DESKS: usize = 4 << 20;
+const LEAST_DESKS: usize = 8 << 20;
 
 /// A pull brings about this many bytes.
 pub const PAGE_BYTES: usize = 1 << 20;
@@ -32,12 +38,14 @@ pub const PAGE_BYTES: usize = 1 << 20;
 const DOOR_BYTES: usize = 4 * PAGE_BYTES;
 
 pub struct Room {
+    bytes: usize,
+    /// What the process held after the last sweep, or has fallen to since.
+    swept: AtomicUsize,
     shelves: usize,
     shelved: AtomicUsize,
-    desks: usize,
     /// In KiB.
-    free_desks: Arc<Semaphore>,
-    free_doors: Arc<Semaphore>,
+    desks: Allowance,
+    doors: Allowance,
     /// Spilled parcels go here, into files with no name, which vanish with their query or with the process.
     dir: PathBuf,
 }
@@ -45,30 +53,39 @@ pub struct Room {
 impl Room {
     pub fn new(bytes: usize, dir: &Path) -> Arc<Self> {
         let [shelves, desks, doors] = [SHELVES, DESKS, DOORS].map(|share| (share * bytes as f64) as usize);
-        let desks = desks.max(LEAST_DESKS);
+
         Arc::new(Self {
+            bytes,
+            swept: AtomicUsize::new(0),
             shelves,
             shelved: AtomicUsize::new(0),
-            desks,
-            free_desks: Arc::new(Semaphore::new(desks >> 10)),
-            free_doors: Arc::new(Semaphore::new((doors / DOOR_BYTES).max(1))),
+            desks: Allowance::new(desks.max(LEAST_DESKS) >> 10),
+            doors: Allowance::new(doors / DOOR_BYTES),
             dir: dir.into(),
         })
     }
 
     /// The most that one index may take. A larger side is joined in portions.
     pub fn portion(&self) -> usize {
-        self.desks * 2 / 3
+        (self.desks.size << 10) / 3
     }
 
-    /// A job that wants more than there is gets all of it.
-    pub async fn desk(&self, bytes: usize) -> Result<OwnedSemaphorePermit> {
-        let size = (bytes.min(self.desks) >> 10) as u32;
-        self.free_desks.clone().acquire_many_owned(size).await.map_err(Error::bug)
+    pub async fn desk(&self, bytes: usize, priority: Priority) -> Result<Share> {
+        self.desks.take(bytes >> 10, priority).await
     }
 
-    pub async fn door(&self) -> Result<OwnedSemaphorePermit> {
-        self.free_doors.clone().acquire_owned().await.map_err(Error::bug)
+    pub async fn door(&self, priority: Priority) -> Result<Share> {
+        self.doors.take(1, priority).await
+    }
+
+    /// Between jobs, and between a long job's steps.
+    pub fn sweep(&self) {
+        let held = ballpark_memory::held().unwrap_or(0);
+        let swept = self.swept.fetch_min(held, Relaxed);
+        if held > (self.bytes / 2).max(swept + LEAST_DESKS.max((LITTER * self.bytes as f64) as usize)) {
+            ballpark_memory::give_back();
+            self.swept.store(ballpark_memory::held().unwrap_or(0), Relaxed);
+        }
     }
 
     /// Space on the shelves, unless there is not that much left.
@@ -81,6 +98,7 @@ impl Room {
     /// Puts parcels on the shelves' account for as long as they live, or else moves them to disk. It returns
     /// the bytes that went to disk, and may block.
     pub fn keep<T>(self: &Arc<Self>, parcels: &mut [(T, Parcel)]) -> Result<u64> {
+        self.sweep();
         let mut all: Vec<_> = parcels.iter_mut().map(|(_, parcel)| &mut parcel.bytes).collect();
         let size: usize = all.iter().map(|bytes| bytes.len()).sum();
         if let Some(claim) = self.claim(size) {
@@ -95,6 +113,36 @@ impl Room {
         let mut mapped = Bytes::from_owner(unsafe { memmap2::Mmap::map(&file)? });
         all.iter_mut().for_each(|bytes| **bytes = mapped.split_to(bytes.len()));
         Ok(size as u64)
+    }
+}
+
+/// Something to wait for. Background work, which may be kept from running for long, never holds over half.
+struct Allowance {
+    size: usize,
+    free: Arc<Semaphore>,
+    free_for_background: Arc<Semaphore>,
+}
+
+/// It is given back when dropped.
+pub struct Share {
+    _of_all: OwnedSemaphorePermit,
+    _of_background: OwnedSemaphorePermit,
+}
+
+impl Allowance {
+    fn new(size: usize) -> Self {
+        let size = size.max(2);
+        Self { size, free: Semaphore::new(size).into(), free_for_background: Semaphore::new(size / 2).into() }
+    }
+
+    /// Whoever wants more than half gets half.
+    async fn take(&self, wanted: usize, priority: Priority) -> Result<Share> {
+        let wanted = wanted.min(self.size / 2) as u32;
+        let in_background = if priority == Priority::Background { wanted } else { 0 };
+        let _of_background =
+            self.free_for_background.clone().acquire_many_owned(in_background).await.map_err(Error::bug)?;
+        let _of_all = self.free.clone().acquire_many_owned(wanted).await.map_err(Error::bug)?;
+        Ok(Share { _of_all, _of_background })
     }
 }
 
@@ -124,6 +172,8 @@ impl AsRef<[u8]> for Held {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     #[test]
@@ -143,5 +193,16 @@ mod tests {
         assert_eq!(third.1[1].1.bytes, vec![5; 50]);
         drop(first.1);
         assert_eq!(keep(6).0, 0);
+    }
+
+    #[tokio::test]
+    async fn background_work_leaves_half_for_analysts_who_wait() {
+        let allowance = Allowance::new(10);
+        let take = |wanted, priority| allowance.take(wanted, priority);
+        let (_held, mut waiting) =
+            (take(50, Priority::Background).await, take(1, Priority::Background).boxed());
+        assert!((&mut waiting).now_or_never().is_none());
+        let urgent = take(5, Priority::FIRST).now_or_never();
+        assert!(urgent.is_some() && take(1, Priority::FIRST).now_or_never().is_none());
     }
 }
