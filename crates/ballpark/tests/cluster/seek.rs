@@ -67,6 +67,29 @@ fn a_sought_table_yields_every_partner() -> Result<()> {
 }
 
 #[test]
+fn a_selective_filter_changes_the_shape() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    harness.load(
+        "orders",
+        "SELECT i AS id, i * 7 % 1500000 AS account FROM range(4000000) r(i)",
+        "--shard-key id",
+    )?;
+    harness.load("accounts", "SELECT i AS id, i % 1000 AS w FROM range(1500000) r(i)", "--shard-key id")?;
+    let uncached = &["cached_lookups"][..];
+    for (below, without, shape) in [
+        (900, &[][..], "cached"),
+        (10, &[], "gathered"),
+        (900, uncached, "sought"),
+        (220, uncached, "shuffled"),
+    ] {
+        let sql =
+            format!("SELECT COUNT(*) FROM orders o JOIN accounts a ON a.id = o.account WHERE a.w < {below}");
+        check(&harness, &sql, without, shape)?;
+    }
+    Ok(())
+}
+
+#[test]
 fn sifting_by_gathered_keys_loses_no_match() -> Result<()> {
     let harness = start()?;
     let conditions = [

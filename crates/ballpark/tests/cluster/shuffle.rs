@@ -135,7 +135,7 @@ fn rows_without_a_partner_stay_at_home() -> Result<()> {
     ];
     for (join, filter, step, summaries) in cases {
         let sql = format!(
-            "SELECT SUM(t.v - b.v) FROM trips t {join} bids b ON b.k = t.k AND b.v < t.v WHERE {filter}"
+            "SELECT SUM(t.v - b.v) FROM trips t {join} bids b ON b.k = t.k AND b.name < t.name WHERE {filter}"
         );
         let analysis = |without| {
             let mut request = request(&sql, without);

@@ -171,7 +171,7 @@ impl<'a> Online<'a> {
                 (false, false) => pacing.aim(target, &self.done, error, &contenders),
             };
             if let Some(ripple) = &self.ripple {
-                wanted = ripple.temper(&self, wanted);
+                wanted = ripple.temper(self, wanted);
             }
             if within(target)
                 && !std::mem::replace(&mut was_within, true)

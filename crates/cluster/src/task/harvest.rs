@@ -150,7 +150,7 @@ impl Harvest {
             Job::Gather { .. } => Ok(Output::Pieces(crop.pieces)),
             Job::Shuffle(_) => {
                 let counts = vec![crop.totals.counts().to_vec()];
-                Ok(Output::Shuffled(None, Findings { counts, ..crop.findings }))
+                Ok(Output::Shuffled(None, Box::new(Findings { counts, ..crop.findings })))
             }
             Job::Round { .. } => pool.run(priority, || crop.totals.into_partial().map(Output::Totals)).await,
         }
@@ -166,7 +166,7 @@ impl Crop {
             Output::Shuffled(partial, mut findings) => {
                 partial.map_or(Ok(()), |partial| self.totals.merge(partial, stop))?;
                 findings.counts.drain(..).for_each(|counts| self.totals.count(&counts));
-                self.findings.merge(findings);
+                self.findings.merge(*findings);
             }
             Output::Pieces(pieces) => {
                 self.gathered_bytes += pieces.iter().map(Bytes::len).sum::<usize>();

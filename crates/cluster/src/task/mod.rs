@@ -102,7 +102,7 @@ enum Output {
     Totals(Partial),
     Pieces(Vec<Bytes>),
     /// Only a meeting has totals.
-    Shuffled(Option<Partial>, Findings),
+    Shuffled(Option<Partial>, Box<Findings>),
 }
 
 /// What some accepted tasks cost.

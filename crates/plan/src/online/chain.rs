@@ -27,6 +27,13 @@ const SOUGHT_BYTES: u64 = 2 << 30;
 const TRIFLING_ROWS: f64 = 30e3;
 /// With more than this, it is better to sample a side than to send all of it to every worker.
 const GATHERED_ROWS: f64 = 300e3;
+/// A lookup drops a row only after it has been read and looked up, where a side that is filtered first drops it
+/// unread or unsent. So a side that could be cached is gathered if its filters leave no more than the first of
+/// these shares, and one that could be sought is shuffled if they leave no more than the second.
+const GATHERED_SHARE: f64 = 0.02;
+const SHUFFLED_SHARE: f64 = 0.25;
+/// The most rows that are shuffled for that reason. A shuffle's cost grows with them, and seeking's does not.
+const SHUFFLED_ROWS: f64 = 4e6;
 /// Enough for a sample of one key to mean something.
 const LARGE_KEY_ROWS: f64 = 100.0;
 
@@ -185,15 +192,23 @@ impl Chain {
         }
     }
 
-    /// Samples the largest side that would otherwise be gathered, if it is large.
+    /// Samples the largest side that would otherwise be gathered, if it is large; or else one that would mostly be
+    /// sought in vain.
     pub fn shuffle_largest(&mut self, scope: &Scope) {
         let after_aligned = self.links.iter_mut().rev().take_while(|link| link.shape != Shape::Aligned);
-        let large = after_aligned.filter(|link| {
-            link.shape == Shape::Lookup(Source::Gathered)
-                && (link.right_rows > GATHERED_ROWS || scope.avoided.contains(&Source::Gathered))
-                && !link.keys.is_empty()
+        let large = after_aligned.filter(|link| match link.shape {
+            Shape::Lookup(Source::Gathered) => {
+                !link.keys.is_empty()
+                    && (link.right_rows > GATHERED_ROWS || scope.avoided.contains(&Source::Gathered))
+            }
+            Shape::Lookup(Source::Sought) => {
+                link.right_rows
+                    <= SHUFFLED_ROWS.min(SHUFFLED_SHARE * scope.facts(link.right.driver).table_rows())
+            }
+            _ => false,
         });
-        if let Some(link) = large.max_by(|a, b| a.right_rows.total_cmp(&b.right_rows)) {
+        let need = |link: &Link| (link.shape == Shape::Lookup(Source::Gathered), link.right_rows as u64);
+        if let Some(link) = large.max_by_key(|link| need(link)) {
             link.shape = Shape::Lookup(Source::Shuffled);
         }
     }
@@ -257,7 +272,11 @@ impl Link {
         }
         // An index is kept across queries only if their literals are not in it.
         let unfiltered = tables().all(|facts| facts.ranges.is_empty() && facts.predicates.is_empty());
-        if rows <= TRIFLING_ROWS || !self.fans_out && (unfiltered || self.filter_after_joining(scope)) {
+        let is_selective = self.right_rows <= TRIFLING_ROWS.min(GATHERED_SHARE * rows)
+            && !scope.avoided.contains(&Source::Gathered);
+        if rows <= TRIFLING_ROWS
+            || !self.fans_out && (unfiltered || !is_selective && self.filter_after_joining(scope))
+        {
             Source::Cached
         } else {
             Source::Gathered

@@ -11,6 +11,8 @@ use ballpark_execute::shuffle::{KeySample, KeySummary};
 const USELESS_PASS_RATE: f64 = 0.7;
 /// Sifting the right side once more is as bad as moving this share of it.
 const RESIFTING: f64 = 1.0 / 16.0;
+/// What it takes to tell an owner of a key whose row is deferred.
+const BYTES_PER_KEY_ALONE: f64 = 2.0;
 /// A forecast that stays wrong for so many rounds is given up.
 const MOST_DEFERRALS: u32 = 12;
 
@@ -79,7 +81,8 @@ impl Sifting {
         let left_keys = left.keys() * if self.sifts_left() { (2.0 * left_passing).min(1.0) } else { 1.0 };
         // Deferring is paid for again in each round, and pulling the right side only once.
         let deferring = summary(left_keys) + bytes[1] * (passing(right, left) + RESIFTING);
-        let defers = self.deferrals > 0 && horizon * deferring < bytes[1];
+        let keys_alone = if self.has_deferred() { 0.0 } else { BYTES_PER_KEY_ALONE * right.keys() };
+        let defers = self.deferrals > 0 && keys_alone + horizon * deferring < bytes[1];
         self.deferrals = if defers { self.deferrals - 1 } else { 0 };
         [self.sifts_left(), defers]
     }

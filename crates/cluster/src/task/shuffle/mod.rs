@@ -208,7 +208,7 @@ impl Workplace {
             Duty::Send(sending) => (None, self.send(sending, partitions).await?),
             Duty::Meet(meeting) => self.meet(meeting).await?,
         };
-        Ok((Output::Shuffled(partial, findings), Effort { tasks: 1, ..*self.effort.lock() }))
+        Ok((Output::Shuffled(partial, Box::new(findings)), Effort { tasks: 1, ..*self.effort.lock() }))
     }
 
     /// Computes on the pool, as soon as there is a desk of so many bytes to do it at.
