@@ -14,8 +14,11 @@ most in `floats.sql`.
 | Any `DISTINCT ON` was an internal error. | DataFusion's rule for it unwraps a function registry that our planner does not give it. | It is refused, with advice. |
 | `x>-1` was refused. | The tokenizer reads `>-` as one operator. | It is parted again, as are `>=-` and `<>-`. |
 
-Not mended: for values near 10^12 with a deviation of 2, a `STDDEV` that took the second pass differed from
-DuckDB's by 1 part in 10^5. Both compute it in doubles, and which is nearer the truth was not established.
+For values near 10^12 with a deviation of 2, a second-pass `STDDEV` differed from DuckDB's in the fifth digit. In
+exact fractions, on 300,000 rows, **both were wrong**: ours by 1.2e-6, and DuckDB's by 5.5e-6, or by 1.4e-6 with the
+rows reversed. A running mean near 10^12 moves in steps of 10^-4. Ours is now kept as a distance from the first value
+(`dialect/variance.rs`), and is off by 2e-16. So on such data it differs from DuckDB by DuckDB's own error.
+Variances over a window or of DISTINCT values, `CORR` and `COVAR` are still DataFusion's.
 
 ## Suspected, and found sound
 

@@ -20,7 +20,7 @@ calls. The parser backtracks: 16 levels of `abs(` took 0.2 s and 20 took 3.9 s, 
 CASTs triples with each level. The limit on depth was checked only after parsing. The cost is now forecast from the
 tokens, and a query is refused if the parser might read a million of them again.
 
-The next 230,000 queries found two more, which are **still open**:
+The next 230,000 queries found two more, both since mended (see below):
 
 - `WHERE a OR EXISTS (SELECT FROM t WHERE ...)`, with an empty select list, panics. The panic is contained, and the
   query is refused as `internal`.

@@ -40,18 +40,18 @@ The smallest form of each is in `tests/cluster/sql/found.sql`.
 Version 2.0.1 dropped a row that passes HAVING, and failed a valid query with a cast to INT8. Both go away with its
 `statistics_propagation` optimiser off, so the test turns it off. One query grew it to 103 GB; it now has 4.
 
-## Still slow
+## Slow
 
-`NOT IN (SELECT ..)` over a column with NULLs runs on the exact-only path, and took 23 core-seconds on 360,000 rows
-(world 1011). The answer is right. The cause has not been found.
+All had the right answer, or would have had. Each was first blamed on something else.
 
-This, in world 1060 (2,000 and 320,000 rows), has used over 100 core-seconds without ending, in each of two reruns:
+| World | CPU before | Cause | Mended by | After |
+|---|---|---|---|---|
+| 1060 | 116 s, and no end | Not the second pass, as was guessed. Online, both sides of an aligned join had one hot key, and the driver was not folded because its *average* run was short. | Folding it whenever an aligned join fans out (dd59fad). | 7 s |
+| 1011 | 24 s | DataFusion lists every matching pair even for `NOT IN`. | The subquery is made distinct first (dd59fad). | under 3 s |
+| 2152 | 57 s, and no end | A join fanned out, and the next one, to a table of one row, dropped nearly every pair. | The small table is joined to its partner first (8ecd836). | under 3 s |
 
-```sql
-SELECT b.k % 100, COUNT(*), VAR_SAMP(a.x), 2 * SUM(c.price) - COUNT(b.kind)
-FROM big a LEFT JOIN mid b ON a.name = b.name JOIN mid c ON b.k = c.k
-GROUP BY 1 ORDER BY 1 DESC NULLS FIRST LIMIT 5 OFFSET 2
-```
+## A misread operator
 
-VAR_SAMP of a float sends it through the exact-only path a second time. The guess was that NULL keys met each other in
-a hash join there, but DataFusion's `filter_null_join_keys` changed nothing. It is open.
+As soon as the generator wrote `a IS NOT DISTINCT FROM b AND c`, every such query was refused. The parser takes all
+that follows the operator for its operand. With boolean operands the query would have been accepted, and
+answered wrongly. The tree is now regrouped (99d4e55).

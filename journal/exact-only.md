@@ -37,10 +37,31 @@ With 5 workers and 4 million events, on a shared host at a load of about 150:
   one could not get its first 1.8 MB. Limiting each merge to four spilled runs mended it.
 - A nested-loop join that runs out of memory executes its input a second time, which a stage does not allow. The
   attempt fails as a bug, and the coordinator then runs the plan alone: right, but slow.
+- With 160 MiB, a run failed because an aggregate of 1,000 groups could not get 5 MB: the fair pool
+  shares out only what the sorts have left. Every operator is now granted its first 8 MB (`budget.rs`).
+- A worker that was cut off from some of the others, but not from the coordinator, hung every query for as long as
+  the cut lasted: a stream across it neither ends nor fails. Members now ping each other, and a pair that cannot
+  is left out of the next attempt. So are workers that online queries have found slow.
+- A window whose frames are huge went on for at least 8 s after a cancel. Its aggregate now checks too.
+- A retry failed for good once the snapshot's history had run out, though its files were all there.
+
+## A query that takes longer than the time between faults
+
+It started again for ever: with three workers killed in turn, one was not done when it was given up after two
+minutes.
+
+| Option | |
+|---|---|
+| Fewer members after each loss | Half as many fail half as often, and take twice as long. The odds stay the same. |
+| Keep each stage's output on disk | The real cure, and a rewrite of what datafusion-distributed does for us. |
+| **Also run it on the coordinator alone** | Its reads go to whichever holder answers, so no worker's loss stops it. |
+
+The third is built (bfd425d). It starts at the second loss, beside the distributed attempts, because in a large
+cluster those are still likely to win. It needed one more fix: an attempt knew only the holders that were up when it
+began, and it begins just after one has failed.
 
 ## Not done
 
-- A query starts again after every loss, so one that takes longer than the time between faults among its members
-  may never finish.
+- A query starts again when its coordinator is lost. One that takes a coordinator alone longer than the time between
+  *that* machine's failures, while its members keep failing too, may never finish.
 - A query uses at most 16 workers and 4 streams a stage on each, however large the cluster.
-- DataFusion does not count the memory that a window function buffers, so one huge window is not bounded.
