@@ -10,8 +10,7 @@ decoded every column of 100 million rows, and probed a hash table with each, to 
 
 The host was shared, and the same binary varied by 2x from minute to minute. Restarting one cluster with each build in
 turn could not tell 10% from noise. So two clusters held the same 400 million events, each query was put to one and
-then the other with the same seed, and the figure is the median of the ratios, over 12 queries. Two clusters of one build
-then agree within about 5%.
+then the other with the same seed, and the figure is the median of the ratios, over 12 queries.
 
 ## What was tried
 

@@ -67,7 +67,7 @@ of 3, on a busy host.
 | `margin_share_by_region` | 0.68 | 0.65 | 1.09 | 4.80 | 5.31 |
 | `one_lane_spot_or_contract` | 0.62 | 0.27 | 0.95 | 1.10 | 0.47 |
 | `one_carriers_market` | 1.59 | 1.76 | 0.38 | 1.74 | 1.88 |
-| These five, by their weights in the mix | 0.91 | 0.81 | 2.74 | | |
+| These five, by their weights in the mix | 0.90 | 0.81 | 2.74 | | |
 
 Without the focus the headline took 3.63 on whole keys, and 5.40 thinned. Strata took the same disk (5.1 GB) and 1,812
 segments against about 1,000. Their load took 73 s against 52, on a busier host.
@@ -76,7 +76,7 @@ segments against about 1,000. Their load took 73 s against 52, on a busier host.
 less. Its two wins are the queries that join nothing by key, and `one_carriers_market`'s is void: it ran to the
 thinned table's "exact" answer, which is not within 1% of the true one.
 
-**Strata win 11% of the mean, and nothing at the tail**, which is `one_carriers_market` and `price_against_market`.
+**Strata win 10% of the mean, and nothing at the tail**, which is `one_carriers_market` and `price_against_market`.
 I had expected 2x on the headline. But the quotes are still searched, and the rows that are found cost what they did. The
 one real gain, a filter on the declared column, is ordinary clustering. That is too little for asking whoever
 loads a table to foresee its questions, so the focus stays alone.
