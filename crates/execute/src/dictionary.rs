@@ -3,6 +3,7 @@
 //! Every key column becomes one 64-bit word for each row, so one tight loop serves all types, and two narrow
 //! columns share a word. A lone small word, which is what most ids are, indexes an array and is never hashed.
 
+use std::hint::black_box;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
@@ -22,6 +23,9 @@ pub const ABSENT: u32 = u32::MAX;
 const DIRECT_WORDS: usize = 128 << 10;
 /// A small table is mostly asked for keys that it lacks, and the emptier it is the sooner it says so.
 const LEAST_SLOTS: usize = 8 << 10;
+/// A table with more keys than this has outgrown the cache, and is warmed for so many rows at a time.
+const CACHED_KEYS: usize = 8 << 10;
+const BLOCK_ROWS: usize = 256;
 
 #[derive(Debug)]
 pub struct Dictionary {
@@ -74,10 +78,15 @@ impl Dictionary {
                 self.len = self.len.max(u32::from(rows > 0));
                 vec![0; rows]
             }
-            ([words], None) => words.iter().map(|&word| self.intern_one(word)).collect(),
-            ([a, b], None) => {
-                a.iter().zip(b).map(|(&a, &b)| self.table.intern(&[a, b], &mut self.len)).collect()
-            }
+            ([words], None) => in_blocks(rows, |block, ids| {
+                self.table.warm([&words[block.clone()]]);
+                ids.extend(words[block].iter().map(|&word| self.intern_one(word)));
+            }),
+            ([a, b], None) => in_blocks(rows, |block, ids| {
+                let (a, b) = (&a[block.clone()], &b[block]);
+                self.table.warm([a, b]);
+                ids.extend(a.iter().zip(b).map(|(&a, &b)| self.table.intern(&[a, b], &mut self.len)));
+            }),
             (_, nulls) => {
                 let mut key = Vec::new();
                 let mut intern = |row: usize| {
@@ -107,8 +116,15 @@ impl Dictionary {
         let words = packed(keys, &words.collect::<Result<Vec<_>>>()?);
         let mut ids: Vec<u32> = match &words[..] {
             [] => vec![if self.len > 0 { 0 } else { ABSENT }; rows],
-            [words] => words.iter().map(|&word| self.find_one(word)).collect(),
-            [a, b] => a.iter().zip(b).map(|(&a, &b)| self.table.find(&[a, b])).collect(),
+            [words] => in_blocks(rows, |block, ids| {
+                self.table.warm([&words[block.clone()]]);
+                ids.extend(words[block].iter().map(|&word| self.find_one(word)));
+            }),
+            [a, b] => in_blocks(rows, |block, ids| {
+                let (a, b) = (&a[block.clone()], &b[block]);
+                self.table.warm([a, b]);
+                ids.extend(a.iter().zip(b).map(|(&a, &b)| self.table.find(&[a, b])));
+            }),
             _ => {
                 let mut key = vec![0; words.len()];
                 let mut find = |row: usize| {
@@ -143,6 +159,14 @@ impl Dictionary {
     fn find_one(&self, word: u64) -> u32 {
         self.direct.get(word as usize).copied().unwrap_or_else(|| self.table.find(&[word]))
     }
+}
+
+/// The ids that `block` appends for each [`BLOCK_ROWS`] rows.
+#[inline(always)]
+fn in_blocks(rows: usize, mut block: impl FnMut(Range<usize>, &mut Vec<u32>)) -> Vec<u32> {
+    let mut ids = Vec::with_capacity(rows);
+    (0..rows).step_by(BLOCK_ROWS).for_each(|first| block(first..rows.min(first + BLOCK_ROWS), &mut ids));
+    ids
 }
 
 /// The same keys in fewer words.
@@ -199,6 +223,20 @@ impl Table {
         }
     }
 
+    /// Touches the slots and entries that these keys lead to. With no branch that waits on them, the misses
+    /// overlap, where a search would take one after another.
+    #[inline(always)]
+    fn warm<const N: usize>(&self, words: [&[u64]; N]) {
+        if self.len > CACHED_KEYS {
+            let (mut held, mask) = ([0; BLOCK_ROWS], self.slots.len() - 1);
+            let held = &mut held[..words[0].len()];
+            for (row, held) in held.iter_mut().enumerate() {
+                *held = self.slots[hash(&words.map(|words| words[row])) as usize & mask];
+            }
+            black_box(held.iter().fold(0, |all, &held| all ^ self.entries[held as usize * (N + 1) + N]));
+        }
+    }
+
     #[inline(always)]
     fn find(&self, key: &[u64]) -> u32 {
         if self.len == 0 { ABSENT } else { self.seek(key).1 }
@@ -225,9 +263,13 @@ impl Table {
         self.slots = vec![0; (4 * keys).max(LEAST_SLOTS).next_power_of_two()];
         self.entries.resize(self.entries.len().max(stride), ABSENT.into());
         self.entries.reserve((keys - self.len) * stride);
-        for held in 1..=self.len {
-            let (slot, _) = self.seek(&self.entries[held * stride + 1..][..width]);
-            self.slots[slot] = held as u32;
+        let mask = self.slots.len() - 1;
+        for (held, entry) in (0..).zip(self.entries.chunks(stride)).skip(1) {
+            let mut slot = hash(&entry[1..]) as usize & mask;
+            while self.slots[slot] != 0 {
+                slot = (slot + 1) & mask;
+            }
+            self.slots[slot] = held;
         }
     }
 }
@@ -319,9 +361,17 @@ fn words(key: &ArrayRef, mut spell: impl FnMut(Wide) -> u64) -> Result<ScalarBuf
     Ok(match key.data_type() {
         DataType::Utf8View => {
             let strings = key.as_string_view();
+            // Most columns of strings have a handful. No view is all ones.
+            let mut recent = [(u128::MAX, 0); 128];
             let value = |(row, &view): (usize, &u128)| match view as u32 {
                 // A view of up to twelve bytes is the string itself.
-                0..=12 => spell(Wide::Short(view)),
+                0..=12 => {
+                    let at = hash(&[view as u64 ^ (view >> 64) as u64]) as usize % recent.len();
+                    if recent[at].0 != view {
+                        recent[at] = (view, spell(Wide::Short(view)));
+                    }
+                    recent[at].1
+                }
                 _ => spell(Wide::Long(strings.value(row).as_bytes())),
             };
             strings.views().iter().enumerate().map(value).collect()
