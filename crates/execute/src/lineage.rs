@@ -18,14 +18,12 @@ pub fn summed_by(recipe: &Recipe, measure: &Measure) -> Sources {
     }
 }
 
-/// Whether a sum over a step's rows only adds and subtracts stored values. Anything else, such as a product,
-/// can be extreme where none of them is.
+/// Whether a sum over a step's rows only adds up one stored value. Anything else, such as a product or a
+/// difference, can be extreme where none of its columns is.
 pub fn is_linear(recipe: &Recipe, step: &Step, sum: &Polynomial) -> bool {
     let columns = sources(recipe, step);
-    sum.terms.iter().all(|term| {
-        let mut values = term.factors.iter().filter(|&factor| !behind([factor], &columns).is_empty());
-        values.next().is_none_or(|value| is_stored(recipe, step, value)) && values.next().is_none()
-    })
+    let mut values = factors(sum).filter(|&factor| !behind([factor], &columns).is_empty());
+    values.next().is_none_or(|value| is_stored(recipe, step, value)) && values.next().is_none()
 }
 
 fn is_stored(recipe: &Recipe, step: &Step, value: &Scalar) -> bool {

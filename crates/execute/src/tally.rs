@@ -71,11 +71,7 @@ impl<'a> Tally<'a> {
                     match &joined {
                         None => joined = Some(numbers),
                         Some(joined) if self.is_computed[at] && drawn.is_some() => {
-                            let mut tail = Tail::default();
-                            for (&rows, &sum) in joined.floats().iter().zip(&*numbers.floats()) {
-                                tail.add(rows, 1.0, sum / rows.max(1.0));
-                            }
-                            self.totals.tails[at] += tail;
+                            self.totals.tails[at] += tail_of(&joined.floats(), &numbers.floats());
                         }
                         Some(_) => {}
                     }
@@ -120,4 +116,15 @@ impl<'a> Tally<'a> {
         }
         Ok(())
     }
+}
+
+/// Each element is a sum over so many joined rows, and counts once, by their mean.
+fn tail_of(rows: &[f64], sums: &[f64]) -> Tail {
+    let all_rows: f64 = rows.iter().sum();
+    let (centre, usual_rows) = (sums.iter().sum::<f64>() / all_rows, all_rows / rows.len() as f64);
+    let mut tail = Tail::about(centre);
+    for (&rows, &sum) in rows.iter().zip(sums).filter(|(rows, _)| **rows > 0.0) {
+        tail.add(rows, 1.0, usual_rows * (sum / rows - centre));
+    }
+    tail
 }

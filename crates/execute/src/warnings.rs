@@ -30,8 +30,19 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
     // The driver's heavy keys are sighted by the right side, and all others by the driver.
     let sighted = counts.iter().enumerate().filter(|&(input, _)| (input == driver) == (side == Side::Right));
     let heavy = sighted.filter_map(|(_, counts)| counts.sightings.heavy_keys(side as usize)).collect();
-    let mut key_sizes = Tail::default();
-    plan.segments[sampled].iter().for_each(|stored| key_sizes += stored.info.key_sizes);
+    let key_sizes = |input: usize| {
+        let mut sizes = Tail::default();
+        plan.segments[input].iter().for_each(|stored| sizes += stored.info.key_sizes);
+        sizes
+    };
+    // A group that is one key has no other keys' sizes to fear.
+    let keyed = match side {
+        Side::Left if plan.groups_are_keys => Vec::new(),
+        Side::Left => recipe.rows.aligned_inputs(),
+        Side::Right => on_the_right.clone(),
+    };
+    let large_keys =
+        keyed.into_iter().filter_map(|input| key_sizes(input).carriers_per_unit()).reduce(f64::min);
 
     let of_measure = |(at, measure): (usize, &Measure)| {
         let per_row = totals.tails[at].rate().unwrap_or(f64::INFINITY);
@@ -56,8 +67,8 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
     Warnings {
         measures: recipe.measures.iter().enumerate().map(of_measure).collect(),
         heavy,
-        large_keys: key_sizes.carriers_per_unit().filter(|_| sampled != driver || !plan.groups_are_keys),
-        key_rows: key_sizes.rows_per_unit().unwrap_or(1.0),
+        large_keys,
+        key_rows: key_sizes(sampled).rows_per_unit().unwrap_or(1.0),
         fan_out,
         pooled_rows: if other.is_none() { joined } else { 0.0 },
     }

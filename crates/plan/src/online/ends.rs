@@ -4,11 +4,11 @@
 //! a value that is ordinary for its table can be extreme for a group. The query's text and the columns'
 //! statistics show both beforehand.
 //!
-//! These are no strict bounds. The terms of a sum are taken to be high together and low together: a revenue of
-//! 300 to 6,500 less a cost of 250 to 5,400 is taken to be 50 to 1,100. Strictly it could be -5,100 to 6,250,
-//! but every margin would then wait for rows that no business has.
+//! These are no strict bounds. Mostly the terms of a difference are taken to be high together and low together: a
+//! revenue of 300 to 6,500 less a cost of 250 to 5,400 is usually 50 to 1,100. That a rare row may pair one's low
+//! with the other's high, for -5,100 to 6,250, is counted among the extremes that an expression makes.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_estimate::{Ends, Values};
 use ballpark_storage::Bulk;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -28,24 +28,31 @@ pub struct Summed<'a> {
     pub scale: u32,
     /// If it is squares that are summed, what the value's distance is taken from.
     pub squared_about: Option<f64>,
+    /// By a FILTER, which can make its large values far rarer than they are in their table.
+    pub is_filtered: bool,
 }
 
 impl Summed<'_> {
     pub fn values(&self, count: usize, driver: usize, scope: &Scope) -> Values {
-        let ends = |far: Inputs, with_listed: bool| {
-            let ends = Reckoner { scope, far, with_listed }.ends(self.value)?;
+        let usual = Reckoner { scope, far: 0, with_listed: false, apart: false };
+        let ends = |reckoner: Reckoner| {
+            let unit = 10f64.powi(self.scale as i32);
             let ends =
-                map(ends, |end| (end - self.squared_about.unwrap_or(0.0)) * 10f64.powi(self.scale as i32))?;
+                map(reckoner.ends(self.value)?, |end| (end - self.squared_about.unwrap_or(0.0)) * unit)?;
             Some(if self.squared_about.is_some() { (0.0, size(ends).powi(2)) } else { ends })
         };
+        let sampled = [Reckoner { far: Inputs::MAX, ..usual }, Reckoner { apart: true, ..usual }];
         let mut curves = curves(self.value, scope);
-        curves.extend(self.squared_about.map(|_| scope.inputs_of(self.value)));
+        if self.squared_about.is_some() || self.is_filtered {
+            curves.push(scope.inputs_of(self.value));
+        }
         Values {
             count,
-            usual: ends(0, false),
-            sampled: ends(Inputs::MAX, false),
+            usual: ends(usual),
+            sampled: hull(sampled.into_iter().filter_map(ends).flat_map(<[f64; 2]>::from)),
             curved_in: curves.iter().map(|inputs| inputs.count_ones()).min(),
-            joined: [ends(!(1 << driver), true), ends(1 << driver, true)],
+            joined: [!(1 << driver), 1 << driver]
+                .map(|far| ends(Reckoner { far, with_listed: true, ..usual })),
         }
     }
 }
@@ -55,7 +62,7 @@ fn curves(value: &Expr, scope: &Scope) -> Vec<Inputs> {
     let mut curves = Vec::new();
     let _ = value.apply(|node| {
         curves.extend(match (node, arithmetic(node)) {
-            (_, Some((left, Operator::Multiply, right))) => {
+            (_, Some((left, Operator::Multiply | Operator::Minus, right))) => {
                 let (left, right) = (scope.inputs_of(left), scope.inputs_of(right));
                 (left != 0 && right != 0).then_some(left | right)
             }
@@ -76,6 +83,8 @@ struct Reckoner<'a> {
     far: Inputs,
     /// Whether they go further still, to the values that are listed as extreme.
     with_listed: bool,
+    /// Whether one term of a difference may be high while the other is low.
+    apart: bool,
 }
 
 impl Reckoner<'_> {
@@ -84,6 +93,10 @@ impl Reckoner<'_> {
             return self.combined(left, op, right);
         }
         match expr {
+            Expr::Column(_) if self.scope.type_of(expr).is_temporal() => {
+                let (input, at) = self.scope.stored(expr)?;
+                self.scope.facts(input).range(at).map(|(low, high)| (low as f64, high as f64))
+            }
             Expr::Column(_) => {
                 let span = self.scope.span(expr);
                 let ends = match (self.bulk(expr), self.goes_far(expr)) {
@@ -94,7 +107,10 @@ impl Reckoner<'_> {
                 span.map_or(Some(ends), |(low, high)| map(ends, |end| end.max(low).min(high)))
             }
             Expr::Cast(cast) if self.scope.type_of(&cast.expr) == DataType::Boolean => Some((0.0, 1.0)),
-            Expr::Cast(cast) => self.ends(&cast.expr),
+            Expr::Cast(cast) => {
+                let units = self.seconds_in_a_unit(&cast.expr).zip(self.seconds_in_a_unit(expr));
+                map(self.ends(&cast.expr)?, |end| end * units.map_or(1.0, |(from, to)| from / to))
+            }
             Expr::Negative(value) => map(self.ends(value)?, |end| -end),
             Expr::Case(case) => self.any_of(branches(case)),
             Expr::ScalarFunction(call) => self.called(call.name(), &call.args),
@@ -107,6 +123,7 @@ impl Reckoner<'_> {
         let (c, d) = if op == Operator::Divide { self.reciprocal(right)? } else { self.ends(right)? };
         match op {
             Operator::Plus => hull([a + c, b + d]),
+            Operator::Minus if self.apart => hull([a - d, b - c]),
             Operator::Minus => hull([a - c, b - d]),
             Operator::Multiply | Operator::Divide => hull([a * c, a * d, b * c, b * d]),
             Operator::Modulo => Some((a.min(0.0).max(-size((c, d))), b.max(0.0).min(size((c, d))))),
@@ -125,6 +142,11 @@ impl Reckoner<'_> {
             ("greatest", _) => each(f64::max),
             ("least", _) => each(f64::min),
             ("nullif" | "round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", _) => first(),
+            ("date_part", [part, time]) if is_epoch(part) => {
+                let unit = self.seconds_in_a_unit(time)?;
+                map(self.ends(time)?, |end| end * unit)
+            }
+            ("quotient", [left, right]) => self.combined(left, Operator::Divide, right),
             ("abs", _) => Some((0.0, size(first()?))),
             ("exp", _) => map(first()?, f64::exp),
             ("sqrt", _) => map(first()?, |end| end.max(0.0).sqrt()),
@@ -168,9 +190,20 @@ impl Reckoner<'_> {
         };
         by_span.into_iter().chain(by_parts).reduce(f64::max).or_else(|| {
             let unit = scale_of(&self.scope.type_of(divisor)).map(|scale| 0.1f64.powi(scale as i32));
-            let usual = Self { far: 0, ..self }.ends(divisor);
+            let usual = Self { far: 0, apart: false, ..self }.ends(divisor);
             unit.into_iter().chain(usual.map(|ends| NEARLY_CANCELLED * size(ends))).reduce(f64::max)
         })
+    }
+
+    /// Times are reckoned in their stored units.
+    fn seconds_in_a_unit(self, time: &Expr) -> Option<f64> {
+        match self.scope.type_of(time) {
+            DataType::Date32 => Some(86_400.0),
+            DataType::Timestamp(TimeUnit::Microsecond, _) | DataType::Duration(TimeUnit::Microsecond) => {
+                Some(1e-6)
+            }
+            _ => None,
+        }
     }
 
     fn goes_far(self, expr: &Expr) -> bool {
@@ -180,6 +213,12 @@ impl Reckoner<'_> {
     fn bulk(self, column: &Expr) -> Option<Bulk> {
         self.scope.stored(column).and_then(|(input, at)| self.scope.facts(input).bulk(at))
     }
+}
+
+fn is_epoch(part: &Expr) -> bool {
+    part.as_literal()
+        .and_then(|part| part.try_as_str()?)
+        .is_some_and(|part| part.eq_ignore_ascii_case("epoch"))
 }
 
 fn hull(values: impl IntoIterator<Item = f64>) -> Option<Ends> {

@@ -144,7 +144,8 @@ impl Sums {
                 let Expansion { value, present } = expander.expand(argument);
                 let (count, sum) = (self.sum(present.times(&passed))?, self.sum(value.times(&passed))?);
                 let scale = scale.unwrap_or(0);
-                let summed = Summed { value: argument, scale, squared_about: None };
+                let summed =
+                    Summed { value: argument, scale, squared_about: None, is_filtered: filter.is_some() };
                 self.values.insert(sum, summed.values(count, chain.driver, scope));
                 Ok(Aggregate::Sum { sum, count, scale })
             }
@@ -154,7 +155,12 @@ impl Sums {
                 let (count, squares) =
                     (self.sum(centred.present.times(&passed))?, self.sum(value.times(&value))?);
                 let squared_about = Some(offset(argument, scope));
-                let summed = Summed { value: argument, scale: scale.unwrap_or(0), squared_about };
+                let summed = Summed {
+                    value: argument,
+                    scale: scale.unwrap_or(0),
+                    squared_about,
+                    is_filtered: filter.is_some(),
+                };
                 self.values.insert(squares, summed.values(count, chain.driver, scope));
                 Ok(Aggregate::Variance {
                     count,

@@ -48,6 +48,18 @@ SELECT g, AVG(amount) AS mean, SUM(amount) AS total, AVG(punctuality) AS "mean n
 -- Values that are ordinary for the table, and huge under a filter
 SELECT AVG(fee) AS mean, SUM(fee) AS total, STDDEV(fee) AS deviation FROM unalike WHERE g = 7
 
+-- Differences that are extreme where neither column is
+SELECT AVG(revenue - cost) AS margin, AVG(paid - sent) AS days, AVG(EXTRACT(EPOCH FROM paid_at - sent_at)) AS seconds FROM deals
+
+-- Differences that are extreme, by group
+SELECT g, AVG(revenue - cost) AS margin, AVG(revenue - cost + 3000) AS "margin far from zero" FROM deals GROUP BY g
+
+-- Skewed values under a FILTER that keeps 1 in 100
+SELECT AVG(wild) FILTER (WHERE u < 0.01) AS mean, SUM(pareto15) FILTER (WHERE u < 0.01) AS total FROM skewed
+
+-- Partners just short of hot: aligned
+SELECT d.g, COUNT(*) AS count, AVG(b.delay) AS mean FROM deals d JOIN bursts b ON b.id = d.id GROUP BY d.g
+
 -- Keys just short of hot, and unlike the rest
 SELECT g, COUNT(*) AS count, AVG(failed) AS share, AVG(delay) AS mean FROM bursts GROUP BY g
 

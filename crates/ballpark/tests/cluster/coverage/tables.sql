@@ -40,6 +40,13 @@ SELECT i AS id, zipf(i, 0, 40) AS g, pick(i, 1, 1000) AS lane, normal(i, 2) AS n
   IF(uniform(i, 17) < 0.0001, -1, pick(i, 18, 20000)) AS tariff, IF(uniform(i, 19) < 0.002, 77, pick(i, 18, 20000)) AS busy_tariff
 FROM range(320000) r(i)
 
+-- deals --shard-key id
+SELECT i AS id, zipf(i, 0, 40) AS g, (1000 + 4000 * uniform(i, 1))::INTEGER AS cost,
+  IF(uniform(i, 2) < 0.0003, 1000, cost + 20 + 5 * normal(i, 3))::INTEGER AS revenue,
+  DATE '2024-01-01' + pick(i, 4, 1000) AS sent, IF(uniform(i, 5) < 0.0003, DATE '2026-10-01', sent + pick(i, 6, 5)) AS paid,
+  sent::TIMESTAMP AS sent_at, paid + INTERVAL 1 HOUR AS paid_at
+FROM range(330000) r(i)
+
 -- bursts --shard-key id
 SELECT id, zipf(id, 0, 40) AS g, (uniform(id, 1) < IF(is_burst, 1, 0.3))::INTEGER AS failed, uniform(id, 2) + is_burst::INTEGER / 2 AS delay
 FROM (SELECT i AS id, uniform(i, 3) < 0.01 AS is_burst, unnest(range(IF(uniform(i, 3) < 0.01, 32, 1))) FROM range(240000) r(i))
