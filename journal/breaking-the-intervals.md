@@ -43,7 +43,7 @@ It also widened what it did state: a normal mean beside a lognormal sum was ±0.
    carry a column's variance, with no threshold for a value to fall just under. Each segment records it, a
    group must expect five such rows, and each measure is judged by its own columns.
 3. **An expression's kurtosis comes from the sample of all groups together**, since no load can know it.
-4. **The planner warns of what the sample has not met** (`plan/online/surprise.rs`). Fix 3 fails for a single
+4. **The planner warns of what the sample has not met** (since replaced by [strangers](strangers.md)). Fix 3 fails for a single
    group, because the runs that missed the tail are just the ones that state an interval. But a CASE's branches
    and a divisor's least value are known beforehand, and count as a row that was missed.
 5. **Heavy keys that only certain rows join are no danger** (`execute/heavy.rs`). With events sharded by their
@@ -63,14 +63,11 @@ is 7.5 to 10.6%.
   against the number of rows, and now is for every two measures. The first version passed over a count of zero,
   and covered a share of 99.8% in 26% of runs. The table caught it.
 
-## What is still not known to a sample
+## What was still not known to a sample
 
-No interval can hold for every distribution. These can still mislead, and no case asks them:
-
-- a small group with rare values that are huge for it, but ordinary for the table;
-- in a query of one group, a divisor whose range holds zero, or a function such as EXP, before the sample has
-  met the rows that it blows up;
-- extremes that only an expression makes, in a shuffled join, which has neither fix 3 nor fix 4.
+Three gaps were suspected and left untested: rare values that are huge only for a small group, extremes that an
+expression makes in a query of one group, and the same in a shuffled join. All three were real, and worse than
+expected: see [strangers.md](strangers.md).
 
 Some cases get no interval before the end, though one might be found: Pareto values in a lookup, Zipf keys in a
 sparse shuffled join, and the mean of a constant whose errors are all listed.

@@ -27,9 +27,8 @@ Variances over a window or of DISTINCT values, `CORR` and `COVAR` are still Data
   `max_step`: all equal DuckDB, and no fraction fell.
 - **Shard keys of different types**: integer, decimals of two scales, float and double with `-0.0`, date and timestamp.
 - **Focus.** `tests/cluster/focus.rs` now shows that each row is read once, with NULL and negative group values,
-  outer joins, several loads, and a resume in mid-focus after a coordinator and a worker are killed. While a
-  query is focused, a partner's fraction counts only slices that are done for every group, so it understates
-  what has been touched. A query whose largest groups include NULL is not focused.
+  outer joins, several loads, and a resume in mid-focus after a coordinator and a worker are killed. A partner's
+  fraction understated what had been read, until [it was counted](counting-partners.md). A query whose largest groups include NULL is not focused.
 - **Hedging, the merge tree and lost parcels** were only read. A reply withdraws every attempt that shares a
   partition with it, and a merging node names what it leaves out, so no way was found to count one twice.
 

@@ -30,3 +30,22 @@ key of one row and a modest share of them would pull the median to 1.
 
 On those 6 million events, a segment has 188 hot keys on average. The data has 1,000 standing quotes, but at
 that size most of them are too small to qualify.
+
+## Loads that run at once
+
+They do not see each other. Sixteen loads of 450,000 rows, each with 30 rows of the same 40 keys, named none as hot,
+and the first intervals of those keys' groups covered **0%** (40 runs, two partitions so that no compaction mended it).
+
+Counting again at the commit needs a second pass that can itself be overtaken. Counting in the query reads every key.
+So each footer lists up to 128 *warm* keys, of over three times the median, with their rows, and a query adds those
+up as it cuts a partition. The same loads now cover 97.7% (`e6bb7b1`). The suite holds only the sum, in
+`set_aside.rs`, since smaller loads are compacted within a second.
+
+## Keys just short of hot
+
+One key in 100 with 32 rows, among keys of one, is a quarter of the table and not hot. A mean covered 79% early on,
+and as much when those keys were a partner's. Each load now records the kurtosis of its keys' sizes, and a group
+waits until it can expect five of the keys that carry it: 96% at the first interval.
+
+The pieces of a hot key were such keys too: 16 rows or more, among keys of two. "A key that grows hot over 20 loads"
+covered 94.5% early on in 1,000 runs. Pieces now follow the median key, up to 16 rows, and it covers 99.6% in 300.

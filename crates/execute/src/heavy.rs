@@ -82,6 +82,10 @@ impl Found<'_> {
     }
 }
 
+fn is_near(weight: f64, greatest: f64) -> bool {
+    weight * OUTCLASSED >= greatest
+}
+
 fn weight_of(class: usize) -> f64 {
     2f64.powi(class as i32)
 }
@@ -109,7 +113,7 @@ impl Sightings {
     fn add(&mut self, weight: f64, times: u64, are_certain: bool) {
         let by = usize::from(are_certain);
         self.matches[by] += times;
-        self.heaviest[by] += if weight * OUTCLASSED >= self.weight { times } else { 0 };
+        self.heaviest[by] += if is_near(weight, self.weight) { times } else { 0 };
         if !are_certain && times > 0 {
             self.tail.add(times as f64, times as f64, times as f64 * weight.sqrt());
         }
@@ -133,7 +137,7 @@ impl Sightings {
 impl AddAssign for Sightings {
     fn add_assign(&mut self, other: Self) {
         let weight = self.weight.max(other.weight);
-        let counted = |of: &Self| if of.weight * OUTCLASSED >= weight { of.heaviest } else { [0; 2] };
+        let counted = |of: &Self| if is_near(of.weight, weight) { of.heaviest } else { [0; 2] };
         let add = |a: [u64; 2], b: [u64; 2]| [a[0] + b[0], a[1] + b[1]];
         let (heaviest, matches) = (add(counted(self), counted(&other)), add(self.matches, other.matches));
         self.tail += other.tail;

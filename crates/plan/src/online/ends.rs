@@ -18,7 +18,8 @@ use itertools::Itertools;
 use super::scope::{Inputs, Scope, branches, scale_of};
 use crate::dialect::arithmetic;
 
-/// Nothing says how near to zero a difference of floats comes. It is taken to be this share of its usual size.
+/// Nothing says how near to zero a difference of two floats comes, if it usually keeps away. It is taken to be
+/// this share of its usual size.
 const NEARLY_CANCELLED: f64 = 1e-4;
 
 /// An expression that a measure sums.
@@ -191,8 +192,23 @@ impl Reckoner<'_> {
         by_span.into_iter().chain(by_parts).reduce(f64::max).or_else(|| {
             let unit = scale_of(&self.scope.type_of(divisor)).map(|scale| 0.1f64.powi(scale as i32));
             let usual = Self { far: 0, apart: false, ..self }.ends(divisor);
-            unit.into_iter().chain(usual.map(|ends| NEARLY_CANCELLED * size(ends))).reduce(f64::max)
+            unit.into_iter()
+                .chain(usual.map(|ends| size(ends) * self.cancelled(divisor, ends)))
+                .reduce(f64::max)
         })
+    }
+
+    /// The share of its usual size that is left of a computed divisor at its least. Values that run through zero,
+    /// or up to it, come the nearer the more rows there are.
+    fn cancelled(self, divisor: &Expr, (low, high): Ends) -> f64 {
+        if low * high > 0.0 && divisor.column_refs().len() > 1 {
+            return NEARLY_CANCELLED;
+        }
+        self.scope
+            .facts_of(self.scope.inputs_of(divisor))
+            .map(|it| it.table_rows())
+            .fold(1.0, f64::max)
+            .recip()
     }
 
     /// Times are reckoned in their stored units.

@@ -38,7 +38,8 @@ SELECT AVG(bell / u) AS "mean of a quotient", AVG(bell / price) AS "mean of a mi
   SUM(bell * CASE WHEN u < 0.0001 THEN 2000 ELSE 1 END) AS "total of a rarer CASE" FROM skewed
 
 -- Extremes that only an expression makes, with no warning in a range
-SELECT AVG(bell / noise) AS "divisor of both signs", AVG(bell / NULLIF(hours, 0)) AS "divisor with zeros",
+SELECT AVG(bell / noise) AS "divisor of both signs", AVG(1 / (u - 0.5)) AS "computed divisor of both signs",
+  AVG(bell / NULLIF(hours, 0)) AS "divisor with zeros",
   AVG(bell / (closed - opened)) AS "divisor that is a difference", AVG(EXP(growth)) AS "EXP", AVG(EXP(3 * noise)) AS "EXP of a normal",
   AVG(POWER(growth, 8)) AS "POWER", SUM(price * quantity) AS product FROM spiky
 
