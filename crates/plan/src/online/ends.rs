@@ -178,6 +178,8 @@ impl Reckoner<'_> {
 
     /// The least size that a divisor has, zero aside.
     fn nearest_zero(self, divisor: &Expr) -> Option<f64> {
+        // Going far here too would take time exponential in the depth of a fraction.
+        let usual = |part| Self { far: 0, apart: false, ..self }.ends(part);
         let by_span = self.scope.span(divisor).map(|(low, high)| low.max(-high)).filter(|&least| least > 0.0);
         let by_parts = match (divisor, arithmetic(divisor)) {
             (Expr::Column(_), _) => self.bulk(divisor).map(|bulk| bulk.nearest_zero),
@@ -186,14 +188,13 @@ impl Reckoner<'_> {
                 self.nearest_zero(&call.args[0])
             }
             (_, Some((a, Operator::Multiply, b))) => Some(self.nearest_zero(a)? * self.nearest_zero(b)?),
-            (_, Some((a, Operator::Divide, b))) => Some(self.nearest_zero(a)? / size(self.ends(b)?)),
+            (_, Some((a, Operator::Divide, b))) => Some(self.nearest_zero(a)? / size(usual(b)?)),
             _ => None,
         };
         by_span.into_iter().chain(by_parts).reduce(f64::max).or_else(|| {
             let unit = scale_of(&self.scope.type_of(divisor)).map(|scale| 0.1f64.powi(scale as i32));
-            let usual = Self { far: 0, apart: false, ..self }.ends(divisor);
             unit.into_iter()
-                .chain(usual.map(|ends| size(ends) * self.cancelled(divisor, ends)))
+                .chain(usual(divisor).map(|ends| size(ends) * self.cancelled(divisor, ends)))
                 .reduce(f64::max)
         })
     }
