@@ -13,8 +13,9 @@ use datafusion::logical_expr::{Expr, cast, lit};
 
 use super::flatten::{Block, equality};
 use super::fold::Fold;
-use super::ranges::{distinct, expected_rows};
+use super::ranges::expected_rows;
 use super::scope::{Inputs, Scope};
+use super::sizes::{as_key, keys_of, largest, partners, sieve_of};
 use super::{Planned, obstacle};
 use crate::{JoinKind, Source};
 
@@ -24,7 +25,7 @@ const CACHED_BYTES: u64 = 256 << 20;
 /// The most that each worker keeps of one table that it does not index.
 const SOUGHT_BYTES: u64 = 2 << 30;
 /// So few that each worker may as well index them afresh for each query.
-const TRIFLING_ROWS: f64 = 30e3;
+pub const TRIFLING_ROWS: f64 = 30e3;
 /// With more than this, it is better to sample a side than to send all of it to every worker.
 const GATHERED_ROWS: f64 = 300e3;
 /// A lookup drops a row only after it has been read and looked up, where a side that is filtered first drops it
@@ -335,64 +336,6 @@ impl Link {
 
 fn stored_bytes(inputs: Inputs, scope: &Scope) -> u64 {
     scope.facts_of(inputs).flat_map(|facts| &facts.table.segments).map(|stored| stored.info.bytes).sum()
-}
-
-/// The keys by which `input` could be joined to the inputs so far.
-fn keys_of<'a>(
-    input: usize,
-    joined: Inputs,
-    predicates: &'a [Expr],
-    scope: &Scope,
-) -> Vec<(&'a Expr, &'a Expr)> {
-    let usable = predicates.iter().filter(|it| scope.inputs_of(it) & !(joined | 1 << input) == 0);
-    usable.filter_map(|it| as_key(it, 1 << input, scope)).collect()
-}
-
-/// How many rows of `input` each joined row is likely to meet.
-fn partners(input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> f64 {
-    let values = keys_of(input, joined, predicates, scope)
-        .iter()
-        .map(|(_, key)| distinct(key, scope))
-        .product::<f64>();
-    expected_rows(input, scope) / values.min(scope.facts(input).table_rows().max(1.0))
-}
-
-/// A small table that hangs on `input` alone and would undo its fan-out. The two are joined first, or every
-/// pair would be listed only to be dropped.
-fn sieve_of(
-    input: usize,
-    partners: f64,
-    tables: &[usize],
-    predicates: &[Expr],
-    scope: &Scope,
-) -> Option<usize> {
-    let undoes = |&other: &usize| {
-        let mut reads =
-            predicates.iter().map(|it| scope.inputs_of(it)).filter(|reads| reads >> other & 1 == 1);
-        let keys = keys_of(other, 1 << input, predicates, scope);
-        let values = keys.iter().map(|(key, _)| distinct(key, scope)).reduce(f64::max);
-        reads.all(|reads| reads == 1 << input | 1 << other)
-            && scope.facts(other).table_rows() <= TRIFLING_ROWS
-            && values.is_some_and(|values| partners * expected_rows(other, scope) / values <= 2.0)
-    };
-    tables.iter().copied().filter(|&other| other != input && partners >= 10.0).find(undoes)
-}
-
-/// The first of them, if several are as large.
-fn largest(block: &Block, scope: &Scope) -> usize {
-    let by_rows =
-        |a: &usize, b: &usize| scope.facts(*a).scanned_rows().total_cmp(&scope.facts(*b).scanned_rows());
-    block.tables.iter().copied().rev().max_by(by_rows).expect("a block has a table")
-}
-
-/// An equality between something outside the given inputs and something inside, in that order.
-fn as_key<'a>(condition: &'a Expr, inside: Inputs, scope: &Scope) -> Option<(&'a Expr, &'a Expr)> {
-    let (a, b) = equality(condition)?;
-    [(a, b), (b, a)].into_iter().find(|(left, right)| {
-        let (outer, inner) = (scope.inputs_of(left), scope.inputs_of(right));
-        let sides = outer != 0 && outer & inside == 0 && inner != 0 && inner & !inside == 0;
-        sides && scope.type_of(left) == scope.type_of(right)
-    })
 }
 
 /// Whether both are stored columns that would have the same position wherever they are equal.

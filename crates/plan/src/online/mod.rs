@@ -3,7 +3,7 @@
 //! ```text
 //! flatten     the logical plan as tables, predicates and aggregates, with no tree left (with `rows`)
 //! ranges      predicates as ranges of stored integers; segments pruned
-//! chain       the driver, the order of the joins, and the shape of each
+//! chain       the driver, the order of the joins, and the shape of each (by `sizes`)
 //! measures    each aggregate as a function of plain sums (by `algebra`)
 //! ends        how large one row of each sum can be
 //! fold        those sums taken below the joins, where that saves work
@@ -25,6 +25,7 @@ mod monotone;
 mod ranges;
 mod rows;
 mod scope;
+mod sizes;
 
 use std::collections::HashSet;
 use std::sync::Arc;
