@@ -20,10 +20,3 @@ pub use load::{LoadRequest, Loaded};
 pub use query::{QueryRequest, RunningQuery, State, Update};
 pub use upkeep::{BackedUpTable, Backup, UpkeepOptions, UpkeepStatus};
 pub use worker::{WorkerNode, WorkerOptions};
-
-/// Whether a variant is switched on in `BALLPARK_TRIAL`.
-fn trial(name: &str) -> bool {
-    static CHOSEN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("BALLPARK_TRIAL").unwrap_or_default());
-    CHOSEN.split(',').any(|chosen| chosen == name)
-}

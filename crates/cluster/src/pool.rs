@@ -80,7 +80,7 @@ impl Pool {
     }
 
     fn enqueue(&self, priority: Priority, job: Job) -> Result<Place<'_>> {
-        let is_background = priority == Priority::Background && !crate::trial("one-lane");
+        let is_background = priority == Priority::Background;
         let lane = if is_background { &self.background } else { &self.urgent };
         let mut queue = lane.queue.lock();
         if queue.jobs.len() >= MAX_QUEUED {

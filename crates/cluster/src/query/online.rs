@@ -250,14 +250,7 @@ impl<'a> Online<'a> {
             query_id: self.run.publisher.bookmark().query_id.clone(),
             run: self.id,
             recipe: Arc::new(self.plan.recipe.clone()),
-            priority: match self.priority {
-                Priority::Urgent { since } if crate::trial("least") => Priority::Urgent {
-                    since: since
-                        + (20 * self.harvest.effort().cpu / self.threads() as u32).as_micros() as u64,
-                },
-                Priority::Urgent { .. } if crate::trial("arrival") => Priority::Urgent { since: 1 },
-                priority => priority,
-            },
+            priority: self.priority,
             job,
             cost_per_row,
         })

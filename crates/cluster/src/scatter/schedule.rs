@@ -8,7 +8,8 @@
 //!   them. Each reply costs a merge, so items are packed until a task is worth [`TASK_COST`].
 //! - A worker gets only as many attempts as it has threads, and one more. The other items stay here, and
 //!   go to whichever holder is free first.
-//! - An attempt that is late is *hedged*: its items are also sent to other holders, within a ration.
+//! - An attempt that is late is *hedged*: its items are also sent to other holders that have a thread to
+//!   spare, within a ration.
 //! - A reply cannot be taken apart. So accepting one withdraws every attempt that shares an item with it,
 //!   and their other items are placed again. Only a live attempt's reply is accepted, and therefore no item
 //!   is ever counted twice, however late or often replies come.
@@ -230,12 +231,7 @@ impl Schedule {
 
     fn due(&self, attempt: &Attempt) -> Time {
         let slack = if self.stretches.is_empty() { BLIND_SLACK } else { SLACK };
-        let (patience, slack) = match () {
-            () if crate::trial("eager") => (0.65 * self.patience, slack / 2),
-            () if crate::trial("patient") => (2.5 * self.patience, slack * 2),
-            () => (self.patience, slack),
-        };
-        attempt.sent + attempt.expected().mul_f64(patience * self.usual_stretch()) + slack
+        attempt.sent + attempt.expected().mul_f64(self.patience * self.usual_stretch()) + slack
     }
 
     /// Adds the item to an attempt from `first_new` on, which have not been sent yet, or begins one.

@@ -268,6 +268,21 @@ fn two_stragglers_in_a_small_round_are_both_overtaken() {
 }
 
 #[test]
+fn nothing_is_hedged_onto_a_worker_that_is_busy_with_other_queries() {
+    let mut world = World::calm(4, 2, 8, 2);
+    let mut schedule = Schedule::new([ms(60); 8], 2.0);
+    let everyone: Vec<_> = world.workers.iter().map(|worker| worker.address.clone()).collect();
+    everyone.iter().cycle().take(8).for_each(|worker| world.roster.task_began(worker));
+    let launches = schedule.advance(Time::ZERO, &mut world.roster, &|_| everyone.clone());
+    for launch in &launches[1..] {
+        schedule.replied(launch.attempt, ms(60), &mut world.roster);
+    }
+    assert!(schedule.advance(ms(1000), &mut world.roster, &|_| everyone.clone()).is_empty());
+    world.roster.task_ended(&everyone[3]);
+    assert_eq!(schedule.advance(ms(1050), &mut world.roster, &|_| everyone.clone())[0].worker, everyone[3]);
+}
+
+#[test]
 fn little_is_hedged_when_most_workers_are_late_together() {
     let mut world = World::calm(16, 1, 16, 3);
     world.workers.iter_mut().skip(2).for_each(|worker| worker.slowness = 30);
