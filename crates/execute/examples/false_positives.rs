@@ -1,6 +1,6 @@
 //! Measures key summaries at sizes that one machine could not load as a table: `false_positives KEYS...`.
 //!
-//! The keys are cut into ranges as a shuffled join cuts them, and each range's summary is made and asked in turn.
+//! The keys are cut into ranges as coarsely as a shuffled join ever cuts them, and each range's summary is made and asked in turn.
 
 use ballpark_execute::shuffle::{KeySummary, Routing};
 use rand::{Rng, SeedableRng};
@@ -12,7 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     for keys in std::env::args().skip(1) {
         let keys: u64 = keys.parse()?;
-        let ranges = Routing::ranges_for(keys);
+        let ranges = Routing::ranges_for(keys, 1);
         let asked = STRANGERS / ranges;
         let (mut passed, mut bytes) = (0, 0);
         for _ in 0..ranges {

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 /// A range is meant to have no more right rows than this, so that its index is quick and fits in one portion.
 const RANGE_ROWS: u64 = 512 << 10;
+/// With more than this, too many keys would share a fingerprint.
+const MOST_RANGE_ROWS: u64 = 16 << 20;
 const MOST_RANGES: u64 = 1024;
 /// A survey keeps the counts of about this many keys, the commonest.
 const SURVEYED_KEYS: usize = 1024;
@@ -61,9 +63,13 @@ pub struct Routing {
 }
 
 impl Routing {
-    /// How many ranges a right side of so many rows needs.
-    pub fn ranges_for(right_rows: u64) -> u64 {
-        right_rows.div_ceil(RANGE_ROWS).clamp(1, MOST_RANGES)
+    /// How many ranges a right side of so many rows should have, where `cheap` ones cost next to nothing.
+    pub fn ranges_for(right_rows: u64, cheap: u64) -> u64 {
+        right_rows
+            .div_ceil(RANGE_ROWS)
+            .min(cheap)
+            .max(right_rows.div_ceil(MOST_RANGE_ROWS))
+            .clamp(1, MOST_RANGES)
     }
 
     /// `surveys` are of the left and the right side.

@@ -15,6 +15,7 @@ use crate::task::{Harvest, Layout};
 
 /// Seconds that an owner takes for each row of its border.
 const COST_PER_ROW: f64 = 80e-9;
+const COST_PER_SENDER: Duration = Duration::from_millis(1);
 
 impl Ripple {
     /// Has these ranges met, each as `like` says, and returns all their verdicts.
@@ -27,7 +28,9 @@ impl Ripple {
         let coordinator = query.run.coordinator.clone();
         let rows: u64 = self.receipts.iter().map(|receipt| receipt.rows).sum();
         let ranges = self.routing.ranges();
-        let cost = Duration::from_secs_f64(COST_PER_ROW * rows as f64 / f64::from(ranges));
+        let senders = self.receipts.iter().map(|receipt| &receipt.sender).unique().count();
+        let cost = Duration::from_secs_f64(COST_PER_ROW * rows as f64 / f64::from(ranges))
+            + COST_PER_SENDER * senders as u32;
         let mut verdicts = Verdicts::default();
         for attempt in 0.. {
             let (known, receipts) = (coordinator.catalog.known(), Arc::new(self.receipts.clone()));

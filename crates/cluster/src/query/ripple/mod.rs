@@ -41,6 +41,8 @@ const URGENT_HORIZON: f64 = 4.0;
 /// A large left side wants a range for every so many rows, up to so many for each owner.
 const LEFT_ROWS_PER_RANGE: u64 = 8 << 20;
 const LEFT_RANGES_PER_OWNER: u64 = 3;
+/// Every range is pulled from every sender. Beyond this many pulls, they cost more than small ranges save.
+const CHEAP_PULLS: u64 = 768;
 const USUAL_OWNERS: usize = 32;
 const MOST_OWNERS: usize = 64;
 /// A survey reads about this many rows of each side.
@@ -86,15 +88,19 @@ impl Ripple {
 
         let workers = owning_workers(query);
         let owners = workers.len().clamp(1, USUAL_OWNERS) as u64;
+        let senders = query.run.snapshot.workers.len().clamp(1, partitions as usize);
+        let cheap = CHEAP_PULLS / senders as u64;
         let for_left = (rows[0] / LEFT_ROWS_PER_RANGE).min(LEFT_RANGES_PER_OWNER * owners);
-        let ranges = Routing::ranges_for(lookup.expected_rows).max(for_left).next_multiple_of(owners);
+        let ranges = Routing::ranges_for(lookup.expected_rows, cheap)
+            .max(for_left.min(cheap))
+            .next_multiple_of(owners);
         let surveys = survey(query, rows).await?;
 
         let summaries = query.run.request.uses(Technique::KeySummaries);
         let drops_unmatched = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
         // A folded side is small, and the weight of one of its keys cannot be told from its rows.
         let is_unfolded = !matches!(lookup.rows, Step::Fold { .. });
-        let senders = query.run.snapshot.workers.len().min(partitions as usize);
+
         Ok(Some(Self {
             run: query.id,
             ended: query.run.coordinator.queries.ended_shuffles.clone(),

@@ -43,7 +43,13 @@ impl From<Error> for Setback {
 }
 
 impl Workplace {
-    pub(super) async fn meet(&self, meeting: Meeting) -> Result<(Option<Partial>, Findings)> {
+    pub(super) async fn meet(&self, mut meeting: Meeting) -> Result<(Option<Partial>, Findings)> {
+        // Keys are summarised and weighed all at once, and not in portions.
+        let right = meeting.receipts.iter().filter(|receipt| receipt.side == Side::Right).map(|it| it.rows);
+        let keys = right.sum::<u64>() as usize / meeting.routing.ranges() as usize;
+        if SUMMARY_BYTES_PER_ROW * keys > self.room().portion() {
+            (meeting.sift, meeting.weigh) = ([false; 2], false);
+        }
         let kept = self.exchange.partners(meeting.range);
         let border = match self.collect(&meeting, kept.is_some()).await {
             Ok(border) => border,

@@ -1,6 +1,7 @@
 //! Collecting one side's parcels of one range: from the owner's own shelf where they are, and else from their
 //! senders. Whatever arrives is put on the room's account, or on disk, before the next page is asked for.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ballpark_error::Result;
@@ -15,7 +16,8 @@ use crate::copies::blocking;
 use crate::scatter::Address;
 use crate::task::{Effort, size};
 
-const SENDERS_AT_ONCE: usize = 8;
+const SENDERS_AT_ONCE: usize = 32;
+const PAGE_BYTES: RangeInclusive<usize> = 32 << 10..=1 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Parcels, each with the place of its receipt; or else the receipts whose parcels could not be had.
@@ -29,7 +31,11 @@ impl Workplace {
         (side, range): (Side, u32),
         form: Form,
     ) -> Result<Pulled> {
-        let wanted = meeting.receipts.iter().enumerate().filter(|(_, receipt)| receipt.side == side);
+        let wanted = meeting
+            .receipts
+            .iter()
+            .enumerate()
+            .filter(|(_, receipt)| receipt.side == side && receipt.rows > 0);
         let by_sender = wanted.into_group_map_by(|(_, receipt)| {
             Some(receipt.sender.clone()).filter(|_| self.exchange.stock(&receipt.label(range)).is_none())
         });
@@ -54,10 +60,14 @@ impl Workplace {
         form: &Form,
     ) -> Result<Pulled> {
         let label = |&at: &usize| meeting.receipts[at].label(range);
+        // Small pages take small doors, so that many senders can be asked at once.
+        let size = |&at: &usize| meeting.receipts[at].bytes.max(4 * meeting.receipts[at].rows) as usize;
+        let likely = receipts.iter().map(size).sum::<usize>() / meeting.routing.ranges() as usize;
+        let page_bytes = (2 * likely).clamp(*PAGE_BYTES.start(), *PAGE_BYTES.end());
         let (mut parcels, mut due, mut from) = (Vec::new(), &receipts[..], None);
         loop {
             let (labels, form) = (due.iter().map(label).collect(), form.clone());
-            let pull = Pull { run: self.run, priority: self.priority, labels, from, form };
+            let pull = Pull { run: self.run, priority: self.priority, labels, from, page_bytes, form };
             let Some(page) = self.receive(sender.as_ref(), pull).await? else { return Ok(Err(receipts)) };
             parcels.extend(page.parcels.into_iter().filter_map(|(at, parcel)| Some((*due.get(at)?, parcel))));
             let Some((at, bookmark)) = page.next else { break };
@@ -83,7 +93,7 @@ impl Workplace {
         if let Form::Passing(topic, summary) = &mut pull.form {
             summary.take_if(|_| self.exchange.has_told(*topic, sender));
         }
-        let _door = self.room().door(self.priority).await?;
+        let _door = self.room().door(pull.page_bytes, self.priority).await?;
         let page = self.ask(sender, &pull).await?;
         if let Some(page) = &page {
             *self.effort.lock() += Effort { bytes_moved: size(&pull) + size(page), ..page.effort };
@@ -96,6 +106,9 @@ impl Workplace {
 
     async fn keep(&self, page: Option<Page>) -> Result<Option<Page>> {
         let (Some(mut page), room) = (page, self.room().clone()) else { return Ok(None) };
+        if room.hold(&mut page.parcels) {
+            return Ok(Some(page));
+        }
         let (spilled_bytes, page) = blocking(move || Ok((room.keep(&mut page.parcels)?, page))).await?;
         self.note(Traffic { spilled_bytes, ..Traffic::default() });
         Ok(Some(page))

@@ -32,10 +32,8 @@ const LITTER: f64 = 0.125;
 /// With no memory at all, one job at a time must still get by.
 const LEAST_DESKS: usize = 8 << 20;
 
-/// A pull brings about this many bytes.
-pub const PAGE_BYTES: usize = 1 << 20;
 /// A page is copied as it is received and as it is decoded, and its sender has it encoded meanwhile.
-const DOOR_BYTES: usize = 4 * PAGE_BYTES;
+const COPIES_OF_A_PAGE: usize = 4;
 
 pub struct Room {
     bytes: usize,
@@ -43,7 +41,7 @@ pub struct Room {
     swept: AtomicUsize,
     shelves: usize,
     shelved: AtomicUsize,
-    /// In KiB.
+    /// Both in KiB.
     desks: Allowance,
     doors: Allowance,
     /// Spilled parcels go here, into files with no name, which vanish with their query or with the process.
@@ -60,7 +58,7 @@ impl Room {
             shelves,
             shelved: AtomicUsize::new(0),
             desks: Allowance::new(desks.max(LEAST_DESKS) >> 10),
-            doors: Allowance::new(doors / DOOR_BYTES),
+            doors: Allowance::new(doors >> 10),
             dir: dir.into(),
         })
     }
@@ -74,8 +72,8 @@ impl Room {
         self.desks.take(bytes >> 10, priority).await
     }
 
-    pub async fn door(&self, priority: Priority) -> Result<Share> {
-        self.doors.take(1, priority).await
+    pub async fn door(&self, page: usize, priority: Priority) -> Result<Share> {
+        self.doors.take((COPIES_OF_A_PAGE * page) >> 10, priority).await
     }
 
     /// Between jobs, and between a long job's steps.
@@ -95,18 +93,25 @@ impl Room {
         Some(Arc::new(Claim { room: self.clone(), bytes }))
     }
 
-    /// Puts parcels on the shelves' account for as long as they live, or else moves them to disk. It returns
-    /// the bytes that went to disk, and may block.
-    pub fn keep<T>(self: &Arc<Self>, parcels: &mut [(T, Parcel)]) -> Result<u64> {
-        self.sweep();
-        let mut all: Vec<_> = parcels.iter_mut().map(|(_, parcel)| &mut parcel.bytes).collect();
-        let size: usize = all.iter().map(|bytes| bytes.len()).sum();
-        if let Some(claim) = self.claim(size) {
-            for bytes in all {
+    /// Puts parcels on the shelves' account for as long as they live, unless there is no space.
+    pub fn hold<T>(self: &Arc<Self>, parcels: &mut [(T, Parcel)]) -> bool {
+        let claim = self.claim(parcels.iter().map(|(_, parcel)| parcel.bytes.len()).sum());
+        let hold = |claim: &Arc<Claim>| {
+            for (_, Parcel { bytes, .. }) in parcels {
                 *bytes = Bytes::from_owner(Held { bytes: bytes.clone(), _claim: claim.clone() });
             }
+        };
+        claim.as_ref().map(hold).is_some()
+    }
+
+    /// Holds parcels, or else moves them to disk. It returns the bytes that went there, and may block.
+    pub fn keep<T>(self: &Arc<Self>, parcels: &mut [(T, Parcel)]) -> Result<u64> {
+        self.sweep();
+        if self.hold(parcels) {
             return Ok(0);
         }
+        let mut all: Vec<_> = parcels.iter_mut().map(|(_, parcel)| &mut parcel.bytes).collect();
+        let size: usize = all.iter().map(|bytes| bytes.len()).sum();
         let mut file = tempfile::tempfile_in(&self.dir)?;
         all.iter().try_for_each(|bytes| file.write_all(bytes))?;
         // SAFETY: the file has no name, so nothing can change it while it is mapped.

@@ -11,7 +11,6 @@ use ballpark_transport::{Lease, Request};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::room::PAGE_BYTES;
 use super::shelf::{Label, Topic};
 use super::{Findings, Receipt, Sending, Traffic, Workplace};
 use crate::WorkerNode;
@@ -25,6 +24,8 @@ pub struct Pull {
     pub(super) priority: Priority,
     pub(super) labels: Vec<Label>,
     pub(super) from: Option<Bookmark>,
+    /// The page ends with the parcel that takes it to this size.
+    pub(super) page_bytes: usize,
     pub(super) form: Form,
 }
 
@@ -148,7 +149,7 @@ impl Workplace {
     }
 
     /// The next page as it is on the shelf, and whether all of it was sifted when it was made.
-    fn next_parcels(&self, Pull { labels, from, .. }: &Pull) -> Option<(Page, bool)> {
+    fn next_parcels(&self, Pull { labels, from, page_bytes, .. }: &Pull) -> Option<(Page, bool)> {
         let mut page =
             Page { parcels: Vec::new(), next: None, keeps_summary: false, effort: Effort::default() };
         let (mut bytes, mut is_sifted, mut from) = (0, true, *from);
@@ -158,7 +159,7 @@ impl Workplace {
                 from.take().unwrap_or(Bookmark { edition: stock.edition, parcel: 0 });
             (edition == stock.edition).then_some(())?;
             for (number, parcel) in stock.parcels.iter().enumerate().skip(first) {
-                if bytes >= PAGE_BYTES {
+                if bytes >= *page_bytes {
                     page.next = Some((at, Bookmark { edition, parcel: number }));
                     return Some((page, is_sifted));
                 }
