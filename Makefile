@@ -9,7 +9,7 @@ TEST_THREADS ?= $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 2 : n 
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
-.PHONY: build tools lint test faults coverage demo bench bench-joins bench-load bench-trickle fuzz
+.PHONY: build tools lint test faults coverage demo bench bench-joins bench-load bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
@@ -51,6 +51,10 @@ bench-load: build tools
 # It takes an hour.
 bench-trickle: build tools
 	.tools/venv/bin/python tests/bench_trickle.py
+
+# Needs about 50 GB of memory if TMPDIR is /dev/shm.
+bench-workers: build tools
+	.tools/venv/bin/python tests/bench_workers.py 400e6 10 1000
 
 # The file readers, the nodes' ports and the SQL entry point, one after another.
 fuzz: build tools

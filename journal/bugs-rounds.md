@@ -20,6 +20,14 @@ Ballpark's clients now pass over those lines.
 **A cancel could be lost.** Found by reading: a cancel sent through one coordinator failed if the query's own
 was paused, or cut off from that one but not from the workers. It is now relayed by workers, and repeated.
 
+**A healed worker sat idle.** The fault suite voided a cancel trial because one of three workers got no task in six
+attempts. We could not make it happen again, so this is from reading: a cut had left it looking slow, the record
+took half a minute to fade, and queries whose tasks never end corrected nothing. The simulation shows that much. A short
+failure is now [forgiven within seconds](scheduling.md#how-long-a-slow-worker-is-remembered). In the next run of the
+unchanged scenario (d748109), no trial had to be put off even once.
+
+**Hedging fed an overload again**, from 33a3a0f to df86cc5: see [scheduling.md](scheduling.md#all-at-once).
+
 The simulation of the schedule found nothing in 100,000 schedules, of which 53,584 had a hedge and 69,087 an
 outage (a315bdc). It does bite: with only the first rival withdrawn when a reply is accepted, seed 1 counts a
 partition twice.

@@ -23,7 +23,7 @@ promises needed a judge that knows only the promises. What it checks is in [prom
 | At a load average of 330 on 32 cores, seven shuffled joins were still advancing, but not exact, after 60 s. At 400 to 640, 43 queries missed their limit. | The limit stands. None missed it at db1c50d, at a load average of up to 245. |
 | With the leader of upkeep harmed four times, a retired worker that held nothing was unlisted after more than 120 s, at a load average of 600. | It was in time at db1c50d. |
 | At db1c50d, intervals covered 92.3% where one key has half the rows. | Open: see below. |
-| At db1c50d, one of three workers stayed idle through six attempts at one cancel trial, with four aligned joins running. | Open. The trial is void, and the cause unknown. |
+| At db1c50d, one of three workers stayed idle through six attempts at one cancel trial, with four aligned joins running. | Probably a worker [shunned for too long](bugs-rounds.md) after a cut, which is mended. |
 
 ## Where the suite itself was wrong
 

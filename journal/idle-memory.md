@@ -16,5 +16,24 @@ Purging at once puts a system call on every large free, in queries too; collecti
 node nothing. Huge pages stay on, except in a local cluster with more nodes than cores. There, 1,000 fresh
 workers held 6.3 MB and 3 threads each, and used 0.08 cores in all.
 
-**Still missed.** With huge pages a worker is just over the target. A coordinator still held 148 and 245 MB
-in the last two runs, and we have not found out why.
+## Two things that were never freed
+
+With that, a coordinator still held 150 to 600 MB, and nobody had looked at a worker after *queries*.
+
+- **Threads that block.** Tokio wakes them in turn and ends one after 10 s without a job. A coordinator read its catalog
+  twice a second, which kept twenty alive, and only they could return what they had freed. They now end after 200 ms.
+- **Ended queries.** The cache that holds them drops what it evicts only some calls later, and was tidied every 15 s.
+  By then the collecting had stopped. It is now tidied every 2 s, and collecting goes on for a minute.
+
+MB of anonymous memory, with six workers and 20 million events, at least 30 s after the work. One run each:
+
+| | Before | After (d748109) | Before, no huge pages | After, no huge pages |
+|---|---|---|---|---|
+| Coordinator, after the load | 327 | 41 | 189 | 23 |
+| Worker, after the load | 52 | **27** | 31 | 15 |
+| Worker, after the whole mix | 162 | **48** | 133 | 28 |
+
+**Still missed, after queries on a few large workers.** At 400 million events, an idle worker of 1,000 held 24 MiB (80 at
+most), but one of 10 held 119 MiB (5ab241b, `tests/bench_workers.py`). We did not take that figure apart. Two things in it
+are kept on purpose. A worker keeps its indexes of small tables for an hour, so that the next query need not wait for them. And huge
+pages about double what is left, but without them the same queries, run side by side, took 3%, 13% and 7% more CPU to exact.

@@ -79,6 +79,56 @@ Oldest first had the lower mean in five pairs of six. In a burst the p99 is the 
 which no order changes, so its differences here are the host's. Shortest first was not tried: it trades the
 tail for the mean, and the tail is the target.
 
+## Both again, on a quiet host
+
+The switches are in commit 33a3a0f, and were removed in 8146b08. The setting is that of
+[the tail under faults](the-tail-under-faults.md): 400 million events, a slow worker, and another failing. Each variant
+had one run of about 415 queries at 5ab241b, and the one that we kept had three. Seconds to usable:
+
+| | Mix p90 | Mix p99 | Headline p99 | Longest | Hedges |
+|---|---|---|---|---|---|
+| **Patience 2, oldest query first** | 0.91, 0.87, 1.02 | 2.07, 1.73, 1.95 | 2.07, 1.11, 1.82 | 3.2, 2.4, 3.7 | 1.2 to 1.9% |
+| Patience 1.3, and half the slack | 0.87 | 1.94 | 1.28 | 3.4 | 7.6% |
+| Patience 5, and twice the slack | 0.90 | 2.02 | 1.72 | 9.0 | 0.5% |
+| Least work done so far goes first | 0.94 | 1.87 | 1.39 | 3.0 | 1.8% |
+| Background jobs in the same queue, after urgent ones | 1.31 | 2.72 | 2.48 | 3.9 | 3.7% |
+
+Only the last lies outside the spread of the first at p99. The tail is made of tasks that have no other copy to go
+to, and no delay helps those. Patience 2 stays: 1.3 hedges five times as much for no gain that shows, and 5 had the
+longest wait of all. **What matters in the order is that an urgent job never waits for a background one to end.**
+
+### All at once
+
+200 queries sent together, one run each at 5ab241b:
+
+| Order among urgent tasks | p50 | Headline p99 | Mix p99 | Hedges |
+|---|---|---|---|---|
+| **Oldest query first** | 8.1 | 15.2 | 15.1 | 25% |
+| Order of arrival | 8.0 | 10.3 | 14.9 | 21% |
+| Least work done so far | 10.1 | 14.1 | 18.8 | 38% |
+
+Those hedges were a mistake of that commit, which exempted them from the ration whenever the late worker looked slow.
+In a burst, queues make many look slow. Since df86cc5 they are rationed again, and a task whose worker is neither
+slow nor silent is hedged only onto an idle thread. Then 100 queries at 100 million events, on eight cores of a crowded
+host, three runs each in turn. Hedges were 5 to 9% of tasks. Since the host's speed swung, times are shares of the run's p99:
+
+| | p50 | Headline p99 | Mix p99, s |
+|---|---|---|---|
+| **Oldest query first** | 0.57, 0.54, 0.50 | 1.00, 1.00, 1.00 | 10.3, 6.1, 8.1 |
+| Order of arrival | 0.75, 0.66, 0.75 | 0.91, 0.82, 0.84 | 7.6, 9.6, 8.7 |
+| Least work done so far | 0.60, 0.63, 0.65 | 0.93, 0.93, 0.93 | 10.6, 10.2, 9.8 |
+
+The mix's p99 is the time to do all the work, and no order shortened it. The others buy the headline a tenth or so by
+making the heavy queries last, and cost the median more than that. Oldest first also admits a few queries at a
+time, in effect, so no separate admission was built. **Only less work makes a burst faster.**
+
+## How long a slow worker is remembered
+
+A record used to fade with a half-life of 8 s. A worker that had been cut off looked up to 50 times slower, and still 4
+times slower 12 s later. The half-life is now as long as the worker has been found slow, from 1 to 8 s. In the
+simulation, one that was cut off for 5 s is used in the first round after it is back, and one that stays slow is tried
+in at most 20 rounds in two minutes. A worker less than 1.5 times slower counts as no slower.
+
 ## Task size
 
 Packing to 120 ms instead of 60 sent 12.2 tasks a query instead of 14.4, and raised the median from 0.24 s to

@@ -1,0 +1,22 @@
+# What a query costs on a thousand workers
+
+**The problem.** CPU to usable should grow less than 3x from 10 workers to 1,000. The only figure was 5x, from
+[the transport's trial](transport.md): to *exact*, at 40 million events, on a crowded host.
+
+**The profile.** At 150 million events the headline took 0.8 core-s on 6 workers and 2.0 on 200. On the 200, 39% of the samples
+were in the network's threads, and no function of ours stood out there: system calls were 14% of all, and decoding tasks
+1.4%. The cost follows the partitions, not the workers. There are 256 instead of 32, they share no holders and so cannot be
+packed, and each is a task in every round, of a process whose caches have gone cold. That is about 1.5 ms a task.
+
+**What changed.** Little. Differences of speed under 1.5x are now ignored, so that a partition goes to the same holder
+in every round, and fewer workers compile the query and index its lookups. We did not measure that on its own.
+
+**Measured as the target is stated**, by `tests/bench_workers.py 400e6 10 1000` on a quiet host with 32 cores (5ab241b, one run):
+
+| | 10 workers | 1,000 workers |
+|---|---|---|
+| Headline to usable: core-s, the mean of 15 | 1.52 | 3.71, or **2.4x** |
+| Seconds, the median; and the first time | 0.16; 0.25 | 0.21; 1.31 |
+
+The difference, 2.2 core-s, is a fixed cost. So the ratio is worse for a lighter query: `revenue_by_month` took 5x on 200
+workers. **It also gets worse whenever the scan gets faster.** Only fewer rounds, or rounds that name fewer partitions, would cut it.
