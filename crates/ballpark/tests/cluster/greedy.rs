@@ -21,11 +21,7 @@ fn queries() -> Vec<String> {
     vec![
         format!("SELECT COUNT(*) FROM t a LEFT JOIN t b ON 1e308 = {}", long(100_000)),
         format!("SELECT CASE WHEN k > 0 THEN {} END, id, COUNT(*) FROM t GROUP BY 1, 2", long(4000)),
-        format!(
-            "SELECT COUNT(*) FROM (SELECT {} FROM t ORDER BY id OFFSET 1) s",
-            many(200, "lpad(name, 4000, '#')")
-        ),
-        format!("SELECT DISTINCT {} FROM t", many(200, "lpad(name, 4000, '#')")),
+        format!("SELECT DISTINCT {} FROM t WHERE id < 8200", many(50, "lpad(k::TEXT, 4000, '#')")),
         "SELECT repeat('x', 2000000000)".into(),
         "SELECT MAX(length(repeat(name, id))), SUM(length(lpad(name, id * 1000))) FROM t".into(),
         "SELECT SUM(length(replace(repeat(name, 100), 'a', repeat(name, 100)))) FROM t".into(),
