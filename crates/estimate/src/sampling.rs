@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 /// Large enough that a slice's fixed costs vanish, small enough that its partners' index stays in cache.
 const ROWS_PER_SLICE: u64 = 128 << 10;
+/// A round reads a pair of every partition, so where those are many, slices shrink to keep the first one to this.
+const FIRST_ROUND_ROWS: u64 = 16 << 20;
+const LEAST_SLICE_ROWS: u64 = 32 << 10;
 /// With fewer slices than this, the first round would be over a sixteenth of the data.
 const LEAST_GRAIN: u64 = 32;
 /// The finest grain that `max_step` can ask for.
@@ -27,7 +30,9 @@ pub struct Sampling {
 
 impl Sampling {
     pub fn choose(seed: u64, partitions: u32, driver_rows: u64, max_step: Option<f64>) -> Self {
-        let for_size = driver_rows / u64::from(partitions) / ROWS_PER_SLICE;
+        let slice_rows =
+            (FIRST_ROUND_ROWS / 2 / u64::from(partitions)).clamp(LEAST_SLICE_ROWS, ROWS_PER_SLICE);
+        let for_size = driver_rows / u64::from(partitions) / slice_rows;
         let for_step = max_step.map_or(0, |step| ((2.0 / step).ceil() as u64).min(FINEST_ASKED_GRAIN));
         let grain = for_size.max(for_step).clamp(LEAST_GRAIN, FINEST_GRAIN).next_power_of_two();
         Self { seed, partitions, grain: grain as u32 }

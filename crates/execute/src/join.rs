@@ -9,6 +9,7 @@ use ballpark_error::Result;
 use ballpark_plan::{Join, JoinKind, Scalar, widen};
 
 use crate::dictionary::{ABSENT, Dictionary, is_integer, nulls_of};
+use crate::directory::Directory;
 use crate::frame::{FRAME_ROWS, Frame, pick, truths};
 use crate::heavy::{Found, Heavy, Sightings};
 use crate::lineage::Weights;
@@ -27,6 +28,8 @@ pub struct Index {
     dictionary: Dictionary,
     /// For each key that is an integer, if they were asked for.
     pub(crate) sieves: Vec<Option<Sieve>>,
+    /// If this is only the witness of a sought table.
+    pub(crate) directory: Option<Directory>,
     /// Absent where no key repeats, since a key's id is then its row.
     repeats: Option<Repeats>,
     /// The rows with no NULL in their key.
@@ -56,6 +59,7 @@ impl Index {
             columns,
             marks: None,
             sieves: Vec::new(),
+            directory: None,
             dictionary,
             repeats,
             joinable,
@@ -82,6 +86,7 @@ impl Index {
         self.columns.iter().map(|column| column.get_array_memory_size()).sum::<usize>()
             + self.dictionary.bytes()
             + repeats
+            + self.directory.as_ref().map_or(0, Directory::bytes)
             + self.marks.as_ref().map_or(0, |marks| 4 * marks.len())
     }
 

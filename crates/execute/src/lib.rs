@@ -5,6 +5,7 @@
 
 mod chosen;
 mod dictionary;
+mod directory;
 mod focus;
 mod fold;
 mod frame;

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::chosen::Choice;
+use crate::directory::Directory;
 use crate::focus::{Due, Focus};
 use crate::frame::{concatenate, pack, unpack};
 use crate::lineage::{Sources, Weights, lookups_of, summed_columns};
@@ -39,6 +40,9 @@ enum Visit {
     Whole,
     For(Arc<Choice>),
 }
+
+/// A sought table is held in memory only if a worker's memory is so many times as large.
+const DIRECTORIES: usize = 24;
 
 pub struct Program {
     recipe: Arc<Recipe>,
@@ -143,7 +147,12 @@ impl Program {
             _ => Slice::plain(&of.rows, segments, &(0..=Position::MAX))?,
         };
         let (columns, rows) = runner.collect(&of.rows, |sink| runner.run(&of.rows, &slice, sink))?;
-        Ok(Arc::new(Index::new(columns, rows, &of.keys)?))
+        let mut index = Index::new(columns, rows, &of.keys)?;
+        if of.source == Source::Sought {
+            index.directory =
+                Directory::of(&self.recipe, of, segments, ballpark_memory::total() / DIRECTORIES);
+        }
+        Ok(Arc::new(index))
     }
 
     /// What is left of some partitions of a large side, as a piece for [`Self::index_gathered`].

@@ -9,6 +9,7 @@ use ballpark_plan::{Join, JoinKind, Reach, Recipe, Right, Scalar, Source, Step};
 use itertools::izip;
 
 use crate::dictionary::ABSENT;
+use crate::directory::Partners;
 use crate::fold::{self, HashFold};
 use crate::frame::{Frame, concatenate, truths};
 use crate::heavy::Found;
@@ -213,19 +214,27 @@ impl<'a> Runner<'a> {
 
     fn sought_join(&self, join: &Join, lookup: usize, wanted: Wanted, sink: Sink) -> Result<()> {
         let (of, witness) = (&self.recipe.lookups[lookup], self.index(lookup)?);
+        let mut probe = |frame: &Frame, index: &Index, ids: Vec<u32>| {
+            // A key that the witness lacks is a usual one.
+            let witnessed = witness.find(frame, &join.left_keys)?.into_iter().zip(&ids);
+            let witnessed = witnessed.map(|(seen, &id)| if id == ABSENT { id } else { seen.min(USUAL) });
+            self.sight(join, (lookup, witness), &witnessed.collect::<Vec<_>>(), wanted.slice);
+            index.probe(join, frame, ids, sink)
+        };
+        if let Some(directory) = &witness.directory
+            && directory.fill(self.segments, self.stop)?
+        {
+            return self.push(&join.left, wanted, &mut |frame| {
+                let Partners { columns, ids } = directory.find(&frame.key(&join.left_keys[0])?)?;
+                probe(&frame, &Index::new(columns, 0, &[])?, ids)
+            });
+        }
         self.hold_left(join, wanted, &mut |held| {
             let keys = held.iter().map(|frame| frame.key(&join.left_keys[0])).collect::<Result<Vec<_>>>()?;
             let mut partners = seek::partners(self.recipe, of, &keys, self.segments)?;
             partners.is_certain = wanted.slice.is_certain;
             let index = self.index_of((&of.rows, &of.keys), Wanted::all_of(&partners))?;
-            held.iter().try_for_each(|frame| {
-                let ids = index.find(frame, &join.left_keys)?;
-                // A key that the witness lacks is a usual one.
-                let witnessed = witness.find(frame, &join.left_keys)?.into_iter().zip(&ids);
-                let witnessed = witnessed.map(|(seen, &id)| if id == ABSENT { id } else { seen.min(USUAL) });
-                self.sight(join, (lookup, witness), &witnessed.collect::<Vec<_>>(), wanted.slice);
-                index.probe(join, frame, ids, sink)
-            })
+            held.iter().try_for_each(|frame| probe(frame, &index, index.find(frame, &join.left_keys)?))
         })
     }
 

@@ -14,7 +14,8 @@ const ORDERS: &str = "SELECT (hash(i) % 60000)::BIGINT AS k, i % 3 AS g, (hash(i
     'a' || account AS name, (k % 500)::INTEGER AS of_key,
     TIMESTAMP '2026-01-01' + to_seconds((hash(i, 3) % 900000)::BIGINT) AS placed FROM range(500000) r(i)";
 
-/// Accounts come in three loads, whose keys partly overlap. The last is small.
+/// Accounts come in three loads, whose keys partly overlap. The last is small. No key repeats in `uniques`,
+/// which can therefore be held in a directory.
 fn start() -> Result<Harness> {
     let harness = Harness::start("--workers 3 --copies 1")?;
     harness.load("orders", ORDERS, "--shard-key k")?;
@@ -24,6 +25,14 @@ fn start() -> Result<Harness> {
              TIMESTAMP '2026-01-01' + to_minutes(i % 15000) AS opened FROM {keys} r(i)"
         );
         harness.load("accounts", &accounts, "--shard-key id")?;
+        if !keys.starts_with("range(1") {
+            let unique = format!(
+                "FROM ({accounts}) WHERE id % 7 <> 3 AND (id < 0 OR id > 200000) = {}",
+                keys.contains('-')
+            );
+            let nulls = "SELECT * REPLACE (NULLIF(id, 11) AS id, NULLIF(w, 5) AS w)";
+            harness.load("uniques", &format!("{nulls} {unique}"), "--shard-key id")?;
+        }
         harness.load("names", &accounts, "--shard-key name")?;
     }
     Ok(harness)
@@ -58,6 +67,9 @@ fn a_sought_table_yields_every_partner() -> Result<()> {
         ("accounts", "a.id = o.account"),
         ("accounts", "a.kind % 3 = o.g AND a.id = o.account - 20 AND a.w < o.v"),
         ("accounts", "a.id = o.account AND a.name LIKE '%7%'"),
+        ("uniques", "a.id = o.account - 60"),
+        ("uniques", "a.id = o.account AND a.id + a.kind > o.v AND a.w < 700"),
+        ("uniques", "a.id = o.account AND a.name >= o.name"),
         ("names", "a.name = o.name"),
     ];
     for sql in joins.into_iter().flat_map(|(table, on)| each_kind(table, on)) {

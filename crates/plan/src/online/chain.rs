@@ -169,6 +169,10 @@ impl Chain {
             let mut source = link.choose_source(inside, scope);
             if source == Source::Gathered && link.seek_by_shard_key(scope) {
                 source = Source::Sought;
+                // A table with no literal in it may be held in memory, for all queries.
+                if !link.fans_out {
+                    link.filter_after_joining(scope);
+                }
             }
             link.shape = Shape::Lookup(source);
         }
