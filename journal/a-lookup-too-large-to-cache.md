@@ -46,6 +46,20 @@ With the 500,000 tariffs of 400 million events, forced to be sought; core-second
 So a table is still indexed wherever it fits, and sought only in place of a shuffle. [The runs on separate
 machines](../docs/separate-machines.md) have the figures at 16 billion events.
 
+## Seeking was not enough
+
+At 16 billion events the headline alone fell from 7.5 s to 1.8 s. But 200 analysts swamped the cluster, with 1.1 answers
+a second. The trial above had flattered seeking: its table fitted the processor's cache, and a slice's keys shared pages.
+With 20 million rows in 1,024 segments each key had a page of each column to itself, and 23% of all cycles were the
+misses on opening one. And with 512 partitions the first round alone was 170 million rows.
+
+- A table whose key is a dense integer, and whose columns have under 65,536 values, is now held as a *directory*: two
+  bytes for each value, found by subtracting the least key. That is 40 MB a column where an index took 560 MB in all.
+  In the trial above it costs 1.3x what an index does, where seeking costs 2.2x. Any other table is still sought.
+- A worker that is slow to fill it loses its tasks to hedging, and would never finish. So each task carries on where the
+  last was stopped.
+- Slices shrink to 32,000 rows as partitions grow to 256 and more. Smaller would be a page or less of each segment.
+
 ## What it took to stay honest
 
 An index shows its heavy keys, such as one tariff with a fee of millions, before any row has met them. A sought table

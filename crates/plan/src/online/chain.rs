@@ -170,7 +170,7 @@ impl Chain {
             if source == Source::Gathered && link.seek_by_shard_key(scope) {
                 source = Source::Sought;
                 // A table with no literal in it may be held in memory, for all queries.
-                if !link.fans_out {
+                if !link.fans_out && !link.is_mostly_filtered_out(scope) {
                     link.filter_after_joining(scope);
                 }
             }
@@ -206,10 +206,7 @@ impl Chain {
                 !link.keys.is_empty()
                     && (link.right_rows > GATHERED_ROWS || scope.avoided.contains(&Source::Gathered))
             }
-            Shape::Lookup(Source::Sought) => {
-                link.right_rows
-                    <= SHUFFLED_ROWS.min(SHUFFLED_SHARE * scope.facts(link.right.driver).table_rows())
-            }
+            Shape::Lookup(Source::Sought) => link.is_mostly_filtered_out(scope),
             _ => false,
         });
         let need = |link: &Link| (link.shape == Shape::Lookup(Source::Gathered), link.right_rows as u64);
@@ -303,6 +300,10 @@ impl Link {
         let is_last_resort = avoids(Source::Gathered) && avoids(Source::Shuffled);
         let fits = bytes <= SOUGHT_BYTES && !self.gathers() && !avoids(Source::Sought);
         by.filter(|_| fits && (pays || is_last_resort)).map(|by| self.keys.swap(0, by)).is_some()
+    }
+
+    fn is_mostly_filtered_out(&self, scope: &Scope) -> bool {
+        self.right_rows <= SHUFFLED_ROWS.min(SHUFFLED_SHARE * scope.facts(self.right.driver).table_rows())
     }
 
     fn gathers(&self) -> bool {
