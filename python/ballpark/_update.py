@@ -139,7 +139,7 @@ class Update:
 
     def _repr_html_(self) -> str:
         def line(tag: str, cells: Any) -> str:
-            return "<tr>" + "".join(f"<{tag}>{escape(str(cell))}</{tag}>" for cell in cells) + "</tr>"
+            return "<tr>" + "".join(f"<{tag}>{escape(_text(cell))}</{tag}>" for cell in cells) + "</tr>"
 
         first = Update({**self._fields, "rows": self._fields["rows"][:ROWS_SHOWN]}, self.confidence).rows
         table = line("th", (column.name for column in self.columns)) + "".join(
@@ -171,6 +171,11 @@ class Update:
 
     def _cells(self) -> list[tuple[Column, list[Any]]]:
         return [(column, [row[at] for row in self._fields["rows"]]) for at, column in enumerate(self.columns)]
+
+
+def _text(cell: Any) -> str:
+    """A double is written to the ten digits that exact answers agree on."""
+    return "NULL" if cell is None else f"{cell:,.10g}" if isinstance(cell, float) else str(cell)
 
 
 def _is_estimated(cells: list[Any]) -> bool:
