@@ -7,6 +7,8 @@ takes too long, and sending it to every worker takes too much memory.
 
 ## The design
 
+This is the first design. [The second](shuffle-second-design.md) keeps its outline, and changed most of its parts.
+
 Both sides are sampled, in independent orders, so what has been read is a rectangle in the grid of slices.
 *Senders* read slices into *parcels*, one for each range of the key's hash, and shelve them. Each round, the
 *owner* of a range fetches its new parcels and joins only the new border. Variance comes from the rectangle's
@@ -21,26 +23,33 @@ All figures are from `tests/bench_joins.py`'s data: 40 million events and six wo
 
 ## Lookup or shuffle
 
-[docs/joins.md](../docs/joins.md) has the whole table. CPU seconds and MB to reach 1%:
+Measured again on the second design, with sought lookups. [docs/joins.md](../docs/joins.md) has the whole table. CPU
+seconds to reach 1%, and to exact:
 
-| Right rows after the filter | Cached | Gathered | Shuffled |
-|---|---|---|---|
-| 30,000 | 0.09, 0.01 | 0.12, 2 | 0.64, 43 |
-| 300,000 | 0.28, 2 | 0.29, 22 | 0.82, 48 |
-| 3,000,000 | 0.38, 16 | 2.28, 216 | 3.08, 143 |
-| 300,000 of 3,000,000 | 0.34, 0.04 | 0.51, 22 | 1.15, 20 |
-| 30,000 of 3,000,000 | 1.24, 0.12 | 0.69, 3 | 2.60, 13 |
+| Right rows after the filter | Cached | Gathered | Sought | Shuffled |
+|---|---|---|---|---|
+| 300,000 | **0.13, 1.8** | 0.26, 2.0 | 0.70, 13 | 0.43, 3.7 |
+| 1,000,000 | **0.16, 2.4** | 0.50, 2.4 | 1.03, 20 | 0.62, 7.0 |
+| 3,000,000 | **0.20, 3.5** | 1.97, 5.4 | 0.99, 18 | 0.80, 11 |
+| 12,000,000 | too large | 8.97, 13 | **2.38**, 49 | 4.98, 17 |
+| 300,000 of 3,000,000 | **0.27, 2.1** | 0.75, 2.2 | 2.41, 22 | 0.90, 3.7 |
+| 30,000 of 3,000,000 | 1.34, 2.5 | **0.35, 0.7** | 7.16, 13 | 1.52, 2.3 |
+| 1,200,000 of 12,000,000 | too large | **1.05, 3.4** | 3.87, 33 | 1.49, 3.8 |
 
-- **A cached lookup wins whenever it fits**, so memory sets its limit: 8 million rows or 256 MiB. The exception is the
-  last row, where a filter passes 1% and gathering takes half the CPU. The planner still caches there.
-- **Gathering costs 12 bytes a row for each worker**, all sent by the coordinator. A shuffle's bytes hardly depend on
-  the number of workers. Selectivity matters only through the rows that it leaves.
-- With six workers, the bytes cross at about a million rows, and gathering still takes less CPU at three million.
-  With 300,000 rows they would cross at 13 workers; that is extrapolated.
+The planner's rule, in `plan/online/chain.rs`:
 
-`GATHERED_ROWS` stays at 300,000, which suits clusters of tens of workers and protects the coordinator's link. On
-six, a side somewhat over that pays up to three times the CPU that it needs to. A limit that falls with the number
-of workers would mend that, and wants measurements on larger clusters first.
+1. **Cache whatever fits**: 8 million rows or 256 MiB. The exception is new: a filter that leaves 2% or less, and no
+   more than 30,000 rows, is gathered. That took a quarter of the CPU.
+2. **Gather up to 300,000 rows.** It costs 12 bytes a row for each worker, all sent by the coordinator, and with six
+   workers that passes the shuffle's bytes at about 300,000. It takes less CPU up to a million rows, but only by a fifth
+   to a third, for four or five times the bytes, and both grow with the workers. So the limit stays.
+3. **Seek** what is larger, if it is sharded by the key. Seeking costs by the left row and a shuffle by the right row, so
+   seeking is first to a usable answer on a large side, though last to the exact one.
+4. **But shuffle it if its filters leave a quarter or less**, and no more than 4 million rows. This is new too. Each
+   left row is sought and then dropped, where a shuffle drops it unsent: 2.6 times the CPU to 1%, and 6 to 9 to exact.
+5. **Shuffle** the rest.
+
+The limits of 2%, a quarter and 4 million lie between measured points, and all points are of six workers.
 
 ## Keep state at the owners, or get it again
 
@@ -80,8 +89,9 @@ failed when a slow worker's range moved to its neighbour; it now counts by range
 
 - While both sides are sampled, each round reopens every parcel so far. That is fine for a few rounds that grow,
   and slow for the hundreds that a small `max_step` asks for.
-- A shuffled row costs five times the CPU of one that is looked up.
-- A worker keeps an ended query's parcels for 15 to 30 s, so the next query may spill needlessly.
-- With 20 million events sharded by `lane_id`, three of the seven Larkspur queries state no interval before exact:
-  `one_lane_spot_or_contract`, `one_carriers_market` and `price_against_market`. Sharded by `event_id`, the first two.
-  Exact answers are right in both layouts, and the stated intervals covered 96.7% or more in 60 runs.
+- A query has one shuffled join. A second large side that is neither aligned nor sought is gathered, and past 50 million
+  rows the query has no estimates. Percentiles and distinct keys are never shuffled, and have the same limit.
+- An owner that waits for memory looks like a straggler. On an overloaded machine, eight queries at once in 256 MiB
+  moved twice their bytes, as ranges went to other owners.
+- An owner pulls each range from each sender separately. One pull for all of its ranges would allow small ranges in a
+  large cluster.

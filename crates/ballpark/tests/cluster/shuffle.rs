@@ -117,7 +117,10 @@ fn a_hot_key_on_either_side_floods_no_owner() -> Result<()> {
             anyhow::Ok((of_a_range, of_a_worker, number("ranges moved")?))
         };
         let (range, worker, moves) = imbalance(&[])?;
-        ensure!(range < 2.0 && worker < 2.0 + moves, "{sql}: {range} and {worker}, with {moves} moves");
+        ensure!(
+            range < 2.0 && worker < 2.0 + moves.min(1.0),
+            "{sql}: {range} and {worker}, with {moves} moves"
+        );
         let (range, ..) = imbalance(&["hot_key_splitting"])?;
         ensure!(range >= 2.0, "{sql} floods nobody even unsplit: {range}");
     }

@@ -43,13 +43,7 @@ impl From<Error> for Setback {
 }
 
 impl Workplace {
-    pub(super) async fn meet(&self, mut meeting: Meeting) -> Result<(Option<Partial>, Findings)> {
-        // Keys are summarised and weighed all at once, and not in portions.
-        let right = meeting.receipts.iter().filter(|receipt| receipt.side == Side::Right).map(|it| it.rows);
-        let keys = right.sum::<u64>() as usize / meeting.routing.ranges() as usize;
-        if SUMMARY_BYTES_PER_ROW * keys > self.room().portion() {
-            (meeting.sift, meeting.weigh) = ([false; 2], false);
-        }
+    pub(super) async fn meet(&self, meeting: Meeting) -> Result<(Option<Partial>, Findings)> {
         let kept = self.exchange.partners(meeting.range);
         let border = match self.collect(&meeting, kept.is_some()).await {
             Ok(border) => border,
@@ -95,7 +89,7 @@ impl Workplace {
     }
 
     async fn collect(&self, meeting: &Meeting, is_indexed: bool) -> Result<Border, Setback> {
-        let &Meeting { range, sampled, sift, first_new, ref routing, .. } = meeting;
+        let &Meeting { range, sampled, first_new, ref routing, .. } = meeting;
         let pull = async |side, range, form| {
             self.pull(meeting, (side, range), form).await?.map_err(Setback::Missing)
         };
@@ -116,6 +110,17 @@ impl Workplace {
 
         let of_right = Topic { range, left_round: None };
         let known = self.exchange.summary(of_right);
+        // A range that is likely to be too large is not even asked for its keys.
+        let right_rows = meeting.receipts.iter().filter(|it| it.side == Side::Right).map(|it| it.rows);
+        let likely = right_rows.sum::<u64>() as usize / routing.ranges() as usize;
+        let mut sift = meeting.sift.map(|sift| sift && self.can_summarize(likely));
+        let mut keys = Vec::new();
+        if sift[1] && (meeting.weigh || (sift[0] && known.is_none())) {
+            keys = pull(Side::Right, range, Form::Keys).await?;
+            if !self.can_summarize(keys.iter().map(|(_, keys)| keys.rows()).sum()) {
+                (sift[1], keys) = (false, Vec::new());
+            }
+        }
         let mut right = Vec::new();
         if !is_indexed || (sift[0] && known.is_none()) {
             right = common(Side::Right).await?;
@@ -123,8 +128,6 @@ impl Workplace {
                 right.extend(pull(Side::Right, range, Form::Rows).await?);
             }
         }
-        let wants_keys = meeting.weigh || (sift == [true; 2] && known.is_none());
-        let keys = if wants_keys { pull(Side::Right, range, Form::Keys).await? } else { Vec::new() };
         let wanted = match (sift[0], known) {
             (false, _) => Form::Rows,
             (true, Some(known)) => Form::Passing(of_right, Some(known)),
@@ -141,10 +144,19 @@ impl Workplace {
         Ok(border)
     }
 
+    /// Keys are summarised and weighed all at once, and not in portions.
+    fn can_summarize(&self, rows: usize) -> bool {
+        SUMMARY_BYTES_PER_ROW * rows <= self.room().portion()
+    }
+
     /// Makes a summary, and the request for the other side's rows that pass it.
     async fn passing(&self, topic: Topic, rows: Parcels, keys: Parcels) -> Result<Form> {
         let (rows, keys) = (bare(rows), bare(keys));
-        let desk = SUMMARY_BYTES_PER_ROW * rows.iter().chain(&keys).map(Parcel::rows).sum::<usize>();
+        let count = rows.iter().chain(&keys).map(Parcel::rows).sum();
+        if !self.can_summarize(count) {
+            return Ok(Form::Rows);
+        }
+        let desk = SUMMARY_BYTES_PER_ROW * count;
         let side = if topic.left_round.is_some() { Side::Left } else { Side::Right };
         let summary =
             self.compute(desk, move |_, shuffle| shuffle.summarize(side, &rows, &keys).map(Arc::new));
