@@ -48,6 +48,12 @@ the next round carries on. The first horizon ignores the greatest quarter of the
 errors is too bad. Asked in turn with the build before, 12 queries each, the headline took **0.69x** the CPU to
 usable (1.09 against 1.58 core-s, on a busy host), and one round fewer.
 
+With 256 partitions the headline still took five or six rounds, for two reasons. A lane that is mostly one hot key gets
+an interval only from some twenty pairs of that key's partition, however small they are, so where the first errors are
+well measured it now goes that far at once. And reading such a lane took the intervals of *all* the others away: the
+kurtosis that warns every group was pooled over whatever rows were read, and a focused round's are no fair sample. Only
+even rounds add to it now. Together: 3.8 to 1.5 core-s, and two rounds.
+
 ## Strata on disk, and thinning
 
 `scripts/layouts.py` at `a00250c` makes both from the same 400 million events, for the real engine to load.

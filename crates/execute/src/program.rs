@@ -11,7 +11,7 @@ use ballpark_storage::{Position, Segment, positions_of_partition};
 use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::chosen::Choice;
+use crate::chosen::{Choice, Chosen};
 use crate::directory::Directory;
 use crate::focus::{Due, Focus};
 use crate::frame::{concatenate, pack, unpack};
@@ -93,7 +93,8 @@ impl Program {
         } else {
             let mut tally = Tally::new(&self.recipe, &mut totals);
             self.each_slice(step, &itinerary, partitions, segments, |slice, partition, drawn| {
-                runner.run(step, slice, &mut |frame| tally.add(&frame, partition, drawn))?;
+                let is_fair = slice.chosen.as_ref().is_none_or(Chosen::is_last);
+                runner.run(step, slice, &mut |frame| tally.add(&frame, partition, drawn, is_fair))?;
                 tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
             })?;
         }

@@ -47,8 +47,9 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// Adds rows of the `drawn`th slice of a partition, or with `None`, rows that are read in full.
-    pub fn add(&mut self, frame: &Frame, partition: u32, drawn: Option<u32>) -> Result<()> {
+    /// Adds rows of the `drawn`th slice of a partition, or with `None`, rows that are read in full. Only a
+    /// fair sample speaks for all groups, and the rows of a few chosen ones are not that.
+    pub fn add(&mut self, frame: &Frame, partition: u32, drawn: Option<u32>, is_fair: bool) -> Result<()> {
         let ids = self.totals.intern(&frame.keys(&self.recipe.groups)?, frame.rows())?;
         self.keys.resize(self.totals.groups(), 0);
         // Written without a branch, since whether a group is new to the slice is hard to predict.
@@ -70,7 +71,7 @@ impl<'a> Tally<'a> {
                     sums.add(&numbers, &ids)?;
                     match &joined {
                         None => joined = Some(numbers),
-                        Some(joined) if self.is_computed[at] && drawn.is_some() => {
+                        Some(joined) if self.is_computed[at] && drawn.is_some() && is_fair => {
                             self.totals.tails[at] += tail_of(&joined.floats(), &numbers.floats());
                         }
                         Some(_) => {}

@@ -30,6 +30,11 @@ const TOLERABLE_WASTE: f64 = 0.3;
 /// A focused value aims this far inside the target, so that it need not be come back for.
 const AMPLY: f64 = 0.7;
 
+/// So many pairs, over all partitions, measure an error well.
+const AMPLE_PAIRS: u32 = 128;
+/// A large group with no interval is mostly one key, and rests on so many pairs of that key's partition.
+const LOPSIDED_PAIRS: u32 = 20;
+
 const MOST_GROWTH: f64 = 32.0;
 const LEAST_GROWTH: f64 = 1.1;
 /// While there is no interval to go by.
@@ -88,11 +93,16 @@ impl Pacing {
                 it.error.is_none_or(|error| error.stated > target) && pairs_of(it) < self.sampling.pairs()
             })
             .collect();
-        let mut needs: Vec<_> =
-            wanting.iter().map(|it| self.toward(target, pairs_of(it), it.error)).collect();
+        // Errors from few pairs are rough, so that the greatest of them is too great. With many partitions
+        // they are not, and a round is dear.
+        let is_rough = done.ahead.is_empty() && done.pairs * self.sampling.partitions < AMPLE_PAIRS;
+        let need = |it: &&Contender| match (self.toward(target, pairs_of(it), it.error), it.error) {
+            (need, None) if !is_rough => need.max(LOPSIDED_PAIRS).min(self.sampling.pairs()),
+            (need, _) => need,
+        };
+        let mut needs: Vec<_> = wanting.iter().map(need).collect();
         needs.sort_unstable();
-        // The first errors are rough, so that the greatest of them is too great.
-        let passed_over = if done.ahead.is_empty() { needs.len() / 4 } else { 0 };
+        let passed_over = if is_rough { needs.len() / 4 } else { 0 };
         let Some(&horizon) = needs.iter().rev().nth(passed_over) else {
             return Extent::even(self.toward(target, done.pairs, error));
         };
