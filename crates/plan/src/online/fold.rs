@@ -36,11 +36,13 @@ pub fn driver(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<
     // Runs that are short on average may hide a hot key, whose rows would each meet all its partners.
     let meets_many =
         run > 1.05 && chain.links.iter().any(|link| link.shape == Shape::Aligned && link.fans_out);
-    if chain.links.is_empty() || run * selectivity(chain.driver, scope) <= 2.0 && !meets_many {
-        return Ok(());
-    }
+    let reach = match run * selectivity(chain.driver, scope) > 2.0 {
+        true if !chain.links.is_empty() => Reach::Neighbours,
+        false if meets_many => Reach::Hashed,
+        _ => return Ok(()),
+    };
     let (mut trial, mut rewritten) = (chain.clone(), sums.clone());
-    let fold = Fold::of(1 << chain.driver, Reach::Neighbours, &mut trial.links, Some(&mut rewritten), scope)?;
+    let fold = Fold::of(1 << chain.driver, reach, &mut trial.links, Some(&mut rewritten), scope)?;
     // A column with more values than the shard key must change within its runs.
     let columns = fold.keys.iter().flat_map(|(_, key)| key.column_refs());
     let mut stored = columns.filter_map(|column| scope.stored(&Expr::Column(column.clone())));
