@@ -16,6 +16,7 @@ mod ripple;
 mod run;
 mod statement;
 mod steer;
+mod throttle;
 mod update;
 mod waiting;
 
@@ -46,6 +47,7 @@ use crate::{Caller, Coordinator};
 pub(crate) struct Queries {
     dispatcher: Dispatcher,
     registry: Arc<Registry>,
+    throttle: throttle::Throttle,
     undelivered: Undelivered,
     metrics: Metrics,
     ended_shuffles: Ended,
@@ -62,6 +64,7 @@ impl Queries {
                 memory.map_or_else(Memory::of_this_machine, Memory::new),
             ),
             registry: Arc::default(),
+            throttle: throttle::Throttle::new(),
             undelivered: Undelivered::default(),
             metrics: Metrics::default(),
             ended_shuffles: Ended::default(),

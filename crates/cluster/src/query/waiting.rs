@@ -26,6 +26,9 @@ impl Online<'_> {
         choose: impl Fn(Layout) -> Layout,
     ) -> Result<()> {
         let coordinator = self.run.coordinator.clone();
+        let partitions = self.sampling.partitions as usize;
+        // A stage that waits out an outage gives its place up, so as not to hold up queries of other tables.
+        let mut place = Some(coordinator.queries.throttle.admit(stage.priority, partitions).await);
         let mut known = coordinator.catalog.known();
         let mut layout = choose(Layout::new(self.plan, &stage.job, &known));
         let dispatcher = &coordinator.queries.dispatcher;
@@ -39,7 +42,10 @@ impl Online<'_> {
                 loop {
                     tokio::select! {
                         progress = &mut next => break progress?,
-                        _ = looks.tick() => self.report(&layout, &due, &stranded),
+                        _ = looks.tick() => {
+                            self.report(&layout, &due, &stranded);
+                            place.take_if(|_| !self.run.publisher.latest().unreachable.is_empty());
+                        }
                     }
                 }
             };
@@ -50,6 +56,7 @@ impl Online<'_> {
                     self.note_gathered(&stage.job, &partitions);
                 }
                 Some(Progress::Unreachable(partitions)) => {
+                    place.take_if(|_| !partitions.is_empty());
                     stranded = partitions;
                     let newest = coordinator.catalog.known();
                     if newest.version != known.version {
