@@ -16,19 +16,23 @@ loaded at once. Small segments are merged without regard to time, which costs pr
 
 ## Measured
 
-20 million Larkspur events on 4 workers. One cluster had them in one load. The other had four fifths in four loads,
-and the last fifth in 3,600 loads to each table (`ballpark generate --events 20e6 --part I/18000`): 3,540 as fast as
-they would go, in 97 s, and the last 60 at one a second. Upkeep made 458 compactions. The queries ran straight after.
+`make bench-trickle` gives one cluster 36 million Larkspur events, and the other three tables, in 3,600 loads each, one
+a second. Another gets the same rows at once. Both have 4 workers, and are then asked in turns. The figure is the CPU
+of all nodes for one query, as the median of 7 turns of 5, on a host with a load average over 100.
 
-CPU of all nodes for one query, mean of 20:
+The hour was run once, on the build that became 089e090. No load failed, and one second's four loads took 0.13 s at
+the median and 0.62 s at most. It left 259 segments of events against 162, and 134 of quotes against 32. The last
+column is the same run on c667fdb, with the loads sent in 284 s.
 
-| | One load | 3,604 loads |
-|---|---|---|
-| Segments of events, and of quotes | 96, 32 | 190, 67 |
-| Margin per lane over three tables, to exact | 677 ms | 448 ms |
-| The same, to 1% | 488 ms | 442 ms |
-| Revenue by event type, to exact | 670 ms | 624 ms |
-| The same, to 1% | 107 ms | 114 ms |
+| Query | To | One load, ms | 3,600 loads, ms | Ratio | Ratio, later |
+|---|---|---|---|---|---|
+| Margin per lane | exact | 790 | 988 | 1.25 | 1.23 |
+| | 1% | 302 | 408 | **1.35** | 1.03 |
+| Recent revenue by month | exact | 276 | 312 | 1.13 | 1.13 |
+| | 1% | 176 | 192 | 1.09 | 1.10 |
+| One lane | exact | 168 | 210 | 1.25 | **1.34** |
+| | 1% | 118 | 150 | 1.27 | 1.07 |
+| Top carriers | exact | 424 | 474 | 1.12 | 1.17 |
+| | 1% | 130 | 152 | 1.17 | 1.07 |
 
-The worst ratio is 1.07. The host was busy with other work and each side ran once, so the differences, those in
-favour of many loads included, are within the noise.
+An earlier trial had found 1.07 at worst, but only a fifth of its rows came in small loads.

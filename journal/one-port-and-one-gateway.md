@@ -43,4 +43,5 @@ console's own modules are served as they are written.
 
 With estimates of up to 20,000 groups and two aggregates arriving as fast as a 20-million-event cluster made
 them, headless Chromium without a GPU drew a frame every 32 and 22 ms at the median, and 63 and 145 ms at worst
-(two runs, of 49 and 72 frames, on a busy machine). Only the rows in view are elements.
+(two runs, of 49 and 72 frames, on a busy machine). Only the rows in view are elements. Later, with the table sorted by an
+estimate as it ran, the median was 17 ms and the worst 83 (one run, of 813 frames).

@@ -25,8 +25,8 @@ LAYOUTS = {
     "carrier_quotes": "--shard-key quote_id --time-column quoted_at",
     "tariffs": "--shard-key tariff_id",
 }
-# Spark would round the average of decimals to their scale.
-HEADLINE = """SELECT e.lane_id, AVG(CAST(e.revenue - q.cost * (1 + t.fuel_rate) - t.fee AS DOUBLE))
+MARGIN = "e.revenue - q.cost * (1 + t.fuel_rate) - t.fee"
+HEADLINE = f"""SELECT e.lane_id, AVG({MARGIN})
     FROM shipment_events e JOIN carrier_quotes q ON q.quote_id = e.quote_id JOIN tariffs t ON t.tariff_id = q.tariff_id
     WHERE e.event_time >= DATE '2025-07-01' GROUP BY e.lane_id"""
 
@@ -52,11 +52,12 @@ def spark() -> list[list]:
         for table in LAYOUTS:
             session.read.parquet(str(parquet / table)).createTempView(table)
         (java,) = (child for child in psutil.Process().children() if child.name() == "java")
-        # Without the hint it sorts both large tables.
-        hashed = HEADLINE.replace("SELECT", "SELECT /*+ SHUFFLE_HASH(q), BROADCAST(t) */")
+        # Without the cast it rounds the average, and without the hint it sorts both large tables.
+        plain = HEADLINE.replace(MARGIN, f"CAST({MARGIN} AS DOUBLE)")
+        hashed = plain.replace("SELECT", "SELECT /*+ SHUFFLE_HASH(q), BROADCAST(t) */")
         return [
             measure(name, lambda: session.sql(sql).collect(), lambda: sum(java.cpu_times()[:2]))
-            for name, sql in {"Spark, from Parquet": HEADLINE, "Spark, told to join by hash": hashed}.items()
+            for name, sql in {"Spark, from Parquet": plain, "Spark, told to join by hash": hashed}.items()
         ]
 
 

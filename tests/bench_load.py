@@ -55,7 +55,7 @@ def main(events: str, flags: str) -> bool:
         with LocalCluster("--workers 1") as cluster:
             cluster.run("generate", "--events", events, "--out", folder)
             parquet, csv = sorted(Path(folder).glob("shipment_events/*")), Path(folder, "events.csv")
-            cluster.duckdb.execute(f"COPY (FROM '{folder}/shipment_events/*' LIMIT {CSV_EVENTS}) TO '{csv}'")
+            cluster.duckdb.read_parquet(list(map(str, parquet))).limit(CSV_EVENTS).write_csv(str(csv))
         print("| Files | Rows | Segments | Seconds | Core-s | DuckDB | Ratio a copy | Coordinator, GB | Worker | All |")
         print("|---" * 10 + "|")
         return max(measure(parquet, flags), measure([csv], flags)) <= TARGET
