@@ -138,7 +138,7 @@ def false_positives(bench: Bench) -> None:
         bench.load_partners(f"strangers_{keys}", keys, "-1 - i")
         # Computed keys, or the planner would see from their ranges that nothing can match.
         analysis = bench.analysis(joined(f"strangers_{keys}", key="p.k * 3 = e.k * 3"), SHAPES["shuffled"])
-        ranges, passed, asked = map(int, re.search(r"(\d+) key ranges.* (\d+) of (\d+) rows", analysis).groups())
+        ranges, passed, asked = map(int, re.search(r"(\d+) key ranges.*key summaries: (\d+) of (\d+) rows", analysis).groups())
         row(f"{keys:,}", "a query", ranges, f"{passed / asked:.2%}")
         require(passed < 0.02 * asked, f"false positives at {keys} keys")
     alone = [ROOT / "target/release/examples/false_positives", *(str(10**power) for power in (3, 5, 7, 8, 9))]
