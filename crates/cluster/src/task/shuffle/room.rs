@@ -6,7 +6,7 @@
 //! | Desks | A job that computes: rows on their way into parcels, an index, totals | The job waits |
 //! | Doors | A page of parcels on its way in | The pull waits |
 //!
-//! The rest, over half, is slack for what jobs have freed and the allocator has not yet returned. It is made to
+//! The rest, two thirds, is slack for what jobs have freed and the allocator has not yet returned. It is made to
 //! whenever that slack runs short.
 //!
 //! Nothing can deadlock, because a desk is never held while waiting for another node, and a page is supplied
@@ -24,11 +24,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::pool::Priority;
 
-const SHELVES: f64 = 0.2;
+const SHELVES: f64 = 0.1;
 const DESKS: f64 = 0.2;
-const DOORS: f64 = 0.05;
-/// Once the process holds half the room's size, it is swept each time that it has grown by this share.
-const LITTER: f64 = 0.125;
+const DOORS: f64 = 0.04;
+/// Once the process holds a third of the room's size, it is swept each time that it has grown by this share.
+const LITTER: f64 = 0.05;
 /// With no memory at all, one job at a time must still get by.
 const LEAST_DESKS: usize = 8 << 20;
 
@@ -80,7 +80,7 @@ impl Room {
     pub fn sweep(&self) {
         let held = ballpark_memory::held().unwrap_or(0);
         let swept = self.swept.fetch_min(held, Relaxed);
-        if held > (self.bytes / 2).max(swept + LEAST_DESKS.max((LITTER * self.bytes as f64) as usize)) {
+        if held > (self.bytes / 3).max(swept + LEAST_DESKS.max((LITTER * self.bytes as f64) as usize)) {
             ballpark_memory::give_back();
             self.swept.store(ballpark_memory::held().unwrap_or(0), Relaxed);
         }
