@@ -35,7 +35,7 @@ of the gain is the shuffle's. Left to itself the planner shuffles only `price_ag
 | Shuffled queries are focused | A group's left fraction is its own, as in any other query. The right side is not narrowed. |
 | A mark is 16 bits, so a joined row carries both sides' | One pass and one index for each round, where there were two passes and three indexes for each of two strips. Only two folded sides still take two passes. |
 | The right side is finished once its rest is within four times the left rows so far | A round that samples both sides opens every parcel again. The old rule went by the sizes of the tables, and not by how much had been read. |
-| A dense join's rounds are not tempered | Its error falls with the rows, and not with their square. `price_against_market` took four or five rounds. |
+| A dense join's rounds are not tempered | Its error falls with the rows, and not with their square. `price_against_market` took four or five rounds. The gain is not measured: at this size its right side is now read at once. |
 | Parcels are bit-packed | 629 MB became 256 in the benchmark's join. Packing is 5% of the CPU. |
 | A fold that merges nothing is passed over | `one_carriers_market`, forced to shuffle, fell from 3.9 to 1.9 core-seconds. |
 | The survey reads 256,000 rows | It read as much as the first round. |
@@ -46,13 +46,14 @@ pairs 17%. The network is under 5%.
 ## Memory
 
 The budget is divided into shelves, desks and doors (`cluster/task/shuffle/room.rs`). Senders ship every 4 MB, owners
-pull 1 MB pages, and a right side that is too large for a desk is joined in portions.
+pull pages of up to 1 MB, and a right side that is too large for a desk is joined in portions.
 
 **That was not enough, and I had expected it to be.** With 70% of 256 MiB handed out, workers grew by 300 to 375 MB.
 With 45% they grew by 296 to 368: the shares hardly mattered. The memory was freed, and the allocator was keeping it
 for a second. With that delay set to zero a worker grew by 218 MB in place of 283, but the CPU rose from 10.5 s to 16.7.
-So the room asks for freed memory back only once the process holds half the budget: 222 MB for one query, and 243 for eight. Under the default budget, a quarter
-of the machine, that is rare.
+So the room asks for freed memory back only once the process holds much of the budget. From half of it, eight
+queries at once grew a worker by 243 MB in one run and by 284 in the next. From a third, and with 34% handed out, it is 205
+(37452b4). The default budget is a quarter of the machine, so that should be rare.
 
 Background jobs may hold only half the desks and doors. They run on threads that yield to everything, and one that held
 the last desk would have kept an analyst waiting. That was seen by reading, and not measured.
@@ -89,6 +90,11 @@ weighs them all. Left rows are never deferred, and a folded side is not either.
 Whether a summary pays was found out by trying it. In the headline that meant summaries of 7.5 million keys
 that stopped no row. Senders now report their 512 least fingerprints, and the overlap of the two samples tells beforehand.
 
+## Coverage
+
+At 8acc7c6, six of the shuffled cases of the coverage table ran 100 times each, and none fell short. One of them is new,
+for a hub among deferred rows. No case was written for a focused shuffle, whose exact answers alone have a test of their own.
+
 ## Bugs
 
 | Symptom | Cause |
@@ -96,5 +102,5 @@ that stopped no row. Senders now report their 512 least fingerprints, and the ov
 | `margin_share_by_region` had no interval for its smaller groups at 81% read | Owners took every left row for a sampled one. The rows that join a charter quote are extreme, and so read in full, but looked like a heavy key that the sample rarely met. Marks tell the two apart. |
 | After a resume, the same fractions had bounds up to 3% narrower | Heavy keys were counted round by round, so the count depended on how rounds were cut. While the right side is sampled they are now counted afresh. They still depend on the ranges, so a resumed shuffle shows nothing until it has read one pair more. |
 | Deferring moved more than no summaries did, over 16 small rounds | Each sifted parcel was padded to 128 rows, and in the end the side was pulled all the same. The padding is gone. A forecast that is wrong can still cost that much. |
-| On 1,024 workers, `price_against_market` took 7.6 to 23 s, where it had taken 1.8 | I had made ranges four times smaller, to suit the cache, and measured on six workers only. Each of 672 ranges was pulled from each of 512 senders, 700 bytes at a time. Ranges times senders is now capped (087ca03). |
+| On 1,024 workers, `price_against_market` took 7.6 to 23 s, where it had taken 1.8 | I had made ranges four times smaller, to suit the cache, and measured on six workers only. Each of 672 ranges was pulled from each of 512 senders, 700 bytes at a time. Ranges times senders is now capped (087ca03), which I did not time at that size. |
 | Deferring was given up in the third round | One sender had no summary yet, and its unsifted keys were taken to need summarising. |
