@@ -21,7 +21,9 @@ for the differences, and each figure is the worst moment of 100 or 120 runs.
 
 Nobody had suspected the differences. They are the shape of the headline query, and had been classed as linear and
 so safe. Groups that are mostly one hot key were suspected, in percentiles and in shuffled joins, and covered 98%
-or more as they were. So did rare 0/1 events.
+or more as they were. So did rare 0/1 events. The fault there was in the plain mean, where none was expected: a key
+with 45% of its group's rows and nearly all its variance covered 90.3% at the first interval (200 runs, `0b6f360`).
+A group that may be a third one key now gets no more degrees of freedom than one partition has pairs.
 
 ## Options
 

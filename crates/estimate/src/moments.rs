@@ -19,6 +19,8 @@ use crate::{Estimator, Histograms, Percentile, Sampling, Warnings, Width, raw};
 
 /// A group is lopsided when its pairs are worth less than this share of as many equal ones.
 const LOPSIDED: f64 = 0.125;
+/// Under this share by its rows, a third of it may be one key, and so may all of its variance.
+const CONCENTRATED: f64 = 0.25;
 
 /// For each group, what the pairs read so far add up to. Measure 0 counts joined rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,10 +184,14 @@ impl PairedSample<'_> {
     /// by their differences, since it is just when those come out small that the interval is wrong.
     fn freedom(&self, group: usize, measure: usize, present: f64) -> f64 {
         let products = self.sums(group).1;
-        let sizes = &products[products.len() - 2 * (self.moments.measures - measure)..];
-        let effective = sizes[0] * sizes[0] / sizes[1];
+        let worth = |measure: usize| {
+            let sizes = &products[products.len() - 2 * (self.moments.measures - measure)..];
+            sizes[0] * sizes[0] / sizes[1]
+        };
+        let effective = worth(measure);
         // Large pairs hold an even greater share of the variance than of the total.
-        if effective < LOPSIDED * present { effective / 2.0 } else { effective }
+        let freedom = if effective < LOPSIDED * present { effective / 2.0 } else { effective };
+        if worth(0) < CONCENTRATED * present { freedom.min(self.pairs_done[group].into()) } else { freedom }
     }
 
     /// A group's keys are its evidence, unless what is asked about rests on fewer: a measure that is zero
