@@ -1,9 +1,9 @@
 //! Flattens the part of a plan below its aggregation: scans, filters and joins.
 
-use datafusion::common::{NullEquality, ScalarValue};
+use datafusion::common::NullEquality;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator, lit, try_cast, when,
+    BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator, try_cast, when,
 };
 use itertools::Itertools;
 
@@ -11,7 +11,7 @@ use super::flatten::{Attached, Block, Flattener, SUBQUERY, constants, equality, 
 use super::scope::is_strict;
 use super::{Planned, obstacle};
 use crate::JoinKind;
-use crate::sql::Reference;
+use crate::sql::{Reference, null_keys};
 
 /// Some rows, and what each of their columns holds.
 type Rows = (Block, Vec<Expr>);
@@ -65,11 +65,7 @@ impl Flattener<'_> {
             if !self.scope.may_be_null(a) || !self.scope.may_be_null(b) {
                 return Some(vec![a.clone().eq(b.clone())]);
             }
-            let of = self.scope.type_of(a);
-            let filler = ScalarValue::new_default(&of).ok().filter(|_| of == self.scope.type_of(b))?;
-            let filled =
-                |key: &Expr| when(key.clone().is_null(), lit(filler.clone())).otherwise(key.clone()).ok();
-            Some(vec![filled(a)?.eq(filled(b)?), a.clone().is_null().eq(b.clone().is_null())])
+            null_keys::equalities(a, b, self.scope)
         };
         split_conjunction_owned(predicate)
             .into_iter()

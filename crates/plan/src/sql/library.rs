@@ -19,6 +19,7 @@ use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
 use super::Reference;
+use super::null_keys::NullKeys;
 use crate::dialect::{self, Dialect, Kernel};
 
 pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
@@ -64,6 +65,9 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     aggregates.extend(dialect::aggregate_functions().into_iter().map(Arc::new));
     let mut online_rules = Optimizer::new();
     online_rules.rules.retain(|rule| ONLINE_RULES.contains(&rule.name()));
+    let mut all_rules = Optimizer::new();
+    let finds_keys = all_rules.rules.iter().position(|rule| rule.name() == "extract_equijoin_predicate");
+    all_rules.rules.insert(finds_keys.expect("DataFusion has this rule"), Arc::new(NullKeys));
     Library {
         options: Arc::new(options),
         planners,
@@ -71,7 +75,7 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         aggregates: by_name(aggregates, |f| (f.name(), f.aliases())),
         windows: by_name(SessionStateDefaults::default_window_functions(), |f| (f.name(), f.aliases())),
         analyzer: Analyzer::new(),
-        all_rules: Optimizer::new(),
+        all_rules,
         online_rules,
     }
 });

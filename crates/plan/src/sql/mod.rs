@@ -9,6 +9,7 @@ mod definitions;
 mod duplicates;
 mod errors;
 mod library;
+pub(crate) mod null_keys;
 mod parse;
 mod query;
 mod shorthand;

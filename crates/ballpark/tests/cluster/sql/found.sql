@@ -32,3 +32,8 @@ SELECT COUNT(*) FROM lines WHERE order_id NOT IN (SELECT order_id FROM lines WHE
 SELECT COUNT(*) FROM lines WHERE quantity IS NOT DISTINCT FROM product_id AND price > 0;
 SELECT COUNT(*) FROM lines WHERE id > 9000 AND NOT returned IS DISTINCT FROM (price > 0) AND quantity > 4 OR mode IS DISTINCT FROM 'air' AND id < 500 OR id = 700;
 SELECT COUNT(*) FROM lines WHERE returned IS DISTINCT FROM (price > 0 AND id > 9) AND NOT (quantity, mode) = (1, 'air');
+
+-- NULLs matched each other in every join, if they did in the last.
+-- exact
+SELECT COUNT(*), COUNT(DISTINCT a.name) FROM products a JOIN products b ON a.cost = b.cost JOIN products c ON a.kind IS NOT DISTINCT FROM c.kind;
+SELECT COUNT(*), COUNT(DISTINCT a.name) FROM products a JOIN products c ON a.kind IS NOT DISTINCT FROM c.kind JOIN products b ON a.cost = b.cost;

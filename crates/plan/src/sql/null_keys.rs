@@ -1,0 +1,46 @@
+//! Joins on `IS NOT DISTINCT FROM`, as joins on plain equalities.
+//!
+//! DataFusion makes such a join one in which NULL matches NULL. When it then reorders joins, it gives that
+//! setting to all of them, or to none. So it is never shown one.
+
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{ExprSchema, Result, ScalarValue};
+use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction_owned};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, lit, when};
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+
+/// Two equalities that both hold just when `a` and `b` are equal or both NULL.
+pub fn equalities(a: &Expr, b: &Expr, schema: &dyn ExprSchema) -> Option<Vec<Expr>> {
+    let of = a.get_type(schema).ok().filter(|of| b.get_type(schema).is_ok_and(|other| other == *of))?;
+    let filler = ScalarValue::new_default(&of).ok().filter(|filler| !filler.is_null())?;
+    let filled = |key: &Expr| when(key.clone().is_null(), lit(filler.clone())).otherwise(key.clone()).ok();
+    Some(vec![filled(a)?.eq(filled(b)?), a.clone().is_null().eq(b.clone().is_null())])
+}
+
+/// It must run just before DataFusion looks for keys.
+#[derive(Debug)]
+pub struct NullKeys;
+
+impl OptimizerRule for NullKeys {
+    fn name(&self) -> &str {
+        "null_keys"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let LogicalPlan::Join(mut join) = plan else { return Ok(Transformed::no(plan)) };
+        let schema = merge_schema(&[&join.left, &join.right]);
+        let spelled = |condition: Expr| match &condition {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsNotDistinctFrom, right }) => {
+                equalities(left, right, &schema).unwrap_or_else(|| vec![condition.is_true()])
+            }
+            _ => vec![condition],
+        };
+        join.filter =
+            conjunction(join.filter.into_iter().flat_map(split_conjunction_owned).flat_map(spelled));
+        Ok(Transformed::yes(LogicalPlan::Join(join)))
+    }
+}
