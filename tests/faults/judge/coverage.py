@@ -60,8 +60,9 @@ def never_precisely_wrong(history: History):
     for query in history.queries:
         for event, update in query.updates():
             for size, column, low, high, truth in _claims(history, query["shape"], update):
-                slack = STEPS.get((query["shape"], column), 1e-9 * abs(truth))
-                if size == "large" and not abs(truth - (low + high) / 2) <= WILD * (high - low) / 2 + slack:
+                half = (high - low) / 2
+                reach = max(WILD * half, half + STEPS.get((query["shape"], column), 0)) + 1e-9 * abs(truth)
+                if size == "large" and not abs(truth - (low + half)) <= reach:
                     yield event, f"{query} at {update['inputs']} put {truth} in [{low}, {high}]"
                     break
 
