@@ -21,7 +21,7 @@ projection, a task's own groups, a window's rows, or `repeat`. In Rust an alloca
 
 ## Measured
 
-`tests/cluster/greedy.rs` sends 17 such queries to nodes that are told to keep within 1,024 MiB, with 18 threads a
+`tests/cluster/greedy.rs` sends 19 such queries to nodes that are told to keep within 1,024 MiB, with 18 threads a
 worker, and reads each node's peak from the kernel.
 
 | A look every | Highest peak, mapped files included |

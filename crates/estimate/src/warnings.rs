@@ -129,16 +129,17 @@ impl Warnings {
         let mut carriers =
             rarest.chain(self.large_keys.map(|rate| rate * keys)).fold(f64::INFINITY, f64::min);
 
+        let usual_row = used().map(|(m, (_, slope))| slope * total(m)).sum::<f64>().abs() / total(0);
         for &HeavyKeys { side, rate, fan_out, is_unmet } in &self.heavy {
             carriers = carriers.min(rate * keys);
             if is_unmet {
                 // They may never be joined at all, so it is no use waiting for them.
-                let usual_row = used().map(|(m, (_, slope))| slope * total(m)).sum::<f64>().abs() / total(0);
                 let row = usual_row + reach(&|values| values.joined[side], f64::INFINITY);
                 strangers = strangers.max(pooled * (key * fan_out * row).powi(2));
             } else if (HUB * self.fan_out..f64::INFINITY).contains(&(fan_out * row_weight)) {
                 // The rows that join a hub are a small sample of their own, and may lack any value at all.
-                let row = fan_out * with_one_partner * reach(&|values| values.sampled, 0.0);
+                // By bad luck a group may have none of them, and then it lacks their very number.
+                let row = fan_out * with_one_partner * (usual_row + reach(&|values| values.sampled, 0.0));
                 strangers = strangers.max(STRANGERS * row * row);
             }
         }

@@ -10,7 +10,7 @@ use ballpark_plan::{Join, JoinKind, Scalar, widen};
 
 use crate::dictionary::{ABSENT, Dictionary, is_integer, nulls_of};
 use crate::directory::Directory;
-use crate::frame::{FRAME_ROWS, Frame, pick, truths};
+use crate::frame::{FRAME_ROWS, Frame, pick, shown_bytes, truths};
 use crate::heavy::{Found, Heavy, Sightings};
 use crate::lineage::Weights;
 use crate::numbers::Numbers;
@@ -258,7 +258,9 @@ impl Index {
 
 fn key_of(columns: &[ArrayRef], rows: usize, key: &Scalar) -> Result<ArrayRef> {
     let arguments = key.columns().iter().map(|&at| columns[at].clone()).collect();
-    widen(&key.evaluate(arguments, rows)?, key.data_type())
+    let values = widen(&key.evaluate(arguments, rows)?, key.data_type())?;
+    ballpark_memory::afford(shown_bytes(&values))?;
+    Ok(values)
 }
 
 struct Pairs {

@@ -10,7 +10,8 @@
 
 use std::cell::RefCell;
 use std::fs::read_to_string;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 use nix::unistd::{SysconfVar, sysconf};
@@ -24,6 +25,9 @@ const TRIFLE: usize = 64 << 20;
 /// What is made is then filtered, hashed or encoded.
 const COPIES: usize = 4;
 
+const PROMISES_LAST: Duration = Duration::from_millis(200);
+
+static PROMISED: Mutex<Vec<(Instant, usize)>> = Mutex::new(Vec::new());
 static LIMIT: OnceLock<usize> = OnceLock::new();
 static TOTAL: OnceLock<usize> = OnceLock::new();
 
@@ -73,12 +77,22 @@ impl Watch {
         let grown = held.saturating_sub(self.least_held.unwrap_or(held));
         self.least_held = Some(held - grown);
         let is_trifle = grown.saturating_add(coming) < TRIFLE.min(total() / 32);
-        if is_trifle || free(held) >= needed(total(), grown, coming) {
+        if is_trifle || promise(coming, free(held).saturating_sub(needed(total(), grown, coming))) {
             return Ok(());
         }
         let advice = "filter more rows out, or group by fewer or shorter values";
         Err(Error::user(OUT_OF_MEMORY, format!("the query needs more memory than a node has left; {advice}")))
     }
+}
+
+/// Threads that ask together all see the same free memory, since none has yet made what it asked for. So what
+/// was granted a moment ago is taken out of what is `spare`.
+fn promise(bytes: usize, spare: usize) -> bool {
+    let mut promised = PROMISED.lock().unwrap_or_else(PoisonError::into_inner);
+    promised.retain(|(when, _)| when.elapsed() < PROMISES_LAST);
+    let fits = promised.iter().map(|(_, bytes)| bytes).sum::<usize>() < spare;
+    promised.extend(fits.then(|| (Instant::now(), bytes)));
+    fits
 }
 
 fn needed(total: usize, grown: usize, coming: usize) -> usize {

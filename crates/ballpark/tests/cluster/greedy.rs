@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use ballpark_referee::Oracle;
 use itertools::Itertools;
+use serde_json::json;
 
 use crate::harness::Harness;
 
@@ -39,6 +40,16 @@ fn queries() -> Vec<String> {
     ]
 }
 
+/// These spill for longer than a test can wait, and are dropped after so many updates.
+fn endless_queries() -> [String; 2] {
+    let wide = (0..200).map(|n| format!("lpad(name, 4000, '{n}')")).join(", ");
+    [
+        format!("SELECT COUNT(*) FROM (SELECT {wide} FROM t ORDER BY id OFFSET 1) s"),
+        format!("SELECT DISTINCT {wide} FROM t"),
+    ]
+}
+const UPDATES_OF_THE_ENDLESS: usize = 12;
+
 #[test]
 fn no_query_takes_a_node_down() -> Result<()> {
     let limits = format!("--worker-flag=--memory={MEBIBYTES} --coordinator-flag=--memory={MEBIBYTES}");
@@ -53,14 +64,16 @@ fn no_query_takes_a_node_down() -> Result<()> {
         let limit = Command::new("prlimit").arg(format!("--pid={pid}")).arg("--data=8000000000").status()?;
         ensure!(limit.success());
     }
-    for sql in queries() {
-        let shown = &sql[..sql.len().min(100)];
-        let outcome = harness
-            .client()
-            .within(Duration::from_secs(60))
-            .answer(&sql)
-            .map(drop)
-            .map_err(|error| format!("{error:#}"));
+    let endless = endless_queries();
+    for sql in queries().into_iter().chain(endless.clone()) {
+        let (shown, client) = (&sql[..sql.len().min(100)], harness.client().within(Duration::from_secs(60)));
+        let outcome = match endless.contains(&sql) {
+            true => client.query(json!({"sql": sql})).and_then(|updates| {
+                updates.take(UPDATES_OF_THE_ENDLESS).try_for_each(|update| update.map(drop))
+            }),
+            false => client.answer(&sql).map(drop),
+        };
+        let outcome = outcome.map_err(|error| format!("{error:#}"));
         let peaks: Vec<_> =
             pids.iter().map(|&pid| peak_mebibytes(pid)).try_collect().context(shown.to_owned())?;
         ensure!(peaks.iter().all(|&peak| peak < MEBIBYTES), "{peaks:?} MiB after {shown}");

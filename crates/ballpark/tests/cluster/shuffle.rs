@@ -56,16 +56,16 @@ fn read_until(updates: &mut Updates, wanted: impl Fn(&Update) -> bool) -> Result
 
 #[test]
 fn every_kind_of_join_is_exact_under_every_skew() -> Result<()> {
-    check_every_kind("--workers 3", 0.1)
+    check_every_kind("--workers 3")
 }
 
 /// Everything spills, and each range's right side is joined in several portions.
 #[test]
 fn every_kind_of_join_is_exact_with_no_memory() -> Result<()> {
-    check_every_kind("--workers 2 --worker-flag=--shuffle-memory=0", 0.5)
+    check_every_kind("--workers 2 --worker-flag=--shuffle-memory=0")
 }
 
-fn check_every_kind(flags: &str, max_step: f64) -> Result<()> {
+fn check_every_kind(flags: &str) -> Result<()> {
     let harness = start(flags)?;
     let conditions = [
         "b.k = t.k",
@@ -80,9 +80,7 @@ fn check_every_kind(flags: &str, max_step: f64) -> Result<()> {
         "b.k = t.k AND b.id < 0",
     ];
     for sql in conditions.into_iter().flat_map(every_kind) {
-        let mut in_steps = request(&sql, &[]);
-        in_steps["max_step"] = json!(max_step);
-        harness.client().query(in_steps)?.finish()?.table.must_answer(&sql, &harness.duckdb)?;
+        harness.client().query(request(&sql, &[]))?.finish()?.table.must_answer(&sql, &harness.duckdb)?;
         let plan = harness.client().query(request(&format!("EXPLAIN {sql}"), &[]))?.finish()?.table.rows;
         ensure!(json!(plan).to_string().contains("shuffled ripple"), "{sql} was not shuffled");
     }

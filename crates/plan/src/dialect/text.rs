@@ -195,6 +195,7 @@ impl ScalarUDFImpl for Lengthening {
             short(self.0.invoke_with_args(piece)?)?.into_array(number_rows)
         };
         let pieces = (0..rows).step_by(step).map(piece).collect::<Result<Vec<_>>>()?;
+        ballpark_memory::afford(pieces.iter().map(|piece| piece.get_buffer_memory_size()).sum())?;
         Ok(concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>())?.into())
     }
 }

@@ -317,7 +317,10 @@ impl Link {
             let calls = predicate.exists(|node| Ok(matches!(node, Expr::ScalarFunction(_) | Expr::Like(_))));
             calls.unwrap_or(true) || scope.may_fail(predicate)
         };
-        if self.kind != JoinKind::Inner || facts.predicates.iter().any(is_costly) {
+        // The join would then meet rows that the predicates were there to keep from it.
+        let right_keys = self.keys.iter().map(|(_, right)| right);
+        let needs_guard = right_keys.chain(&self.conditions).any(|expr| scope.may_fail(expr));
+        if self.kind != JoinKind::Inner || needs_guard || facts.predicates.iter().any(is_costly) {
             return false;
         }
         let facts = scope.facts_mut(self.right.driver);

@@ -37,3 +37,8 @@ SELECT COUNT(*) FROM lines WHERE returned IS DISTINCT FROM (price > 0 AND id > 9
 -- exact
 SELECT COUNT(*), COUNT(DISTINCT a.name) FROM products a JOIN products b ON a.cost = b.cost JOIN products c ON a.kind IS NOT DISTINCT FROM c.kind;
 SELECT COUNT(*), COUNT(DISTINCT a.name) FROM products a JOIN products c ON a.kind IS NOT DISTINCT FROM c.kind JOIN products b ON a.cost = b.cost;
+
+-- A cached table's filter was moved above a condition that only its passing rows can meet without failing.
+-- online
+SELECT COUNT(*) FROM lines l JOIN orders o ON o.id = l.id WHERE o.mode <> 'post' AND CAST(REPLACE(REPLACE(o.mode, 'air', '3'), 'sea', '5') AS INTEGER) > l.quantity;
+SELECT COUNT(*) FROM lines l JOIN orders o ON o.id = l.id AND CAST(REPLACE(REPLACE(o.mode, 'air', '3'), 'sea', '5') AS INTEGER) = l.quantity WHERE o.mode <> 'post';
