@@ -71,3 +71,10 @@ expected: see [strangers.md](strangers.md).
 
 Some cases get no interval before the end, though one might be found: Pareto values in a lookup, Zipf keys in a
 sparse shuffled join, and the mean of a constant whose errors are all listed.
+
+## Two more, from the fault suite
+
+- In a left join, a group that by 1 chance in 1,000 had met no row of a hub stated a count that was 7 half-widths off.
+  Strangers stood only for a hub's *values*, and a count has none. They now stand for its rows too.
+- A resumed query stated bounds up to 0.15% narrower at the same fractions, since the pooled warnings depend on how rows
+  were cut into frames. Every resumed query now shows nothing until it has read one pair more.

@@ -33,3 +33,10 @@ The SQL fuzzer sent 40 nested CTEs beside 300 UNIONs, and the coordinator died w
 was survived, so a stack overflow is the likely cause. Only expressions had a bound on their depth. Now queries
 nest at most 16 deep, and a statement has at most 100 SELECTs. An empty select list inside `OR EXISTS` panicked,
 harmlessly, and is now refused.
+
+## A guard that was moved above what it guarded
+
+A cached table's cheap filters are applied after the join, so that its index serves every query. With
+`o.mode <> 'post' AND CAST(o.mode ...) > l.quantity` the cast, a condition of the join, then met the rows that the filter was
+there to keep from it, and a valid query failed. A reader of the code found it, and no test had. Filters now stay
+below a join whose keys or conditions can fail.

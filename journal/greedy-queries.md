@@ -29,6 +29,12 @@ worker, and reads each node's peak from the kernel.
 | 64 MB | 1,050 MiB: each thread had its own 64 MB unseen |
 | 1/256 of the node's memory, 64 MB at most | 915 MiB |
 
+That left no slack, and the test failed twice more. A shuffle on computed keys of 4 KB reached 2 GB: threads that asked
+together all saw the same free memory, and neither an index's keys nor the joining up of a function's pieces asked at all.
+The pieces themselves were asked for only once they were made, and the reserve was a sixteenth of the node; it is an eighth.
+What was just granted is now counted against the next to ask. And a window took a coordinator to 1,064 MiB on a quiet
+host, between two looks that were 200 ms apart. Each exact-only attempt is now weighed every 10 ms, and closed at once.
+
 An online query whose groups outgrow memory, but which has a LIMIT or HAVING, now goes on without estimates on the
 exact-only path, which spills. One that would return them all still fails.
 

@@ -11,6 +11,7 @@
 use std::cell::RefCell;
 use std::fs::read_to_string;
 use std::sync::{Mutex, OnceLock, PoisonError};
+use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
@@ -27,7 +28,7 @@ const COPIES: usize = 4;
 
 const PROMISES_LAST: Duration = Duration::from_millis(200);
 
-static PROMISED: Mutex<Vec<(Instant, usize)>> = Mutex::new(Vec::new());
+static PROMISED: Mutex<Vec<(ThreadId, Instant, usize)>> = Mutex::new(Vec::new());
 static LIMIT: OnceLock<usize> = OnceLock::new();
 static TOTAL: OnceLock<usize> = OnceLock::new();
 
@@ -86,17 +87,18 @@ impl Watch {
 }
 
 /// Threads that ask together all see the same free memory, since none has yet made what it asked for. So what
-/// was granted a moment ago is taken out of what is `spare`.
+/// the others were last granted, if that was a moment ago, is taken out of what is `spare`.
 fn promise(bytes: usize, spare: usize) -> bool {
     let mut promised = PROMISED.lock().unwrap_or_else(PoisonError::into_inner);
-    promised.retain(|(when, _)| when.elapsed() < PROMISES_LAST);
-    let fits = promised.iter().map(|(_, bytes)| bytes).sum::<usize>() < spare;
-    promised.extend(fits.then(|| (Instant::now(), bytes)));
+    let asker = std::thread::current().id();
+    promised.retain(|(to, when, _)| *to != asker && when.elapsed() < PROMISES_LAST);
+    let fits = promised.iter().map(|(.., bytes)| bytes).sum::<usize>() < spare;
+    promised.extend(fits.then(|| (asker, Instant::now(), bytes)));
     fits
 }
 
 fn needed(total: usize, grown: usize, coming: usize) -> usize {
-    (total / 16 + (2 * grown).min(total / 4)).saturating_add(coming.saturating_mul(COPIES))
+    (total / 8 + (2 * grown).min(total / 4)).saturating_add(coming.saturating_mul(COPIES))
 }
 
 fn free(held: usize) -> usize {

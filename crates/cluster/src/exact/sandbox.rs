@@ -12,6 +12,7 @@ use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once, OnceLock};
+use std::time::Duration;
 
 use ballpark_error::{Error, Result};
 use ballpark_memory::Watch;
@@ -20,6 +21,7 @@ use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
 use nix::sys::statvfs::statvfs;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::budget::Budget;
 use crate::pool::give_way;
@@ -29,6 +31,8 @@ const MEMORY_PER_THREAD: usize = 512 << 20;
 const MERGE_FAN_IN: usize = 4;
 /// Plans and expressions are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
+/// A query can grow by a gigabyte a second.
+const WEIGH_EVERY: Duration = Duration::from_millis(10);
 
 thread_local! {
     static CONDITION: OnceCell<Arc<Condition>> = const { OnceCell::new() };
@@ -38,6 +42,26 @@ thread_local! {
 struct Condition {
     closed: AtomicBool,
     panic: OnceLock<String>,
+    outgrown: OnceLock<Error>,
+    runtime: Mutex<Option<Runtime>>,
+}
+
+impl Condition {
+    fn close(&self) {
+        self.closed.store(true, Relaxed);
+        if let Some(runtime) = self.runtime.lock().take() {
+            runtime.shutdown_background();
+        }
+    }
+
+    /// For what DataFusion does not count, such as the rows that a window holds.
+    async fn close_once_outgrown(self: Arc<Self>) {
+        let mut growth = Watch::default();
+        while growth.check(0).map_err(|error| self.outgrown.set(error)).is_ok() {
+            tokio::time::sleep(WEIGH_EVERY).await;
+        }
+        self.close();
+    }
 }
 
 /// What each of a node's sandboxes may use.
@@ -59,12 +83,10 @@ impl Allowance {
 }
 
 pub struct Sandbox {
-    runtime: Option<Runtime>,
     pub handle: Handle,
     pub environment: Arc<RuntimeEnv>,
     condition: Arc<Condition>,
-    /// For what DataFusion does not count, such as the rows that a window holds.
-    growth: Mutex<Watch>,
+    _guard: AbortOnDropHandle<()>,
 }
 
 impl Sandbox {
@@ -98,18 +120,15 @@ impl Sandbox {
                 give_way();
             })
             .build()?;
-        Ok(Self {
-            handle: runtime.handle().clone(),
-            runtime: Some(runtime),
-            environment,
-            condition,
-            growth: Mutex::default(),
-        })
+        let handle = runtime.handle().clone();
+        *condition.runtime.lock() = Some(runtime);
+        let guard = AbortOnDropHandle::new(tokio::spawn(condition.clone().close_once_outgrown()));
+        Ok(Self { handle, environment, condition, _guard: guard })
     }
 
     /// Whether the attempt may go on, and the streams that have ended here can be believed to be whole.
     pub fn check(&self) -> Result<()> {
-        self.growth.lock().check(0)?;
+        self.condition.outgrown.get().cloned().map_or(Ok(()), Err)?;
         self.condition.panic.get().map_or(Ok(()), |panic| Err(Error::bug(panic)))
     }
 
@@ -123,10 +142,7 @@ impl Sandbox {
 
 impl Drop for Sandbox {
     fn drop(&mut self) {
-        self.condition.closed.store(true, Relaxed);
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
+        self.condition.close();
     }
 }
 

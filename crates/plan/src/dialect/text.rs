@@ -182,8 +182,12 @@ impl ScalarUDFImpl for Lengthening {
             within_limit(worst)?;
         }
         let (rows, step) = (call.number_rows, UNSEEN_BYTES / worst);
+        let invoke = |call: ScalarFunctionArgs| {
+            ballpark_memory::afford(worst * call.number_rows)?;
+            short(self.0.invoke_with_args(call)?)
+        };
         if rows <= step {
-            return short(self.0.invoke_with_args(call)?);
+            return invoke(call);
         }
         let piece = |first: usize| {
             let number_rows = step.min(rows - first);
@@ -192,7 +196,7 @@ impl ScalarUDFImpl for Lengthening {
                 scalar => scalar.clone(),
             });
             let piece = ScalarFunctionArgs { args: args.collect(), number_rows, ..call.clone() };
-            short(self.0.invoke_with_args(piece)?)?.into_array(number_rows)
+            invoke(piece)?.into_array(number_rows)
         };
         let pieces = (0..rows).step_by(step).map(piece).collect::<Result<Vec<_>>>()?;
         ballpark_memory::afford(pieces.iter().map(|piece| piece.get_buffer_memory_size()).sum())?;
