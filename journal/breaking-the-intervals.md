@@ -76,5 +76,6 @@ sparse shuffled join, and the mean of a constant whose errors are all listed.
 
 - In a left join, a group that by 1 chance in 1,000 had met no row of a hub stated a count that was 7 half-widths off.
   Strangers stood only for a hub's *values*, and a count has none. They now stand for its rows too.
-- A resumed query stated bounds up to 0.15% narrower at the same fractions, since the pooled warnings depend on how rows
-  were cut into frames. Every resumed query now shows nothing until it has read one pair more.
+- A resumed query stated bounds up to 0.15% narrower at the same fractions. The pooled kurtosis was merged by an
+  approximation, and so depended on the order of replies. Hiding that, by showing nothing until one more pair was read,
+  failed the test that a resumed query repeats its estimate. The merge is now exact (`estimate/kurtosis.rs`).

@@ -5,7 +5,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use ballpark_error::Result;
 use ballpark_estimate::interval::contributions;
-use ballpark_estimate::{Pairs, Tail};
+use ballpark_estimate::{Kurtosis, Pairs};
 use ballpark_plan::{Measure, Recipe};
 
 use crate::Totals;
@@ -72,7 +72,7 @@ impl<'a> Tally<'a> {
                     match &joined {
                         None => joined = Some(numbers),
                         Some(joined) if self.is_computed[at] && drawn.is_some() && is_fair => {
-                            self.totals.tails[at] += tail_of(&joined.floats(), &numbers.floats());
+                            self.totals.tails[at] += Kurtosis::of(&joined.floats(), &numbers.floats());
                         }
                         Some(_) => {}
                     }
@@ -117,15 +117,4 @@ impl<'a> Tally<'a> {
         }
         Ok(())
     }
-}
-
-/// Each element is a sum over so many joined rows, and counts once, by their mean.
-fn tail_of(rows: &[f64], sums: &[f64]) -> Tail {
-    let all_rows: f64 = rows.iter().sum();
-    let (centre, usual_rows) = (sums.iter().sum::<f64>() / all_rows, all_rows / rows.len() as f64);
-    let mut tail = Tail::about(centre);
-    for (&rows, &sum) in rows.iter().zip(sums).filter(|(rows, _)| **rows > 0.0) {
-        tail.add(rows, 1.0, usual_rows * (sum / rows - centre));
-    }
-    tail
 }

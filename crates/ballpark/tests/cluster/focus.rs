@@ -153,7 +153,7 @@ fn an_analyst_focuses_a_running_query_through_another_coordinator() -> Result<()
     let workers = ["worker-0", "worker-1", "worker-2"];
     workers.iter().try_for_each(|worker| harness.cluster.pause(worker))?;
     let mut updates =
-        through(0)?.query(json!({"sql": sql, "max_rows": 5, "until": 0.02, "max_step": 0.1}))?;
+        through(0)?.query(json!({"sql": sql, "max_rows": 5, "until": 0.01, "max_step": 0.1}))?;
     let id = updates.next().context("no update")??.query_id;
     let focus = |on: Value| through(1)?.put(&format!("/v1/query/{id}/focus"), &on);
     for (column, value, complaint) in [("h", "1", "grouping columns"), ("g", "one", "one")] {
@@ -164,7 +164,7 @@ fn an_analyst_focuses_a_running_query_through_another_coordinator() -> Result<()
     workers.iter().try_for_each(|worker| harness.cluster.resume(worker))?;
     let last = updates.finish()?;
     assert!(last.state == State::Stopped && shows_small(&last), "{:?} at {:?}", last.state, last.inputs);
-    let evenly = json!({"sql": sql, "until": 0.02, "max_step": 0.1, "focus": small, "without": ["focus"]});
+    let evenly = json!({"sql": sql, "until": 0.01, "max_step": 0.1, "focus": small, "without": ["focus"]});
     let evenly = through(0)?.query(evenly)?.finish()?;
     assert!(2.0 * last.inputs["f"] < evenly.inputs["f"], "{:?} against {:?}", last.inputs, evenly.inputs);
 

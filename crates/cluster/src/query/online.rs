@@ -120,9 +120,9 @@ impl<'a> Online<'a> {
         let target = self.run.request.until.unwrap_or(USABLE);
         let pacing = Pacing::new(self.sampling, self.sampled_rows(), self.run.request.max_step);
         let mut replayed = self.run.publisher.bookmark().pairs;
-        if replayed > 0 {
-            // Warnings of rare values depend a little on how rows were cut into tasks and key ranges, so the
-            // same rows may give other bounds. They are shown only once there is more behind them.
+        if replayed > 0 && self.ripple.is_some() {
+            // Each owner judges the heavy keys of its own range, so other owners may find other bounds in the
+            // same rows. They are shown only once there is more behind them.
             replayed = all.min(replayed + 1);
         }
         let mut wanted =
