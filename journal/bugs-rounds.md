@@ -30,4 +30,4 @@ unchanged scenario (d748109), no trial had to be put off even once.
 
 The simulation of the schedule found nothing in 100,000 schedules, of which 53,584 had a hedge and 69,087 an
 outage (a315bdc). It does bite: with only the first rival withdrawn when a reply is accepted, seed 1 counts a
-partition twice.
+partition twice. Another 100,000 at a6ada97 found nothing either.

@@ -120,7 +120,8 @@ host, three runs each in turn. Hedges were 5 to 9% of tasks. Since the host's sp
 
 The mix's p99 is the time to do all the work, and no order shortened it. The others buy the headline a tenth or so by
 making the heavy queries last, and cost the median more than that. Oldest first also admits a few queries at a
-time, in effect, so no separate admission was built. **Only less work makes a burst faster.**
+time, in effect, so we tried no separate admission here. **Only less work makes a burst faster:** 9.1 s at 45b40ca. That holds for a
+few workers. On a thousand, too many rounds at once did lower the output, and 8607095 limits them.
 
 ## How long a slow worker is remembered
 

@@ -41,8 +41,11 @@ ballpark analysts --questions 20 --time-out 30 --seconds 64 --faults DIR --fault
 
 So the waiting was worth a fifth of the mix's p99, and the headline's was worse in one run of three. What remained
 was work: `price_against_market` had a median of 1.0 to 1.3 s, and the slow worker had little more than it needed
-for its own partitions. [The figures of the last build](../docs/performance.md#two-hundred-analysts) include the
-rebuilt shuffle and the faster scan.
+for its own partitions. With the rebuilt shuffle, the faster scan and df86cc5's rule for hedges, the same three runs gave
+**1.04, 1.07 and 1.03 s** (45b40ca, on another host of the kind).
+
+With one of three coordinators paused throughout, 282 queries on 2 million events had a p99 of 0.49 s, against 0.30 s with none
+paused (8146b08, a crowded host, one run each).
 
 ## Not built
 

@@ -27,12 +27,18 @@ def bars(name, title, target, values):
     (DOCS / name).write_text("\n".join([opening, *parts, "</svg>\n"]))
 
 
-P99 = {"calm": (1.936, 1.409, 0.822), "faults": (3.193, 3.796, 4.199)}
 bars(
     "p99.svg",
     "200 analysts: p99 seconds to usable, whole mix",
     2,
-    {f"{condition}, run {run}": p99 for condition, runs in P99.items() for run, p99 in enumerate(runs, 1)},
+    {
+        "calm": 0.782,
+        "crashes and pauses": 0.74,
+        "and a slow worker, seed 2": 1.040,
+        "seed 4": 1.071,
+        "seed 6": 1.032,
+        "before the work on the tail, seed 2": 2.513,
+    },
 )
 bars(
     "cpu-to-exact.svg",
