@@ -23,3 +23,14 @@ from 2 to 3 s after the cancel, where it allows 0.5 and the first run had 0.29. 
 
 The difference, 2.2 core-s, is a fixed cost. So the ratio is worse for a lighter query: `revenue_by_month` took 5x on 200
 workers. **It also gets worse whenever the scan gets faster.** Only fewer rounds, or rounds that name fewer partitions, would cut it.
+
+## Overload
+
+With 16 billion events on 1,024 workers, 200 analysts did not merely wait longer: answers in each 30 s fell from 148 to none.
+Every waiting query had its 512 tasks out at once. Under a merge tree no node sees all that a worker is sent, so workers
+answered late, were taken for silent, and had their work done again.
+
+A coordinator now has at most 6,144 partitions of urgent rounds out, and 1,024 of background ones (`8607095`). At 32 partitions
+that is no limit. On 512 workers, 600 analysts then got 242, 252 and 215 answers in each 30 s, against 182, 180 and 99. But
+the p99 of 200 analysts was 9.4 s against 6.4, in one short run each. It stays, since a cluster that stops is worse than one
+that is slow. **It was not run where the collapse was seen**, and its two numbers are guesses.
