@@ -79,3 +79,10 @@ sparse shuffled join, and the mean of a constant whose errors are all listed.
 - A resumed query stated bounds up to 0.15% narrower at the same fractions. The pooled kurtosis was merged by an
   approximation, and so depended on the order of replies. Hiding that, by showing nothing until one more pair was read,
   failed the test that a resumed query repeats its estimate. The merge is now exact (`estimate/kurtosis.rs`).
+
+## What only 1,000 runs showed
+
+`AVG(EXP(3 * noise))` stated an interval in its last update in 9% of runs, and those covered 88.2%. At 200 runs they had been
+too few to judge. The sample's own kurtosis lets an interval through just when the largest values are still unread, and the
+strangers that stand for those shrank with the unread share, as the rest of the variance does. For an expression of one
+input they no longer do. The same 1,000 seeds now cover 100%, at ±17% where it was ±9%.

@@ -228,8 +228,12 @@ impl<'a> Rectangle<'a> {
         let keys = self.margins.keys(group, side);
         let seen = keys.min(contributions(buckets, BUCKETS as f64));
         let total = |measure| self.total(group, measure);
-        let sample =
-            Seen { rows: total(0) * fraction, keys, row_weight: self.fractions[group][1 - side].recip() };
+        let sample = Seen {
+            rows: total(0) * fraction,
+            keys,
+            fraction,
+            row_weight: self.fractions[group][1 - side].recip(),
+        };
         let unseen = self.warnings[side].unseen(gradient, &total, sample);
         // Satterthwaite's rule: a few buckets that outweigh the rest are worth only a few. But it must not withhold
         // an interval, or the only ones stated would be those of samples that lack the large values.

@@ -216,7 +216,7 @@ impl PairedSample<'_> {
         let unseen = self.warnings.unseen(
             gradient,
             &|measure| sampled[measure],
-            Seen { rows: sampled[0], keys, row_weight: 1.0 },
+            Seen { rows: sampled[0], keys, fraction: self.fraction(group), row_weight: 1.0 },
         );
         let freedom =
             used.map(|m| self.freedom(group, m, pairs.min(slices))).fold(pairs.min(slices / 2.0), f64::min);

@@ -77,6 +77,8 @@ pub struct HeavyKeys {
 pub(crate) struct Seen {
     pub rows: f64,
     pub keys: f64,
+    /// The share of the sampled input that has been read for it.
+    pub fraction: f64,
     /// What one joined row counts for, which is more than 1 where its partners are sampled too.
     pub row_weight: f64,
 }
@@ -100,7 +102,7 @@ impl Warnings {
         &self,
         gradient: &[f64],
         total: &dyn Fn(usize) -> f64,
-        Seen { rows, keys, row_weight }: Seen,
+        Seen { rows, keys, fraction, row_weight }: Seen,
     ) -> Unseen {
         let used = || self.measures.iter().zip(gradient).enumerate().filter(|(_, (_, slope))| **slope != 0.0);
         // The most that a row can move the estimate, beside a usual row of the group.
@@ -118,8 +120,11 @@ impl Warnings {
         let pooled = STRANGERS.min(POOLED_STRANGERS * rows / self.pooled_rows);
         let key = f64::min(rows / keys, self.fan_out * self.key_rows);
         let with_one_partner = key.min(self.key_rows * row_weight);
+        // An interval is stated just when the sample lacks the largest of these, so they are likely to be in what
+        // is left, however little that is. They must not shrink with it as the rest of the variance does.
+        let of_one_input = reach(&|values| values.sampled.filter(|_| values.curved_in == Some(1)), 0.0);
         let computed = f64::max(
-            key * reach(&|values| values.sampled.filter(|_| values.curved_in == Some(1)), 0.0),
+            key * of_one_input / (1.0 - fraction).max(f64::EPSILON).sqrt(),
             with_one_partner * reach(&|values| values.sampled.filter(|_| values.curved_in.is_some()), 0.0),
         );
         let usual = key * reach(&|values| values.usual, 0.0);
