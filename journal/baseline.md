@@ -25,5 +25,5 @@ copies, side by side, in 70 s each. They were then asked in turn. The figures ar
 So the headline is usable for 2.8x less, and is no cheaper to finish: [the focus](focus.md) gives back what the other
 changes gained.
 
-`ballpark bench --binary` cannot measure this commit, because it reads a metric that the baseline names differently.
 These were taken by sending the queries with `"until": 0.01` and without, and reading the nodes' CPU from `/proc`.
+[Later runs on a quiet host](../docs/performance.md#the-baseline), where the client decides what is usable, give 3.3x to 7.5x.
