@@ -115,6 +115,11 @@ impl Snapshot {
 }
 
 impl Table {
+    /// Of one copy.
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|stored| stored.info.bytes).sum()
+    }
+
     pub fn new(id: u64, Definition { name, schema, shard_key, time_column }: Definition) -> Self {
         Self { id, name, schema, shard_key, time_column, segments: Vec::new() }
     }

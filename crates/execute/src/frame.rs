@@ -48,9 +48,7 @@ impl Frame {
 
     /// Values to compare, which need their declared type.
     pub fn key(&self, scalar: &Scalar) -> Result<ArrayRef> {
-        let key = widen(&self.evaluate(scalar)?, scalar.data_type())?;
-        ballpark_memory::afford(shown_bytes(&key))?;
-        Ok(key)
+        key_of(&self.columns, self.rows(), scalar)
     }
 
     pub fn keys(&self, scalars: &[Scalar]) -> Result<Vec<ArrayRef>> {
@@ -85,6 +83,14 @@ impl Frame {
         }
         self.take(&keep.set_indices_u32().collect())
     }
+}
+
+/// [`Frame::key`], of columns that are in no frame.
+pub fn key_of(columns: &[ArrayRef], rows: usize, scalar: &Scalar) -> Result<ArrayRef> {
+    let arguments = scalar.columns().iter().map(|&at| columns[at].clone()).collect();
+    let key = widen(&scalar.evaluate(arguments, rows)?, scalar.data_type())?;
+    ballpark_memory::afford(shown_bytes(&key))?;
+    Ok(key)
 }
 
 /// Where a predicate's result is true, and so not NULL.

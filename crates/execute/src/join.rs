@@ -6,11 +6,11 @@ use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use ballpark_error::Result;
-use ballpark_plan::{Join, JoinKind, Scalar, widen};
+use ballpark_plan::{Join, JoinKind, Scalar};
 
 use crate::dictionary::{ABSENT, Dictionary, is_integer, nulls_of};
 use crate::directory::Directory;
-use crate::frame::{FRAME_ROWS, Frame, pick, shown_bytes, truths};
+use crate::frame::{FRAME_ROWS, Frame, key_of, pick, truths};
 use crate::heavy::{Found, Heavy, Sightings};
 use crate::lineage::Weights;
 use crate::numbers::Numbers;
@@ -254,13 +254,6 @@ impl Index {
         }
         Ok(Frame { columns, origins })
     }
-}
-
-fn key_of(columns: &[ArrayRef], rows: usize, key: &Scalar) -> Result<ArrayRef> {
-    let arguments = key.columns().iter().map(|&at| columns[at].clone()).collect();
-    let values = widen(&key.evaluate(arguments, rows)?, key.data_type())?;
-    ballpark_memory::afford(shown_bytes(&values))?;
-    Ok(values)
 }
 
 struct Pairs {

@@ -138,7 +138,7 @@ impl TableStatus {
             shard_key: table.shard_key.map(name_of),
             time_column: table.time_column.map(name_of),
             rows: table.rows(),
-            bytes: table.segments.iter().map(|stored| stored.info.bytes).sum(),
+            bytes: table.bytes(),
             segments: table.segments.len(),
             short_of_copies: 0,
             unreachable: 0,

@@ -343,7 +343,7 @@ impl Link {
 }
 
 fn stored_bytes(inputs: Inputs, scope: &Scope) -> u64 {
-    scope.facts_of(inputs).flat_map(|facts| &facts.table.segments).map(|stored| stored.info.bytes).sum()
+    scope.facts_of(inputs).map(|facts| facts.table.bytes()).sum()
 }
 
 /// Whether both are stored columns that would have the same position wherever they are equal.

@@ -31,7 +31,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{Snapshot, Stored, Table};
+use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Error;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
@@ -76,8 +76,7 @@ pub fn plan(
     let mut scope = Scope::default();
     scope.avoided = avoided.to_vec();
     let readers = u64::from(snapshot.partitions).min(snapshot.workers.len() as u64).max(1);
-    let bytes = |table: &Arc<Table>| table.segments.iter().map(|stored| stored.info.bytes).sum::<u64>();
-    scope.copied_bytes = snapshot.tables.values().map(bytes).max().unwrap_or(0) / readers;
+    scope.copied_bytes = snapshot.tables.values().map(|table| table.bytes()).max().unwrap_or(0) / readers;
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
     let leaves_out =
         query.leave_out_unmatched(&scope).then_some("rows with no partner were left out of the sample");
