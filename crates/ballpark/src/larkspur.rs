@@ -1,14 +1,14 @@
 //! The commands that make the Larkspur data and measure a cluster on it.
 
 use std::env;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use ballpark_larkspur::{
-    Bench, DataSet, Part, Table, Verify, Workload, parse_count, under_faults, write_parquet,
+    Bench, DataSet, Part, Table, Truth, Verify, Workload, parse_count, under_faults, write_parquet,
 };
-use ballpark_referee::{Cluster, DuckDb, Question};
+use ballpark_referee::{Cluster, DuckDb};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
 use crate::client::{Client, Load, Source};
@@ -99,6 +99,7 @@ impl Generate {
 /// The cluster to be judged.
 #[derive(clap::Args)]
 pub struct Target {
+    /// A coordinator, or several with commas.
     #[arg(long, env = "BALLPARK_URL", value_delimiter = ',', required = true)]
     url: Vec<String>,
     #[arg(long, env = "BALLPARK_TOKEN", hide_env_values = true)]
@@ -118,7 +119,7 @@ pub struct Analysts {
     #[command(flatten)]
     target: Target,
     /// Take the true answers from DuckDB, on the files that `generate --out` wrote to this folder.
-    /// Without it they are the cluster's own exact answers, asked for before the clock starts.
+    /// Without it they are the cluster's own exact answers, asked for once the clock has stopped.
     #[arg(long)]
     truth: Option<PathBuf>,
     /// Crash, pause and slow the machines of the local cluster in this folder.
@@ -131,31 +132,27 @@ pub struct Analysts {
 
 impl Analysts {
     fn run(self) -> Result<()> {
-        let client = self.target.client()?;
-        eprintln!(
-            "Finding the true answers to {} questions (--seed {})",
-            self.workload.questions, self.workload.seed
-        );
-        let questions = self.prepare(&client).context("finding the true answers")?;
-        eprintln!("{} analysts start work", self.workload.analysts);
-        let work = || self.workload.run(client, &questions);
-        let report = match &self.faults {
+        let client = self.target.client()?.resuming()?;
+        let duckdb = self.truth.as_deref().map(duckdb_on).transpose()?;
+        self.workload.warm_up(&client)?;
+        let work = || self.workload.run(&client);
+        let record = match &self.faults {
             Some(dir) => {
                 let cluster = Cluster::attach(&env::current_exe()?, dir);
-                under_faults(&cluster, Duration::from_secs(self.fault_every), work)??
+                under_faults(&cluster, Duration::from_secs(self.fault_every), work)?
             }
-            None => work()?,
+            None => work(),
         };
+        let report = record.judge(duckdb.as_ref().map_or(Truth::Cluster(&client), Truth::DuckDb))?;
         println!("{report}");
         report.must_be_valid()
     }
+}
 
-    fn prepare(&self, client: &ballpark_referee::Client) -> Result<Vec<Question>> {
-        let Some(dir) = &self.truth else { return self.workload.prepare(client) };
-        let duckdb = DuckDb::in_memory()?;
-        for name in Table::ALL.map(Table::name) {
-            duckdb.execute(&format!("CREATE VIEW {name} AS FROM '{}/{name}/*.parquet'", dir.display()))?;
-        }
-        self.workload.prepare(&duckdb)
+fn duckdb_on(dir: &Path) -> Result<DuckDb> {
+    let duckdb = DuckDb::in_memory()?;
+    for name in Table::ALL.map(Table::name) {
+        duckdb.execute(&format!("CREATE VIEW {name} AS FROM '{}/{name}/*.parquet'", dir.display()))?;
     }
+    Ok(duckdb)
 }

@@ -11,7 +11,7 @@ mod files;
 mod mix;
 mod verify;
 
-pub use analysts::{Report, Workload};
+pub use analysts::{Record, Report, Truth, Workload};
 pub use bench::Bench;
 pub use data::{DataSet, Table, parse_count};
 pub use faults::under_faults;

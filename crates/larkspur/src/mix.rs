@@ -15,6 +15,7 @@ pub struct Query {
 }
 
 /// A query with its literals filled in.
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Draft {
     pub name: &'static str,
     pub sql: String,

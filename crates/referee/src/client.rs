@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader, Lines};
 use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use reqwest::blocking::Response;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -70,7 +70,7 @@ impl Client {
             client: self.clone(),
             request,
             url: rand::random_range(0..self.urls.len()),
-            deadline: Instant::now() + self.limit,
+            sent: Instant::now(),
             lines: None,
             before: None,
             ended: false,
@@ -138,13 +138,18 @@ pub struct Updates {
     client: Client,
     request: Value,
     url: usize,
-    deadline: Instant,
+    sent: Instant,
     lines: Option<Lines<BufReader<Response>>>,
     before: Option<Progress>,
     ended: bool,
 }
 
 impl Updates {
+    /// Changes how long the query may take in all.
+    pub fn within(self, limit: Duration) -> Self {
+        Self { client: self.client.within(limit), ..self }
+    }
+
     /// Reads to the end, and returns the last line.
     pub fn finish(self) -> Result<Update> {
         self.last().context("the stream has already ended")?
@@ -183,7 +188,7 @@ impl Updates {
 
     fn next_line(&mut self) -> Result<String> {
         loop {
-            ensure!(Instant::now() < self.deadline, "no end within {:?}", self.client.limit);
+            ensure!(self.sent.elapsed() < self.client.limit, "no end within {:?}", self.client.limit);
             let error = match self.read_line() {
                 Ok(line) => return Ok(line),
                 Err(error) => error,
@@ -199,9 +204,7 @@ impl Updates {
     }
 
     fn next_update(&mut self) -> Result<Update> {
-        let line = self.next_line()?;
-        let update: Update =
-            serde_json::from_str(&line).map_err(|error| anyhow!("{error} in the update {line:.300}"))?;
+        let update: Update = self.next_line()?.parse()?;
         update.check()?;
         if let Some(refusal) = update.error {
             return Err(refusal.into());

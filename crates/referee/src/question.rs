@@ -11,9 +11,8 @@ use sqlparser::parser::Parser;
 use crate::table::{key_of, number};
 use crate::{Interval, Oracle, Row, State, Table, Update};
 
-/// An update is usable once this many of the largest groups are within [`USABLE_ERROR`].
+/// An update is usable once this many of the largest groups are within 1%.
 const LARGE_GROUPS: usize = 20;
-const USABLE_ERROR: f64 = 0.01;
 
 #[derive(Clone)]
 pub struct Question {
@@ -121,7 +120,7 @@ impl Question {
     }
 
     fn is_tight(&self, row: &Row) -> bool {
-        let tight = |&column: &usize| Interval::of(&row[column]).is_some_and(|it| it.error() <= USABLE_ERROR);
+        let tight = |&column: &usize| Interval::of(&row[column]).is_some_and(Interval::is_tight);
         self.shape.measures.iter().all(tight)
     }
 

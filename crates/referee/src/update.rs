@@ -1,12 +1,16 @@
 //! One line of a query's stream, and what the contract requires of it given the line before.
 
 use std::collections::BTreeMap;
+use std::str::FromStr;
 
-use anyhow::{Result, ensure};
+use anyhow::{Error, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
 use crate::{Refusal, Table};
+
+/// The widest half-width that is usable, as a share of the estimate.
+const USABLE_ERROR: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -40,6 +44,19 @@ pub struct Update {
     /// The fields that the contract allows a server to add.
     #[serde(flatten)]
     pub extra: Map<String, Value>,
+    /// As it was sent.
+    #[serde(skip)]
+    pub line: String,
+}
+
+impl FromStr for Update {
+    type Err = Error;
+
+    fn from_str(line: &str) -> Result<Self> {
+        let update =
+            serde_json::from_str(line).map_err(|error| anyhow!("{error} in the update {line:.300}"))?;
+        Ok(Self { line: line.into(), ..update })
+    }
 }
 
 /// An estimated cell that is bounded on both sides.
@@ -60,11 +77,26 @@ impl Interval {
     pub fn error(self) -> f64 {
         if self.low == self.high { 0.0 } else { (self.high - self.low) / 2.0 / self.value.abs() }
     }
+
+    pub(crate) fn is_tight(self) -> bool {
+        self.error() <= USABLE_ERROR
+    }
 }
 
 impl Update {
     pub fn states_an_interval(&self) -> bool {
         self.cells().any(|cell| Interval::of(cell).is_some())
+    }
+
+    /// An estimate without one cannot be usable.
+    pub fn has_a_tight_cell(&self) -> bool {
+        self.cells().filter_map(Interval::of).any(Interval::is_tight)
+    }
+
+    /// The engine's own word. It ranks the groups by their estimated sizes, so it may be wrong.
+    pub fn claims_to_be_usable(&self) -> bool {
+        let error = self.extra.get("relative_error").and_then(Value::as_f64);
+        self.state == State::Exact || error.is_some_and(|error| error <= USABLE_ERROR)
     }
 
     fn cells(&self) -> impl Iterator<Item = &Value> {
