@@ -24,3 +24,18 @@
   enough data yet", went on saying "estimating" while its coordinator was gone, and had no way to find one of 20,000
   groups: the browser's own search sees only the rows in view. All clients blanked their table when a resumed query
   had to wait.
+
+## Found by reading every file
+
+| What was wrong | Now |
+|---|---|
+| A stopping coordinator sent a PostgreSQL client its rows and closed at once. Drivers open a transaction unasked, so their COMMIT then raised an error. The test had used autocommit. | A connection in a transaction has a second to end it. |
+| `ballpark token` appended to a last line that an editor had left open. The file was then unreadable, which locks everybody out. | It ends the line first. |
+| Under TLS, Python gave a load up after 30 s even while its coordinator was alive. It waited for the socket to become readable, which session tickets do at once. | A thread reads the reply while the coordinator is watched. |
+| `ROW_NUMBER()` reached Python as text: the server called its type `UINT64`, and Python knew it as `UBIGINT`. | The server says `UBIGINT`. |
+| Python's test for CREATE and DROP took twice as long with each leading `/* comment */`. | A comment ends at its first `*/`. |
+| No test ran `ballpark analysts` or `ballpark verify`. | Each must pass on the right data, and fail on another seed's. |
+
+Two things stay as they are. A pooled connection that a restart has closed fails its next query unless the pool checks it
+first, as with PostgreSQL itself; a test now shows a pool that checks moving to another coordinator. And a PostgreSQL or
+Flight query dies with its coordinator, since those clients know nothing of resume tokens.

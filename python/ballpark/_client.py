@@ -34,7 +34,7 @@ LAPS = 3
 EVERY_GROUP = 2**31
 BATCH_BYTES = 8 << 20
 #: Such a statement may have taken effect though its reply was lost, so it is never sent twice.
-CHANGES_TABLES = re.compile(r"(\s|--.*\n|/\*[\s\S]*?\*/)*(create|drop)\b", re.IGNORECASE)
+CHANGES_TABLES = re.compile(r"(\s|--.*\n|/\*([^*]|\*(?!/))*\*/)*(create|drop)\b", re.IGNORECASE)
 
 
 @dataclass(frozen=True)

@@ -6,12 +6,13 @@ of its own, because closing it is what cancels a query.
 
 import json
 import random
+import socket
 import ssl
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from select import select
 from urllib.parse import urlsplit
 
 PASS_OVER_SECONDS = 20
@@ -63,9 +64,7 @@ class Coordinators:
             with suppress(BrokenPipeError, ConnectionResetError):
                 headers = {"Authorization": f"Bearer {self._token}"}
                 connection.request("POST", urlsplit(url).path.rstrip("/") + path, body, headers)
-            while slow and not select([connection.sock], [], [], 1)[0]:
-                self._require_alive(url, patience)
-            with connection.getresponse() as reply:
+            with self._slow_reply(connection, url, patience) if slow else connection.getresponse() as reply:
                 if reply.status != 200:
                     raise Error(**json.load(reply)["error"])
                 yield reply
@@ -78,6 +77,25 @@ class Coordinators:
             raise
         finally:
             connection.close()
+
+    def _slow_reply(self, connection: HTTPConnection, url: str, patience: float) -> HTTPResponse:
+        """Another thread reads, since under TLS a socket is readable before there is any reply."""
+        link = connection.sock
+        if link is None:
+            raise ConnectionError("it closed the connection")
+        link.settimeout(None)
+        with ThreadPoolExecutor(1) as pool:
+            reading = pool.submit(connection.getresponse)
+            try:
+                while not wait([reading], timeout=1).done:
+                    self._require_alive(url, patience)
+            except BaseException:
+                link.shutdown(socket.SHUT_RDWR)
+                raise
+        # A reply that closes the connection has taken the socket with it.
+        with suppress(OSError):
+            link.settimeout(patience)
+        return reading.result()
 
     def _require_alive(self, url: str, patience: float) -> None:
         connection = self._connect(url, patience)

@@ -16,6 +16,7 @@ from select import select
 import psutil
 import psycopg
 import pytest
+import sqlalchemy
 from conftest import BINARY, BY_REGION, eventually
 from test_flight import connect as flight
 from test_http import ask
@@ -23,7 +24,8 @@ from test_postgres import address
 
 
 def ask_postgres(cluster):
-    with psycopg.connect(address(cluster), autocommit=True) as db:
+    """In a transaction, as drivers do unless told otherwise, so the rows are followed by a COMMIT."""
+    with psycopg.connect(address(cluster)) as db:
         return db.execute(BY_REGION, binary=True).fetchall()
 
 
@@ -99,6 +101,19 @@ def test_a_rolling_restart_fails_no_postgres_query(cluster, means):
     finally:
         assert restart.wait() == 0
         cluster.manage("up")
+
+
+def test_a_pool_that_checks_its_connections_moves_to_another_coordinator(cluster, means):
+    hosts = "&".join(f"host={url.removeprefix('http://')}" for url in cluster.urls)
+    pool = sqlalchemy.create_engine(f"postgresql+psycopg://me:{cluster.token}@/db?{hosts}", pool_pre_ping=True)
+    with pool.connect() as db:
+        pooled = db.connection.dbapi_connection
+        assert pooled.info.port == cluster.port
+    with stopping(cluster):
+        eventually(lambda: select([pooled], [], [], 0)[0])
+        with pool.connect() as db:
+            assert db.exec_driver_sql(BY_REGION).all() == means
+    pool.dispose()
 
 
 @contextmanager

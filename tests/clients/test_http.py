@@ -2,6 +2,7 @@ import http.client
 import io
 import json
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import ballpark
@@ -9,6 +10,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import dbapi as flight
+from ballpark._connection import Coordinators
 from conftest import BY_REGION, Cluster, eventually
 
 
@@ -104,30 +106,48 @@ def test_health_metrics_and_status(cluster):
     eventually(lambda: "Every segment has all its copies" in cluster.run("status"))
 
 
-def test_with_a_certificate_every_way_in_needs_tls(tmp_path):
-    keys, cluster = tmp_path / "credentials", Cluster(tmp_path)
+@pytest.fixture(scope="module")
+def secured(tmp_path_factory):
+    """A cluster with a certificate, and the file of its authority."""
+    folder = tmp_path_factory.mktemp("secured")
+    keys, cluster = folder / "credentials", Cluster(folder)
     flags = [
         f"--coordinator-flag=--tls-certificate={keys}/node.pem",
         f"--coordinator-flag=--tls-key={keys}/node.key",
     ]
     cluster.manage("up", "--workers", "1", "--copies", "1", *flags)
-    try:
-        ca, address, token = str(keys / "authority.pem"), f"localhost:{cluster.port}", cluster.token
-        secure = {"BALLPARK_URL": f"https://{address}", "BALLPARK_CA": ca}
-        assert cluster.run("query", "SELECT 7 AS n", "--format", "csv", **secure) == "n\n7\n"
-        assert ballpark.Client(f"https://{address}", token, ca=ca).query("SELECT 7").exact().rows == [(7,)]
-        with psycopg.connect(f"postgres://me:{token}@{address}", sslmode="verify-full", sslrootcert=ca) as db:
-            assert db.execute("SELECT 7").fetchall() == [(7,)]
-        options = {
-            "adbc.flight.sql.authorization_header": f"Bearer {token}",
-            "adbc.flight.sql.client_option.tls_root_certs": (keys / "authority.pem").read_text(),
-        }
-        with flight.connect(f"grpc+tls://{address}", options, autocommit=True) as db, db.cursor() as cursor:
-            assert cursor.execute("SELECT 7").fetchall() == [(7,)]
+    yield cluster, keys / "authority.pem"
+    cluster.manage("down")
 
-        assert "certificate" in cluster.run("status", check=False, BALLPARK_URL=f"https://{address}")
-        cluster.run("status", check=False, BALLPARK_URL=f"http://{address}")
-        with pytest.raises(psycopg.OperationalError, match="needs TLS"):
-            psycopg.connect(f"postgres://me:{token}@{address}", sslmode="disable")
-    finally:
-        cluster.manage("down")
+
+def test_with_a_certificate_every_way_in_needs_tls(secured):
+    cluster, authority = secured
+    ca, address, token = str(authority), f"localhost:{cluster.port}", cluster.token
+    secure = {"BALLPARK_URL": f"https://{address}", "BALLPARK_CA": ca}
+    assert cluster.run("query", "SELECT 7 AS n", "--format", "csv", **secure) == "n\n7\n"
+    assert ballpark.Client(f"https://{address}", token, ca=ca).query("SELECT 7").exact().rows == [(7,)]
+    with psycopg.connect(f"postgres://me:{token}@{address}", sslmode="verify-full", sslrootcert=ca) as db:
+        assert db.execute("SELECT 7").fetchall() == [(7,)]
+    options = {
+        "adbc.flight.sql.authorization_header": f"Bearer {token}",
+        "adbc.flight.sql.client_option.tls_root_certs": authority.read_text(),
+    }
+    with flight.connect(f"grpc+tls://{address}", options, autocommit=True) as db, db.cursor() as cursor:
+        assert cursor.execute("SELECT 7").fetchall() == [(7,)]
+
+    assert "certificate" in cluster.run("status", check=False, BALLPARK_URL=f"https://{address}")
+    cluster.run("status", check=False, BALLPARK_URL=f"http://{address}")
+    with pytest.raises(psycopg.OperationalError, match="needs TLS"):
+        psycopg.connect(f"postgres://me:{token}@{address}", sslmode="disable")
+
+
+def test_python_awaits_a_slow_load_under_tls_while_the_coordinator_lives(secured, monkeypatch):
+    cluster, authority = secured
+    client = ballpark.Client(f"https://localhost:{cluster.port}", cluster.token, ca=str(authority))
+    checks, check = [], Coordinators._require_alive
+    monkeypatch.setattr(Coordinators, "_require_alive", lambda *given: checks.append(check(*given)))
+    with ThreadPoolExecutor() as pool:
+        with cluster.paused("worker"):
+            loading = pool.submit(client.load, "slow", pa.table({"n": range(1000)}))
+            eventually(lambda: checks)
+        assert loading.result().rows == 1000

@@ -52,6 +52,15 @@ def test_every_type_survives_a_round_trip(client, reference):
     assert client.query(KINDS.replace("kinds", "copied")).exact().rows == reference(KINDS)
 
 
+@pytest.mark.parametrize("number", ["ROW_NUMBER() OVER ()", "NTILE(1) OVER ()", "SUM(id)", "LENGTH('a')"])
+def test_numbers_of_any_type_are_numbers(client, number):
+    assert client.query(f"SELECT {number} FROM kinds WHERE id = 1").exact().rows == [(1,)]
+
+
+def test_many_comments_are_no_trouble(client):
+    assert client.query("/* a */" * 100 + "SELECT 1").exact().rows == [(1,)]
+
+
 def test_loads_are_appended_once(client):
     frame = pd.DataFrame({"n": range(300_000), "word": pd.Categorical(["a", "b", None] * 100_000)}).iloc[::-1]
     assert [client.load("frames", frame, shard_key="n", load_id="one").repeated for _ in range(2)] == [

@@ -9,7 +9,7 @@
 
 use std::collections::HashMap;
 use std::fs::{self, OpenOptions};
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -46,8 +46,11 @@ impl Tokens {
         }
         let secret = format!("bp_{:032x}", rand::random::<u128>());
         let (role, _) = ROLES.iter().find(|(_, listed)| *listed == role).expect("every role has a name");
-        let mut file = OpenOptions::new().create(true).append(true).mode(0o600).open(path)?;
-        file.write_all(format!("{name} {role} {}\n", hash(&secret)).as_bytes())?;
+        let mut file = OpenOptions::new().create(true).read(true).append(true).mode(0o600).open(path)?;
+        // An editor may have left the last line open, and two entries on one line would lock everybody out.
+        let is_open = io::read_to_string(&file)?.ends_with(|last| last != '\n');
+        let start = if is_open { "\n" } else { "" };
+        file.write_all(format!("{start}{name} {role} {}\n", hash(&secret)).as_bytes())?;
         file.sync_all()?;
         Ok(secret)
     }
@@ -75,7 +78,7 @@ fn hash(secret: &str) -> String {
     format!("{:x}", Sha256::digest(secret))
 }
 
-fn edition(path: &Path) -> std::io::Result<Edition> {
+fn edition(path: &Path) -> io::Result<Edition> {
     let metadata = fs::metadata(path)?;
     Ok((metadata.modified()?, metadata.len()))
 }
@@ -122,5 +125,14 @@ mod tests {
 
         fs::write(&path, "nonsense").unwrap();
         assert!(tokens.authenticate(&second).is_err());
+    }
+
+    #[test]
+    fn a_token_is_issued_on_a_line_of_its_own() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, format!("ada admin {}", hash("secret"))).unwrap();
+        let issued = Tokens::issue(file.path(), "bo", Role::Reader).unwrap();
+        let tokens = Tokens::open(file.path()).unwrap();
+        assert!(tokens.authenticate("secret").is_ok() && tokens.authenticate(&issued).is_ok());
     }
 }

@@ -137,6 +137,7 @@ pub fn type_name(data_type: &DataType) -> String {
         DataType::Int16 => "SMALLINT",
         DataType::Int32 => "INTEGER",
         DataType::Int64 => "BIGINT",
+        DataType::UInt64 => "UBIGINT",
         DataType::Float32 => "FLOAT",
         DataType::Float64 => "DOUBLE",
         DataType::Date32 => "DATE",

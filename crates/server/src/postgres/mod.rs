@@ -11,11 +11,14 @@ mod wire;
 
 use std::collections::HashMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
+use futures::FutureExt;
 use pgwire::api::{ConnectionHandle, ConnectionManager};
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
@@ -24,11 +27,13 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::door::{self, Visitor};
 use crate::earshot::Earshot;
 use crate::gateway::Gateway;
+use crate::listen::GREETING;
 use crate::text;
 use session::{Reply, Session};
 use wire::Wire;
@@ -38,6 +43,8 @@ const MAX_STATEMENTS: usize = 1024;
 const MAX_PORTALS: usize = 16;
 const MAX_NAME_BYTES: usize = 256;
 const MAX_STATEMENT_BYTES: usize = 8 << 20;
+/// Drivers open transactions unasked, and raise an error if they cannot end one, though the rows have all come.
+const TIME_TO_COMMIT: Duration = Duration::from_secs(1);
 
 pub struct Postgres {
     gateway: Arc<Gateway>,
@@ -57,40 +64,17 @@ impl Postgres {
         visitor: &Visitor,
         earshot: Earshot,
     ) -> io::Result<()> {
-        let greeting = tokio::time::timeout(crate::listen::GREETING, wire::greet(socket, tls, self, visitor));
+        let greeting = timeout(GREETING, wire::greet(socket, tls, self, visitor));
         let Some((wire, token, key)) = greeting.await?? else { return Ok(()) };
         let (cancels, _registered) = self.connections.register(key.pid, key.secret_key);
-        let mut conversation = Conversation {
+        let conversation = Conversation {
             wire,
             session: Session::new(self.gateway.clone(), earshot, token),
             cancels,
             statements: HashMap::new(),
             portals: HashMap::new(),
         };
-        // After an error in the extended protocol, everything up to the next Sync is skipped.
-        let (mut skipping, mut ends_exchange) = (false, true);
-        loop {
-            let may_leave = ends_exchange && !conversation.owes_rows();
-            let message = tokio::select! {
-                biased;
-                () = visitor.asked_to_leave(), if may_leave => {
-                    conversation.wire.send(wire::error("FATAL", &door::stopping())).await?;
-                    return conversation.wire.flush().await;
-                }
-                message = conversation.wire.receive() => message,
-            };
-            let Some(message) = message else { return Ok(()) };
-            ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
-            if !skipping && let Err(error) = conversation.answer(message).await {
-                conversation.wire.send(wire::error("ERROR", &error)).await?;
-                conversation.wire.flush().await?;
-                skipping = true;
-            }
-            if ends_exchange {
-                skipping = false;
-                conversation.ready().await?;
-            }
-        }
+        conversation.hold(visitor).await
     }
 }
 
@@ -118,6 +102,37 @@ struct Portal {
 }
 
 impl Conversation {
+    /// Answers until the client leaves, or until a coordinator that is stopping can send it away.
+    async fn hold(mut self, visitor: &Visitor) -> io::Result<()> {
+        // The time runs from the first moment at which the client could have sent its COMMIT.
+        let mut overdue = pin!(visitor.asked_to_leave().then(|()| sleep(TIME_TO_COMMIT)));
+        // After an error in the extended protocol, everything up to the next Sync is skipped.
+        let (mut skipping, mut ends_exchange) = (false, true);
+        loop {
+            let (may_leave, in_transaction) =
+                (ends_exchange && !self.owes_rows(), self.session.in_transaction);
+            let message = tokio::select! {
+                biased;
+                () = visitor.asked_to_leave(), if may_leave && !in_transaction => break,
+                () = &mut overdue, if may_leave && in_transaction => break,
+                message = self.wire.receive() => message,
+            };
+            let Some(message) = message else { return Ok(()) };
+            ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
+            if !skipping && let Err(error) = self.answer(message).await {
+                self.wire.send(wire::error("ERROR", &error)).await?;
+                self.wire.flush().await?;
+                skipping = true;
+            }
+            if ends_exchange {
+                skipping = false;
+                self.ready().await?;
+            }
+        }
+        self.wire.send(wire::error("FATAL", &door::stopping())).await?;
+        self.wire.flush().await
+    }
+
     async fn answer(&mut self, message: In) -> Result<()> {
         let reply = match message {
             In::Query(query) => return self.script(&query.query).await,
