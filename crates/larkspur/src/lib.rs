@@ -1,5 +1,5 @@
 //! Larkspur Logistics, the made-up freight broker that Ballpark is measured on: its data, the questions
-//! that its analysts ask, and the two measurements. The engine never depends on this crate, so it cannot
+//! that its analysts ask, and the commands that measure and verify a cluster. The engine never depends on this crate, so it cannot
 //! be tuned to it.
 
 mod analysts;

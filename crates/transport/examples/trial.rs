@@ -1,7 +1,7 @@
 //! Measures the transport between real processes: what a request costs, and how soon each fault is
 //! noticed. `journal/transport.md` holds the results.
 //!
-//!     cargo run --release --workspace --example trial [WORKERS]
+//!     cargo run --release --example trial [WORKERS]
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;

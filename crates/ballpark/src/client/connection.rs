@@ -3,14 +3,15 @@
 //! Any coordinator can take any request, so the client deals its requests over them, and passes over one
 //! that has just failed it. A paused or cut-off machine closes no connection, so silence counts as failure.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow_schema::SchemaRef;
 use async_stream::try_stream;
 use ballpark_error::{Error, Result};
+use futures::StreamExt;
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
@@ -40,11 +41,11 @@ pub(super) struct Coordinator {
 
 impl Coordinator {
     pub(super) fn note_failure(&self) {
-        *self.failed_at.lock().unwrap() = Some(Instant::now());
+        *self.failed_at.lock() = Some(Instant::now());
     }
 
     fn recent_failure(&self) -> Option<Instant> {
-        self.failed_at.lock().unwrap().filter(|at| at.elapsed() < PASS_OVER)
+        self.failed_at.lock().filter(|at| at.elapsed() < PASS_OVER)
     }
 
     pub(super) fn silent(&self) -> Error {
@@ -90,7 +91,7 @@ impl Client {
 
     /// A query's updates, carried on through other coordinators if need be. Dropping the stream cancels the
     /// query. A `failed` update arrives as its error.
-    pub fn query(&self, mut query: Query) -> BoxStream<'static, Result<Update>> {
+    pub(super) fn query(&self, mut query: Query) -> BoxStream<'static, Result<Update>> {
         let client = self.clone();
         // A change may have taken effect though its reply was lost.
         let repeatable = !ballpark_server::changes_tables(&query.sql);
@@ -142,30 +143,22 @@ impl Client {
         })
     }
 
-    /// Runs a query to its end, and returns its last update: exact, or stopped by `until`.
-    pub async fn finish(&self, query: Query) -> Result<Update> {
-        match self.query(query).try_fold(None, async |_, update| Ok(Some(update))).await? {
-            Some(last) if last.state != State::Cancelled => Ok(last),
-            _ => Err(Error::user("cancelled", "the query was cancelled")),
-        }
-    }
-
-    pub async fn cancel(&self, query_id: &str) -> Result<()> {
+    pub(super) async fn cancel(&self, query_id: &str) -> Result<()> {
         self.ask_any(Method::DELETE, &["query", query_id]).await.map(drop)
     }
 
     /// Has a worker's copies made elsewhere, after which it leaves the cluster.
-    pub async fn retire(&self, worker: &str) -> Result<()> {
+    pub(super) async fn retire(&self, worker: &str) -> Result<()> {
         self.ask_any(Method::DELETE, &["workers", worker]).await.map(drop)
     }
 
     /// The nodes, the tables and their copies, and the running queries that this token may see.
-    pub async fn status(&self) -> Result<ballpark_server::Status> {
+    pub(super) async fn status(&self) -> Result<ballpark_server::Status> {
         self.ask_any(Method::GET, &["status"]).await?.json().await.map_err(Error::bug)
     }
 
     /// `None` if there is no such table.
-    pub async fn schema(&self, table: &str) -> Result<Option<SchemaRef>> {
+    pub(super) async fn schema(&self, table: &str) -> Result<Option<SchemaRef>> {
         match self.ask_any(Method::GET, &["tables", table, "schema"]).await {
             Ok(reply) => reply.json().await.map_err(Error::bug),
             Err(error) if error.code == "unknown_table" => Ok(None),

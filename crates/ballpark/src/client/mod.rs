@@ -18,7 +18,6 @@ use ballpark_error::{Error, Result};
 use ballpark_server::{Role, Tokens, parse_role};
 
 pub use connection::Client;
-pub use update::{Cell, Column, Query, State, Update};
 pub use upload::{Load, Loaded, Source};
 
 #[derive(clap::Subcommand)]

@@ -1,4 +1,4 @@
-//! What a client sends and gets back: the JSON of `POST /v1/query`, as types.
+//! What a client sends and gets back: as much of the JSON of `POST /v1/query` as the terminal needs.
 
 pub use ballpark_cluster::{QueryRequest as Query, State};
 use ballpark_error::{Error, Result};
@@ -7,11 +7,8 @@ use serde_json::{Map, Value, json};
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Update {
-    pub query_id: String,
-    pub seq: u64,
     pub state: State,
     pub elapsed_ms: u64,
-    pub snapshot: u64,
     pub resume: Option<String>,
     /// The fraction processed of each input, under its alias.
     #[serde(deserialize_with = "entries")]

@@ -139,3 +139,49 @@ impl fmt::Display for Report {
         write!(f, "{}", self.waits)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use serde_json::json;
+
+    use super::*;
+
+    const SQL: &str = "SELECT lane, AVG(margin) FROM events GROUP BY lane";
+
+    /// Of 21 lanes, the lower numbers are the larger. Every margin is 100.
+    struct Lanes;
+
+    impl Oracle for Lanes {
+        fn answer(&self, _: &str) -> Result<Table> {
+            let rows = (1..=21).map(|lane| vec![json!(lane), json!(100), json!(1000 - lane)]).collect();
+            Ok(Table { columns: Vec::new(), rows })
+        }
+    }
+
+    /// The wait of an analyst who got one update a second, each with one lane over 1%, and stopped at the last.
+    fn wait(loose_lanes: &[u32]) -> f64 {
+        let update = |loose: &u32| {
+            let cell = |half_width| json!({"value": 100, "low": 100 - half_width, "high": 100 + half_width});
+            let rows =
+                (1..=21).map(|lane| json!([lane, cell(if lane == *loose { 2 } else { 1 })])).collect_vec();
+            json!({"query_id": "", "seq": 0, "state": "running", "snapshot": 0, "inputs": {}, "unreachable": [], "rows": rows})
+        };
+        let ask = Ask {
+            draft: Draft { name: "", sql: SQL.into(), reference_sql: SQL.into() },
+            wait: Wait { seconds: loose_lanes.len() as f64, ..Wait::endless("", Duration::ZERO) },
+            seen: (1..).map(f64::from).zip(loose_lanes.iter().map(|lane| update(lane).to_string())).collect(),
+        };
+        let mut report = Report::default();
+        report.add(&Question::new(&Lanes, "", SQL).unwrap(), &ask).unwrap();
+        report.waits.0[0].seconds
+    }
+
+    #[test]
+    fn a_wait_ends_when_the_truly_largest_groups_are_within_one_percent() {
+        assert_eq!(wait(&[3, 20, 21]), 3.0);
+        assert_eq!(wait(&[3, 21, 21]), 2.0);
+        assert_eq!(wait(&[3, 20]), f64::INFINITY);
+    }
+}
