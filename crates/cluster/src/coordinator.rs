@@ -27,6 +27,8 @@ pub struct CoordinatorOptions {
     pub backend: Backend,
     pub settings: Settings,
     pub history: Duration,
+    /// Whether to acknowledge loads while all the workers that have joined are on one host.
+    pub allow_one_host: bool,
     pub upkeep: upkeep::UpkeepOptions,
     /// The bytes that all queries' totals may take. By default, an eighth of the machine.
     pub query_memory: Option<usize>,
@@ -43,6 +45,7 @@ pub struct Coordinator {
     pub(crate) secret: [u8; 32],
     /// How long a snapshot, and so its files, can still be read after a later one has been committed.
     pub(crate) history: Duration,
+    pub(crate) allow_one_host: bool,
     pub(crate) arrivals: membership::Arrivals,
     pub(crate) loads: load::Loads,
     pub(crate) upkeep: upkeep::Upkeep,
@@ -53,8 +56,17 @@ pub struct Coordinator {
 impl Coordinator {
     /// Opens the catalog, and tells the other coordinators where this one is.
     pub async fn open(options: &CoordinatorOptions, credentials: &Credentials) -> Result<Arc<Self>> {
-        let CoordinatorOptions { name, address, dir, backend, settings, history, upkeep, query_memory } =
-            options;
+        let CoordinatorOptions {
+            name,
+            address,
+            dir,
+            backend,
+            settings,
+            history,
+            allow_one_host,
+            upkeep,
+            query_memory,
+        } = options;
         std::fs::create_dir_all(dir)?;
         let catalog = Catalog::open(backend, *settings).await?;
         catalog.commit(Change::Coordinator { name: name.clone(), address: address.clone() }).await?;
@@ -67,6 +79,7 @@ impl Coordinator {
             peers,
             secret: catalog.secret(),
             history: *history,
+            allow_one_host: *allow_one_host,
             arrivals: membership::Arrivals::default(),
             loads: load::Loads::default(),
             upkeep: upkeep::Upkeep::new(*upkeep),

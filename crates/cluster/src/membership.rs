@@ -6,13 +6,14 @@
 //! A disk remembers its cluster and joins no other. Otherwise a catalog that was lost and founded again
 //! would take every file on it for an orphan.
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_catalog::{Change, Worker};
 use ballpark_error::{Error, Result};
+use ballpark_storage::replace_file;
 use ballpark_transport::{Request, Router};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -121,9 +122,6 @@ impl WorkerNode {
     }
 
     fn remember_cluster(&self, cluster: u128) -> Result<()> {
-        let mut file = File::create(self.dir.join(CLUSTER_FILE))?;
-        file.write_all(uuid::Uuid::from_u128(cluster).to_string().as_bytes())?;
-        file.sync_all()?;
-        Ok(File::open(&self.dir)?.sync_all()?)
+        Ok(replace_file(&self.dir, CLUSTER_FILE, uuid::Uuid::from_u128(cluster).to_string().as_bytes())?)
     }
 }

@@ -7,12 +7,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use ballpark_error::Result;
-use ballpark_storage::Store;
+use ballpark_storage::{Cache, Store};
 use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::{copies, exact, load, query, task};
+
+const CACHE_BYTES: u64 = 4 << 30;
 
 pub struct WorkerOptions {
     pub name: String,
@@ -21,6 +23,8 @@ pub struct WorkerOptions {
     /// Where other nodes reach this one.
     pub address: String,
     pub dir: PathBuf,
+    /// For the segments that it fetches to read. Other workers may use the same.
+    pub cache_dir: PathBuf,
     /// How many threads may compute at once.
     pub threads: usize,
     /// The bytes that one exact-only query may hold here before it spills. By default, so many for each thread.
@@ -35,7 +39,8 @@ pub struct WorkerNode {
     pub address: String,
     pub dir: PathBuf,
     pub threads: usize,
-    pub store: Store,
+    pub(crate) store: Store,
+    pub(crate) cache: Cache,
     pub peers: Peers,
     pub(crate) copies: copies::Copies,
     pub(crate) builds: load::Builds,
@@ -45,10 +50,12 @@ pub struct WorkerNode {
 
 impl WorkerNode {
     pub fn open(options: WorkerOptions, credentials: &Credentials) -> Result<Arc<Self>> {
-        let WorkerOptions { name, host, address, dir, threads, exact_memory, shuffle_memory } = options;
+        let WorkerOptions { name, host, address, dir, cache_dir, threads, exact_memory, shuffle_memory } =
+            options;
         let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
             store: Store::open(&dir)?,
+            cache: Cache::open(cache_dir, CACHE_BYTES)?,
             tasks: task::Tasks::new(&peers, threads, &dir, shuffle_memory),
             peers,
             copies: copies::Copies::default(),
@@ -78,6 +85,7 @@ impl WorkerNode {
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             () = self.scrub() => Ok(()),
+            () = self.trim_cache() => Ok(()),
             () = self.tasks.tidy() => Ok(()),
         }
     }

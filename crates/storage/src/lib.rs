@@ -9,7 +9,9 @@
 //! Nothing here knows about SQL, the network or async.
 
 mod build;
+mod cache;
 mod file;
+mod folder;
 mod format;
 mod info;
 mod mapping;
@@ -20,7 +22,9 @@ mod segment;
 mod store;
 
 pub use build::{Layout, MOST_PIECE_ROWS, build_segments, hot_keys};
+pub use cache::Cache;
 pub use file::{FileReader, Progress, read_file};
+pub use folder::{create_synced_folder, replace_file, sync_folder};
 pub use info::{Bulk, ColumnStats, SegmentId, SegmentInfo};
 pub use position::{Position, partition_of, positions, positions_agree, positions_of_partition};
 pub use rows::{KeyRuns, Rows};

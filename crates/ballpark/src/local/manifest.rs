@@ -5,15 +5,16 @@
 //! credentials/       see `ballpark credentials`
 //! catalog/           the embedded catalog
 //! data/NAME/         a node's data_dir, which may be lost without losing anything else here
+//! cache/HOST/        what the workers of a host with several have fetched to read
 //! logs/NAME.log      run/NAME.lock
 //! ```
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use ballpark_error::{Error, Result};
+use ballpark_storage::replace_file;
 use serde::{Deserialize, Serialize};
 
 use crate::node::{FirstTokens, cores};
@@ -110,12 +111,7 @@ impl Manifest {
             .with_role(Role::Coordinator)
             .map(|node| format!("http://{}", node.client_address()))
             .collect();
-        let draft = self.dir.join("cluster.json.new");
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(self).map_err(Error::bug)?)?;
-        file.sync_all()?;
-        fs::rename(draft, self.dir.join("cluster.json"))?;
-        Ok(File::open(&self.dir)?.sync_all()?)
+        Ok(replace_file(&self.dir, "cluster.json", &serde_json::to_vec_pretty(self).map_err(Error::bug)?)?)
     }
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
@@ -182,6 +178,9 @@ impl Manifest {
                 let threads = (3 * cores()).div_ceil(2 * self.with_role(Role::Worker).count()).min(cores());
                 let join = list(Role::Coordinator, Node::address);
                 flags.extend([("host", node.host.clone()), ("join", join), ("threads", threads.to_string())]);
+                if self.with_role(Role::Worker).filter(|other| other.host == node.host).count() > 1 {
+                    flags.push(("cache-dir", self.dir.join("cache").join(&node.host).display().to_string()));
+                }
             }
         }
         let flags = flags.into_iter().map(|(flag, value)| format!("--{flag}={value}"));

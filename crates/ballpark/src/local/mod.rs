@@ -167,6 +167,9 @@ impl Up {
         for _ in 0..self.coordinators {
             let added = cluster.add(Role::Coordinator, None);
             cluster.nodes[added].flags.clone_from(&self.coordinator_flag);
+            if workers == 1 || self.hosts == Some(1) {
+                cluster.nodes[added].flags.push("--allow-one-host".into());
+            }
         }
         for worker in 0..workers {
             let added = cluster.add(Role::Worker, self.hosts.map(|hosts| format!("host-{}", worker % hosts)));

@@ -49,6 +49,9 @@ pub struct CoordinatorCommand {
     /// How many hosts keep each segment. Only a new cluster reads it
     #[arg(long, env = "BALLPARK_COPIES", default_value_t = 3)]
     copies: u32,
+    /// Acknowledge loads while only one host has joined, and so with one copy. The embedded catalog implies it
+    #[arg(long, env = "BALLPARK_ALLOW_ONE_HOST")]
+    allow_one_host: bool,
     /// For how long a replaced snapshot can still be read and resumed, and so keeps its files
     #[arg(long, env = "BALLPARK_HISTORY_SECONDS", default_value_t = 900, value_parser = 1..=30 * 86_400)]
     history_seconds: i64,
@@ -113,6 +116,7 @@ impl CoordinatorCommand {
             backend,
             settings: Settings { partitions: self.partitions, copies: self.copies },
             history: Duration::from_secs(self.history_seconds.unsigned_abs()),
+            allow_one_host: self.allow_one_host || self.etcd.is_empty(),
             query_memory: self.query_memory.map(|mebibytes| (mebibytes as usize) << 20),
             upkeep: UpkeepOptions {
                 away_after: Duration::from_secs(self.away_seconds.into()),

@@ -1,5 +1,7 @@
 //! `ballpark worker`.
 
+use std::path::PathBuf;
+
 use ballpark_cluster::{WorkerNode, WorkerOptions};
 use ballpark_error::Result;
 use ballpark_transport::Credentials;
@@ -23,6 +25,10 @@ pub struct WorkerCommand {
     /// The HOST:PORT at which some coordinators listen for nodes, with commas
     #[arg(long, env = "BALLPARK_JOIN", value_delimiter = ',', default_value = "127.0.0.1:7701")]
     join: Vec<String>,
+    /// Where to hold up to 4 GiB of segments that were fetched to be read. The workers of one machine should share
+    /// it [default: in the data folder]
+    #[arg(long, env = "BALLPARK_CACHE_DIR")]
+    cache_dir: Option<PathBuf>,
     /// How many threads may compute at once
     #[arg(long, env = "BALLPARK_THREADS", default_value_t = cores())]
     threads: usize,
@@ -42,7 +48,8 @@ impl WorkerCommand {
     }
 
     pub async fn run(self) -> Result<()> {
-        let Self { node, addresses, memory, host, join, threads, exact_memory, shuffle_memory } = self;
+        let Self { node, addresses, memory, host, join, cache_dir, threads, exact_memory, shuffle_memory } =
+            self;
         start_logging(&node.name);
         memory.apply();
         let _folder = occupy(&node.data_dir)?;
@@ -52,6 +59,7 @@ impl WorkerCommand {
             name: node.name,
             host,
             address,
+            cache_dir: cache_dir.unwrap_or(node.data_dir.join("cache")),
             dir: node.data_dir,
             threads: threads.max(1),
             exact_memory: exact_memory.map(|mib| mib << 20),

@@ -253,6 +253,24 @@ fn no_read_is_stale_and_no_commit_lost_or_doubled_while_members_fail() -> Result
 }
 
 #[test]
+fn a_cluster_of_machines_takes_no_load_until_a_second_host_has_joined() -> Result<()> {
+    let harness = Harness::start("--workers 2 --catalog etcd")?;
+    let cluster = &harness.cluster;
+    cluster.down()?;
+    cluster.nodes()?.iter().try_for_each(|node| cluster.wipe(&node.name))?;
+    thread::scope(|scope| {
+        let starts = MEMBERS.map(|member| scope.spawn(move || cluster.start(member)));
+        starts.into_iter().try_for_each(|start| start.join().expect("a start panicked"))
+    })?;
+    ["coordinator-0", "worker-0"].iter().try_for_each(|node| cluster.start(node))?;
+    let refusal = harness.load("t", ROWS, "").err().context("it was acknowledged on one host")?;
+    assert!(refusal.to_string().contains("--allow-one-host"), "{refusal}");
+    cluster.start("worker-1")?;
+    harness.load("t", ROWS, "")?;
+    harness.check(COUNT)
+}
+
+#[test]
 fn a_workers_key_does_not_open_the_catalog() -> Result<()> {
     let harness = Harness::start("--workers 1 --catalog etcd")?;
     let honest = access(&harness)?;

@@ -1,11 +1,13 @@
 //! Loads while machines fail.
 
 use std::fs::File;
+use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ballpark::client::{Client, Load, Loaded, Source};
+use ballpark_referee::Oracle;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use crate::files::{LAYOUT, TOTALS, each_is_on, eventually, files_of, hosts, rows};
@@ -91,6 +93,42 @@ fn racing_loads_with_one_id_count_once() -> Result<()> {
     harness.check(TOTALS)
 }
 
+/// The pause outlasts the history and the sweep's grace, so the sleeper's files are taken for orphans.
+#[test]
+fn a_coordinator_that_is_paused_in_mid_load_holds_up_nobody_and_loses_nothing() -> Result<()> {
+    let harness = Harness::start("--workers 3 --coordinators 2 --coordinator-flag=--history-seconds=1")?;
+    let (cluster, urls) = (&harness.cluster, harness.cluster.urls()?);
+    let load_through = |url: &str, file: &Path, id: &str| {
+        let mut command = cluster.command()?;
+        command.env("BALLPARK_URL", url).args(["load", "t", "--shard-key", "k", "--load-id", id]).arg(file);
+        anyhow::Ok(command.output()?.status.success())
+    };
+    let (large, small) = (
+        harness.export("large.parquet", &rows(0..3_000_000))?,
+        harness.export("small.parquet", &rows(0..10))?,
+    );
+    harness.duckdb.execute(&format!("CREATE TABLE t AS {} UNION ALL {}", rows(0..3_000_000), rows(0..10)))?;
+    thread::scope(|scope| {
+        let sleeper = scope.spawn(|| load_through(&urls[0], &large, "large"));
+        eventually("a segment is written", || Ok(!hosts(&harness, &[])?.is_empty()))?;
+        cluster.pause("coordinator-0")?;
+        let meanwhile = || {
+            ensure!(load_through(&urls[1], &small, "small")?);
+            eventually("the sleeper's files are swept", || Ok(hosts(&harness, &[])?.len() == 1))
+        };
+        meanwhile().and(cluster.resume("coordinator-0"))?;
+        let is_acknowledged = sleeper.join().expect("the load panicked")?;
+        ensure!(is_acknowledged || load_through(&urls[0], &large, "large")?);
+        Ok(())
+    })?;
+    for url in urls {
+        ballpark_referee::Client::new(vec![url], &cluster.token()?)?
+            .answer(TOTALS)?
+            .must_answer(TOTALS, &harness.duckdb)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_load_that_is_broken_off_leaves_no_table_and_no_files() -> Result<()> {
     let harness = Harness::start("--workers 3")?;
@@ -116,7 +154,7 @@ fn a_load_must_agree_with_the_tables_layout() -> Result<()> {
 /// Loads the file into `t` in batches of 1,024 rows, of which the one numbered `failing` cannot be read.
 fn load(
     harness: &Harness,
-    file: &std::path::Path,
+    file: &Path,
     id: &str,
     failing: usize,
     attempts: mpsc::Sender<()>,

@@ -1,6 +1,7 @@
 //! Tests against clusters of real processes. They are modules of one binary, so that it is linked once.
 
 mod bad_input;
+mod caching;
 mod catalog;
 mod coverage;
 mod exact;
@@ -12,6 +13,7 @@ mod harness;
 mod loading;
 mod node_protocol;
 mod operating;
+mod power;
 mod random;
 mod rounds;
 mod seek;

@@ -120,6 +120,23 @@ fn copies_leave_a_host_that_stays_away_even_if_the_leader_is_paused() -> Result<
 }
 
 #[test]
+fn a_copy_that_rotted_while_its_worker_was_away_does_not_displace_a_sound_one() -> Result<()> {
+    let harness = Harness::start(&format!("--workers 3 --copies 2 {HASTY}"))?;
+    harness.load("t", &rows(0..100_000), LAYOUT)?;
+    let has_it = |name: &&str| files_of(&harness, name).is_ok_and(|files| !files.is_empty());
+    let away = ["worker-0", "worker-1"].into_iter().find(has_it).expect("two of the three have it");
+    let file = files_of(&harness, away)?.remove(0);
+    let sound = fs::read(&file)?;
+    harness.cluster.kill(away)?;
+    eventually("the copy is made again", || each_is_on(2, &harness, &[away]))?;
+    rot(&file)?;
+    harness.cluster.start(away)?;
+    eventually("the stand-in's copy is gone", || Ok(file.exists() && each_is_on(2, &harness, &[])?))?;
+    assert!(fs::read(&file)? == sound);
+    Ok(())
+}
+
+#[test]
 fn a_new_worker_takes_its_share_and_a_retired_one_gives_it_up() -> Result<()> {
     let harness = loaded(&format!("--workers 3 {HASTY}"))?;
     harness.cluster.run(&["cluster", "add", "--dir", &harness.cluster.dir().display().to_string()])?;

@@ -10,12 +10,13 @@
 //! A writer that slept through a checkpoint may link a version that had been cleared away. Nobody reads it:
 //! a reader starts after the newest checkpoint, and starts again if another has appeared meanwhile.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use async_trait::async_trait;
 use ballpark_error::{Error, Result};
+use ballpark_storage::{create_synced_folder, sync_folder};
 
 use super::{Log, PAGE, Tail};
 
@@ -28,14 +29,10 @@ pub struct Embedded {
 impl Embedded {
     pub fn open(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        let existing = path.ancestors().position(Path::exists).unwrap_or(0);
         let log =
             Self { entries: Records(path.join("entries")), checkpoints: Records(path.join("checkpoints")) };
-        fs::create_dir_all(&log.entries.0)?;
-        fs::create_dir_all(&log.checkpoints.0)?;
-        for folder in path.ancestors().take(existing + 1) {
-            File::open(folder)?.sync_all()?;
-        }
+        create_synced_folder(&log.entries.0)?;
+        create_synced_folder(&log.checkpoints.0)?;
         Ok(log)
     }
 
@@ -47,6 +44,8 @@ impl Embedded {
             end = self.entries.newest()?.min(end - 1);
             return Ok(Tail { oldest, end, checkpoint, entries: Vec::new() });
         }
+        // Only a reader that starts afresh looks for a gap: any other saw each entry before the next was written.
+        let newest = if after == 0 || after < oldest { self.entries.newest()? } else { 0 };
         let mut entries = Vec::new();
         while self.entries.has(end + 1)? {
             end += 1;
@@ -54,6 +53,8 @@ impl Embedded {
                 entries.push((end, self.entries.read(end)?));
             }
         }
+        // Appending to a log that ended at a gap would fork it. `Catalog` refuses an end that it cannot read up to.
+        end = end.max(newest);
         // Their writers may not have got that far.
         if end > after {
             self.checkpoints.sync()?;
@@ -145,7 +146,7 @@ impl Records {
     }
 
     fn sync(&self) -> io::Result<()> {
-        File::open(&self.0)?.sync_all()
+        sync_folder(&self.0)
     }
 
     fn remove_before(&self, version: u64) -> io::Result<()> {

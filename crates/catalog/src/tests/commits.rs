@@ -1,3 +1,5 @@
+//! The rules, and commits that race, hear no reply or come late.
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,14 +18,14 @@ use crate::log::{Log, Tail};
 use crate::{Backend, Catalog, Change, Definition, HolderChange, Placed, Settings, Worker};
 
 /// Workers 0 and 1 share a host. Workers 2 and 3 have their own.
-async fn cluster() -> (TempDir, Catalog) {
+pub(super) async fn cluster() -> (TempDir, Catalog) {
     let dir = TempDir::new().unwrap();
     let catalog = open(&dir).await.unwrap();
     catalog.commit(Change::Join(vec![worker(0, 0), worker(1, 0), worker(2, 2), worker(3, 3)])).await.unwrap();
     (dir, catalog)
 }
 
-async fn open(dir: &TempDir) -> Result<Catalog> {
+pub(super) async fn open(dir: &TempDir) -> Result<Catalog> {
     Catalog::open(&Backend::Embedded(dir.path().join("log")), Settings { partitions: 32, copies: 3 }).await
 }
 
@@ -32,7 +34,7 @@ fn table(data_type: DataType) -> Definition {
     Definition { name: "t".into(), schema, shard_key: Some(0), time_column: None }
 }
 
-fn segment(rows: u64, workers: &[usize]) -> Placed {
+pub(super) fn segment(rows: u64, workers: &[usize]) -> Placed {
     let info = SegmentInfo {
         id: SegmentId::random(),
         partition: None,
@@ -44,7 +46,7 @@ fn segment(rows: u64, workers: &[usize]) -> Placed {
     Placed { info, copies: workers.iter().map(|&number| worker(number, 0).holder()).collect() }
 }
 
-fn load(catalog: &Catalog, id: Option<&str>, segment: &Placed) -> Change {
+pub(super) fn load(catalog: &Catalog, id: Option<&str>, segment: &Placed) -> Change {
     let now = catalog.known();
     Change::Load {
         table: table(DataType::Int64),
@@ -61,11 +63,11 @@ fn replace(catalog: &Catalog, old: &Placed, new: &Placed) -> Change {
     Change::Replace { table_id, begun, removed: vec![old.info.id], added: vec![new.clone()] }
 }
 
-async fn refusal(catalog: &Catalog, change: Change) -> String {
+pub(super) async fn refusal(catalog: &Catalog, change: Change) -> String {
     catalog.commit(change).await.unwrap_err().code
 }
 
-async fn rows(catalog: &Catalog) -> u64 {
+pub(super) async fn rows(catalog: &Catalog) -> u64 {
     catalog.latest().await.unwrap().tables["t"].rows()
 }
 

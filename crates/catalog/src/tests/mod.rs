@@ -1,6 +1,7 @@
 //! Tests on the embedded backend. Those on etcd need real members, and are among the binary's tests.
 
 mod commits;
+mod embedded;
 mod placement;
 
 use crate::Worker;

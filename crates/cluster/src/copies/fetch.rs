@@ -56,7 +56,7 @@ async fn read_piece(
     if distrust {
         node.distrust(&[id]).await;
     }
-    if node.store.opened(id).is_none() {
+    if node.opened(id).is_none() {
         // It may be on its way here: see `crowd`.
         _ = timeout(patience, node.copies.turn(id)).await;
     }

@@ -7,6 +7,7 @@
 //! Copies also travel one way only. A coordinator tells a worker to [`Keep`] a segment, and the worker
 //! fetches it. Loading, repair and rebalancing all say just that.
 //!
+//! - `read`: opening segments, wherever they are.
 //! - `fetch`: getting a segment's bytes from whichever holder answers.
 //! - `crowd`: sparing the holders when hundreds of workers want one segment at once.
 //! - `custody`: when a file may be removed.
@@ -17,6 +18,7 @@ mod crowd;
 mod custody;
 mod fetch;
 mod fleet;
+mod read;
 mod scrub;
 
 use std::collections::HashMap;
@@ -24,13 +26,13 @@ use std::sync::{Arc, Weak};
 
 use ballpark_catalog::{Holder, Snapshot, Stored};
 use ballpark_error::{Error, Result};
-use ballpark_storage::{Kept, Segment, SegmentId};
+use ballpark_storage::{Kept, SegmentId};
 use ballpark_transport::{Request, Router};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, OwnedMutexGuard, Semaphore, oneshot};
+use tokio::sync::{Notify, OwnedMutexGuard, Semaphore};
 use tokio::task::JoinSet;
 
 pub(crate) use self::custody::{Custody, Stamp};
@@ -64,9 +66,13 @@ impl Located {
     }
 }
 
-/// Have these segments synced on your disk. Repeating it is cheap.
+/// Have these segments synced on your disk.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Keep(pub Vec<Located>);
+pub(crate) struct Keep {
+    pub segments: Vec<Located>,
+    /// Check every byte of those that you have already. Without this, repeating the request is cheap.
+    pub distrust: bool,
+}
 
 impl Request for Keep {
     const METHOD: &'static str = "keep";
@@ -149,7 +155,7 @@ impl Copies {
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     crowd::routes(fetch::routes(router, node), node)
-        .call(with(node, |node, Keep(segments)| async move { node.keep_all(segments).await }))
+        .call(with(node, |node, request: Keep| async move { node.keep_all(request).await }))
         .call(with(node, |node, TakeInventory| async move { node.take_inventory().await }))
         .call(with(node, |node, request: Remove| async move { node.remove(request).await }))
 }
@@ -168,31 +174,6 @@ pub(crate) async fn blocking<T: Send + 'static>(
 }
 
 impl WorkerNode {
-    /// The segment, from this worker's disk or cache, or else from a holder.
-    pub async fn segment(self: &Arc<Self>, located: &Located) -> Result<Arc<Segment>> {
-        let id = located.id;
-        if let Some(segment) = self.store.opened(id) {
-            return Ok(segment);
-        }
-        let turn = self.copies.turn(id).await;
-        if let Some(segment) = self.on_disk(move |node| node.open_copy(id)).await? {
-            return Ok(segment);
-        }
-        let place = self.copies.readers.clone().acquire_owned().await;
-        // A fetch that has begun outlives the task that wanted it. Otherwise, when fetches are slow, hedging
-        // would cancel each one half way, and the next task would begin it again.
-        let (node, located, (done, outcome)) = (self.clone(), located.clone(), oneshot::channel());
-        self.copies.adopt(async move {
-            let _place = place;
-            let fetched = match node.download_with_crowd(located).await {
-                Ok(bytes) => node.in_turn(turn, move |node| node.store.cache(id, &bytes)).await,
-                Err(error) => Err(error),
-            };
-            _ = done.send(fetched);
-        });
-        outcome.await.map_err(Error::bug)?
-    }
-
     pub(crate) fn holder(&self) -> Holder {
         Holder { worker: self.name.clone(), disk: self.store.disk().into() }
     }
@@ -201,23 +182,28 @@ impl WorkerNode {
     pub(crate) async fn keep_new(self: &Arc<Self>, id: SegmentId, bytes: Bytes) -> Result<()> {
         let turn = self.copies.turn(id).await;
         self.copies.custody.lock().promise(id);
-        self.in_turn(turn, move |node| node.store.put(id, &bytes)).await
+        self.in_turn(turn, move |node| node.put(id, &bytes)).await
     }
 
-    async fn keep_all(self: &Arc<Self>, segments: Vec<Located>) -> Result<Holder> {
-        let keeping = stream::iter(segments).map(|located| self.keep(located));
+    async fn keep_all(self: &Arc<Self>, Keep { segments, distrust }: Keep) -> Result<Holder> {
+        let keeping = stream::iter(segments).map(|located| self.keep(located, distrust));
         keeping.buffer_unordered(FETCHES_AT_ONCE / 2).try_collect::<()>().await?;
+        self.on_disk(|node| node.store.sync()).await?;
         Ok(self.holder())
     }
 
-    async fn keep(self: &Arc<Self>, located: Located) -> Result<()> {
+    async fn keep(self: &Arc<Self>, located: Located, distrust: bool) -> Result<()> {
         let id = located.id;
-        {
-            let _turn = self.copies.turn(id).await;
-            self.copies.custody.lock().promise(id);
-            if self.on_disk(move |node| Ok(node.store.keeps(id))).await? {
-                return Ok(());
+        let turn = self.copies.turn(id).await;
+        self.copies.custody.lock().promise(id);
+        let has_it = move |node: &Self| {
+            if distrust {
+                node.verified_copy(id)?;
             }
+            Ok(node.store.keeps(id))
+        };
+        if self.in_turn(turn, has_it).await? {
+            return Ok(());
         }
         // The place is taken before the turn: a reader of this segment must not wait in the keepers' queue.
         let _place = self.copies.keepers.acquire().await;
@@ -226,7 +212,18 @@ impl WorkerNode {
             Some(cached) => cached.bytes().clone(),
             None => download(&self.peers, &located).await?,
         };
-        self.in_turn(turn, move |node| node.store.put(id, &bytes)).await
+        self.in_turn(turn, move |node| node.put(id, &bytes)).await
+    }
+
+    /// What was only fetched makes way for what must be kept.
+    fn put(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
+        match self.store.put(id, bytes) {
+            Err(error) if error.code == "disk_full" => {
+                self.cache.clear();
+                self.store.put(id, bytes)
+            }
+            outcome => outcome,
+        }
     }
 
     async fn take_inventory(self: &Arc<Self>) -> Result<Inventory> {

@@ -27,7 +27,7 @@ const BETWEEN_PASSES: Duration = Duration::from_secs(600);
 impl WorkerNode {
     /// To be called after reading one of these segments gave the error `corrupt`. Quarantines the bad copies, so
     /// that the next reader fetches good ones. Upkeep finds them missing, and restores them.
-    pub async fn distrust(self: &Arc<Self>, segments: &[SegmentId]) {
+    pub(crate) async fn distrust(self: &Arc<Self>, segments: &[SegmentId]) {
         for &id in segments {
             let turn = self.copies.turn(id).await;
             if let Err(error) = self.in_turn(turn, move |node| node.verified_copy(id)).await {
@@ -48,6 +48,17 @@ impl WorkerNode {
                 () = self.copies.rot_found.notified() => self.check_all(HURRIED_BYTES_PER_SECOND).await,
             }
             self.retry_quarantined().await;
+        }
+    }
+
+    pub(crate) async fn trim_cache(self: &Arc<Self>) {
+        loop {
+            sleep(BETWEEN_PASSES).await;
+            let trim = |node: &Self| {
+                node.cache.trim();
+                Ok(())
+            };
+            _ = self.on_disk(trim).await;
         }
     }
 
@@ -73,13 +84,17 @@ impl WorkerNode {
         }
     }
 
+    /// The kept copy, or else a cached one.
     pub(super) fn open_copy(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-        self.quarantine_if_corrupt(id, self.store.get(id))
+        Ok(self.quarantine_if_corrupt(id, self.store.get(id))?.or_else(|| self.cache.get(id)))
     }
 
+    /// The same, with every byte checked. A cached one that fails is simply dropped.
     pub(super) fn verified_copy(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-        let Some(segment) = self.open_copy(id)? else { return Ok(None) };
-        self.quarantine_if_corrupt(id, segment.verify().map(|()| Some(segment)))
+        let verified = |segment: Arc<Segment>| segment.verify().map(|()| segment);
+        let kept = self.store.get(id).and_then(|kept| kept.map(verified).transpose());
+        let cached = || verified(self.cache.get(id)?).inspect_err(|_| self.cache.remove(id)).ok();
+        Ok(self.quarantine_if_corrupt(id, kept)?.or_else(cached))
     }
 
     fn quarantine_if_corrupt<T>(&self, id: SegmentId, read: Result<Option<T>>) -> Result<Option<T>> {

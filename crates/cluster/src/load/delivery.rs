@@ -137,7 +137,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                 break;
             }
             homes.iter().for_each(|home| self.note_litter(home, parcel));
-            let keep = Keep(known.located(snapshot));
+            let keep = Keep { segments: known.located(snapshot), distrust: false };
             let replies = join_all(homes.iter().map(|home| self.fleet.call(home, &keep))).await;
             for (home, reply) in homes.into_iter().zip(replies) {
                 match reply {

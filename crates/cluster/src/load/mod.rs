@@ -101,6 +101,11 @@ impl Coordinator {
         if let Some(Receipt { rows, version }) = self.catalog.receipt(&request.table, &load_id) {
             return Ok(Loaded { rows, snapshot: version, repeated: true });
         }
+        if snapshot.copies > 1 && snapshot.hosts_needed() < 2 && !self.allow_one_host {
+            let advice = "start a worker on another, or give the coordinators --allow-one-host";
+            let message = format!("the rows must be on 2 hosts, and fewer have joined; {advice}");
+            return Err(Error::user("too_few_hosts", message));
+        }
         let existing = snapshot.tables.get(&request.table);
         let table = match existing {
             Some(table) => request.matching(table)?,

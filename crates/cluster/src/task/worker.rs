@@ -8,7 +8,6 @@ use ballpark_error::{Error, Result};
 use ballpark_execute::{Program, Segments};
 use ballpark_plan::Source;
 use ballpark_transport::{Lease, Peers, Router};
-use futures::{StreamExt, TryStreamExt, stream};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use nix::time::ClockId;
@@ -26,7 +25,6 @@ use crate::WorkerNode;
 const FORGET_AFTER: Duration = Duration::from_secs(15);
 /// Far more often, because the cache frees what it evicts only some calls later.
 const TIDY_EVERY: Duration = Duration::from_secs(2);
-const FETCHES_AT_ONCE: usize = 8;
 
 /// What a worker keeps between tasks. All of it can be made again.
 pub struct Tasks {
@@ -160,8 +158,8 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
 }
 
 async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {
-    let opening: Vec<_> = task.layout.reads().map(|read| node.segment(&read.segment)).collect();
-    let opened: Vec<_> = stream::iter(opening).buffered(FETCHES_AT_ONCE).try_collect().await?;
+    let wanted: Vec<_> = task.layout.reads().map(|read| &read.segment).collect();
+    let opened = node.segments(&wanted).await?;
     let mut segments = vec![Vec::new(); task.stage.recipe.inputs.len()];
     for (read, segment) in task.layout.reads().zip(opened) {
         segments

@@ -6,6 +6,9 @@
 //!   taken while the largest is no more than twice the rest together. A row's segment then grows by half
 //!   each time it is rewritten, which keeps both the rewrites and the number of segments logarithmic.
 //! - Once the unpartitioned rows are more than a small load, they are *folded* into the partitions.
+//! - A table with no time column may be looked up, and every worker then opens all its segments. So a partition's
+//!   *crumbs* are merged at once, without waiting for a tier. Such a table folds 4,096 rows or more into each
+//!   partition at a time, which bounds the rewrites.
 //!
 //! A merge is a build whose rows come from segments, delivered like a load. The catalog swaps new for old in
 //! one change, and the old files stay for as long as a snapshot that names them can be read.
@@ -26,6 +29,8 @@ const LEAST_MERGED: usize = 4;
 /// Segments with fewer rows are small. A build would only cut larger ones into time bands again.
 const SMALL_WITH_TIME: u64 = 200_000;
 const SMALL_WITHOUT_TIME: u64 = 1 << 20;
+/// Segments are crumbs if together they have no more rows than this.
+const CRUMB_ROWS: u64 = 128 << 10;
 const MOST_MERGED: usize = 512;
 const MOST_MERGED_BYTES: u64 = 128 << 20;
 
@@ -70,7 +75,9 @@ impl<F: Fleet> Steward<'_, F> {
                 return Some(Merge { inputs, into: (0..snapshot.partitions).map(Some).collect() });
             }
             inputs.retain(|stored| !unmergeable.contains(&stored.info.id));
-            inputs.truncate(tier(&inputs.iter().map(|stored| stored.info.rows).collect::<Vec<_>>())?);
+            let sizes: Vec<_> = inputs.iter().map(|stored| stored.info.rows).collect();
+            let crumbs = crumbs(&sizes).filter(|_| partition.is_some() && table.time_column.is_none());
+            inputs.truncate(tier(&sizes).max(crumbs)?);
             Some(Merge { inputs, into: vec![partition] })
         });
         merges.collect()
@@ -124,6 +131,11 @@ fn smallest(mut segments: Vec<Arc<Stored>>) -> Vec<Arc<Stored>> {
 /// within twice 4, and 40 is beyond twice 10.
 fn tier(sizes: &[u64]) -> Option<usize> {
     (LEAST_MERGED..=sizes.len()).rev().find(|&n| sizes[n - 1] <= 2 * sizes[..n - 1].iter().sum::<u64>())
+}
+
+/// How many of these sizes, in ascending order, are crumbs.
+fn crumbs(sizes: &[u64]) -> Option<usize> {
+    (2..=sizes.len()).rev().find(|&n| sizes[..n].iter().sum::<u64>() <= CRUMB_ROWS)
 }
 
 #[cfg(test)]

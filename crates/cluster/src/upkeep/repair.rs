@@ -184,11 +184,11 @@ impl<F: Fleet> Steward<'_, F> {
         Ok(())
     }
 
-    /// The targets that already have the segment are asked too. Their promise is what makes it safe to drop
+    /// The targets that already have the segment are asked too, and check it. Their promise is what makes it safe to drop
     /// a holder, whatever another leader has dropped meanwhile.
     async fn mend(&self, mend: &Mend, snapshot: &Snapshot) -> Option<HolderChange> {
         let segment = mend.stored.info.id;
-        let keep = Keep(vec![Located::on(segment, &mend.sources, snapshot)]);
+        let keep = Keep { segments: vec![Located::on(segment, &mend.sources, snapshot)], distrust: true };
         let asked = mend.targets.iter().map(|name| self.ask_to_keep(&snapshot.workers[name], segment, &keep));
         let kept = join_all(asked).await;
         let lost = if kept.contains(&false) { Vec::new() } else { mend.surplus.clone() };

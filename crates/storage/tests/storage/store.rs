@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::time::{Duration, SystemTime};
 
 use arrow::datatypes::DataType;
 use ballpark_storage::*;
@@ -15,20 +16,35 @@ fn segment() -> (SegmentId, Bytes) {
 }
 
 #[test]
-fn kept_segments_outlive_the_process_and_cached_ones_do_not() {
-    let dir = tempfile::tempdir().unwrap();
-    let ((kept, kept_bytes), (cached, cached_bytes)) = (segment(), segment());
+fn kept_segments_and_the_identity_of_the_disk_outlive_the_process() {
+    let (dir, (id, bytes)) = (tempfile::tempdir().unwrap(), segment());
     let store = Store::open(dir.path().join("new/folder")).unwrap();
-    store.put(kept, &kept_bytes).unwrap();
-    store.cache(cached, &cached_bytes).unwrap();
-    assert_eq!(store.bytes(cached).unwrap(), Some(cached_bytes));
-    assert!(store.keeps(kept) && !store.keeps(cached));
+    store.put(id, &bytes).unwrap();
 
     let again = Store::open(dir.path().join("new/folder")).unwrap();
     assert_eq!(again.disk(), store.disk());
     assert_ne!(Store::open(dir.path().join("other")).unwrap().disk(), store.disk());
-    assert_eq!(again.list().unwrap().iter().map(|entry| entry.id).collect::<Vec<_>>(), [kept]);
-    assert_eq!((again.bytes(kept).unwrap(), again.bytes(cached).unwrap()), (Some(kept_bytes), None));
+    assert_eq!(again.list().unwrap().iter().map(|entry| entry.id).collect::<Vec<_>>(), [id]);
+    assert_eq!(again.get(id).unwrap().unwrap().bytes(), &bytes);
+}
+
+#[test]
+fn a_cache_keeps_what_was_used_last_and_leaves_other_files_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Cache::open(dir.path(), 512 << 10).unwrap();
+    let [used, unused, new] = [segment(), segment(), segment()];
+    fs::write(dir.path().join("notes"), "").unwrap();
+    for (id, bytes) in [&used, &unused] {
+        open().add(*id, bytes).unwrap();
+        let file = fs::File::open(dir.path().join(format!("{id}.cached"))).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
+    }
+    assert_eq!(open().get(used.0).unwrap().bytes(), &used.1);
+    open().add(new.0, &new.1).unwrap();
+    open().trim();
+    assert_eq!([&used, &unused, &new].map(|(id, _)| open().get(*id).is_some()), [true, false, true]);
+    open().clear();
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
 }
 
 #[test]
@@ -50,7 +66,6 @@ fn damaged_and_misnamed_segments_are_not_taken_in() {
     damaged[100] ^= 1;
     for bad in [damaged.into(), segment().1] {
         assert_eq!(store.put(id, &bad).unwrap_err().code, "corrupt");
-        assert_eq!(store.cache(id, &bad).err().unwrap().code, "corrupt");
     }
     assert!(store.get(id).unwrap().is_none());
 }

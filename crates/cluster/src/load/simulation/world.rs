@@ -190,7 +190,7 @@ impl World {
         })
     }
 
-    pub fn keep(&mut self, name: &str, Keep(segments): &Keep) -> Result<Holder> {
+    pub fn keep(&mut self, name: &str, Keep { segments, .. }: &Keep) -> Result<Holder> {
         for located in segments {
             let machine = self.reach(name)?;
             machine.custody.promise(located.id);

@@ -1,0 +1,135 @@
+//! A folder of segments that were fetched to be read.
+//!
+//! Every worker reads all of a table that is looked up, and fetching it is most of what a first query costs. So
+//! the files outlive the process, and the workers of one machine may share them: each is then fetched once, and
+//! lies in the page cache once.
+//!
+//! None of them counts as a copy, so nothing is synced and nothing is locked. A file that a loss of power tore
+//! fails its checksums like any other damage, and is fetched again. One that is removed while it is mapped can
+//! still be read.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use ballpark_error::Result;
+use bytes::Bytes;
+use moka::policy::EvictionPolicy;
+
+use crate::folder::{named, unless_missing};
+use crate::{Segment, SegmentId};
+
+/// Whatever else is in the folder is left alone.
+const SUFFIX: &str = ".cached";
+/// What even the smallest file is charged. It bounds the mappings, of which Linux allows a process 65,530.
+const LEAST_BYTES: u64 = 256 << 10;
+/// A file's time says when it was last opened, so one that stays in use is opened again this often.
+const REOPEN_EVERY: Duration = Duration::from_secs(3600);
+/// Nobody tells a cache that a table was dropped.
+const UNUSED_FOR: Duration = Duration::from_secs(24 * 3600);
+
+pub struct Cache {
+    dir: PathBuf,
+    capacity: u64,
+    open: moka::sync::Cache<SegmentId, Arc<Segment>>,
+    /// The bytes that this process has added since it last trimmed the folder.
+    added: AtomicU64,
+}
+
+impl Cache {
+    /// The folder is kept to about `capacity` bytes.
+    pub fn open(dir: impl AsRef<Path>, capacity: u64) -> Result<Self> {
+        let dir = std::path::absolute(dir)?;
+        fs::create_dir_all(&dir)?;
+        let open = moka::sync::Cache::builder()
+            .eviction_policy(EvictionPolicy::lru())
+            .max_capacity(capacity >> 10)
+            .weigher(|_, segment: &Arc<Segment>| (segment.info().bytes.max(LEAST_BYTES) >> 10) as u32)
+            .time_to_live(REOPEN_EVERY);
+        Ok(Self { dir, capacity, open: open.build(), added: AtomicU64::new(0) })
+    }
+
+    /// A segment that is already open. This is the one call that never blocks.
+    pub fn opened(&self, id: SegmentId) -> Option<Arc<Segment>> {
+        self.open.get(&id)
+    }
+
+    /// `None` also if the file cannot be opened, whatever the reason: it can be fetched again.
+    pub fn get(&self, id: SegmentId) -> Option<Arc<Segment>> {
+        self.opened(id).or_else(|| {
+            let file = File::open(self.path(id)).ok()?;
+            _ = file.set_modified(SystemTime::now());
+            let segment = Arc::new(named(id, Segment::map(&file)).inspect_err(|_| self.remove(id)).ok()?);
+            self.open.insert(id, segment.clone());
+            Some(segment)
+        })
+    }
+
+    /// Holds the segment for as long as there is room. A full disk only means that the next reader fetches again.
+    pub fn add(&self, id: SegmentId, bytes: &Bytes) -> Result<Arc<Segment>> {
+        let in_memory = named(id, Segment::from_bytes(bytes.clone()))?;
+        let charge = LEAST_BYTES.max(bytes.len() as u64);
+        if self.added.fetch_add(charge, Ordering::Relaxed) > self.capacity / 64 {
+            self.trim();
+        }
+        _ = self.write(id, bytes);
+        Ok(self.get(id).unwrap_or(Arc::new(in_memory)))
+    }
+
+    /// Fails if another worker was first, whose file is then the one that all map.
+    fn write(&self, id: SegmentId, bytes: &[u8]) -> io::Result<()> {
+        fs::create_dir_all(&self.dir)?;
+        let mut draft = tempfile::NamedTempFile::with_suffix_in(SUFFIX, &self.dir)?;
+        draft.write_all(bytes)?;
+        draft.persist_noclobber(self.path(id))?;
+        Ok(())
+    }
+
+    pub fn remove(&self, id: SegmentId) {
+        self.open.invalidate(&id);
+        _ = fs::remove_file(self.path(id));
+        // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
+        self.open.run_pending_tasks();
+    }
+
+    /// Removes what has long been unused, and then the least recently used of what does not fit.
+    pub fn trim(&self) {
+        self.added.store(0, Ordering::Relaxed);
+        _ = self.trim_to(self.capacity);
+    }
+
+    /// Gives the whole space back.
+    pub fn clear(&self) {
+        self.open.invalidate_all();
+        _ = self.trim_to(0);
+    }
+
+    fn trim_to(&self, capacity: u64) -> Result<()> {
+        self.open.run_pending_tasks();
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.dir)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().ends_with(SUFFIX)
+                && let Some(file) = unless_missing(entry.metadata())?
+            {
+                files.push((file.modified()?.elapsed().unwrap_or_default(), file.len(), entry.path()));
+            }
+        }
+        files.sort_unstable();
+        let mut total = 0;
+        for (unused, bytes, path) in files {
+            total += bytes.max(LEAST_BYTES);
+            if total > capacity || unused > UNUSED_FOR {
+                unless_missing(fs::remove_file(path))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn path(&self, id: SegmentId) -> PathBuf {
+        self.dir.join(format!("{id}{SUFFIX}"))
+    }
+}

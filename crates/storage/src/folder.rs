@@ -1,0 +1,61 @@
+//! What the folders of segments have in common, and the steps that make a name survive a loss of power.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+use ballpark_error::{Error, Result};
+
+use crate::{Segment, SegmentId};
+
+/// Makes a folder and its parents, and syncs the name of each. Those that exist are synced too: whoever made
+/// them may not have.
+pub fn create_synced_folder(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    sync_folder(dir)?;
+    for parent in std::path::absolute(dir)?.ancestors().skip(1) {
+        // A folder that we may not read, or whose file system cannot sync, is not one that a node made.
+        if let Err(error) = sync_folder(parent)
+            && !matches!(
+                error.kind(),
+                ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem
+            )
+        {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
+pub fn sync_folder(dir: &Path) -> io::Result<()> {
+    File::open(dir)?.sync_all()
+}
+
+/// Puts a small file in place, for its owner's eyes only. A crash leaves the old file or the new, never a part.
+pub fn replace_file(dir: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    synced_draft(dir, bytes)?.persist(dir.join(name))?;
+    sync_folder(dir)
+}
+
+pub(crate) fn synced_draft(dir: &Path, bytes: &[u8]) -> io::Result<tempfile::NamedTempFile> {
+    let mut file = tempfile::NamedTempFile::new_in(dir)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+/// Refuses a sound file under the wrong name, which no checksum would notice.
+pub(crate) fn named(id: SegmentId, segment: Result<Segment>) -> Result<Segment> {
+    let segment = segment.map_err(|error| error.during(format_args!("segment {id}")))?;
+    match segment.info().id {
+        found if found == id => Ok(segment),
+        found => Err(Error::transient("corrupt", format!("segment {id}: its file holds segment {found}"))),
+    }
+}
+
+pub(crate) fn unless_missing<T>(outcome: io::Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => Ok(Some(other?)),
+    }
+}
