@@ -32,6 +32,7 @@ pub struct CoordinatorOptions {
     pub upkeep: upkeep::UpkeepOptions,
     /// The bytes that all queries' totals may take. By default, an eighth of the machine.
     pub query_memory: Option<usize>,
+    pub exact_limits: exact::ExactLimits,
 }
 
 pub struct Coordinator {
@@ -66,6 +67,7 @@ impl Coordinator {
             allow_one_host,
             upkeep,
             query_memory,
+            exact_limits,
         } = options;
         std::fs::create_dir_all(dir)?;
         let catalog = Catalog::open(backend, *settings).await?;
@@ -83,7 +85,7 @@ impl Coordinator {
             arrivals: membership::Arrivals::default(),
             loads: load::Loads::default(),
             upkeep: upkeep::Upkeep::new(*upkeep),
-            exact: exact::Lanes::new(dir),
+            exact: exact::Lanes::new(dir, *exact_limits),
             catalog,
         }))
     }

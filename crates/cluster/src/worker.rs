@@ -27,8 +27,7 @@ pub struct WorkerOptions {
     pub cache_dir: PathBuf,
     /// How many threads may compute at once.
     pub threads: usize,
-    /// The bytes that one exact-only query may hold here before it spills. By default, so many for each thread.
-    pub exact_memory: Option<usize>,
+    pub exact_limits: exact::ExactLimits,
     /// The bytes that all shuffled joins may use here together. By default, a share of the machine's.
     pub shuffle_memory: Option<usize>,
 }
@@ -50,7 +49,7 @@ pub struct WorkerNode {
 
 impl WorkerNode {
     pub fn open(options: WorkerOptions, credentials: &Credentials) -> Result<Arc<Self>> {
-        let WorkerOptions { name, host, address, dir, cache_dir, threads, exact_memory, shuffle_memory } =
+        let WorkerOptions { name, host, address, dir, cache_dir, threads, exact_limits, shuffle_memory } =
             options;
         let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
@@ -60,7 +59,7 @@ impl WorkerNode {
             peers,
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),
-            exact: exact::Hosted::new(&dir, threads, exact_memory),
+            exact: exact::Hosted::new(&dir, threads, exact_limits),
             name,
             host,
             address,

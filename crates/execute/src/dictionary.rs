@@ -443,7 +443,7 @@ impl Keys {
         }
         let firsts = UInt32Array::from(firsts);
         if !firsts.is_empty() {
-            self.firsts.push(take_all(keys, &firsts)?.iter().map(crate::frame::compact).collect());
+            self.firsts.push(take_all(keys, &firsts)?.iter().map(ballpark_memory::compact).collect());
         }
         Ok((ids, firsts))
     }

@@ -11,6 +11,7 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use arrow::{array::AsArray, buffer::BooleanBuffer};
 use ballpark_error::{Error, Result};
+use ballpark_memory::{compact, shown_bytes};
 use ballpark_plan::{Polynomial, Scalar, widen};
 use ballpark_storage::Position;
 use bytes::Bytes;
@@ -122,18 +123,6 @@ pub fn concatenate(runs: &[Vec<ArrayRef>], types: &[DataType]) -> Result<Vec<Arr
         })
     };
     types.iter().enumerate().map(column).collect()
-}
-
-/// A view of a few strings would otherwise keep every buffer that it points into.
-pub fn compact(column: &ArrayRef) -> ArrayRef {
-    column.as_string_view_opt().map_or_else(|| column.clone(), |strings| std::sync::Arc::new(strings.gc()))
-}
-
-/// What a copy of a column takes. Views may show one text many times, or little of their buffers.
-pub fn shown_bytes(column: &ArrayRef) -> usize {
-    let texts = column.as_string_view_opt().filter(|texts| !texts.data_buffers().is_empty());
-    texts.map_or(0, |texts| texts.total_buffer_bytes_used())
-        + column.len() * column.data_type().primitive_width().unwrap_or(size_of::<u128>())
 }
 
 /// Columns as bytes for another node.

@@ -8,14 +8,18 @@
 //! memory fails first, and small ones carry on. Deliberately not done: counting allocations, which would tax
 //! every one of them and still not see the other programs on the machine.
 
+mod columns;
+mod system;
+
 use std::cell::RefCell;
-use std::fs::read_to_string;
 use std::sync::{Mutex, OnceLock, PoisonError};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
-use nix::unistd::{SysconfVar, sysconf};
+
+pub use self::columns::{compact, shown_bytes};
+pub use self::system::held;
 
 /// The code of the error for a query that needs more memory than it may have.
 pub const OUT_OF_MEMORY: &str = "out_of_memory";
@@ -26,9 +30,13 @@ const TRIFLE: usize = 64 << 20;
 /// What is made is then filtered, hashed or encoded.
 const COPIES: usize = 4;
 
+/// By then, what was promised has been made, and the system counts it.
 const PROMISES_LAST: Duration = Duration::from_millis(200);
+/// Taking freed memory back from the allocator slows every query, so it is done only on a node that is filling up.
+const TIDY_EVERY: Duration = Duration::from_millis(50);
 
 static PROMISED: Mutex<Vec<(ThreadId, Instant, usize)>> = Mutex::new(Vec::new());
+static TIDIED: Mutex<Option<Instant>> = Mutex::new(None);
 static LIMIT: OnceLock<usize> = OnceLock::new();
 static TOTAL: OnceLock<usize> = OnceLock::new();
 
@@ -44,7 +52,7 @@ pub fn limit_to(bytes: usize) {
 
 /// The bytes that this process may have: its machine's, its container's, or its own limit.
 pub fn total() -> usize {
-    let limits = || [machine("MemTotal:"), container("max"), LIMIT.get().copied()];
+    let limits = || [system::machine_total(), system::container_total(), LIMIT.get().copied()];
     *TOTAL.get_or_init(|| limits().into_iter().flatten().min().unwrap_or(4 << 30))
 }
 
@@ -74,7 +82,7 @@ pub struct Watch {
 impl Watch {
     /// Fails unless there is room for `coming` bytes, and for copying what has been built up so far.
     pub fn check(&mut self, coming: usize) -> Result<()> {
-        let held = held().unwrap_or(0);
+        let held = held_once_tidy();
         let grown = held.saturating_sub(self.least_held.unwrap_or(held));
         self.least_held = Some(held - grown);
         let is_trifle = grown.saturating_add(coming) < TRIFLE.min(total() / 32);
@@ -97,40 +105,35 @@ fn promise(bytes: usize, spare: usize) -> bool {
     fits
 }
 
+/// What earlier queries have freed would otherwise count against this one.
+fn held_once_tidy() -> usize {
+    let before = held().unwrap_or(0);
+    if before > total() / 4
+        && let Ok(mut tidied) = TIDIED.try_lock()
+        && tidied.is_none_or(|when| when.elapsed() > TIDY_EVERY)
+    {
+        give_back();
+        *tidied = Some(Instant::now());
+        return held().unwrap_or(0);
+    }
+    before
+}
+
+/// A reserve for what nobody asks for, room for a table that has `grown` to double, and what is `coming`.
 fn needed(total: usize, grown: usize, coming: usize) -> usize {
     (total / 8 + (2 * grown).min(total / 4)).saturating_add(coming.saturating_mul(COPIES))
 }
 
+/// A limit counts mapped files too, so an eighth of it is left for the program itself and the pages being read.
 fn free(held: usize) -> usize {
-    let in_container =
-        || Some(container("max")?.saturating_sub(field("/sys/fs/cgroup/memory.stat", "anon ")?));
-    let own = LIMIT.get().map(|limit| limit.saturating_sub(held));
-    [machine("MemAvailable:"), in_container(), own].into_iter().flatten().min().unwrap_or(usize::MAX)
+    let under = |limit: usize, held: usize| (limit - limit / 8).saturating_sub(held);
+    let in_container = || Some(under(system::container_total()?, system::container_held()?));
+    let own = LIMIT.get().map(|&limit| under(limit, held));
+    [system::machine_free(), in_container(), own].into_iter().flatten().min().unwrap_or(usize::MAX)
 }
 
 /// Has the allocator return at once what was freed, which it would keep for a second in case it is wanted again.
 pub fn give_back() {
     // SAFETY: it releases only memory that is already free, and any thread may call it at any time.
     unsafe { libmimalloc_sys::mi_collect(true) };
-}
-
-/// This process's bytes. Mapped files are left out, since the system takes them back when it needs to.
-pub fn held() -> Option<usize> {
-    let pages = read_to_string("/proc/self/statm").ok()?;
-    let mut pages = pages.split(' ').skip(1).map_while(|count| count.parse::<usize>().ok());
-    let (resident, mapped) = (pages.next()?, pages.next()?);
-    Some(resident.saturating_sub(mapped) * sysconf(SysconfVar::PAGE_SIZE).ok()?? as usize)
-}
-
-fn machine(name: &str) -> Option<usize> {
-    field("/proc/meminfo", name).map(|kibibytes| kibibytes << 10)
-}
-
-fn container(name: &str) -> Option<usize> {
-    field(&format!("/sys/fs/cgroup/memory.{name}"), "")
-}
-
-fn field(file: &str, name: &str) -> Option<usize> {
-    let text = read_to_string(file).ok()?;
-    text.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
 }

@@ -3,9 +3,10 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::compute::{CastOptions, cast_with_options, concat};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use ballpark_error::Result;
+use ballpark_memory::{afford, shown_bytes};
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::execution::TaskContext;
@@ -18,6 +19,8 @@ use serde::{Deserialize, Serialize};
 
 /// Of a decimal, or a view of a text.
 const VALUE_BYTES: usize = 16;
+/// A formula may copy its arguments, and a join can give one long text to every row. So it takes no more at once.
+const STEP_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scalar {
@@ -77,17 +80,36 @@ impl Scalar {
     /// [`widen`]); a bare column comes back as narrow as it went in.
     pub fn evaluate(&self, mut arguments: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef> {
         let longest_literal = self.formula.as_ref().map_or(0, |formula| formula.longest_literal);
-        ballpark_memory::afford(rows.saturating_mul(VALUE_BYTES + longest_literal))?;
+        afford(rows.saturating_mul(VALUE_BYTES + longest_literal))?;
         let Some(formula) = &self.formula else { return Ok(arguments.swap_remove(0)) };
-        let (schema, expr) = formula.compiled.get_or_init(|| formula.compile()).clone()?;
-        let arguments = arguments.iter().zip(&formula.fields).map(|(array, (_, of))| widen(array, of));
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        let batch = RecordBatch::try_new_with_options(schema, arguments.collect::<Result<_>>()?, &options)?;
-        Ok(expr.evaluate(&batch)?.into_array(rows)?)
+        let mut results = Vec::new();
+        formula.evaluate(&arguments, rows, &mut results)?;
+        Ok(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
     }
 }
 
 impl Formula {
+    /// Adds one result for each step that it takes.
+    fn evaluate(&self, arguments: &[ArrayRef], rows: usize, results: &mut Vec<ArrayRef>) -> Result<()> {
+        let text_bytes = arguments.iter().filter(|it| it.data_type().is_string()).map(shown_bytes).sum();
+        if text_bytes > STEP_BYTES && rows > 1 {
+            return [(0, rows / 2), (rows / 2, rows - rows / 2)].into_iter().try_for_each(|(first, rows)| {
+                self.evaluate(
+                    &arguments.iter().map(|it| it.slice(first, rows)).collect::<Vec<_>>(),
+                    rows,
+                    results,
+                )
+            });
+        }
+        afford(text_bytes)?;
+        let (schema, expr) = self.compiled.get_or_init(|| self.compile()).clone()?;
+        let arguments = arguments.iter().zip(&self.fields).map(|(array, (_, of))| widen(array, of));
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(schema, arguments.collect::<Result<_>>()?, &options)?;
+        results.push(expr.evaluate(&batch)?.into_array(rows)?);
+        Ok(())
+    }
+
     fn compile(&self) -> Result<(SchemaRef, Arc<dyn PhysicalExpr>)> {
         static FUNCTIONS: OnceLock<Arc<TaskContext>> = OnceLock::new();
         let functions = FUNCTIONS.get_or_init(|| {

@@ -70,6 +70,8 @@ pub struct ColumnStats {
     pub float_range: Option<(f64, f64)>,
     /// An estimate, good to a few percent. NULL is not counted.
     pub distinct: u64,
+    /// In bytes. Zero for any other type.
+    pub longest_text: u32,
     /// Of the numbers that are not listed as extreme, and that only sampling can find.
     pub tail: Option<Tail>,
     pub bulk: Option<Bulk>,

@@ -13,7 +13,7 @@ use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    AddressFlags, MemoryFlag, NodeFlags, announce_ready, catalog_access, cores, listen, occupy,
+    AddressFlags, MemoryFlags, NodeFlags, announce_ready, catalog_access, cores, listen, occupy,
     start_logging, until_stopped,
 };
 
@@ -24,7 +24,7 @@ pub struct CoordinatorCommand {
     #[command(flatten)]
     addresses: AddressFlags,
     #[command(flatten)]
-    memory: MemoryFlag,
+    memory: MemoryFlags,
     /// Where to listen for clients
     #[arg(long, env = "BALLPARK_CLIENTS", default_value = "127.0.0.1:7700")]
     clients: SocketAddr,
@@ -111,6 +111,7 @@ impl CoordinatorCommand {
         };
         Ok(CoordinatorOptions {
             name: self.node.name.clone(),
+            exact_limits: self.memory.exact_limits(),
             address,
             dir: self.node.data_dir.clone(),
             backend,

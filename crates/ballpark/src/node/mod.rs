@@ -15,6 +15,7 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use ballpark_cluster::ExactLimits;
 use ballpark_error::{Error, Result};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
@@ -43,16 +44,30 @@ struct NodeFlags {
 }
 
 #[derive(clap::Args)]
-struct MemoryFlag {
+struct MemoryFlags {
     /// MiB that queries must keep this node within. Every other budget is a share of it [default: the machine's]
     #[arg(long, env = "BALLPARK_MEMORY")]
     memory: Option<u32>,
+    /// MiB that an exact-only query may hold here before it spills [default: 512 a thread, up to an eighth of
+    /// --memory]
+    #[arg(long, env = "BALLPARK_EXACT_MEMORY")]
+    exact_memory: Option<u32>,
+    /// MiB that it may spill [default: an eighth of the disk that is free]
+    #[arg(long, env = "BALLPARK_EXACT_SPILL")]
+    exact_spill: Option<u32>,
 }
 
-impl MemoryFlag {
+impl MemoryFlags {
     fn apply(&self) {
         if let Some(mebibytes) = self.memory {
             ballpark_memory::limit_to((mebibytes as usize) << 20);
+        }
+    }
+
+    fn exact_limits(&self) -> ExactLimits {
+        ExactLimits {
+            memory: self.exact_memory.map(|mebibytes| (mebibytes as usize) << 20),
+            spill: self.exact_spill.map(|mebibytes| u64::from(mebibytes) << 20),
         }
     }
 }

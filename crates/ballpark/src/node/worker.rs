@@ -8,7 +8,7 @@ use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    AddressFlags, MemoryFlag, NodeFlags, announce_ready, cores, occupy, start_logging, until_stopped,
+    AddressFlags, MemoryFlags, NodeFlags, announce_ready, cores, occupy, start_logging, until_stopped,
 };
 
 #[derive(clap::Args)]
@@ -18,7 +18,7 @@ pub struct WorkerCommand {
     #[command(flatten)]
     addresses: AddressFlags,
     #[command(flatten)]
-    memory: MemoryFlag,
+    memory: MemoryFlags,
     /// The machine that this runs on. Copies go to different hosts, so the workers of one machine must agree
     #[arg(long, env = "BALLPARK_HOST")]
     host: String,
@@ -32,10 +32,6 @@ pub struct WorkerCommand {
     /// How many threads may compute at once
     #[arg(long, env = "BALLPARK_THREADS", default_value_t = cores())]
     threads: usize,
-    /// MiB that each of up to four exact-only queries may hold before it spills [default: 512 a thread, up
-    /// to an eighth of --memory]
-    #[arg(long, env = "BALLPARK_EXACT_MEMORY")]
-    exact_memory: Option<usize>,
     /// MiB for all shuffled joins together. What does not fit spills or waits [default: 1/4 of the machine's]
     #[arg(long, env = "BALLPARK_SHUFFLE_MEMORY")]
     shuffle_memory: Option<usize>,
@@ -48,8 +44,7 @@ impl WorkerCommand {
     }
 
     pub async fn run(self) -> Result<()> {
-        let Self { node, addresses, memory, host, join, cache_dir, threads, exact_memory, shuffle_memory } =
-            self;
+        let Self { node, addresses, memory, host, join, cache_dir, threads, shuffle_memory } = self;
         start_logging(&node.name);
         memory.apply();
         let _folder = occupy(&node.data_dir)?;
@@ -62,7 +57,7 @@ impl WorkerCommand {
             cache_dir: cache_dir.unwrap_or(node.data_dir.join("cache")),
             dir: node.data_dir,
             threads: threads.max(1),
-            exact_memory: exact_memory.map(|mib| mib << 20),
+            exact_limits: memory.exact_limits(),
             shuffle_memory: shuffle_memory.map(|mib| mib << 20),
         };
         let worker = WorkerNode::open(options, &credentials)?;

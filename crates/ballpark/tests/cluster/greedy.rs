@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use ballpark_referee::Oracle;
 use itertools::Itertools;
-use serde_json::json;
 
 use crate::harness::Harness;
 
 const MEBIBYTES: u64 = 1024;
+/// Left to itself, a query may spill for as long as the machine's disk lasts.
+const SPILLED_MEBIBYTES: u64 = 512;
 
 fn queries() -> Vec<String> {
     let long = |bytes| format!("'{}'", "x".repeat(bytes));
@@ -19,9 +20,12 @@ fn queries() -> Vec<String> {
         let links = (1..60).map(|n| format!("w{n} AS (SELECT {next} AS v FROM w{})", n - 1)).join(", ");
         format!("WITH w0 AS (SELECT {first} AS v FROM t), {links} SELECT {last}")
     };
+    let wide = many(200, "lpad(name, 4000, '#')");
     vec![
         format!("SELECT COUNT(*) FROM t a LEFT JOIN t b ON 1e308 = {}", long(100_000)),
         format!("SELECT CASE WHEN k > 0 THEN {} END, id, COUNT(*) FROM t GROUP BY 1, 2", long(4000)),
+        format!("SELECT COUNT(*) FROM (SELECT {wide} FROM t ORDER BY id OFFSET 1) s"),
+        format!("SELECT DISTINCT {wide} FROM t"),
         format!("SELECT DISTINCT {} FROM t WHERE id < 8200", many(50, "lpad(k::TEXT, 4000, '#')")),
         "SELECT repeat('x', 2000000000)".into(),
         "SELECT MAX(length(repeat(name, id))), SUM(length(lpad(name, id * 1000))) FROM t".into(),
@@ -40,22 +44,52 @@ fn queries() -> Vec<String> {
     ]
 }
 
-/// These spill for longer than a test can wait, and are dropped after so many updates.
-fn endless_queries() -> [String; 2] {
-    let wide = (0..200).map(|n| format!("lpad(name, 4000, '{n}')")).join(", ");
-    [
-        format!("SELECT COUNT(*) FROM (SELECT {wide} FROM t ORDER BY id OFFSET 1) s"),
-        format!("SELECT DISTINCT {wide} FROM t"),
-    ]
-}
-const UPDATES_OF_THE_ENDLESS: usize = 12;
-
 #[test]
 fn no_query_takes_a_node_down() -> Result<()> {
-    let limits = format!("--worker-flag=--memory={MEBIBYTES} --coordinator-flag=--memory={MEBIBYTES}");
+    withstands(&small_cluster()?, queries())
+}
+
+/// Five texts of a megabyte, which a join gives to every row.
+#[test]
+fn no_stored_text_takes_a_node_down() -> Result<()> {
+    let harness = small_cluster()?;
+    harness.load(
+        "docs",
+        "SELECT i AS k, repeat('page ' || i || ' ', 150000) AS body FROM range(5) r(i)",
+        "",
+    )?;
+    let joined = "FROM t JOIN docs USING (k)";
+    let copies = (0..100).map(|n| format!("body AS b{n}")).join(", ");
+    let queries = vec![
+        format!("SELECT id, body {joined}"),
+        format!("SELECT id, {copies} {joined}"),
+        format!("SELECT COUNT(DISTINCT body || id) {joined}"),
+        format!("SELECT id, body, COUNT(*) {joined} GROUP BY 1, 2"),
+        format!("SELECT MAX(length(m)) FROM (SELECT id, MAX(body) AS m {joined} GROUP BY id) s"),
+        format!("SELECT COUNT(upper(CASE WHEN id > 5 THEN body END) || 'x') {joined}"),
+    ];
+    withstands(&harness, queries)?;
+    // Online and exact-only. Each makes a gigabyte of text, but needs little of it at once.
+    for distinct in ["", "DISTINCT"] {
+        let sql = |length| format!("SELECT SUM({distinct} {length}) {joined} WHERE id < 1000");
+        let answer = harness.client().answer(&sql("length(upper(CASE WHEN id > 5 THEN body END))"))?;
+        answer.must_answer(&sql("CASE WHEN id > 5 THEN 1050000 END"), &harness.duckdb)?;
+    }
+    withstands(&harness, vec!["SELECT 1".into()])
+}
+
+fn small_cluster() -> Result<Harness> {
+    let limits = [format!("--memory={MEBIBYTES}"), format!("--exact-spill={SPILLED_MEBIBYTES}")];
+    let limits =
+        limits.iter().map(|limit| format!("--worker-flag={limit} --coordinator-flag={limit}")).join(" ");
     let harness = Harness::start(&format!("--workers 2 {limits}"))?;
     let rows = "SELECT i AS id, i % 5 AS k, 'a name and a half ' || i AS name FROM range(400000) r(i)";
     harness.load("t", rows, "--shard-key id")?;
+    Ok(harness)
+}
+
+/// Each query must end, with an answer or a clear refusal, and no node may ever have passed its limit.
+fn withstands(harness: &Harness, queries: Vec<String>) -> Result<()> {
     let nodes = ["coordinator-0", "worker-0", "worker-1"];
     let pids: Vec<_> =
         nodes.iter().map(|name| harness.cluster.node(name).map(|node| node.pid)).try_collect()?;
@@ -64,18 +98,12 @@ fn no_query_takes_a_node_down() -> Result<()> {
         let limit = Command::new("prlimit").arg(format!("--pid={pid}")).arg("--data=8000000000").status()?;
         ensure!(limit.success());
     }
-    let endless = endless_queries();
-    for sql in queries().into_iter().chain(endless.clone()) {
+    for sql in queries {
         let (shown, client) = (&sql[..sql.len().min(100)], harness.client().within(Duration::from_secs(60)));
-        let outcome = match endless.contains(&sql) {
-            true => client.query(json!({"sql": sql})).and_then(|updates| {
-                updates.take(UPDATES_OF_THE_ENDLESS).try_for_each(|update| update.map(drop))
-            }),
-            false => client.answer(&sql).map(drop),
-        };
-        let outcome = outcome.map_err(|error| format!("{error:#}"));
+        let outcome = client.answer(&sql).map(drop).map_err(|error| format!("{error:#}"));
         let peaks: Vec<_> =
             pids.iter().map(|&pid| peak_mebibytes(pid)).try_collect().context(shown.to_owned())?;
+        println!("{peaks:?} MiB after {shown}");
         ensure!(peaks.iter().all(|&peak| peak < MEBIBYTES), "{peaks:?} MiB after {shown}");
         let is_clear =
             |error: &str| ["too_large", "out_of_memory", "unsupported"].iter().any(|it| error.contains(it));

@@ -7,7 +7,7 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options, concat_batches};
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_memory::OUT_OF_MEMORY;
+use ballpark_memory::{OUT_OF_MEMORY, shown_bytes};
 use ballpark_plan::ExactPlan;
 use ballpark_transport::Peers;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -30,6 +30,9 @@ use super::read::{Reader, compacted};
 use super::sandbox::{Allowance, Sandbox};
 use super::scan::Source;
 use super::session::{Joins, Planner, Setting};
+
+/// The code of the error for an attempt that has used up its share of a disk.
+pub const TOO_LARGE_TO_SPILL: &str = "too_large_to_spill";
 
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 const OPENING_POLL: Duration = Duration::from_millis(3);
@@ -57,7 +60,7 @@ impl Attempt<'_> {
         let reader = Reader::new(self.peers, None);
         let row_bytes = self.plan.row_bytes;
         let planner =
-            Setting::new(id, row_bytes, self.peers, &reader, &sandbox).into_planner(self.members, joins)?;
+            Setting::new(id, row_bytes, self.peers, &reader, &sandbox)?.into_planner(self.members, joins)?;
 
         let host = Host { attempt: id, row_bytes, members: self.members.into() };
         let host_on = async |member: &String| {
@@ -176,7 +179,7 @@ async fn collect(planner: &Planner, logical: &LogicalPlan) -> Result<RecordBatch
     while let Some(batch) = stream.try_next().await.map_err(explained)? {
         let batch = compacted(&batch)?;
         for column in batch.columns() {
-            bytes += column.to_data().get_slice_memory_size()?;
+            bytes += shown_bytes(column).max(column.to_data().get_slice_memory_size()?);
         }
         if bytes > MAX_ANSWER_BYTES {
             let limit = MAX_ANSWER_BYTES >> 20;
@@ -191,8 +194,16 @@ async fn collect(planner: &Planner, logical: &LogicalPlan) -> Result<RecordBatch
 }
 
 fn explained(error: DataFusionError) -> Error {
+    // DataFusion reports its limit as a failing disk, which would be tried again for ever.
+    if error.to_string().contains("max_temp_directory_size") {
+        let advice = "filter its inputs, or raise --exact-spill";
+        return Error::user(
+            TOO_LARGE_TO_SPILL,
+            format!("the query needs more disk than it may have; {advice}"),
+        );
+    }
     let DataFusionError::ResourcesExhausted(error) = error.find_root() else { return error.into() };
-    let advice = "filter its inputs, or raise the workers' --exact-memory";
+    let advice = "filter its inputs, or raise --exact-memory";
     Error::user(OUT_OF_MEMORY, format!("the query needs more memory than it may have; {advice} ({error})"))
 }
 

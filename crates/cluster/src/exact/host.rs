@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use uuid::Uuid;
 
 use super::read::{Read, Reader};
-use super::sandbox::{Allowance, Sandbox};
+use super::sandbox::{Allowance, ExactLimits, Sandbox};
 use super::session::Setting;
 use crate::WorkerNode;
 
@@ -65,8 +65,8 @@ struct Open {
 }
 
 impl Hosted {
-    pub fn new(dir: &Path, threads: usize, memory: Option<usize>) -> Self {
-        Self { attempts: Mutex::default(), allowance: Allowance::new(dir, threads, memory) }
+    pub fn new(dir: &Path, threads: usize, limits: ExactLimits) -> Self {
+        Self { attempts: Mutex::default(), allowance: Allowance::new(dir, threads, limits) }
     }
 
     fn report(&self, attempt: Uuid) -> Result<Option<Vec<u32>>> {
@@ -95,7 +95,7 @@ async fn host(node: Arc<WorkerNode>, Host { attempt, row_bytes, members }: Host)
     let sandbox = tokio::task::spawn_blocking(move || Sandbox::open(allowance));
     let sandbox = sandbox.await.map_err(Error::bug)??;
     let reader = Reader::new(&node.peers, Some(node.clone()));
-    let worker = Setting::new(attempt, row_bytes, &node.peers, &reader, &sandbox).into_worker();
+    let worker = Setting::new(attempt, row_bytes, &node.peers, &reader, &sandbox)?.into_worker();
 
     let _closing = {
         let mut attempts = node.exact.attempts.lock();

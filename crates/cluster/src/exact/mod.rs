@@ -40,10 +40,11 @@ use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use self::attempt::{Attempt, Outcome};
+use self::attempt::{Attempt, Outcome, TOO_LARGE_TO_SPILL};
 pub(crate) use self::host::{Hosted, routes};
 use self::pieces::{Pieces, Tally};
 use self::sandbox::Allowance;
+pub use self::sandbox::ExactLimits;
 use self::session::Joins;
 use crate::Coordinator;
 
@@ -80,11 +81,12 @@ struct Lane {
 }
 
 impl Lanes {
-    pub fn new(dir: &Path) -> Self {
-        Self {
-            large: Lane { turns: Semaphore::new(host::MAX_HOSTED), allowance: Allowance::new(dir, 4, None) },
-            small: Lane { turns: Semaphore::new(8), allowance: Allowance::new(dir, 1, None) },
-        }
+    pub fn new(dir: &Path, limits: ExactLimits) -> Self {
+        let lane = |turns, threads| Lane {
+            turns: Semaphore::new(turns),
+            allowance: Allowance::new(dir, threads, limits),
+        };
+        Self { large: lane(host::MAX_HOSTED, 4), small: lane(8, 1) }
     }
 }
 
@@ -200,6 +202,8 @@ impl Tactics {
             Kind::User if error.code == OUT_OF_MEMORY && self.joins == Joins::Hash => {
                 self.joins = Joins::SortMerge;
             }
+            // It may be only one member's disk that is nearly full.
+            Kind::User if error.code == TOO_LARGE_TO_SPILL && members > 0 => self.members = 0,
             // Some plans that DataFusion can run cannot be distributed.
             Kind::Bug if members > 0 => {
                 tracing::warn!(%error, "a distributed plan failed, so the coordinator will run it alone");
@@ -235,7 +239,7 @@ mod tests {
     #[test]
     fn other_errors_end_the_query_once_there_is_nothing_left_to_try() {
         assert!(tactics().learn(Error::overflow("a sum"), 4).is_err());
-        for error in [Error::user(OUT_OF_MEMORY, ""), Error::bug("")] {
+        for error in [Error::user(OUT_OF_MEMORY, ""), Error::user(TOO_LARGE_TO_SPILL, ""), Error::bug("")] {
             let mut tactics = tactics();
             assert_eq!(tactics.learn(error.clone(), tactics.members), Ok(()));
             assert_eq!(tactics.learn(error.clone(), tactics.members), Err(error));

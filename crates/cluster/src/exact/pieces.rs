@@ -4,7 +4,7 @@
 //! the same way in every attempt; only their holders are looked up afresh.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_plan::ExactPlan;
@@ -16,7 +16,9 @@ use tokio::sync::watch;
 use super::Progress;
 use crate::copies::Located;
 
-const PIECE_ROWS: u32 = 1 << 17;
+/// Fewer than the most only where a segment has long texts, and never less than one of its pages.
+const PIECE_ROWS: RangeInclusive<u64> = 256..=1 << 17;
+const PIECE_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
@@ -36,8 +38,10 @@ fn cut(plan: &ExactPlan) -> impl Iterator<Item = (usize, &Stored, Range<u32>)> {
         .flat_map(|(input, segments)| segments.iter().map(move |stored| (input, stored.as_ref())))
         .flat_map(|(input, stored)| {
             let rows = stored.info.rows as u32;
-            let starts = (0..rows).step_by(PIECE_ROWS as usize);
-            starts.map(move |start| (input, stored, start..rows.min(start.saturating_add(PIECE_ROWS))))
+            let text_bytes: u64 = stored.info.columns.iter().map(|stats| u64::from(stats.longest_text)).sum();
+            let most = (PIECE_BYTES / text_bytes.max(1)).clamp(*PIECE_ROWS.start(), *PIECE_ROWS.end()) as u32;
+            let starts = (0..rows).step_by(most as usize);
+            starts.map(move |start| (input, stored, start..rows.min(start.saturating_add(most))))
         })
 }
 

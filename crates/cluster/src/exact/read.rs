@@ -6,11 +6,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use ballpark_error::{Error, Result};
+use ballpark_memory::compact;
 use ballpark_storage::{Rows, Segment};
 use ballpark_transport::{Peers, Request};
 use bytes::Bytes;
@@ -69,10 +71,7 @@ fn is_corrupt<T>(result: &Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.code == "corrupt")
 }
 
-/// Strings can be views into far more text than they show, all of which IPC would send.
-pub fn compacted(batch: &RecordBatch) -> Result<RecordBatch, arrow::error::ArrowError> {
-    let compact =
-        |column: &ArrayRef| column.as_string_view_opt().map_or(column.clone(), |text| Arc::new(text.gc()));
+pub fn compacted(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
     RecordBatch::try_new_with_options(batch.schema(), batch.columns().iter().map(compact).collect(), &options)
 }

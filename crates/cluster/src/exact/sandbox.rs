@@ -64,21 +64,48 @@ impl Condition {
     }
 }
 
+/// The bytes that one exact-only query may use on a node.
+#[derive(Clone, Copy, Default)]
+pub struct ExactLimits {
+    /// Before it spills. By default, so many for each thread.
+    pub memory: Option<usize>,
+    /// By default an eighth of the disk that is free, so that some is left for loads however many queries spill.
+    pub spill: Option<u64>,
+}
+
 /// What each of a node's sandboxes may use.
 #[derive(Clone)]
 pub struct Allowance {
     threads: usize,
-    memory: usize,
-    spill: PathBuf,
+    limits: ExactLimits,
+    spill_dir: PathBuf,
 }
 
 impl Allowance {
     /// Clears away whatever a crash left spilled in the node's `dir`.
-    pub fn new(dir: &Path, threads: usize, memory: Option<usize>) -> Self {
-        let spill = dir.join("exact-spill");
-        std::fs::remove_dir_all(&spill).ok();
-        let usual = (threads * MEMORY_PER_THREAD).min(ballpark_memory::total() / 8);
-        Self { threads, memory: memory.unwrap_or(usual), spill }
+    pub fn new(dir: &Path, threads: usize, limits: ExactLimits) -> Self {
+        let spill_dir = dir.join("exact-spill");
+        std::fs::remove_dir_all(&spill_dir).ok();
+        Self { threads, limits, spill_dir }
+    }
+
+    fn environment(&self) -> Result<Arc<RuntimeEnv>> {
+        let usual_memory = (self.threads * MEMORY_PER_THREAD).min(ballpark_memory::total() / 8);
+        let disk = self.spill_dir.parent().and_then(|dir| statvfs(dir).ok());
+        let usual_spill = disk.map_or(0, |disk| disk.blocks_available() * disk.fragment_size() / 8);
+        let with_disk = |mode| {
+            let disk = DiskManagerBuilder::default().with_mode(mode);
+            RuntimeEnvBuilder::new()
+                .with_memory_pool(Arc::new(Budget::new(self.limits.memory.unwrap_or(usual_memory))))
+                .with_disk_manager_builder(
+                    disk.with_max_temp_directory_size(self.limits.spill.unwrap_or(usual_spill)),
+                )
+                .with_max_spill_merge_fan_in(MERGE_FAN_IN)
+                .build_arc()
+        };
+        // A full disk should fail only the queries that need it.
+        let spilling = with_disk(DiskManagerMode::Directories(vec![self.spill_dir.clone()]));
+        Ok(spilling.or_else(|_| with_disk(DiskManagerMode::Disabled))?)
     }
 }
 
@@ -90,28 +117,13 @@ pub struct Sandbox {
 }
 
 impl Sandbox {
-    pub fn open(Allowance { threads, memory, spill }: Allowance) -> Result<Self> {
+    pub fn open(allowance: Allowance) -> Result<Self> {
         record_panics();
-        // However many attempts spill at once, some of the disk is left for loads.
-        let disk = spill.parent().and_then(|dir| statvfs(dir).ok());
-        let room = disk.map_or(0, |disk| disk.blocks_available() * disk.fragment_size() / 8);
-        let environment = |disk| {
-            RuntimeEnvBuilder::new()
-                .with_memory_pool(Arc::new(Budget::new(memory)))
-                .with_disk_manager_builder(
-                    DiskManagerBuilder::default().with_mode(disk).with_max_temp_directory_size(room),
-                )
-                .with_max_spill_merge_fan_in(MERGE_FAN_IN)
-                .build_arc()
-        };
-        // A full disk should fail only the queries that need it.
-        let environment = environment(DiskManagerMode::Directories(vec![spill]))
-            .or_else(|_| environment(DiskManagerMode::Disabled))?;
-
+        let environment = allowance.environment()?;
         let condition = Arc::new(Condition::default());
         let shared = condition.clone();
         let runtime = Builder::new_multi_thread()
-            .worker_threads(threads)
+            .worker_threads(allowance.threads)
             .thread_name("exact")
             .thread_stack_size(STACK_BYTES)
             .enable_time()
@@ -168,7 +180,7 @@ mod tests {
     #[tokio::test]
     async fn a_panic_that_nobody_awaits_spoils_its_own_sandbox_only() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Sandbox::open(Allowance::new(dir.path(), 1, None)).unwrap();
+        let open = || Sandbox::open(Allowance::new(dir.path(), 1, ExactLimits::default())).unwrap();
         let (spoilt, sound) = (open(), open());
         let (stream, ended) = tokio::sync::oneshot::channel::<()>();
         spoilt.handle.spawn(async move {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use ballpark_error::Error;
 use ballpark_transport::Peers;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DataFusionError, Result};
@@ -37,6 +38,8 @@ const BUFFER_BYTES: usize = 8 << 20;
 const BATCH_ROWS: usize = 8192;
 /// DataFusion does not count the batches on their way between operators, dozens to a stream.
 const BATCH_BYTES: usize = 4 << 20;
+/// A batch has at least one row, so a node must be able to hold this many of the widest.
+const ROWS_IN_MEMORY: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Joins {
@@ -58,7 +61,11 @@ impl Setting {
         peers: &Peers,
         reader: &Arc<Reader>,
         sandbox: &Sandbox,
-    ) -> Self {
+    ) -> Result<Self> {
+        if row_bytes > ballpark_memory::total() / ROWS_IN_MEMORY {
+            let message = format!("one row may take {} MiB; use fewer columns of long text", row_bytes >> 20);
+            return Err(Error::user("too_large", message).into());
+        }
         let mut distributed = DistributedConfig::default();
         distributed.collect_metrics = false;
         distributed.worker_connection_buffer_budget_bytes = BUFFER_BYTES;
@@ -79,7 +86,7 @@ impl Setting {
         optimizer.enable_join_dynamic_filter_pushdown = false;
         optimizer.enable_topk_dynamic_filter_pushdown = false;
         optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-        Self { config, environment: sandbox.environment.clone() }
+        Ok(Self { config, environment: sandbox.environment.clone() })
     }
 
     fn builder(&self, config: SessionConfig) -> SessionStateBuilder {
@@ -125,7 +132,7 @@ impl Setting {
 
 fn pinned(builder: SessionStateBuilder, members: &[String]) -> Result<SessionState> {
     let urls = members.iter().map(|member| Url::parse(&format!("https://{member}")));
-    let urls = urls.collect::<Result<Vec<_>, _>>().map_err(ballpark_error::Error::bug)?;
+    let urls = urls.collect::<Result<Vec<_>, _>>().map_err(Error::bug)?;
     let (members, all) = (members.to_vec(), members.len());
 
     let count = move |event: DesiredTaskCountEvent| {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_estimate::{Mark, Sampling};
+use ballpark_memory::compact;
 use ballpark_plan::{Reach, Scalar, Side, Step};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +12,7 @@ use super::summary::fingerprint;
 use super::{KeySample, KeySummary, Parcel, Routing, Shuffle, Survey};
 use crate::dictionary::Dictionary;
 use crate::fold::{self, HashFold};
-use crate::frame::{FRAME_ROWS, Frame, compact};
+use crate::frame::{FRAME_ROWS, Frame};
 use crate::slices::Slice;
 use crate::steps::{Runner, Sink};
 use crate::{Counts, Extent};

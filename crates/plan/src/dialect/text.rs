@@ -3,6 +3,7 @@
 //! Rows go by the thousand, and any value may be copied to each of them: a literal by a projection, a partner's
 //! name by a join. DataFusion counts none of that, so `repeat('x', 1e9)`, or 100 KB in quotes, would be a node's
 //! end. So no text that a query makes, as opposed to reads, may be longer than [`LONGEST_TEXT`].
+//! A stored text may be of any length, so a plan that reads a long one takes few rows at a time: see [`row_bytes`].
 
 use std::sync::Arc;
 
@@ -16,10 +17,11 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::{
     Aggregate, ColumnarValue, Expr, LogicalPlan, Projection, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF,
-    ScalarUDFImpl, Signature,
+    ScalarUDFImpl, Signature, TableScan,
 };
 
 use super::Kernel;
+use crate::sql::Reference;
 
 const LONGEST_TEXT: usize = 4096;
 /// Enough for any number written out.
@@ -64,10 +66,14 @@ fn as_array(values: &ColumnarValue) -> Result<ArrayRef> {
     }
 }
 
-/// About the most that any step of a plan holds for one row, if stored texts are short.
+/// About the most that any step of a plan holds for one row, were each of its texts the longest that the plan
+/// reads or makes.
 pub fn row_bytes(plan: &LogicalPlan) -> Result<usize> {
     let (mut columns, mut texts, mut longest) = (0, 0, 0);
     plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            longest = longest.max(longest_stored(scan));
+        }
         let fields = node.schema().fields();
         let mut own_texts =
             fields.iter().filter(|field| field.data_type().primitive_width().is_none()).count();
@@ -88,6 +94,13 @@ pub fn row_bytes(plan: &LogicalPlan) -> Result<usize> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(16 * columns + texts * longest)
+}
+
+fn longest_stored(scan: &TableScan) -> usize {
+    let Some(Reference { table, .. }) = Reference::of(scan) else { return 0 };
+    let is_read = |at: &usize| scan.projection.as_ref().is_none_or(|columns| columns.contains(at));
+    let stats = table.segments.iter().flat_map(|stored| stored.info.columns.iter().enumerate());
+    stats.filter(|(at, _)| is_read(at)).map(|(_, stats)| stats.longest_text as usize).max().unwrap_or(0)
 }
 
 /// Makes short what STRING_AGG gives to anything that may copy it. In the answer itself it may be long.

@@ -100,13 +100,7 @@ impl Chain {
             // An attached block leaves about as many rows as it finds, so it waits for links that leave fewer.
             let (kind, right, on) = match (best, ready) {
                 (Some((cost, input)), _) if ready.is_none() || cost < 1.5 => {
-                    let sieve = sieve_of(
-                        input,
-                        partners(input, joined, &predicates, scope),
-                        &tables,
-                        &predicates,
-                        scope,
-                    );
+                    let sieve = sieve_of(input, joined, &tables, &predicates, scope);
                     let mut right =
                         Block { tables: [input].into_iter().chain(sieve).collect(), ..Block::default() };
                     tables.retain(|other| !right.tables.contains(other));

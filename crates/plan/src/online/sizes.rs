@@ -2,7 +2,7 @@
 
 use datafusion::logical_expr::Expr;
 
-use super::chain::TRIFLING_ROWS;
+use super::chain::{TRIFLING_ROWS, is_unique_in};
 use super::flatten::{Block, equality};
 use super::ranges::{distinct, expected_rows};
 use super::scope::{Inputs, Scope};
@@ -27,25 +27,36 @@ pub fn partners(input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope
     expected_rows(input, scope) / values.min(scope.facts(input).table_rows().max(1.0))
 }
 
-/// A small table that hangs on `input` alone and would undo its fan-out. The two are joined first, or every
-/// pair would be listed only to be dropped.
+/// A small table that hangs on `input` alone, and is better joined to it first: otherwise every pair that `input`
+/// makes would be listed, most of them only to be dropped.
+///
+/// That keeps `input` from being folded. So it is done where the small table would undo a large fan-out, or where
+/// it asks for a column that leaves nothing to fold. A small average then says little, since one key may be hot.
 pub fn sieve_of(
     input: usize,
-    partners: f64,
+    joined: Inputs,
     tables: &[usize],
     predicates: &[Expr],
     scope: &Scope,
 ) -> Option<usize> {
-    let undoes = |&other: &usize| {
-        let mut reads =
-            predicates.iter().map(|it| scope.inputs_of(it)).filter(|reads| reads >> other & 1 == 1);
+    let is_unique = |expr: &Expr| is_unique_in(input, expr, scope);
+    let fan_out = partners(input, joined, predicates, scope);
+    let may_fan_out = !keys_of(input, joined, predicates, scope).iter().any(|(_, key)| is_unique(key));
+    let is_sieve = |&other: &usize| {
+        let mut between = predicates.iter().filter(|it| scope.inputs_of(it) >> other & 1 == 1);
         let keys = keys_of(other, 1 << input, predicates, scope);
-        let values = keys.iter().map(|(key, _)| distinct(key, scope)).reduce(f64::max);
-        reads.all(|reads| reads == 1 << input | 1 << other)
-            && scope.facts(other).table_rows() <= TRIFLING_ROWS
-            && values.is_some_and(|values| partners * expected_rows(other, scope) / values <= 2.0)
+        let Some(values) = keys.iter().map(|(key, _)| distinct(key, scope)).reduce(f64::max) else {
+            return false;
+        };
+        let undoes_it = fan_out >= 10.0 && fan_out * expected_rows(other, scope) / values <= 2.0;
+        let spoils_fold =
+            |it: &Expr| matches!(it, Expr::BinaryExpr(it) if is_unique(&it.left) || is_unique(&it.right));
+        let adds_no_rows = partners(other, 1 << input, predicates, scope) < 1.5;
+        scope.facts(other).table_rows() <= TRIFLING_ROWS
+            && between.clone().all(|it| scope.inputs_of(it) == 1 << input | 1 << other)
+            && (undoes_it || may_fan_out && adds_no_rows && between.any(spoils_fold))
     };
-    tables.iter().copied().filter(|&other| other != input && partners >= 10.0).find(undoes)
+    tables.iter().copied().filter(|&other| other != input).find(is_sieve)
 }
 
 /// The first of them, if several are as large.

@@ -28,6 +28,7 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, extremes: &Extremes) -> C
         range: integers.and_then(|integers| min(&integers).zip(max(&integers))),
         float_range: float_range.filter(|(least, greatest)| !least.is_nan() && !greatest.is_nan()),
         distinct: count_distinct(values),
+        longest_text: values.as_string_view_opt().and_then(|texts| texts.lengths().max()).unwrap_or(0),
         tail: extremes.tail,
         bulk: extremes.bulk,
     }

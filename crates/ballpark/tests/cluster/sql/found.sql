@@ -23,6 +23,8 @@ SELECT SUM(c.weight) FROM lines c JOIN payments b ON b.order_id = c.order_id WHE
 -- Every pair was listed before a small table dropped nearly all of them.
 -- online:   join on b.id = a.id
 SELECT COUNT(*), SUM(v.seconds) FROM visits v JOIN payments b ON b.method = v.channel AND b.amount > v.seconds JOIN products a ON a.id = b.id WHERE a.name = 'p7';
+-- The same, where the average fan-out is small and one key is hot.
+SELECT COUNT(*), SUM(l.price) FROM lines l JOIN payments b ON b.order_id = l.order_id JOIN products a ON a.id = b.id;
 
 -- exact: Aggregate: groupBy=[[__correlated_sq_1.order_id]]
 SELECT COUNT(*) FROM lines WHERE order_id NOT IN (SELECT order_id FROM lines WHERE id % 53 > 0 AND price > 0);
