@@ -1,35 +1,36 @@
 //! Data and queries that were made to break the intervals, each asked with many seeds.
 //!
 //! `tables.sql` and `cases.sql` say how they are written. `make coverage` runs every case 1,000 times and
-//! writes `docs/coverage.md`. To study a few, run that test with `CASES='Pareto|LIMIT'` and `RUNS=300`.
+//! writes `docs/coverage.md`. To study a few, and write nothing: `make coverage CASES='Pareto|LIMIT' RUNS=300`.
 
 use std::collections::BTreeMap;
+use std::process::Command;
+use std::time::Instant;
 use std::{env, fs, iter, thread};
 
-use anyhow::{Context, Result, ensure};
-use ballpark_referee::{Client, Coverage, Question, State, Update};
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use serde_json::json;
 
 use super::report::Report;
+use super::trial::Trial;
 use crate::harness::Harness;
 
-pub const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/coverage");
 const TABLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/coverage.md");
+const CASES: &str = include_str!("cases.sql");
+const BLIND_SPOTS: &str = include_str!("blind_spots.sql");
+const TABLES: &str = include_str!("tables.sql");
 
-const ROUNDS: u32 = 8;
-/// A large table's first round is a far smaller share of it than one in eight.
-const FINE_ROUNDS: u32 = 128;
-/// Twenty large groups and twenty small ones.
-const MAX_ROWS: usize = 40;
-const USABLE: f64 = 0.01;
-const AT_ONCE: usize = 8;
-/// What tables as small as these would get in place of a shuffle, and of a sought lookup.
-const PREFERRED: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
-
+/// Thirty runs call an entry short at 6 misses, which one that covers 96% has 1 time in 1,000. There are hundreds of
+/// entries, and dealing and compaction differ from one cluster to the next, so the seeds do not fix the outcome.
+/// A case that looks short is therefore judged on 300 new runs. An entry that covers 96% fails those 1 time in
+/// 10,000, and one that covers 83% passes them 1 time in 30,000.
 #[test]
 fn hard_cases_cover() -> Result<()> {
-    judge(30, "", 3)?.must_be_honest()
+    let screen = |trial: &Trial| match trial.judge(0..30)? {
+        report if report.falls_short() => trial.judge(30..330),
+        report => Ok(report),
+    };
+    judge(&Case::all_in(CASES), 3, screen)?.into_iter().collect::<Report>().must_be_honest()
 }
 
 #[test]
@@ -37,53 +38,100 @@ fn hard_cases_cover() -> Result<()> {
 fn the_coverage_table() -> Result<()> {
     let runs = env::var("RUNS").map_or(Ok(1000), |runs| runs.parse())?;
     let only = env::var("CASES").unwrap_or_default();
-    let report = judge(runs, &only, thread::available_parallelism()?.get().div_ceil(4))?;
+    let [hard, blind] = [CASES, BLIND_SPOTS].map(|file| {
+        let mut cases = Case::all_in(file);
+        cases.retain(|case| only.split('|').any(|words| case.title.contains(words)));
+        cases
+    });
+    let (judged, began, cores) = (hard.len(), Instant::now(), thread::available_parallelism()?.get());
+    let commit = Command::new("git").args(["describe", "--always", "--dirty"]).output()?.stdout;
+    let mut reports = judge(&[hard, blind].concat(), cores.div_ceil(4), |trial| trial.judge(0..runs))?;
+    let blind: Report = reports.split_off(judged).into_iter().collect();
+    let hard: Report = reports.into_iter().collect();
     if only.is_empty() {
-        fs::write(TABLE, report.markdown(runs)?)?;
+        let (commit, minutes) = (String::from_utf8(commit)?, began.elapsed().as_secs().div_ceil(60));
+        let commit = commit.trim();
+        let how = format!("Each case ran {runs} times, at `{commit}`, in {minutes} minutes on {cores} cores.");
+        fs::write(TABLE, hard.page(&how, &blind))?;
     }
-    report.must_be_honest()
+    hard.must_be_honest()
 }
 
-/// Runs the cases whose titles hold one of the alternatives in `only`, on so many clusters at once.
-fn judge(runs: u64, only: &str, clusters: usize) -> Result<Report> {
-    let mut cases = paragraphs("cases.sql")?;
-    cases.retain(|(heading, _)| only.split('|').any(|words| heading.contains(words)));
+#[derive(Clone)]
+pub struct Case {
+    pub title: String,
+    /// What its EXPLAIN must say.
+    pub shape: String,
+    /// A column, then its values.
+    pub focus: Vec<String>,
+    /// The flags of a cluster of its own.
+    cluster: Option<String>,
+    pub sql: String,
+}
+
+impl Case {
+    fn all_in(file: &str) -> Vec<Self> {
+        let case = |(heading, sql): (&str, &str)| {
+            let (heading, option) = heading.split_once("; ").unwrap_or((heading, ""));
+            let (title, shape) = heading.split_once(": ").unwrap_or((heading, "sample"));
+            let focus = option.strip_prefix("focus ").unwrap_or_default();
+            Self {
+                title: title.into(),
+                shape: shape.into(),
+                focus: focus.split_whitespace().map(String::from).collect(),
+                cluster: option.strip_prefix("cluster ").map(String::from),
+                sql: sql.into(),
+            }
+        };
+        paragraphs(file).map(case).collect()
+    }
+}
+
+/// A cluster that loads each table when a case first reads it.
+struct Stage {
+    harness: Harness,
+    unloaded: Vec<(&'static str, &'static str)>,
+}
+
+impl Stage {
+    fn new(flags: &str) -> Result<Self> {
+        let (harness, mut tables) = (Harness::start(&format!("--workers 2 {flags}"))?, paragraphs(TABLES));
+        harness.duckdb.execute(tables.next().context("the macros")?.1)?;
+        Ok(Self { harness, unloaded: tables.collect() })
+    }
+
+    fn set(&mut self, case: &Case) -> Result<Trial> {
+        let is_read =
+            |heading: &str| case.sql.split_whitespace().any(|word| heading.split(' ').next() == Some(word));
+        for (heading, rows) in self.unloaded.extract_if(.., |(heading, _)| is_read(heading)) {
+            load(&self.harness, heading, rows).context(heading)?;
+        }
+        Trial::new(&self.harness, case)
+    }
+}
+
+/// A report for each case, from so many clusters at once.
+fn judge(
+    cases: &[Case],
+    clusters: usize,
+    verdict: impl Fn(&Trial) -> Result<Report> + Sync,
+) -> Result<Vec<Report>> {
     // The slowest are at the end, and go first.
     let (waiting, reports) = (Mutex::new(cases.iter().enumerate().rev()), Mutex::new(BTreeMap::new()));
-    on_threads(clusters, |_| {
-        let (harness, mut tables) = (Harness::start("--workers 2")?, paragraphs("tables.sql")?);
-        harness.duckdb.execute(&tables.remove(0).1)?;
-        for (at, (heading, sql)) in iter::from_fn(|| waiting.lock().next()) {
-            let is_read =
-                |heading: &str| sql.split_whitespace().any(|word| heading.split(' ').next() == Some(word));
-            for (heading, rows) in tables.extract_if(.., |(heading, _)| is_read(heading)) {
-                load(&harness, &heading, &rows).context(heading)?;
-            }
-            let report = judge_case(&harness, heading, sql, runs).with_context(|| heading.clone())?;
+    on_threads(clusters.min(cases.len()), |_| {
+        let mut shared = Stage::new("")?;
+        for (at, case) in iter::from_fn(|| waiting.lock().next()) {
+            let mut own = case.cluster.as_deref().map(Stage::new).transpose()?;
+            let trial = own.as_mut().unwrap_or(&mut shared).set(case);
+            let report = trial.and_then(|trial| verdict(&trial)).with_context(|| case.title.clone())?;
             reports.lock().insert(at, report);
         }
         Ok(())
     })?;
-    Ok(reports.into_inner().into_values().fold(Report::default(), Report::and))
+    Ok(reports.into_inner().into_values().collect())
 }
 
-fn judge_case(harness: &Harness, heading: &str, sql: &str, runs: u64) -> Result<Report> {
-    let (title, shape) = heading.split_once(": ").unwrap_or((heading, "sample"));
-    let without = match shape {
-        "shuffled" => &PREFERRED[..2],
-        "sought" => &PREFERRED[..],
-        _ => &[],
-    };
-    let explain = json!({"sql": format!("EXPLAIN {sql}"), "without": without});
-    let plan = serde_json::to_string(&harness.client().query(explain)?.finish()?.table.rows)?;
-    ensure!(plan.contains(shape) && !plan.contains("exact only"), "it is not {shape}: {plan}");
-
-    let trial = Trial::new(harness.client(), harness.question(title, sql)?, without)?;
-    on_threads(AT_ONCE, |first| (first as u64..runs).step_by(AT_ONCE).try_for_each(|seed| trial.run(seed)))?;
-    Ok(Report::of(title, &trial.columns, &trial.coverage.lock()))
-}
-
-fn on_threads(count: usize, work: impl Fn(usize) -> Result<()> + Sync) -> Result<()> {
+pub fn on_threads(count: usize, work: impl Fn(usize) -> Result<()> + Sync) -> Result<()> {
     let work = &work;
     thread::scope(|scope| {
         let threads: Vec<_> = (0..count).map(|at| scope.spawn(move || work(at))).collect();
@@ -92,84 +140,19 @@ fn on_threads(count: usize, work: impl Fn(usize) -> Result<()> + Sync) -> Result
 }
 
 /// The first line of each, which is a comment, and the rest. The first paragraph describes the file.
-fn paragraphs(file: &str) -> Result<Vec<(String, String)>> {
-    let split = |paragraph: &str| {
-        let (heading, sql) = paragraph.split_once('\n').context("a heading and a statement")?;
-        Ok((heading.trim_start_matches("-- ").to_owned(), sql.trim().to_owned()))
-    };
-    fs::read_to_string(format!("{FOLDER}/{file}"))?.split("\n\n").skip(1).map(split).collect()
+fn paragraphs(file: &str) -> impl Iterator<Item = (&str, &str)> {
+    file.split("\n\n").skip(1).map(|paragraph| {
+        let (heading, sql) = paragraph.split_once('\n').expect("a heading and a statement");
+        (heading.trim_start_matches("-- "), sql.trim())
+    })
 }
 
 fn load(harness: &Harness, heading: &str, rows: &str) -> Result<()> {
-    let (heading, loads) = heading.split_once(", loads: ").unwrap_or((heading, "1"));
+    let (heading, loads) = heading.split_once(", ").unwrap_or((heading, "loads: 1"));
     let (table, flags) = heading.split_once(' ').unwrap_or((heading, ""));
-    (0..loads.parse::<u32>()?)
-        .try_for_each(|load| harness.load(table, &rows.replace("$load", &load.to_string()), flags))
-}
-
-/// The runs of one case.
-struct Trial {
-    client: Client,
-    question: Question,
-    columns: Vec<Question>,
-    without: &'static [&'static str],
-    /// The error at which the analyst stops.
-    target: f64,
-    coverage: Mutex<Coverage>,
-}
-
-impl Trial {
-    /// Most of these tables are too small to give 1% before the end. There the analyst settles for what a
-    /// pilot run reached halfway, so that when she stops is still a matter of luck.
-    fn new(client: Client, question: Question, without: &'static [&'static str]) -> Result<Self> {
-        let (columns, coverage) = (question.by_column(), Mutex::default());
-        let mut trial = Self { client, question, columns, without, target: USABLE, coverage };
-        let pilot = trial.estimates(u32::MAX.into())?;
-        trial.target = pilot[pilot.len() / 2..].iter().find_map(error).unwrap_or(USABLE).max(USABLE);
-        Ok(trial)
-    }
-
-    fn run(&self, seed: u64) -> Result<()> {
-        let fine = self.ask(seed, FINE_ROUNDS)?.find(|update| update.as_ref().map_or(true, has_a_round));
-        let (early, estimates) = (fine.transpose()?.filter(|it| !it.state.is_last()), self.estimates(seed)?);
-        let is_enough = |update: &&Update| error(update).is_some_and(|error| error <= self.target);
-        let (stopping, last) = (estimates.iter().find(is_enough), estimates.last());
-
-        let mut coverage = self.coverage.lock();
-        for column in &self.columns {
-            let first = estimates.iter().find(|update| column.states_an_interval(update));
-            let moments = [
-                ("early", early.as_ref()),
-                ("first", first.or(last)),
-                ("stopping", stopping.or(last)),
-                ("last", last),
-            ];
-            for (moment, update) in moments {
-                update.into_iter().for_each(|update| coverage.record(column, moment, update));
-            }
-        }
-        Ok(())
-    }
-
-    fn ask(&self, seed: u64, rounds: u32) -> Result<impl Iterator<Item = Result<Update>>> {
-        let step = 1.0 / f64::from(rounds);
-        self.client
-            .query(json!({"sql": self.question.sql, "seed": seed, "max_step": step, "max_rows": MAX_ROWS, "without": self.without}))
-    }
-
-    /// Every update from the first round to the last before the exact one, which must be right.
-    fn estimates(&self, seed: u64) -> Result<Vec<Update>> {
-        let mut updates = self.ask(seed, ROUNDS)?.collect::<Result<Vec<_>>>()?;
-        self.question.must_be_exact(&updates.pop().context("an empty stream")?)?;
-        updates.retain(has_a_round);
-        Ok(updates)
-    }
-}
-
-fn has_a_round(update: &Update) -> bool {
-    update.state == State::Exact || update.inputs.values().all(|&fraction| fraction > 0.0)
-}
-
-fn error(update: &Update) -> Option<f64> {
-    update.extra.get("relative_error")?.as_f64()
+    let (manner, count) = loads.split_once(": ").context("a number of loads")?;
+    let export = |load: u32| harness.export("rows.parquet", &rows.replace("$load", &load.to_string()));
+    let files = (0..count.parse()?).map(export).collect::<Result<Vec<_>>>()?;
+    let load = |at: usize| harness.load_files(table, &files[at..=at], flags);
+    if manner == "loads at once" { on_threads(files.len(), load) } else { (0..files.len()).try_for_each(load) }
 }

@@ -1,5 +1,6 @@
 -- Each paragraph is a case: its title, after a colon any words that its EXPLAIN must hold, and its query.
--- Every aggregate column is judged on its own.
+-- Every aggregate column is judged on its own. After a semicolon may come "focus" with a column and its values, which
+-- are then all that is judged; or "cluster" with flags, for a case that needs a cluster of its own.
 
 -- Ample evidence
 SELECT AVG(bell) AS mean, SUM(bell) AS total, SUM(price) / SUM(bell) AS ratio FROM skewed
@@ -55,6 +56,19 @@ SELECT AVG(revenue - cost) AS margin, AVG(paid - sent) AS days, AVG(EXTRACT(EPOC
 -- Differences that are extreme, by group
 SELECT g, AVG(revenue - cost) AS margin, AVG(revenue - cost + 3000) AS "margin far from zero" FROM deals GROUP BY g
 
+-- Rare values beyond the 99th percentile, in groups far narrower than their table
+SELECT g, AVG(amount) AS mean FROM narrow GROUP BY g
+
+-- Extremes that a function makes
+SELECT AVG(TAN(angle)) AS "TAN", AVG(figure::DOUBLE) AS "parsed from text", AVG(LENGTH(note)) AS length,
+  AVG(CASE WHEN u < 0.5 THEN TAN(angle) ELSE 1 END) AS "TAN in one branch" FROM sly
+
+-- A divisor that all but cancels in a few rows
+SELECT AVG(bell / (closed - opened)) AS floats, AVG(bell / (ended - began)) AS integers FROM sly
+
+-- Extremes that an expression makes in only one of 100 groups; focus g 30
+SELECT g, AVG(CASE WHEN is_fined THEN 1000 * bell ELSE bell END) AS "rare CASE", AVG(bell / hours) AS quotient FROM sly GROUP BY g
+
 -- Skewed values under a FILTER that keeps 1 in 100
 SELECT AVG(wild) FILTER (WHERE u < 0.01) AS mean, SUM(pareto15) FILTER (WHERE u < 0.01) AS total FROM skewed
 
@@ -67,6 +81,9 @@ SELECT g, COUNT(*) AS count, AVG(failed) AS share, AVG(delay) AS mean FROM burst
 -- Groups that are mostly one hot key
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean, AVG(rate) AS "mean, fixed for the key", AVG(unsteady) AS "mean, unsteady in the key"
 FROM whales GROUP BY g
+
+-- A hot key that is a fifth of its group, and varies far more than the rest
+SELECT g, AVG(amount) AS mean FROM restless GROUP BY g
 
 -- Percentiles of groups that are mostly one hot key
 SELECT g, MEDIAN(amount) AS median, QUANTILE_CONT(amount, 0.9) AS "90th", QUANTILE_CONT(rate, 0.2) AS "20th, fixed for the key",
@@ -226,3 +243,12 @@ SELECT AVG(s.bell / NULLIF(s.hours, 0) * b.cost) AS quotient, AVG(EXP(s.growth) 
 
 -- Shuffled join, values that are huge only for small groups: shuffled
 SELECT u.g, AVG(u.amount) AS mean FROM unalike u JOIN bids b ON b.lane = u.lane AND b.parcel % 100 = u.depot GROUP BY u.g
+
+-- Shuffled join, a hot key that varies far more than the rest of its group: shuffled
+SELECT r.g, AVG(r.amount) AS mean FROM restless r JOIN bids b ON b.lane = r.lane AND b.parcel % 2 = r.g GROUP BY r.g
+
+-- Shuffled join, many to many, focused by the analyst: shuffled; focus g 12 25 38
+SELECT t.g, COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids b ON b.lane = t.lane AND b.region = t.region GROUP BY t.g
+
+-- Shuffled join, sparse, focused by the analyst: shuffled; focus g 2 5 9
+SELECT t.g, COUNT(*) AS count, AVG(t.amount + b.cost) AS mean FROM trips t JOIN bids b ON b.parcel + 1 = t.parcel GROUP BY t.g

@@ -3,6 +3,7 @@
 
 mod cases;
 mod report;
+mod trial;
 
 use anyhow::{Context, Result, ensure};
 use ballpark_larkspur::{DataSet, MIX, Part};

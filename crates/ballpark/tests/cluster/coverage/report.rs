@@ -1,7 +1,5 @@
 //! The coverage table: a line for each case, column and size of group.
 
-use std::fs;
-
 use anyhow::{Result, ensure};
 use ballpark_referee::{Coverage, Question};
 
@@ -41,24 +39,43 @@ impl Report {
         report
     }
 
-    pub fn and(mut self, other: Self) -> Self {
-        self.lines.extend(other.lines);
-        self.short.extend(other.short);
-        Self { judged: self.judged + other.judged, ..self }
+    pub fn falls_short(&self) -> bool {
+        !self.short.is_empty()
     }
 
-    pub fn markdown(&self, runs: u64) -> Result<String> {
-        let preface = fs::read_to_string(format!("{}/preface.md", super::cases::FOLDER))?;
-        let (judged, short, lines) = (self.judged, self.short.len(), self.lines.join("\n"));
-        Ok(format!(
-            "{preface}\nEach case ran {runs} times. Of the {judged} entries with intervals, {short} fall short.\n\n\
-             | Case | Column | Groups | Early | First | Stopping | Last |\n|---|---|---|---|---|---|---|\n{lines}\n"
-        ))
+    /// `how` says how the runs were made.
+    pub fn page(&self, how: &str, blind_spots: &Self) -> String {
+        let (judged, short) = (self.judged, self.short.len());
+        format!(
+            "{}\n{how} Of the {judged} entries with intervals, {short} fall short.\n\n{}\n\
+             ## Blind spots\n\nThese were made to lie in [what no sample can see](intervals.md#what-no-sample-can-see), \
+             and are not counted above.\n\n{}",
+            include_str!("preface.md"),
+            self.table(),
+            blind_spots.table(),
+        )
+    }
+
+    fn table(&self) -> String {
+        let heading = "| Case | Column | Groups | Early | First | Stopping | Last |\n|---|---|---|---|---|---|---|";
+        format!("{heading}\n{}\n", self.lines.join("\n"))
     }
 
     pub fn must_be_honest(&self) -> Result<()> {
         ensure!(self.judged >= self.lines.len(), "too few intervals were stated to judge them");
         ensure!(self.short.is_empty(), "dishonest intervals:\n{}", self.short.join("\n"));
         Ok(())
+    }
+}
+
+impl FromIterator<Self> for Report {
+    fn from_iter<I: IntoIterator<Item = Self>>(reports: I) -> Self {
+        let mut all = Self::default();
+        for report in reports {
+            all.lines.extend(report.lines);
+            all.short.extend(report.short);
+            all.judged += report.judged;
+        }
+        all
     }
 }

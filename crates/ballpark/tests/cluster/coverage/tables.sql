@@ -1,5 +1,5 @@
--- After the macros, each paragraph is a table: its name, the flags of its load and how many loads it takes, then a DuckDB
--- query for the rows of load number $load. Nothing here depends on DuckDB's random().
+-- After the macros, each paragraph is a table: its name, the flags of its load and how many loads it takes, in turn or
+-- at once, then a DuckDB query for the rows of load number $load. Nothing here depends on DuckDB's random().
 
 -- Macros
 CREATE MACRO uniform(i, salt) AS ((hash(hash(i * 101 + salt)) >> 11) + 0.5) / 9007199254740992.0::DOUBLE;
@@ -46,6 +46,37 @@ SELECT i AS id, zipf(i, 0, 40) AS g, (1000 + 4000 * uniform(i, 1))::INTEGER AS c
   DATE '2024-01-01' + pick(i, 4, 1000) AS sent, IF(uniform(i, 5) < 0.0003, DATE '2026-10-01', sent + pick(i, 6, 5)) AS paid,
   sent::TIMESTAMP AS sent_at, paid + INTERVAL 1 HOUR AS paid_at
 FROM range(330000) r(i)
+
+-- narrow --shard-key id
+SELECT i AS id, g, IF(uniform(i, 1) < 0.002, 2900, 25 * g + normal(i, 2) / 5) AS amount
+FROM (SELECT i, pick(i, 0, 40) AS g FROM range(320000) r(i))
+
+-- sly --shard-key id
+SELECT i AS id, g, uniform(i, 1) AS u, 100 + 20 * normal(i, 2) AS bell,
+  IF(uniform(i, 3) < 0.0001, 1.5707, uniform(i, 4)) AS angle, IF(uniform(i, 5) < 0.0001, 1000000, 90 + pick(i, 6, 20))::VARCHAR AS figure,
+  repeat('x', IF(uniform(i, 7) < 0.0001, 50000, 10 + pick(i, 8, 10))) AS note,
+  1000 * uniform(i, 9) AS opened, opened + IF(uniform(i, 10) < 0.00002, 1e-6, 20 + 20 * uniform(i, 11)) AS closed,
+  pick(i, 12, 100000000) AS began, began + IF(uniform(i, 13) < 0.00002, 1, 20000000 + pick(i, 14, 20000000)) AS ended,
+  g = 30 AND uniform(i, 15) < 0.002 AS is_fined, IF(g = 30 AND uniform(i, 16) < 0.002, 0.01, 20 + 20 * uniform(i, 17)) AS hours,
+  (1000 + 4000 * uniform(i, 18))::INTEGER AS cost, IF(g = 30 AND uniform(i, 19) < 0.002, 1000, cost + 200 + 5 * normal(i, 20))::INTEGER AS revenue
+FROM (SELECT i, pick(i, 0, 100) AS g FROM range(320000) r(i))
+
+-- restless --shard-key id
+SELECT id, g, pick(i, 2, 1000) AS lane, 100 + IF(id < 0, 30, 1) * normal(i, 3) AS amount
+FROM (SELECT i, pick(i, 0, 2) AS g, IF(uniform(i, 1) < 0.2, -1 - g, i) AS id FROM range(1000000) r(i))
+
+-- restless_apart --shard-key id
+SELECT id, g, 1000 * g + 100 + IF(id < 0, 30, 1) * normal(i, 3) AS amount
+FROM (SELECT i, pick(i, 0, 2) AS g, IF(uniform(i, 1) < 0.2, -1 - g, i) AS id FROM range(1000000) r(i))
+
+-- chartered --shard-key id
+SELECT i AS id, IF(i % 8000 = 0, 1e7, 100 + 20 * normal(i, 1)) AS revenue, IF(i % 8000 = 0 OR i % 100000 = 1, 77, 100 + pick(i, 2, 19000)) AS tariff
+FROM range(320000) r(i)
+
+-- raced --shard-key id --time-column day, loads at once: 16
+SELECT IF(i < 120, -1 - i % 40, $load * 1000000 + i) AS id, DATE '2026-01-01' AS day, IF(i < 8120, i % 40, NULL) AS g,
+  IF(i < 120, 1, uniform($load * 1000000 + i, 1)) AS amount
+FROM range(450000) r(i)
 
 -- bursts --shard-key id
 SELECT id, zipf(id, 0, 40) AS g, (uniform(id, 1) < IF(is_burst, 1, 0.3))::INTEGER AS failed, uniform(id, 2) + is_burst::INTEGER / 2 AS delay
