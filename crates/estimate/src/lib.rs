@@ -5,7 +5,6 @@
 
 mod histogram;
 pub mod interval;
-mod kurtosis;
 mod margins;
 mod moments;
 mod raw;
@@ -15,7 +14,6 @@ mod warnings;
 
 pub use histogram::{Histograms, Percentile, flip};
 pub use interval::Width;
-pub use kurtosis::Kurtosis;
 pub use margins::{Margins, Mark, Rectangle};
 pub use moments::{Moments, PairedSample, Pairs};
 pub use sampling::Sampling;

@@ -228,29 +228,30 @@ impl<'a> Rectangle<'a> {
         let keys = self.margins.keys(group, side);
         let seen = keys.min(contributions(buckets, BUCKETS as f64));
         let total = |measure| self.total(group, measure);
+        let (rows, row_squares) = self.sizes(group, side);
         let sample = Seen {
             rows: total(0) * fraction,
             keys,
             fraction,
             row_weight: self.fractions[group][1 - side].recip(),
+            hot_rows: (row_squares - rows * rows / BUCKETS as f64).max(0.0).sqrt(),
         };
         let unseen = self.warnings[side].unseen(gradient, &total, sample);
         // Satterthwaite's rule: a few buckets that outweigh the rest are worth only a few. But it must not withhold
         // an interval, or the only ones stated would be those of samples that lack the large values.
         let freedom = f64::max(3.0 * squares * squares / fourths, LEAST_FREEDOM);
-        let freedom = freedom.min(buckets).min(self.freedom_by_sizes(group, side, buckets));
-        Some((squares, Evidence { freedom, seen, fraction, unseen }))
+        // A hot key can put most of a group in one partition, whose few pairs then decide, even when their
+        // differences happen to be small.
+        let effective = rows * rows / row_squares;
+        let by_sizes = if effective < buckets / 2.0 { effective / 2.0 } else { effective };
+        Some((squares, Evidence { freedom: freedom.min(buckets).min(by_sizes), seen, fraction, unseen }))
     }
 
-    /// A hot key can put most of a group in one partition, whose few pairs then decide, even when their
-    /// differences happen to be small.
-    fn freedom_by_sizes(&self, group: usize, side: usize, buckets: f64) -> f64 {
+    /// The sum of the joined rows in one side's buckets, and of their squares.
+    fn sizes(&self, group: usize, side: usize) -> (f64, f64) {
         let rows =
             |bucket| self.cell(group, self.margins.measures, CORNERS + side * BUCKETS + bucket, 1 - side);
-        let (sum, squares) =
-            (0..BUCKETS).map(rows).fold((0.0, 0.0), |(a, b), rows| (a + rows, b + rows * rows));
-        let effective = sum * sum / squares;
-        if effective < buckets / 2.0 { effective / 2.0 } else { effective }
+        (0..BUCKETS).map(rows).fold((0.0, 0.0), |(sum, squares), rows| (sum + rows, squares + rows * rows))
     }
 }
 

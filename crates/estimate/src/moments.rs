@@ -179,14 +179,20 @@ impl PairedSample<'_> {
         if spread > 1e-12 * magnitude { spread } else { 0.0 }
     }
 
+    /// The sum of the pairs' sizes, and of their squares.
+    fn sizes(&self, group: usize, measure: usize) -> (f64, f64) {
+        let products = self.sums(group).1;
+        let sizes = &products[products.len() - 2 * (self.moments.measures - measure)..];
+        (sizes[0], sizes[1])
+    }
+
     /// How many pairs a measure's variance really rests on, of the `present` that have any of it. A hot key can
     /// put most of a group in one partition, whose few pairs then decide. That is judged by their sizes and not
     /// by their differences, since it is just when those come out small that the interval is wrong.
     fn freedom(&self, group: usize, measure: usize, present: f64) -> f64 {
-        let products = self.sums(group).1;
         let worth = |measure: usize| {
-            let sizes = &products[products.len() - 2 * (self.moments.measures - measure)..];
-            sizes[0] * sizes[0] / sizes[1]
+            let (sum, squares) = self.sizes(group, measure);
+            sum * sum / squares
         };
         let effective = worth(measure);
         // Large pairs hold an even greater share of the variance than of the total.
@@ -212,14 +218,15 @@ impl PairedSample<'_> {
         if let Some(fewest) = unlike.reduce(|a, b| if a * b == 0.0 { a + b } else { a.min(b) }) {
             seen = seen.min(contributions(fewest.into(), pairs));
         }
-        let sampled = self.sums(group).0;
-        let unseen = self.warnings.unseen(
-            gradient,
-            &|measure| sampled[measure],
-            Seen { rows: sampled[0], keys, fraction: self.fraction(group), row_weight: 1.0 },
-        );
         let freedom =
             used.map(|m| self.freedom(group, m, pairs.min(slices))).fold(pairs.min(slices / 2.0), f64::min);
+        // Freedom as low as this has allowed for a hot key already.
+        let pairs_done = f64::from(self.pairs_done[group]);
+        let (sum, squares) = self.sizes(group, 0);
+        let excess = if freedom > pairs_done { (squares - sum * sum / pairs).max(0.0) } else { 0.0 };
+        let (sampled, hot_rows) = (self.sums(group).0, (excess / pairs_done).sqrt());
+        let sample = Seen { rows: sampled[0], keys, fraction: self.fraction(group), row_weight: 1.0, hot_rows };
+        let unseen = self.warnings.unseen(gradient, &|measure| sampled[measure], sample);
         Evidence { freedom, seen, fraction: self.fraction(group), unseen }
     }
 }

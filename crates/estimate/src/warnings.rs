@@ -10,7 +10,8 @@
 //! A stranger's part shrinks as 1/n and the rest as 1/√n, so a large group hardly notices it.
 
 const STRANGERS: f64 = 2.0;
-/// Some strangers would have been noticed in any group. All groups together get this many, by their shares.
+/// Some strangers would cost every group too much, and are likely to have been noticed in one group or another.
+/// All groups together get this many of those, by their shares.
 const POOLED_STRANGERS: f64 = 6.0;
 /// A key is a hub with this many times the usual number of partners.
 const HUB: f64 = 10.0;
@@ -48,15 +49,19 @@ pub struct Warning {
 pub struct Values {
     /// The measure that counts the rows which have a value.
     pub count: usize,
-    /// Out of stored values that are ordinary for their table.
-    pub usual: Option<Ends>,
-    /// Out of all that are not read in full.
-    pub sampled: Option<Ends>,
+    /// Out of stored values that are ordinary for their table. Like all of these, infinite if nothing bounds it.
+    pub usual: Ends,
+    /// Out of all that are not read in full. The terms of a difference are still high together and low together.
+    pub far: Ends,
+    /// That, or a difference of one ordinary value that is high and another that is low.
+    pub sampled: Ends,
     /// If the expression can make extremes out of those, the fewest inputs whose rows it needs for that. With two,
     /// a row's other partners are not affected.
     pub curved_in: Option<u32>,
     /// Out of usual ones of the driver and any at all of the other inputs, and then the other way round.
-    pub joined: [Option<Ends>; 2],
+    pub joined: [Ends; 2],
+    /// The deviation within the most unsteady hot key. Zero if none varies far more than its table.
+    pub hot_deviation: f64,
 }
 
 /// Keys of a join's other side that outweigh all the rest.
@@ -81,6 +86,8 @@ pub(crate) struct Seen {
     pub fraction: f64,
     /// What one joined row counts for, which is more than 1 where its partners are sampled too.
     pub row_weight: f64,
+    /// The most rows that a hot key may have in one pair of slices.
+    pub hot_rows: f64,
 }
 
 /// What one group's sample may lack.
@@ -98,56 +105,98 @@ impl Unseen {
 
 impl Warnings {
     /// For `Σ gradient[m] · total(m)`.
-    pub(crate) fn unseen(
-        &self,
-        gradient: &[f64],
-        total: &dyn Fn(usize) -> f64,
-        Seen { rows, keys, fraction, row_weight }: Seen,
-    ) -> Unseen {
-        let used = || self.measures.iter().zip(gradient).enumerate().filter(|(_, (_, slope))| **slope != 0.0);
-        // The most that a row can move the estimate, beside a usual row of the group.
-        let reach = |ends: &dyn Fn(&Values) -> Option<Ends>, unknown: f64| {
-            let each = used().filter_map(|(measure, (warning, slope))| {
-                let values = warning.values?;
-                let mean = total(measure) / total(values.count);
-                Some(
-                    slope.abs()
-                        * ends(&values).map_or(unknown, |(low, high)| f64::max(high - mean, mean - low)),
-                )
-            });
-            each.fold(0.0, f64::max)
-        };
-        let pooled = STRANGERS.min(POOLED_STRANGERS * rows / self.pooled_rows);
-        let key = f64::min(rows / keys, self.fan_out * self.key_rows);
-        let with_one_partner = key.min(self.key_rows * row_weight);
+    pub(crate) fn unseen(&self, gradient: &[f64], total: &dyn Fn(usize) -> f64, seen: Seen) -> Unseen {
+        let exposure = Exposure { warnings: self, gradient, total, seen };
+        let of_joins = self.heavy.iter().map(|keys| exposure.to_heavy(keys));
+        let strangers = [exposure.to_values(), exposure.to_curves(), exposure.to_a_hot_key()];
+        Unseen { carriers: exposure.carriers(), strangers: of_joins.chain(strangers).fold(0.0, f64::max) }
+    }
+}
+
+/// One estimate of one group. Each of its `to_` methods gives the sum of squares of one kind of stranger.
+struct Exposure<'a> {
+    warnings: &'a Warnings,
+    gradient: &'a [f64],
+    total: &'a dyn Fn(usize) -> f64,
+    seen: Seen,
+}
+
+impl Exposure<'_> {
+    fn carriers(&self) -> f64 {
+        let (Warnings { large_keys, heavy, .. }, Seen { rows, keys, .. }) = (self.warnings, self.seen);
+        let of_values = self.used().map(|(_, it, _)| f64::min(it.per_row * rows, it.per_key * keys));
+        let of_keys = heavy.iter().map(|it| it.rate).chain(*large_keys).map(|rate| rate * keys);
+        of_values.chain(of_keys).fold(f64::INFINITY, f64::min)
+    }
+
+    /// To any value that its table holds, and whatever the expression makes of that.
+    fn to_values(&self) -> f64 {
+        let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { it.far }));
+        let of_any = self.reach(|it| Some(it.far));
+        STRANGERS * f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any).powi(2)
+    }
+
+    /// To the extremes that the sample of all groups is watched for.
+    fn to_curves(&self) -> f64 {
         // An interval is stated just when the sample lacks the largest of these, so they are likely to be in what
         // is left, however little that is. They must not shrink with it as the rest of the variance does.
-        let of_one_input = reach(&|values| values.sampled.filter(|_| values.curved_in == Some(1)), 0.0);
-        let computed = f64::max(
-            key * of_one_input / (1.0 - fraction).max(f64::EPSILON).sqrt(),
-            with_one_partner * reach(&|values| values.sampled.filter(|_| values.curved_in.is_some()), 0.0),
-        );
-        let usual = key * reach(&|values| values.usual, 0.0);
-        let mut strangers = f64::max(STRANGERS * usual * usual, pooled * computed * computed);
+        let of_one_input = self.reach(|it| (it.curved_in == Some(1)).then_some(it.sampled))
+            / (1.0 - self.seen.fraction).max(f64::EPSILON).sqrt();
+        let of_any = self.reach(|it| it.curved_in.map(|_| it.sampled));
+        self.pooled() * f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any).powi(2)
+    }
 
-        let rarest = used().map(|(_, (warning, _))| f64::min(warning.per_row * rows, warning.per_key * keys));
-        let mut carriers =
-            rarest.chain(self.large_keys.map(|rate| rate * keys)).fold(f64::INFINITY, f64::min);
+    /// Only its own partition's few pairs measure a hot key, and they may happen to agree. So here a stranger is
+    /// one more of those pairs.
+    fn to_a_hot_key(&self) -> f64 {
+        let deviations = self.used().filter_map(|(_, it, slope)| Some(slope.abs() * it.values?.hot_deviation));
+        STRANGERS * self.seen.hot_rows * self.warnings.fan_out * deviations.fold(0.0, f64::max).powi(2)
+    }
 
-        let usual_row = used().map(|(m, (_, slope))| slope * total(m)).sum::<f64>().abs() / total(0);
-        for &HeavyKeys { side, rate, fan_out, is_unmet } in &self.heavy {
-            carriers = carriers.min(rate * keys);
-            if is_unmet {
-                // They may never be joined at all, so it is no use waiting for them.
-                let row = usual_row + reach(&|values| values.joined[side], f64::INFINITY);
-                strangers = strangers.max(pooled * (key * fan_out * row).powi(2));
-            } else if (HUB * self.fan_out..f64::INFINITY).contains(&(fan_out * row_weight)) {
-                // The rows that join a hub are a small sample of their own, and may lack any value at all.
-                // By bad luck a group may have none of them, and then it lacks their very number.
-                let row = fan_out * with_one_partner * (usual_row + reach(&|values| values.sampled, 0.0));
-                strangers = strangers.max(STRANGERS * row * row);
-            }
+    fn to_heavy(&self, &HeavyKeys { side, fan_out, is_unmet, .. }: &HeavyKeys) -> f64 {
+        let estimate: f64 = self.used().map(|(measure, _, slope)| slope * (self.total)(measure)).sum();
+        let usual_row = estimate.abs() / (self.total)(0);
+        if is_unmet {
+            // They may never be joined at all, so it is no use waiting for them.
+            let row = usual_row + self.reach(|it| Some(it.joined[side]));
+            self.pooled() * (self.key() * fan_out * row).powi(2)
+        } else if (HUB * self.warnings.fan_out..f64::INFINITY).contains(&(fan_out * self.seen.row_weight)) {
+            // The rows that join a hub are a small sample of their own, and may lack any value at all.
+            // By bad luck a group may have none of them, and then it lacks their very number.
+            let row = usual_row + self.reach(|it| Some(it.sampled));
+            STRANGERS * (self.key_with_one_partner() * fan_out * row).powi(2)
+        } else {
+            0.0
         }
-        Unseen { carriers, strangers }
+    }
+
+    /// The measures that the estimate depends on, each with its warning and its slope.
+    fn used(&self) -> impl Iterator<Item = (usize, &Warning, f64)> {
+        let all = self.warnings.measures.iter().zip(self.gradient).enumerate();
+        all.map(|(measure, (warning, &slope))| (measure, warning, slope)).filter(|&(.., slope)| slope != 0.0)
+    }
+
+    /// The most that a row within these ends can move the estimate, beside a usual row of the group.
+    fn reach(&self, ends: impl Fn(&Values) -> Option<Ends>) -> f64 {
+        let each = self.used().filter_map(|(measure, warning, slope)| {
+            let values = warning.values?;
+            let (mean, (low, high)) = ((self.total)(measure) / (self.total)(values.count), ends(&values)?);
+            Some(slope.abs() * f64::max(high - mean, mean - low))
+        });
+        each.fold(0.0, f64::max)
+    }
+
+    /// The joined rows of a usual key.
+    fn key(&self) -> f64 {
+        f64::min(self.seen.rows / self.seen.keys, self.warnings.fan_out * self.warnings.key_rows)
+    }
+
+    fn key_with_one_partner(&self) -> f64 {
+        self.key().min(self.warnings.key_rows * self.seen.row_weight)
+    }
+
+    /// The group's share of [`POOLED_STRANGERS`].
+    fn pooled(&self) -> f64 {
+        STRANGERS.min(POOLED_STRANGERS * self.seen.rows / self.warnings.pooled_rows)
     }
 }

@@ -115,7 +115,7 @@ impl Sightings {
         self.matches[by] += times;
         self.heaviest[by] += if is_near(weight, self.weight) { times } else { 0 };
         if !are_certain && times > 0 {
-            self.tail.add(times as f64, times as f64, times as f64 * weight.sqrt());
+            self.tail.add(times as f64, times as f64, weight.sqrt());
         }
     }
 
@@ -126,7 +126,7 @@ impl Sightings {
         let is_unmet = sampled < ENOUGH_SIGHTINGS && !are_set_aside;
         (self.weight > 0.0).then(|| HeavyKeys {
             side,
-            rate: self.tail.rate().unwrap_or(1.0),
+            rate: self.tail.carriers_per_row().unwrap_or(1.0),
             fan_out: self.fan_out,
             is_unmet,
         })

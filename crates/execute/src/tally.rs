@@ -5,7 +5,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use ballpark_error::Result;
 use ballpark_estimate::interval::contributions;
-use ballpark_estimate::{Kurtosis, Pairs};
+use ballpark_estimate::{Pairs, Tail};
 use ballpark_plan::{Measure, Recipe};
 
 use crate::Totals;
@@ -72,7 +72,7 @@ impl<'a> Tally<'a> {
                     match &joined {
                         None => joined = Some(numbers),
                         Some(joined) if self.is_computed[at] && drawn.is_some() && is_fair => {
-                            self.totals.tails[at] += Kurtosis::of(&joined.floats(), &numbers.floats());
+                            self.totals.tails[at] += Tail::of_means(&joined.floats(), &numbers.floats());
                         }
                         Some(_) => {}
                     }

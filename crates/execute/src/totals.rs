@@ -8,7 +8,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{
-    Estimator, Histograms, Kurtosis, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Width,
+    Estimator, Histograms, Margins, Moments, PairedSample, Pairs, Rectangle, Sampling, Tail, Width,
 };
 use ballpark_plan::{
     Answer, Asked, Extreme, GROUPS_IN_A_STEP, Groups, Measure, OnlinePlan, Recipe, Side, Stop,
@@ -79,7 +79,7 @@ pub struct Partial {
     columns: Bytes,
     spread: Spread,
     distributions: Vec<Histograms>,
-    tails: Vec<Kurtosis>,
+    tails: Vec<Tail>,
 }
 
 pub struct Totals {
@@ -88,7 +88,7 @@ pub struct Totals {
     spread: Spread,
     pub(crate) distributions: Vec<Histograms>,
     /// For each measure that is not linear, over the sampled rows of all groups.
-    pub(crate) tails: Vec<Kurtosis>,
+    pub(crate) tails: Vec<Tail>,
     counts: Vec<Counts>,
 }
 
@@ -117,7 +117,7 @@ impl Totals {
                 Some(_) => Spread::TwoSides(Margins::new(recipe.measures.len())),
             },
             distributions: vec![Histograms::default(); recipe.distributions.len()],
-            tails: vec![Kurtosis::default(); recipe.measures.len()],
+            tails: vec![Tail::default(); recipe.measures.len()],
             counts: vec![Counts::default(); recipe.inputs.len()],
         })
     }

@@ -30,11 +30,7 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
     // The driver's heavy keys are sighted by the right side, and all others by the driver.
     let sighted = counts.iter().enumerate().filter(|&(input, _)| (input == driver) == (side == Side::Right));
     let heavy = sighted.filter_map(|(_, counts)| counts.sightings.heavy_keys(side as usize)).collect();
-    let key_sizes = |input: usize| {
-        let mut sizes = Tail::default();
-        plan.segments[input].iter().for_each(|stored| sizes += stored.info.key_sizes);
-        sizes
-    };
+    let key_sizes = |input: usize| plan.segments[input].iter().map(|it| it.info.key_sizes).sum::<Tail>();
     // A group that is one key has no other keys' sizes to fear.
     let keyed = match side {
         Side::Left if plan.groups_are_keys => Vec::new(),
@@ -45,16 +41,13 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         keyed.into_iter().filter_map(|input| key_sizes(input).carriers_per_unit()).reduce(f64::min);
 
     let of_measure = |(at, measure): (usize, &Measure)| {
-        let per_row = totals.tails[at].rate().unwrap_or(f64::INFINITY);
+        let per_row = totals.tails[at].carriers_per_row().unwrap_or(f64::INFINITY);
         let mut warning = Warning { per_row, per_key: f64::INFINITY, values: plan.values.get(&at).copied() };
         let summed = summed_by(recipe, measure).into_iter();
         for (input, column) in
             summed.filter(|(input, _)| on_the_right.contains(input) == (side == Side::Right))
         {
-            let mut tail = Tail::default();
-            plan.segments[input]
-                .iter()
-                .for_each(|it| tail += it.info.columns[column].tail.unwrap_or_default());
+            let tail: Tail = plan.segments[input].iter().filter_map(|it| it.info.columns[column].tail).sum();
             let rate = tail.carriers().map_or(f64::INFINITY, |carriers| carriers / rows_of(input));
             if input == sampled {
                 warning.per_row = warning.per_row.min(rate / fan_out);

@@ -85,6 +85,8 @@ pub struct Bulk {
     pub sampled: Ends,
     /// The least size of any but zero.
     pub nearest_zero: f64,
+    /// The greatest deviation within a hot key, if it is far above that of the other rows. Otherwise zero.
+    pub hot_deviation: f64,
 }
 
 impl Bulk {
@@ -94,6 +96,7 @@ impl Bulk {
             usual: both(self.usual, other.usual),
             sampled: both(self.sampled, other.sampled),
             nearest_zero: self.nearest_zero.min(other.nearest_zero),
+            hot_deviation: self.hot_deviation.max(other.hot_deviation),
         }
     }
 }

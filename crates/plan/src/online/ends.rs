@@ -4,23 +4,27 @@
 //! a value that is ordinary for its table can be extreme for a group. The query's text and the columns'
 //! statistics show both beforehand.
 //!
-//! These are no strict bounds. Mostly the terms of a difference are taken to be high together and low together: a
-//! revenue of 300 to 6,500 less a cost of 250 to 5,400 is usually 50 to 1,100. That a rare row may pair one's low
-//! with the other's high, for -5,100 to 6,250, is counted among the extremes that an expression makes.
+//! Mostly the terms of a difference are taken to be high together and low together: a revenue of 300 to 6,500 less
+//! a cost of 250 to 5,400 is usually 50 to 1,100. That a rare row may pair one's low with the other's high, for
+//! -5,100 to 6,250, is counted among the extremes that an expression makes.
+//!
+//! What cannot be bounded is infinite, and a sum of it has no interval until it is exact.
+
+use std::f64::consts::PI;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_estimate::{Ends, Values};
-use ballpark_storage::Bulk;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, Operator};
-use itertools::Itertools;
+use datafusion::logical_expr::{Cast, Expr, Operator, TryCast};
 
+use super::monotone::stored_integer;
 use super::scope::{Inputs, Scope, branches, scale_of};
 use crate::dialect::arithmetic;
 
-/// Nothing says how near to zero a difference of two floats comes, if it usually keeps away. It is taken to be
-/// this share of its usual size.
-const NEARLY_CANCELLED: f64 = 1e-4;
+const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
+/// It adds nothing to a sum.
+const NULL: Ends = (0.0, 0.0);
+const SECONDS_IN_A_YEAR: f64 = 31_556_952.0;
 
 /// An expression that a measure sums.
 pub struct Summed<'a> {
@@ -38,11 +42,11 @@ impl Summed<'_> {
         let usual = Reckoner { scope, far: 0, with_listed: false, apart: false };
         let ends = |reckoner: Reckoner| {
             let unit = 10f64.powi(self.scale as i32);
-            let ends =
-                map(reckoner.ends(self.value)?, |end| (end - self.squared_about.unwrap_or(0.0)) * unit)?;
-            Some(if self.squared_about.is_some() { (0.0, size(ends).powi(2)) } else { ends })
+            let ends = map(reckoner.ends(self.value), |end| (end - self.squared_about.unwrap_or(0.0)) * unit);
+            if self.squared_about.is_some() { (0.0, size(ends).powi(2)) } else { ends }
         };
-        let sampled = [Reckoner { far: Inputs::MAX, ..usual }, Reckoner { apart: true, ..usual }];
+        let far = either(ends(usual), ends(Reckoner { far: Inputs::MAX, ..usual }));
+        let sampled = either(far, ends(Reckoner { apart: true, ..usual }));
         let mut curves = curves(self.value, scope);
         if self.squared_about.is_some() || self.is_filtered {
             curves.push(scope.inputs_of(self.value));
@@ -50,12 +54,21 @@ impl Summed<'_> {
         Values {
             count,
             usual: ends(usual),
-            sampled: hull(sampled.into_iter().filter_map(ends).flat_map(<[f64; 2]>::from)),
+            far,
+            sampled,
             curved_in: curves.iter().map(|inputs| inputs.count_ones()).min(),
             joined: [!(1 << driver), 1 << driver]
                 .map(|far| ends(Reckoner { far, with_listed: true, ..usual })),
+            hot_deviation: unsteadiness(self.value, scope).map_or(0.0, |share| share * (sampled.1 - sampled.0)),
         }
     }
+}
+
+/// The most that a hot key varies in any of its columns, as a share of that column's range.
+fn unsteadiness(value: &Expr, scope: &Scope) -> Option<f64> {
+    let bulks = value.column_refs().into_iter().filter_map(|column| scope.bulk(&column.clone().into()));
+    let unsteady = bulks.filter(|bulk| bulk.hot_deviation > 0.0);
+    unsteady.map(|bulk| bulk.hot_deviation / (bulk.sampled.1 - bulk.sampled.0)).reduce(f64::max)
 }
 
 /// For each part that does more to stored values than to add them up and scale them, the inputs that it reads.
@@ -89,136 +102,170 @@ struct Reckoner<'a> {
 }
 
 impl Reckoner<'_> {
-    fn ends(self, expr: &Expr) -> Option<Ends> {
+    fn ends(self, expr: &Expr) -> Ends {
         if let Some((left, op, right)) = arithmetic(expr) {
             return self.combined(left, op, right);
         }
         match expr {
-            Expr::Column(_) if self.scope.type_of(expr).is_temporal() => {
-                let (input, at) = self.scope.stored(expr)?;
-                self.scope.facts(input).range(at).map(|(low, high)| (low as f64, high as f64))
+            Expr::Column(_) => self.stored(expr).unwrap_or(UNBOUNDED),
+            Expr::Literal(value, _) if value.is_null() => NULL,
+            Expr::Literal(value, _) if value.data_type().is_temporal() => {
+                stored_integer(value).map_or(UNBOUNDED, |time| (time as f64, time as f64))
             }
-            Expr::Column(_) => {
-                let span = self.scope.span(expr);
-                let ends = match (self.bulk(expr), self.goes_far(expr)) {
-                    (Some(bulk), false) => bulk.usual,
-                    (Some(bulk), true) if !self.with_listed => bulk.sampled,
-                    _ => return span,
-                };
-                span.map_or(Some(ends), |(low, high)| map(ends, |end| end.max(low).min(high)))
+            Expr::Cast(Cast { expr: value, .. }) | Expr::TryCast(TryCast { expr: value, .. }) => {
+                let units = self.seconds_in_a_unit(value).zip(self.seconds_in_a_unit(expr));
+                match self.scope.type_of(value) {
+                    DataType::Boolean => (0.0, 1.0),
+                    _ => map(self.ends(value), |end| end * units.map_or(1.0, |(from, to)| from / to)),
+                }
             }
-            Expr::Cast(cast) if self.scope.type_of(&cast.expr) == DataType::Boolean => Some((0.0, 1.0)),
-            Expr::Cast(cast) => {
-                let units = self.seconds_in_a_unit(&cast.expr).zip(self.seconds_in_a_unit(expr));
-                map(self.ends(&cast.expr)?, |end| end * units.map_or(1.0, |(from, to)| from / to))
-            }
-            Expr::Negative(value) => map(self.ends(value)?, |end| -end),
-            Expr::Case(case) => self.any_of(branches(case)),
+            Expr::Negative(value) => map(self.ends(value), |end| -end),
+            Expr::Case(case) => self.each(branches(case), either),
             Expr::ScalarFunction(call) => self.called(call.name(), &call.args),
-            _ => self.scope.span(expr),
+            _ => self.scope.span(expr).unwrap_or(UNBOUNDED),
         }
     }
 
-    fn combined(self, left: &Expr, op: Operator, right: &Expr) -> Option<Ends> {
-        let (a, b) = self.ends(left)?;
-        let (c, d) = if op == Operator::Divide { self.reciprocal(right)? } else { self.ends(right)? };
+    fn stored(self, column: &Expr) -> Option<Ends> {
+        let (input, at) = self.scope.stored(column)?;
+        let facts = self.scope.facts(input);
+        if facts.is_always_null(at) {
+            return Some(NULL);
+        } else if self.scope.type_of(column).is_temporal() {
+            return facts.range(at).map(|(low, high)| (low as f64, high as f64));
+        }
+        let ends = match (facts.bulk(at), self.goes_far(column)) {
+            (Some(bulk), false) => bulk.usual,
+            (Some(bulk), true) if !self.with_listed => bulk.sampled,
+            _ => return facts.span(at),
+        };
+        let (low, high) = facts.span(at).unwrap_or(UNBOUNDED);
+        Some(map(ends, |end| end.max(low).min(high)))
+    }
+
+    fn combined(self, left: &Expr, op: Operator, right: &Expr) -> Ends {
+        let (a, b) = self.ends(left);
+        let (c, d) = if op == Operator::Divide { self.reciprocal(right) } else { self.ends(right) };
         match op {
             Operator::Plus => hull([a + c, b + d]),
             Operator::Minus if self.apart => hull([a - d, b - c]),
             Operator::Minus => hull([a - c, b - d]),
             Operator::Multiply | Operator::Divide => hull([a * c, a * d, b * c, b * d]),
-            Operator::Modulo => Some((a.min(0.0).max(-size((c, d))), b.max(0.0).min(size((c, d))))),
-            _ => None,
+            Operator::Modulo => (a.min(0.0).max(-size((c, d))), b.max(0.0).min(size((c, d)))),
+            _ => UNBOUNDED,
         }
     }
 
-    fn called(self, function: &str, arguments: &[Expr]) -> Option<Ends> {
-        let first = || self.ends(arguments.first()?);
-        let each = |pick: fn(f64, f64) -> f64| {
-            let ends: Option<Vec<_>> = arguments.iter().map(|argument| self.ends(argument)).collect();
-            ends?.into_iter().reduce(|a, b| (pick(a.0, b.0), pick(a.1, b.1)))
-        };
+    fn called(self, function: &str, arguments: &[Expr]) -> Ends {
+        let first = || self.ends(&arguments[0]);
         match (function, arguments) {
-            ("coalesce" | "nvl", _) => self.any_of(arguments.iter()),
-            ("greatest", _) => each(f64::max),
-            ("least", _) => each(f64::min),
+            ("coalesce" | "nvl", _) => self.each(arguments, either),
+            ("greatest", _) => self.each(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
+            ("least", _) => self.each(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
             ("nullif" | "round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", _) => first(),
-            ("date_part", [part, time]) if is_epoch(part) => {
-                let unit = self.seconds_in_a_unit(time)?;
-                map(self.ends(time)?, |end| end * unit)
-            }
+            ("date_trunc", [_, time]) => self.ends(time),
+            ("date_part", [part, time]) => self.part_of(part, time).unwrap_or(UNBOUNDED),
             ("quotient", [left, right]) => self.combined(left, Operator::Divide, right),
-            ("abs", _) => Some((0.0, size(first()?))),
-            ("exp", _) => map(first()?, f64::exp),
-            ("sqrt", _) => map(first()?, |end| end.max(0.0).sqrt()),
-            ("ln", _) => map(first()?, f64::ln),
+            ("abs", _) => (0.0, size(first())),
+            ("exp", _) => map(first(), f64::exp),
+            ("sqrt", _) => map(first(), |end| end.max(0.0).sqrt()),
+            ("cbrt", _) => map(first(), f64::cbrt),
+            ("radians", _) => map(first(), f64::to_radians),
+            ("degrees", _) => map(first(), f64::to_degrees),
+            ("signum" | "sin" | "cos" | "tanh", _) => (-1.0, 1.0),
+            ("asin" | "acos" | "atan" | "atan2", _) => (-PI, PI),
+            ("ln", [value]) => map(self.positive(value), f64::ln),
+            ("log2", [value]) => map(self.positive(value), f64::log2),
+            ("log" | "log10", [value]) => map(self.positive(value), f64::log10),
             ("power", [base, exponent]) => {
-                let (c, d) = self.ends(exponent)?;
-                let ((a, b), (c, d)) =
-                    if d < 0.0 { (self.reciprocal(base)?, (-d, -c)) } else { (first()?, (c, d)) };
-                hull([a.powf(c), a.powf(d), b.powf(c), b.powf(d)])
+                let (c, d) = self.ends(exponent);
+                let ((a, b), (c, d)) = if d < 0.0 { (self.reciprocal(base), (-d, -c)) } else { (first(), (c, d)) };
+                let sizes = hull([a.abs().powf(c), a.abs().powf(d), b.abs().powf(c), b.abs().powf(d)]);
+                if a < 0.0 { (-sizes.1, sizes.1) } else { sizes }
             }
-            _ => None,
+            _ => UNBOUNDED,
         }
     }
 
-    /// One unknown branch does not hide what the others can do.
-    fn any_of<'e>(self, values: impl Iterator<Item = &'e Expr>) -> Option<Ends> {
-        hull(values.filter_map(|value| self.ends(value)).flat_map(<[f64; 2]>::from))
+    fn each<'e>(self, values: impl IntoIterator<Item = &'e Expr>, pick: fn(Ends, Ends) -> Ends) -> Ends {
+        values.into_iter().map(|value| self.ends(value)).reduce(pick).unwrap_or(NULL)
     }
 
-    fn reciprocal(self, divisor: &Expr) -> Option<Ends> {
-        let ends = self.ends(divisor);
-        if !self.goes_far(divisor) {
-            return hull(<[f64; 2]>::from(ends?).into_iter().filter(|&end| end != 0.0).map(f64::recip));
-        }
-        let most = self.nearest_zero(divisor)?.recip();
-        Some((if ends.is_some_and(|(low, _)| low >= 0.0) { 0.0 } else { -most }, most))
-    }
-
-    /// The least size that a divisor has, zero aside.
-    fn nearest_zero(self, divisor: &Expr) -> Option<f64> {
-        // Going far here too would take time exponential in the depth of a fraction.
-        let usual = |part| Self { far: 0, apart: false, ..self }.ends(part);
-        let by_span = self.scope.span(divisor).map(|(low, high)| low.max(-high)).filter(|&least| least > 0.0);
-        let by_parts = match (divisor, arithmetic(divisor)) {
-            (Expr::Column(_), _) => self.bulk(divisor).map(|bulk| bulk.nearest_zero),
-            (Expr::Cast(cast), _) => self.nearest_zero(&cast.expr),
-            (Expr::ScalarFunction(call), _) if matches!(call.name(), "nullif" | "abs") => {
-                self.nearest_zero(&call.args[0])
+    fn part_of(self, part: &Expr, time: &Expr) -> Option<Ends> {
+        let seconds = || self.seconds_in_a_unit(time).map(|unit| map(self.ends(time), |end| end * unit));
+        let is_moment = matches!(self.scope.type_of(time), DataType::Date32 | DataType::Timestamp(..));
+        let most = match part.as_literal()?.try_as_str()??.to_lowercase().trim_end_matches('s') {
+            "epoch" => return seconds(),
+            "day" if !is_moment => return Some(map(seconds()?, |end| end / 86_400.0)),
+            "hour" if !is_moment => return Some(map(seconds()?, |end| end / 3_600.0)),
+            "year" | "isoyear" if is_moment => {
+                return Some(map(seconds()?, |end| 1970.0 + end / SECONDS_IN_A_YEAR));
             }
-            (_, Some((a, Operator::Multiply, b))) => Some(self.nearest_zero(a)? * self.nearest_zero(b)?),
-            (_, Some((a, Operator::Divide, b))) => Some(self.nearest_zero(a)? / size(usual(b)?)),
-            _ => None,
+            _ if !is_moment => return None,
+            "quarter" => 4.0,
+            "dow" | "isodow" => 7.0,
+            "month" => 12.0,
+            "hour" => 24.0,
+            "day" => 31.0,
+            "week" | "minute" | "second" => 60.0,
+            "doy" => 366.0,
+            _ => return None,
         };
-        by_span.into_iter().chain(by_parts).reduce(f64::max).or_else(|| {
-            let unit = scale_of(&self.scope.type_of(divisor)).map(|scale| 0.1f64.powi(scale as i32));
-            unit.into_iter()
-                .chain(usual(divisor).map(|ends| size(ends) * self.cancelled(divisor, ends)))
-                .reduce(f64::max)
-        })
+        Some((0.0, most))
     }
 
-    /// The share of its usual size that is left of a computed divisor at its least. Values that run through zero,
-    /// or up to it, come the nearer the more rows there are.
-    fn cancelled(self, divisor: &Expr, (low, high): Ends) -> f64 {
-        if low * high > 0.0 && divisor.column_refs().len() > 1 {
-            return NEARLY_CANCELLED;
+    /// Of the values that have a logarithm.
+    fn positive(self, value: &Expr) -> Ends {
+        let (low, high) = self.ends(value);
+        (if low > 0.0 { low } else { self.nearest_zero(value) }, high)
+    }
+
+    fn reciprocal(self, divisor: &Expr) -> Ends {
+        if !self.goes_far(divisor) {
+            return map(self.ends(divisor), |end| if end == 0.0 { 0.0 } else { end.recip() });
         }
-        self.scope
-            .facts_of(self.scope.inputs_of(divisor))
-            .map(|it| it.table_rows())
-            .fold(1.0, f64::max)
-            .recip()
+        let (low, high) = Self { apart: true, ..self }.ends(divisor);
+        let most = self.nearest_zero(divisor).max(low).max(-high).recip();
+        (if low >= 0.0 { 0.0 } else { -most }, most)
+    }
+
+    /// A size that a value is never under, unless it is zero. Nothing says how nearly two floats may cancel.
+    ///
+    /// It goes by spans, and not by ends, which would take time exponential in the depth of a fraction.
+    fn nearest_zero(self, value: &Expr) -> f64 {
+        let span = |part| self.scope.span(part).unwrap_or(UNBOUNDED);
+        let least = |parts: Vec<&Expr>| parts.into_iter().map(|it| self.nearest_zero(it)).fold(f64::MAX, f64::min);
+        let by_parts = match (value, arithmetic(value)) {
+            (Expr::Literal(..), _) if span(value) == NULL => f64::MAX,
+            (Expr::Column(_), _) => self.scope.bulk(value).map_or(0.0, |bulk| bulk.nearest_zero),
+            (Expr::Cast(cast), _) => self.nearest_zero(&cast.expr),
+            (Expr::Case(case), _) => least(branches(case).collect()),
+            (_, Some((a, Operator::Plus, b))) if span(a).0 >= 0.0 && span(b).0 >= 0.0 => least(vec![a, b]),
+            (_, Some((a, Operator::Multiply, b))) => self.nearest_zero(a) * self.nearest_zero(b),
+            (_, Some((a, Operator::Divide, b))) => self.nearest_zero(a) / size(span(b)),
+            (Expr::ScalarFunction(call), _) => match call.name() {
+                "nullif" | "abs" => self.nearest_zero(&call.args[0]),
+                "sqrt" => self.nearest_zero(&call.args[0]).sqrt(),
+                "coalesce" | "nvl" | "greatest" | "least" => least(call.args.iter().collect()),
+                _ => 0.0,
+            },
+            _ => 0.0,
+        };
+        let unit = scale_of(&self.scope.type_of(value)).map_or(0.0, |scale| 0.1f64.powi(scale as i32));
+        let (low, high) = span(value);
+        [by_parts, unit, low, -high].into_iter().fold(0.0, f64::max)
     }
 
     /// Times are reckoned in their stored units.
     fn seconds_in_a_unit(self, time: &Expr) -> Option<f64> {
         match self.scope.type_of(time) {
             DataType::Date32 => Some(86_400.0),
-            DataType::Timestamp(TimeUnit::Microsecond, _) | DataType::Duration(TimeUnit::Microsecond) => {
-                Some(1e-6)
-            }
+            DataType::Timestamp(unit, _) | DataType::Duration(unit) => Some(match unit {
+                TimeUnit::Second => 1.0,
+                TimeUnit::Millisecond => 1e-3,
+                TimeUnit::Microsecond => 1e-6,
+                TimeUnit::Nanosecond => 1e-9,
+            }),
             _ => None,
         }
     }
@@ -226,23 +273,19 @@ impl Reckoner<'_> {
     fn goes_far(self, expr: &Expr) -> bool {
         self.scope.inputs_of(expr) & self.far != 0
     }
-
-    fn bulk(self, column: &Expr) -> Option<Bulk> {
-        self.scope.stored(column).and_then(|(input, at)| self.scope.facts(input).bulk(at))
-    }
 }
 
-fn is_epoch(part: &Expr) -> bool {
-    part.as_literal()
-        .and_then(|part| part.try_as_str()?)
-        .is_some_and(|part| part.eq_ignore_ascii_case("epoch"))
+/// A NaN is what infinities make of each other.
+fn hull<const N: usize>(values: [f64; N]) -> Ends {
+    let point = |value: f64| if value.is_nan() { UNBOUNDED } else { (value, value) };
+    values.into_iter().map(point).reduce(either).unwrap_or(NULL)
 }
 
-fn hull(values: impl IntoIterator<Item = f64>) -> Option<Ends> {
-    values.into_iter().filter(|value| !value.is_nan()).minmax().into_option()
+fn either(a: Ends, b: Ends) -> Ends {
+    (a.0.min(b.0), a.1.max(b.1))
 }
 
-fn map((low, high): Ends, function: impl Fn(f64) -> f64) -> Option<Ends> {
+fn map((low, high): Ends, function: impl Fn(f64) -> f64) -> Ends {
     hull([function(low), function(high)])
 }
 

@@ -107,6 +107,10 @@ impl Facts {
         self.optional || self.summary(column).nulls > 0 && !self.stated.contains_key(&column)
     }
 
+    pub fn is_always_null(&self, column: usize) -> bool {
+        self.summary(column).nulls == self.table.rows()
+    }
+
     /// The range of the whole column.
     pub fn stored_range(&self, column: usize) -> Option<Range> {
         self.summary(column).range
@@ -129,9 +133,9 @@ impl Facts {
     /// In numbers, and not in stored units.
     pub fn bulk(&self, column: usize) -> Option<Bulk> {
         let unit = 10f64.powi(scale_of(self.table.schema.field(column).data_type()).unwrap_or(0) as i32);
-        let Bulk { usual, sampled, nearest_zero } = self.summary(column).bulk?;
+        let Bulk { usual, sampled, nearest_zero, hot_deviation } = self.summary(column).bulk?;
         let [usual, sampled] = [usual, sampled].map(|(low, high)| (low / unit, high / unit));
-        Some(Bulk { usual, sampled, nearest_zero: nearest_zero / unit })
+        Some(Bulk { usual, sampled, nearest_zero: nearest_zero / unit, hot_deviation: hot_deviation / unit })
     }
 
     pub fn table_rows(&self) -> f64 {

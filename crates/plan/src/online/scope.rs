@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use ballpark_catalog::{Stored, Table};
+use ballpark_storage::Bulk;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, ExprSchema, plan_datafusion_err};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
@@ -127,6 +128,11 @@ impl Scope {
     /// The input and column number of a bare stored column.
     pub fn stored(&self, expr: &Expr) -> Option<(usize, usize)> {
         self.columns.get(&expr.try_as_col()?.name)?.stored
+    }
+
+    /// Where the numbers of a bare stored column lie.
+    pub fn bulk(&self, column: &Expr) -> Option<Bulk> {
+        self.stored(column).and_then(|(input, at)| self.facts(input).bulk(at))
     }
 
     /// Looks through casts that change no value.

@@ -34,6 +34,8 @@ const GREATEST_CAP: usize = 512;
 const DWARFED: u64 = 16;
 /// So many far rows of one hot key are in every sample.
 const EVENLY_DEALT: usize = 256;
+/// A hot key is unsteady with this many times the deviation of the other rows.
+const UNSTEADY: f64 = 2.0;
 /// Stands for anything larger, and for NaN, so that fourth powers stay finite.
 const VAST: f64 = 1e60;
 
@@ -98,7 +100,8 @@ impl Extremes {
         far.sort_unstable();
         let rows = far.iter().map(|&row| row as u32).collect();
         let sampled = unlisted(&values, &far);
-        let bulk = usual.and_then(|usual| bulk(&values, &sampled, usual));
+        let hot_deviation = hot.iter().map(|rows| unsteadiness(&values, rows, &sampled, judge)).fold(0.0, f64::max);
+        let bulk = usual.and_then(|usual| bulk(&values, &sampled, usual, hot_deviation));
         Ok(Self { rows, tail: Some(tail(&values, key_starts, hot, &sampled)), bulk, scale })
     }
 }
@@ -113,7 +116,7 @@ fn unlisted(values: &Float64Array, listed: &[usize]) -> BooleanBuffer {
     rows.finish()
 }
 
-fn bulk(values: &Float64Array, sampled: &BooleanBuffer, usual: Ends) -> Option<Bulk> {
+fn bulk(values: &Float64Array, sampled: &BooleanBuffer, usual: Ends, hot_deviation: f64) -> Option<Bulk> {
     let (mut low, mut high, mut nearest_zero) = (VAST, -VAST, VAST);
     for (start, end) in sampled.set_slices() {
         for &value in &values.values()[start..end] {
@@ -123,11 +126,25 @@ fn bulk(values: &Float64Array, sampled: &BooleanBuffer, usual: Ends) -> Option<B
     }
     let sampled = (low.max(-VAST), high.min(VAST));
     let within = |end: f64| end.max(sampled.0).min(sampled.1);
-    (low <= high).then(|| Bulk { usual: (within(usual.0), within(usual.1)), sampled, nearest_zero })
+    let usual = (within(usual.0), within(usual.1));
+    (low <= high).then_some(Bulk { usual, sampled, nearest_zero, hot_deviation })
+}
+
+/// The deviation of one hot key's rows, if they are many and vary far more than the others. Otherwise zero.
+fn unsteadiness(values: &Float64Array, rows: &Range<usize>, sampled: &BooleanBuffer, usual: Scale) -> f64 {
+    if rows.len() <= EVENLY_DEALT {
+        return 0.0;
+    }
+    let numbers = rows.clone().filter(|&row| sampled.value(row)).map(|row| values.value(row) - usual.centre);
+    let add_up = |[count, sum, squares]: [f64; 3], number| [count + 1.0, sum + number, squares + number * number];
+    let [count, sum, squares] = numbers.fold([0.0; 3], add_up);
+    let deviation = (squares / count - (sum / count).powi(2)).sqrt();
+    if deviation > UNSTEADY * usual.deviation { deviation.min(VAST) } else { 0.0 }
 }
 
 /// A key's rows are sampled together, so it counts once, by their mean. Its size is left out: no key that is
-/// not hot is far above the usual. A hot key's rows are dealt, so only their distances from each other count.
+/// not hot is far above the usual. A hot key's rows are dealt, so only their distances from each other count,
+/// each as one row's share of a usual key.
 fn tail(
     values: &Float64Array,
     key_starts: &BooleanBuffer,
@@ -151,6 +168,7 @@ fn tail(
     let keys: usize =
         ordinary.iter().map(|rows| key_starts.slice(rows.start, rows.len()).count_set_bits()).sum();
     let usual_rows = ordinary.iter().map(Range::len).sum::<usize>() as f64 / keys.max(1) as f64;
+    let usual_rows = usual_rows.max(1.0);
     let mut tail = Tail::about(centre);
     for rows in ordinary {
         let starts = key_starts.slice(rows.start, rows.len());
@@ -158,14 +176,14 @@ fn tail(
         for end in starts.set_indices().map(|at| rows.start + at).chain([rows.end]) {
             let (count, sum) = numbers(start..end).map(|value| value - centre).fold((0.0, 0.0), add_up);
             if count > 0.0 {
-                tail.add(count, 1.0, usual_rows * sum / count);
+                tail.add(count, 1.0, sum / count);
             }
             start = end;
         }
     }
     for rows in hot {
         let own = mean(std::slice::from_ref(rows)).unwrap_or(centre);
-        numbers(rows.clone()).for_each(|value| tail.add(1.0, 1.0, value - own));
+        numbers(rows.clone()).for_each(|value| tail.add(1.0, 1.0, (value - own) / usual_rows));
     }
     tail
 }

@@ -112,7 +112,7 @@ fn sizes(counts: &[(Position, u64)], hot: u64) -> Tail {
     for &(_, rows) in counts {
         let pieces = if rows > hot { rows / u64::from(piece_rows(hot)) } else { 1 };
         if pieces < PIECES_FOR_ALL {
-            sizes.add(rows as f64, pieces as f64, rows as f64);
+            sizes.add(rows as f64, pieces as f64, rows as f64 / pieces as f64);
         }
     }
     sizes
