@@ -1,12 +1,14 @@
 //! Moments, strata and intervals. Pure: no I/O, no async, no SQL.
 //!
-//! [`Sampling`] names what is read. [`Moments`] adds up what was found, or [`Margins`] does where both sides
-//! of a join are sampled. [`interval`] decides how much may be claimed from it.
+//! [`Sampling`] names what is read. [`Moments`] adds up what was found, and [`PairedSample`] estimates from it; or
+//! [`Margins`] and [`Rectangle`] do, where both sides of a join are sampled. [`Warnings`] say what a sample may
+//! lack, and [`interval`] decides how much may be claimed.
 
 mod histogram;
 pub mod interval;
 mod margins;
 mod moments;
+mod paired;
 mod raw;
 mod sampling;
 mod tail;
@@ -15,7 +17,8 @@ mod warnings;
 pub use histogram::{Histograms, Percentile, flip};
 pub use interval::Width;
 pub use margins::{Margins, Mark, Rectangle};
-pub use moments::{Moments, PairedSample, Pairs};
+pub use moments::{Moments, Pairs};
+pub use paired::PairedSample;
 pub use sampling::Sampling;
 pub use tail::Tail;
 pub use warnings::{Ends, HeavyKeys, Values, Warning, Warnings};

@@ -149,7 +149,8 @@ impl Exposure<'_> {
     /// Only its own partition's few pairs measure a hot key, and they may happen to agree. So here a stranger is
     /// one more of those pairs.
     fn to_a_hot_key(&self) -> f64 {
-        let deviations = self.used().filter_map(|(_, it, slope)| Some(slope.abs() * it.values?.hot_deviation));
+        let deviations =
+            self.used().filter_map(|(_, it, slope)| Some(slope.abs() * it.values?.hot_deviation));
         STRANGERS * self.seen.hot_rows * self.warnings.fan_out * deviations.fold(0.0, f64::max).powi(2)
     }
 

@@ -31,7 +31,6 @@ fn is_stored(recipe: &Recipe, step: &Step, value: &Scalar) -> bool {
     match step {
         Step::Scan { .. } => true,
         Step::Filter { input, .. } => is_stored(recipe, input, value),
-        Step::Project { input, columns } => is_stored(recipe, input, &columns[at]),
         Step::Fold { input, keys, sums, .. } => match at.checked_sub(keys.len()) {
             Some(sum) => is_linear(recipe, input, &sums[sum]),
             None => is_stored(recipe, input, &keys[at]),
@@ -77,9 +76,7 @@ pub fn needs_whole_keys(step: &Step) -> bool {
     match step {
         Step::Scan { .. } => false,
         Step::Fold { reach: Reach::Complete, .. } => true,
-        Step::Filter { input, .. } | Step::Project { input, .. } | Step::Fold { input, .. } => {
-            needs_whole_keys(input)
-        }
+        Step::Filter { input, .. } | Step::Fold { input, .. } => needs_whole_keys(input),
         Step::Join(join) => needs_whole_keys(&join.left),
     }
 }
@@ -89,9 +86,7 @@ pub fn at_scan<'a>(recipe: &Recipe, step: &'a Step, value: &Scalar) -> Option<(S
     match step {
         Step::Scan { columns, .. } => Some((value.clone(), columns)),
         Step::Filter { input, .. } => value.as_column().and_then(|_| at_scan(recipe, input, value)),
-        Step::Project { input, columns: scalars } | Step::Fold { input, keys: scalars, .. } => {
-            at_scan(recipe, input, scalars.get(value.as_column()?)?)
-        }
+        Step::Fold { input, keys, .. } => at_scan(recipe, input, keys.get(value.as_column()?)?),
         Step::Join(join) => {
             let at =
                 Some(join.columns[value.as_column()?]).filter(|&at| at < join.left.types(recipe).len())?;
@@ -110,9 +105,7 @@ pub fn stored_column(recipe: &Recipe, step: &Step, value: &Scalar) -> Option<usi
 pub fn lookups_of(step: &Step) -> Vec<usize> {
     match step {
         Step::Scan { .. } => Vec::new(),
-        Step::Filter { input, .. } | Step::Project { input, .. } | Step::Fold { input, .. } => {
-            lookups_of(input)
-        }
+        Step::Filter { input, .. } | Step::Fold { input, .. } => lookups_of(input),
         Step::Join(join) => match &join.right {
             Right::Aligned { rows, .. } => [lookups_of(&join.left), lookups_of(rows)].concat(),
             Right::Lookup(lookup) => [lookups_of(&join.left), vec![*lookup]].concat(),
@@ -127,10 +120,6 @@ fn sources(recipe: &Recipe, step: &Step) -> Vec<Sources> {
             columns.iter().map(|&column| [(*input, column)].into()).collect()
         }
         Step::Filter { input, .. } => sources(recipe, input),
-        Step::Project { input, columns } => {
-            let below = sources(recipe, input);
-            columns.iter().map(|scalar| behind([scalar], &below)).collect()
-        }
         Step::Fold { input, keys, sums, .. } => {
             let below = sources(recipe, input);
             let keys = keys.iter().map(|key| behind([key], &below));

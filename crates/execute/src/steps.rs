@@ -119,9 +119,6 @@ impl<'a> Runner<'a> {
                 let keep = truths(&frame.evaluate(predicate)?)?;
                 sink(frame.filter(&keep)?)
             }),
-            Step::Project { input, columns } => self.push(input, wanted, &mut |frame| {
-                sink(Frame { columns: frame.evaluate_all(columns)?, origins: frame.origins })
-            }),
             Step::Fold { input, keys, sums, reach: Reach::Neighbours } => match **input {
                 Step::Scan { .. } => self.scan(input, wanted, Some((keys, sums)), sink),
                 _ => self.push(input, wanted, &mut |frame| sink(fold::each_row(frame, keys, sums)?)),

@@ -58,10 +58,6 @@ pub enum Step {
         input: Box<Step>,
         predicate: Scalar,
     },
-    Project {
-        input: Box<Step>,
-        columns: Vec<Scalar>,
-    },
     /// Aggregation below a join. Yields `keys`, then `sums`.
     Fold {
         input: Box<Step>,
@@ -186,7 +182,7 @@ impl Recipe {
         loop {
             step = match step {
                 Step::Scan { .. } => return None,
-                Step::Filter { input, .. } | Step::Project { input, .. } | Step::Fold { input, .. } => input,
+                Step::Filter { input, .. } | Step::Fold { input, .. } => input,
                 Step::Join(join) => match join.right {
                     Right::Lookup(at) if self.lookups[at].source == Source::Shuffled => {
                         return Some((join, &self.lookups[at]));
@@ -203,9 +199,7 @@ impl Step {
     pub fn driver(&self) -> usize {
         match self {
             Self::Scan { input, .. } => *input,
-            Self::Filter { input, .. } | Self::Project { input, .. } | Self::Fold { input, .. } => {
-                input.driver()
-            }
+            Self::Filter { input, .. } | Self::Fold { input, .. } => input.driver(),
             Self::Join(join) => join.left.driver(),
         }
     }
@@ -214,9 +208,7 @@ impl Step {
     pub fn aligned_inputs(&self) -> Vec<usize> {
         match self {
             Self::Scan { input, .. } => vec![*input],
-            Self::Filter { input, .. } | Self::Project { input, .. } | Self::Fold { input, .. } => {
-                input.aligned_inputs()
-            }
+            Self::Filter { input, .. } | Self::Fold { input, .. } => input.aligned_inputs(),
             Self::Join(join) => match &join.right {
                 Right::Aligned { rows, .. } => [join.left.aligned_inputs(), rows.aligned_inputs()].concat(),
                 Right::Lookup(_) => join.left.aligned_inputs(),
@@ -226,16 +218,16 @@ impl Step {
 
     /// The declared types of the columns that it yields.
     pub fn types(&self, recipe: &Recipe) -> Vec<DataType> {
-        let of = |scalars: &[Scalar]| scalars.iter().map(|scalar| scalar.data_type().clone()).collect();
         let pick =
             |types: &[DataType], columns: &[usize]| columns.iter().map(|&at| types[at].clone()).collect();
         match self {
             Self::Scan { input, columns, .. } => pick(&recipe.inputs[*input].types, columns),
             Self::Filter { input, .. } => input.types(recipe),
-            Self::Project { columns, .. } => of(columns),
-            Self::Fold { keys, sums, .. } => {
-                [of(keys), sums.iter().map(Polynomial::data_type).collect()].concat()
-            }
+            Self::Fold { keys, sums, .. } => keys
+                .iter()
+                .map(|key| key.data_type().clone())
+                .chain(sums.iter().map(Polynomial::data_type))
+                .collect(),
             Self::Join(join) => pick(
                 &[join.left.types(recipe), join.right.rows(recipe).types(recipe)].concat(),
                 &join.columns,

@@ -64,13 +64,16 @@ impl Aggregate {
         };
         let values: ArrayRef = match *self {
             Self::Count(count) => Arc::new(Decimal128Array::from(integers(count)?).with_data_type(EXACT_SUM)),
-            Self::Sum { sum, count, .. } => {
-                let sums = match of {
+            Self::Sum { sum, count, scale } => {
+                let sums: ArrayRef = match of {
                     DataType::Decimal128(precision, _) => {
                         let sums = Decimal128Array::from(integers(sum)?).with_data_type(of.clone());
                         sums.validate_decimal_precision(*precision)?;
                         Arc::new(sums)
                     }
+                    _ if scale > 0 => Arc::new(
+                        Decimal128Array::from(integers(sum)?).with_precision_and_scale(38, scale as i8)?,
+                    ),
                     _ => totals(sum)?,
                 };
                 let is_empty = integers(count)?.into_iter().map(|count| Some(count == 0)).collect();
@@ -112,13 +115,13 @@ impl Aggregate {
         };
         let values = match *self {
             Self::Count(count) => each(&|total| Some(total(count).round())),
-            Self::Sum { sum, count, .. } => {
+            Self::Sum { sum, count, scale } => {
                 let sums = each(&|total| (total(count) > 0.0).then(|| total(sum)));
                 if of.is_decimal() {
                     let unscaled: Decimal128Array = sums.unary(|sum| sum.round() as i128);
                     return Ok(Arc::new(unscaled.with_data_type(of.clone())));
                 }
-                sums
+                sums.unary(|sum| sum / 10f64.powi(scale as i32))
             }
             Self::Min { .. } | Self::Max { .. } => return self.exact(of, groups, rows),
             Self::Percentile { distribution, count, p } => {

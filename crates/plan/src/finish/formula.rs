@@ -79,8 +79,7 @@ struct Reader<'a> {
 
 impl Reader<'_> {
     fn give(&mut self, expr: &Expr) -> Option<usize> {
-        let layout = [self.outline.keys.as_slice(), &self.outline.aggregates].concat();
-        self.given.push(self.scope.bind(expr, &layout).ok()?);
+        self.given.push(self.scope.bind(expr, &self.outline.layout()).ok()?);
         Some(self.given.len() - 1)
     }
 

@@ -42,7 +42,7 @@ pub struct Criterion {
 impl Criterion {
     /// `None` unless `expr` is a number that depends on aggregates.
     pub fn of(expr: &Expr, outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Option<Self> {
-        let value = scope.bind(expr, &[outline.keys.as_slice(), &outline.aggregates].concat()).ok()?;
+        let value = scope.bind(expr, &outline.layout()).ok()?;
         let is_estimated = value.columns().iter().any(|&at| at >= outline.keys.len());
         (is_estimated && value.data_type().is_numeric())
             .then(|| Self { value, formula: Formula::of(expr, outline, aggregates, scope) })

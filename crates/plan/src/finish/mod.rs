@@ -123,7 +123,7 @@ impl Finish {
         scope: &Scope,
         schema: SchemaRef,
     ) -> Planned<Self> {
-        let layout = [outline.keys.as_slice(), &outline.aggregates].concat();
+        let layout = outline.layout();
         let mut outputs = Vec::new();
         for (expr, field) in outline.outputs.iter().zip(schema.fields()) {
             let scalar = scope.bind(expr, &layout)?;

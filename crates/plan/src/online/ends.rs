@@ -59,7 +59,8 @@ impl Summed<'_> {
             curved_in: curves.iter().map(|inputs| inputs.count_ones()).min(),
             joined: [!(1 << driver), 1 << driver]
                 .map(|far| ends(Reckoner { far, with_listed: true, ..usual })),
-            hot_deviation: unsteadiness(self.value, scope).map_or(0.0, |share| share * (sampled.1 - sampled.0)),
+            hot_deviation: unsteadiness(self.value, scope)
+                .map_or(0.0, |share| share * (sampled.1 - sampled.0)),
         }
     }
 }
@@ -179,7 +180,8 @@ impl Reckoner<'_> {
             ("log" | "log10", [value]) => map(self.positive(value), f64::log10),
             ("power", [base, exponent]) => {
                 let (c, d) = self.ends(exponent);
-                let ((a, b), (c, d)) = if d < 0.0 { (self.reciprocal(base), (-d, -c)) } else { (first(), (c, d)) };
+                let ((a, b), (c, d)) =
+                    if d < 0.0 { (self.reciprocal(base), (-d, -c)) } else { (first(), (c, d)) };
                 let sizes = hull([a.abs().powf(c), a.abs().powf(d), b.abs().powf(c), b.abs().powf(d)]);
                 if a < 0.0 { (-sizes.1, sizes.1) } else { sizes }
             }
@@ -234,7 +236,8 @@ impl Reckoner<'_> {
     /// It goes by spans, and not by ends, which would take time exponential in the depth of a fraction.
     fn nearest_zero(self, value: &Expr) -> f64 {
         let span = |part| self.scope.span(part).unwrap_or(UNBOUNDED);
-        let least = |parts: Vec<&Expr>| parts.into_iter().map(|it| self.nearest_zero(it)).fold(f64::MAX, f64::min);
+        let least =
+            |parts: Vec<&Expr>| parts.into_iter().map(|it| self.nearest_zero(it)).fold(f64::MAX, f64::min);
         let by_parts = match (value, arithmetic(value)) {
             (Expr::Literal(..), _) if span(value) == NULL => f64::MAX,
             (Expr::Column(_), _) => self.scope.bulk(value).map_or(0.0, |bulk| bulk.nearest_zero),

@@ -49,6 +49,13 @@ pub struct Outline {
     pub outputs: Vec<Expr>,
 }
 
+impl Outline {
+    /// The columns that its expressions read.
+    pub fn layout(&self) -> Vec<Expr> {
+        [self.keys.as_slice(), &self.aggregates].concat()
+    }
+}
+
 impl Block {
     pub fn inputs(&self) -> Inputs {
         let own = self.tables.iter().map(|input| 1 << input);

@@ -92,6 +92,7 @@ impl Sums {
         let [argument, rest @ ..] = call.params.args.as_slice() else { return unknown() };
         let filter = call.params.filter.as_deref();
         let passed = filter.map_or_else(Terms::one, |filter| expander.test(filter));
+        let argument = if matches!(name, "sum" | "count") { unfloated(argument, scope) } else { argument };
         let data_type = scope.type_of(argument);
         let scale = scale_of(&data_type);
 
@@ -174,6 +175,15 @@ impl Sums {
             _ => unknown(),
         }
     }
+}
+
+/// The exact number that `value` only casts to DOUBLE, if a double holds all its digits. Its sum can be split
+/// among the tables, as a float's cannot.
+fn unfloated<'a>(value: &'a Expr, scope: &Scope) -> &'a Expr {
+    let Expr::Cast(cast) = scope.uncast(value) else { return value };
+    let digits = scale_of(&scope.type_of(&cast.expr)).zip(finite_span(&cast.expr, scope));
+    let fits = |(scale, (low, high)): (u32, (f64, f64))| high.max(-low) * 10f64.powi(scale as i32) < 1e15;
+    if *cast.field.data_type() == DataType::Float64 && digits.is_some_and(fits) { &cast.expr } else { value }
 }
 
 fn is_key_or_null(value: &Expr, chain: &Chain, scope: &Scope) -> bool {

@@ -3,7 +3,7 @@
 //! ```text
 //! flatten     the logical plan as tables, predicates and aggregates, with no tree left (with `rows`)
 //! ranges      predicates as ranges of stored integers; segments pruned
-//! chain       the driver, the order of the joins, and the shape of each (by `sizes`)
+//! chain       the driver, the order of the joins, and the shape of each (by `sizes` and `source`)
 //! measures    each aggregate as a function of plain sums (by `algebra`)
 //! ends        how large one row of each sum can be
 //! fold        those sums taken below the joins, where that saves work
@@ -26,6 +26,7 @@ mod ranges;
 mod rows;
 mod scope;
 mod sizes;
+mod source;
 
 use std::collections::HashSet;
 use std::sync::Arc;

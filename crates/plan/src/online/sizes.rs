@@ -2,10 +2,11 @@
 
 use datafusion::logical_expr::Expr;
 
-use super::chain::{TRIFLING_ROWS, is_unique_in};
+use super::chain::is_unique_in;
 use super::flatten::{Block, equality};
 use super::ranges::{distinct, expected_rows};
 use super::scope::{Inputs, Scope};
+use super::source::TRIFLING_ROWS;
 
 /// The keys by which `input` could be joined to the inputs so far.
 pub fn keys_of<'a>(

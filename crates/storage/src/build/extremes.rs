@@ -100,7 +100,8 @@ impl Extremes {
         far.sort_unstable();
         let rows = far.iter().map(|&row| row as u32).collect();
         let sampled = unlisted(&values, &far);
-        let hot_deviation = hot.iter().map(|rows| unsteadiness(&values, rows, &sampled, judge)).fold(0.0, f64::max);
+        let hot_deviation =
+            hot.iter().map(|rows| unsteadiness(&values, rows, &sampled, judge)).fold(0.0, f64::max);
         let bulk = usual.and_then(|usual| bulk(&values, &sampled, usual, hot_deviation));
         Ok(Self { rows, tail: Some(tail(&values, key_starts, hot, &sampled)), bulk, scale })
     }
@@ -136,7 +137,8 @@ fn unsteadiness(values: &Float64Array, rows: &Range<usize>, sampled: &BooleanBuf
         return 0.0;
     }
     let numbers = rows.clone().filter(|&row| sampled.value(row)).map(|row| values.value(row) - usual.centre);
-    let add_up = |[count, sum, squares]: [f64; 3], number| [count + 1.0, sum + number, squares + number * number];
+    let add_up =
+        |[count, sum, squares]: [f64; 3], number| [count + 1.0, sum + number, squares + number * number];
     let [count, sum, squares] = numbers.fold([0.0; 3], add_up);
     let deviation = (squares / count - (sum / count).powi(2)).sqrt();
     if deviation > UNSTEADY * usual.deviation { deviation.min(VAST) } else { 0.0 }

@@ -51,7 +51,8 @@ fn the_coverage_table() -> Result<()> {
     if only.is_empty() {
         let (commit, minutes) = (String::from_utf8(commit)?, began.elapsed().as_secs().div_ceil(60));
         let commit = commit.trim();
-        let how = format!("Each case ran {runs} times, at `{commit}`, in {minutes} minutes on {cores} cores.");
+        let how =
+            format!("Each case ran {runs} times, at `{commit}`, in {minutes} minutes on {cores} cores.");
         fs::write(TABLE, hard.page(&how, &blind))?;
     }
     hard.must_be_honest()
@@ -154,5 +155,9 @@ fn load(harness: &Harness, heading: &str, rows: &str) -> Result<()> {
     let export = |load: u32| harness.export("rows.parquet", &rows.replace("$load", &load.to_string()));
     let files = (0..count.parse()?).map(export).collect::<Result<Vec<_>>>()?;
     let load = |at: usize| harness.load_files(table, &files[at..=at], flags);
-    if manner == "loads at once" { on_threads(files.len(), load) } else { (0..files.len()).try_for_each(load) }
+    if manner == "loads at once" {
+        on_threads(files.len(), load)
+    } else {
+        (0..files.len()).try_for_each(load)
+    }
 }

@@ -57,7 +57,8 @@ impl Report {
     }
 
     fn table(&self) -> String {
-        let heading = "| Case | Column | Groups | Early | First | Stopping | Last |\n|---|---|---|---|---|---|---|";
+        let heading =
+            "| Case | Column | Groups | Early | First | Stopping | Last |\n|---|---|---|---|---|---|---|";
         format!("{heading}\n{}\n", self.lines.join("\n"))
     }
 

@@ -101,7 +101,9 @@ impl Trial {
         let mut updates = self.ask(seed, ROUNDS)?.collect::<Result<Vec<_>>>()?;
         self.question.must_be_exact(&updates.pop().context("an empty stream")?)?;
         // The groups in focus are read to their end first, and from then on are no estimates.
-        let is_over = |update: &Update| self.request.get("focus").is_some() && error(update).is_some_and(|it| it < 1e-9);
+        let is_over = |update: &Update| {
+            self.request.get("focus").is_some() && error(update).is_some_and(|it| it < 1e-9)
+        };
         updates.retain(|update| has_a_round(update) && !is_over(update));
         Ok(updates)
     }

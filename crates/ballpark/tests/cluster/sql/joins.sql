@@ -21,6 +21,9 @@ WITH net AS (SELECT order_id AS k, price * quantity AS value FROM lines WHERE NO
 -- online: fold into count(l), sum(l.price) by
 SELECT o.mode, AVG(l.price) FROM lines l JOIN orders o ON o.id = l.order_id WHERE l.price > -100 GROUP BY 1;
 
+-- online: sum(l.price)
+SELECT o.mode, AVG(CAST(l.price - o.fee AS DOUBLE)), SUM((l.price * o.fee)::DOUBLE) FROM lines l JOIN orders o ON o.id = l.order_id GROUP BY 1 HAVING SUM((l.price - o.fee)::DOUBLE) > 1;
+
 -- online: cached on each worker
 SELECT p.kind, SUM(l.price - p.cost), AVG(l.quantity * p.cost) FROM lines l JOIN products p ON p.id = l.product_id GROUP BY 1;
 SELECT p.kind, o.mode, SUM(l.price * (1 - o.discount) - p.cost) / SUM(l.price) FROM products p, orders o, lines l WHERE p.id = l.product_id AND o.id = l.order_id AND p.name LIKE '%1%' GROUP BY 1, 2;
