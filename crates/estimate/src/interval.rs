@@ -5,7 +5,7 @@
 //! variance, and with too little there is no interval at all.
 //!
 //! For example, a standard error of 10 from 64 pairs of slices and 400 keys, with a tenth of the data
-//! read, gives 10 × 2.00 (Student's t) × 1.25 (for 400 keys) × 1.05 (slack) = 26.3.
+//! read, gives 10 × 2.00 (Student's t) × 1.25 (for 400 keys) × 1.07 (slack) = 26.9.
 
 use statrs::distribution::{ContinuousCDF, Normal};
 
@@ -19,6 +19,8 @@ pub(crate) const LEAST_FREEDOM: f64 = 8.0;
 const LEAST_CARRIERS: f64 = 5.0;
 /// Analysts stop at the first update that looks good, which favours variances that came out low.
 const SLACK: f64 = 1.05;
+/// The noisier a variance, the lower the one that they stop at. So the slack is more by this, over the freedom.
+const SLACK_FOR_NOISE: f64 = 1.5;
 /// Enough to restore 95% on lognormal values with σ = 1.5, from 30 contributions upward.
 const SKEW: f64 = 6.0;
 /// From about this many on, what skew takes from one end of an interval it mostly gives to the other, and the
@@ -82,7 +84,8 @@ pub fn half_width(squares: f64, evidence: Evidence, confidence: f64) -> Option<W
     let lumps = LUMPS / carriers.min(LUMPS + carriers * unread);
     // All three stand for the same missing values, so only the worst counts.
     let widening = f64::max(1.0 + skew.max(lumps), (1.0 + strangers / squares).sqrt());
-    let lasting = (squares * unread / fraction).sqrt() * student(confidence, freedom) * SLACK;
+    let slack = SLACK + SLACK_FOR_NOISE / freedom;
+    let lasting = (squares * unread / fraction).sqrt() * student(confidence, freedom) * slack;
     Some(Width { stated: lasting * widening, lasting })
 }
 
@@ -113,7 +116,7 @@ mod tests {
     #[test]
     fn the_worked_example() {
         let width = half_width(100.0 / 90.0, AMPLE, 0.95).unwrap().stated;
-        assert!((width - 26.3).abs() < 0.05, "{width}");
+        assert!((width - 26.9).abs() < 0.05, "{width}");
     }
 
     #[test]
