@@ -167,6 +167,9 @@ impl Reckoner<'_> {
             ("date_trunc", [_, time]) => self.ends(time),
             ("date_part", [part, time]) => self.part_of(part, time).unwrap_or(UNBOUNDED),
             ("quotient", [left, right]) => self.combined(left, Operator::Divide, right),
+            ("character_length" | "octet_length" | "strpos", [text, ..]) => {
+                self.longest(text).map_or(UNBOUNDED, |bytes| (0.0, bytes.into()))
+            }
             ("abs", _) => (0.0, size(first())),
             ("exp", _) => map(first(), f64::exp),
             ("sqrt", _) => map(first(), |end| end.max(0.0).sqrt()),
@@ -214,6 +217,19 @@ impl Reckoner<'_> {
             _ => return None,
         };
         Some((0.0, most))
+    }
+
+    /// The most bytes of a stored text, or of a part of one.
+    fn longest(self, text: &Expr) -> Option<u32> {
+        const NO_LONGER: [&str; 9] =
+            ["substr", "left", "right", "split_part", "btrim", "ltrim", "rtrim", "lower", "upper"];
+        match text {
+            Expr::ScalarFunction(call) if NO_LONGER.contains(&call.name()) => self.longest(&call.args[0]),
+            _ => {
+                let (input, at) = self.scope.stored(text)?;
+                self.scope.facts(input).segments.iter().map(|it| it.info.columns[at].longest_text).max()
+            }
+        }
     }
 
     /// Of the values that have a logarithm.
