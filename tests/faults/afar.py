@@ -1,20 +1,24 @@
 """The same clients and the same judge, for a cluster on separate machines that somebody else harms.
 
     afar.py work RECORD --seconds 300      the music workload, on a cluster that has none of its tables
+    afar.py rush RECORD --seconds 500      the analysts' load, with backups and drops, likewise
     afar.py cancel RECORD [--through 1]    fills the cluster with queries, and cancels them all
     afar.py watch > NAME.cpu               on each machine: the kernel's count of its nodes' processor time
     afar.py judge RECORD [--faults FILE] [--cpu NAME.cpu ...]
 
 It finds the cluster by BALLPARK_URL and BALLPARK_TOKEN. The machines' clocks must agree. Each line of the faults'
 file is like {"kind": "cut", "nodes": ["worker-3", "coordinator-0"], "begins": UNIX_TIME, "ends": UNIX_TIME},
-where coordinators are numbered in the order of their URLs.
+where coordinators are numbered in the order of their URLs. The judge knows the kinds in its `SILENCING` and `CUTS`.
+A fault that no cluster could work around also has "consequence": "blackout".
 """
 
 import argparse
 import json
 import os
+import random
 import socket
 import sys
+import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
@@ -22,13 +26,17 @@ from pathlib import Path
 
 import cancels
 import record
+from analysts import Analysts
+from chores import Chores
 from client import Client
 from cluster import cpu_seconds, wait_for
 from crowd import Crowd
 from data import Data
 from judge import judge
+from meters import Meters
 from music import Music
 from record import Event, Recorder
+from scene import Scene
 
 
 class Remote:
@@ -51,9 +59,26 @@ def work(recorder: Recorder, options: argparse.Namespace) -> None:
     crowd.arrive()
     with crowd.working():
         time.sleep(options.seconds)
-    for shape in music.questions:
-        client.query(shape, client.cluster.names("coordinator")).run()
+    _ask_everything(client)
     music.write_references()
+
+
+def rush(recorder: Recorder, options: argparse.Namespace) -> None:
+    data = Meters(options.seed, options.rows)
+    client = Client(Remote(), recorder, data.questions)
+    crowd = Crowd(client, data, options.seed, options.think, options.rest)
+    crowd.arrive()
+    print("Loaded. The analysts begin.", flush=True)
+    with tempfile.TemporaryDirectory() as scratch:
+        scene = Scene(options.binary, Path(scratch), recorder, options.seed, random.Random(options.seed), False, 0)
+        with crowd.loading(), Analysts(client, options.seed).working(), Chores(scene, client, data).working():
+            time.sleep(options.seconds)
+    _ask_everything(client)
+
+
+def _ask_everything(client: Client) -> None:
+    for shape in client.questions:
+        client.query(shape, client.coordinators).run()
 
 
 def cancel(recorder: Recorder, options: argparse.Namespace) -> None:
@@ -122,12 +147,14 @@ def _lines(file: Path) -> list[dict]:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("command", choices=["work", "cancel", "watch", "judge"])
+    parser.add_argument("command", choices=["work", "rush", "cancel", "watch", "judge"])
     parser.add_argument("record", type=Path, nargs="?")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=10, help="how long to work, or to wait before cancelling")
     parser.add_argument("--think", type=float, default=3, help="the most seconds that an analyst rests")
     parser.add_argument("--rest", type=float, default=2, help="the same for a loader")
+    parser.add_argument("--rows", type=int, default=60_000_000, help="how many readings a rush begins with")
+    parser.add_argument("--binary", type=Path, default="ballpark", help="with which to back up and restore")
     parser.add_argument("--queries", type=int, default=40, help="how many to cancel")
     parser.add_argument("--through", type=int, help="the coordinator to cancel through; by default, disconnect")
     parser.add_argument("--once-silent", metavar="HOST:PORT", help="cancel the moment that this is cut off")
@@ -142,7 +169,7 @@ def main() -> int:
         return bool(report.violations)
     with closing(Recorder(options.record)) as recorder:
         recorder("began", scenario=f"{options.command}, from afar", seed=options.seed, unix=time.time())
-        {"work": work, "cancel": cancel}[options.command](recorder, options)
+        {"work": work, "rush": rush, "cancel": cancel}[options.command](recorder, options)
         recorder("ended")
     return 0
 

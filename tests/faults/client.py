@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import HTTPConnection, HTTPException
-from pathlib import Path
 
 from cluster import Cluster
 from data import SHAPES, Batch
@@ -26,7 +25,11 @@ class Client:
     def __init__(self, cluster: Cluster, record: Recorder, questions: dict = SHAPES) -> None:
         self.cluster, self.record, self.questions = cluster, record, questions
         self.token = cluster.manifest()["token"]
+        self.coordinators = cluster.names("coordinator")
         self._queries = itertools.count()
+
+    def shuffled(self, dice: random.Random) -> list[str]:
+        return dice.sample(self.coordinators, len(self.coordinators))
 
     def send(self, coordinator: str, method: str, path: str, body, token: str | None, timeout: float):
         connection = HTTPConnection(self.cluster.urls()[coordinator].removeprefix("http://"), timeout=timeout)
@@ -44,9 +47,14 @@ class Client:
         except BROKEN as error:
             return 0, repr(error)
 
+    def status(self, coordinator: str = "coordinator-0", timeout: float = 10) -> dict:
+        """Empty if there is no answer."""
+        status, body = self.call(coordinator, "GET", "/v1/status", timeout=timeout)
+        return json.loads(body) if status == 200 else {}
+
     def explain(self, shape: str, sql: str, wanted: str, **options) -> None:
         body = json.dumps({"sql": f"EXPLAIN {sql}", **options})
-        _, plan = self.call(self.cluster.names("coordinator")[0], "POST", "/v1/query", body)
+        _, plan = self.call(self.coordinators[0], "POST", "/v1/query", body)
         self.record("explained", shape=shape, wanted=wanted, plan=plan)
 
     def query(self, shape: str, coordinators: list[str], sql: str | None = None, **options) -> "Query":
@@ -79,24 +87,13 @@ class Client:
             if status == 200:
                 self.record("load_acknowledged", batch=batch.number, reply=json.loads(reply))
                 if batch.stamp and self.cluster.names("worker"):
-                    self.record("load_found", batch=batch.number, hosts=self._hosts_with(batch.stamp, began))
+                    self.record("load_found", batch=batch.number, hosts=self.cluster.hosts_with(batch.stamp, began))
                 return
             self.record("load_failed", batch=batch.number, status=status, reply=reply)
             if time.monotonic() > deadline:
                 self.record("load_given_up", batch=batch.number)
                 return
             time.sleep(0.2)
-
-    def _hosts_with(self, stamp: str, since: float) -> list[str]:
-        def is_in(path: Path) -> bool:
-            with suppress(FileNotFoundError):
-                return stamp.encode() in path.read_bytes()
-            return False
-
-        def holds(worker: str) -> bool:
-            return any(is_in(path) for path, file in self.cluster.files(worker).items() if file.st_mtime > since - 1)
-
-        return sorted({self.cluster.node(worker)["host"] for worker in self.cluster.names("worker") if holds(worker)})
 
 
 class Query:
@@ -110,9 +107,11 @@ class Query:
         self._cancelled = False
         self._socket: socket.socket | None = None
 
-    def run(self, react: Callable[[dict], str | None] = lambda update: None, patience: float = PATIENCE) -> None:
+    def run(
+        self, react: Callable[[dict], str | None] = lambda update: None, patience: float = PATIENCE, by: str = ""
+    ) -> None:
         """`react` sees each update, and may answer "move" to another coordinator, or "disconnect"."""
-        self._record("asked", shape=self._shape, request=self._request)
+        self._record("asked", shape=self._shape, request=self._request, by=by)
         deadline = time.monotonic() + patience
         while time.monotonic() < deadline:
             with closing(self._updates(next(self._coordinators))) as updates:
@@ -132,11 +131,20 @@ class Query:
             time.sleep(0.05)
         self._record("given_up", patience=patience)
 
-    def cancel(self, coordinator: str) -> None:
+    def cancel(self, coordinator: str) -> bool:
+        """Says whether the cancel was accepted."""
         self._cancelled = True
         self._record("cancel_sent", coordinator=coordinator)
         status, reply = self._client.call(coordinator, "DELETE", f"/v1/query/{self.last['query_id']}", timeout=3)
         self._record("cancel_answered", status=status, reply=reply)
+        return status == 200
+
+    def refocus(self, coordinator: str, focus: dict | None) -> None:
+        self._request = self._request | {"focus": focus}
+        self._record("focus_sent", coordinator=coordinator, focus=focus)
+        path = f"/v1/query/{self.last['query_id']}/focus"
+        status, reply = self._client.call(coordinator, "PUT", path, json.dumps(focus), timeout=3)
+        self._record("focus_answered", status=status, reply=reply)
 
     def hang_up(self) -> None:
         """Disconnects from another thread, without waiting for an update."""

@@ -8,6 +8,7 @@ the firewall knows who opened a connection.
 import base64
 import json
 import os
+import shutil
 import signal
 import ssl
 import subprocess
@@ -49,8 +50,11 @@ class Cluster:
         self._groups: dict[str, int] = {}
         # Two commands at once could each write back a stale cluster.json.
         self._managing = threading.Lock()
-        shell("nft", "-f", "-", stdin=FIREWALL)
         self.manage("up", *flags.split())
+
+    def close(self) -> None:
+        self.manage("down")
+        shutil.rmtree(self.folder)
 
     def manage(self, verb: str, *words: str, group: int | None = None) -> str:
         with self._managing:
@@ -87,6 +91,19 @@ class Cluster:
                     found[Path(folder, file)] = Path(folder, file).stat()
         return found
 
+    def hosts_with(self, stamp: str, since: float) -> list[str]:
+        """The hosts where a worker has the stamp in a file written since then."""
+
+        def is_in(path: Path) -> bool:
+            with suppress(FileNotFoundError):
+                return stamp.encode() in path.read_bytes()
+            return False
+
+        def holds(worker: str) -> bool:
+            return any(is_in(path) for path, file in self.files(worker).items() if file.st_mtime > since - 1)
+
+        return sorted({self.node(worker)["host"] for worker in self.names("worker") if holds(worker)})
+
     def equip(self, name: str) -> None:
         """Restarts a node with a disk and a group of its own."""
         self.kill([name])
@@ -97,7 +114,8 @@ class Cluster:
         shell("cp", "-a", f"{kept}/.", disk)
         shell("rm", "-r", kept)
         group = self._groups[name] = 1000 + len(self._groups)
-        shell("nft", f"add rule inet faults label ct state new meta skgid {group} ct mark set {group}")
+        label = f"add rule inet faults label ct state new meta skgid {group} ct mark set {group}"
+        shell("nft", "-f", "-", stdin=f"{FIREWALL}{label}\n")
         self.start([name])
 
     def pids(self, names: Iterable[str]) -> list[int]:
@@ -106,13 +124,11 @@ class Cluster:
     def is_running(self, name: str) -> bool:
         return bool(self.pids([name]))
 
-    def signal(self, names: Iterable[str], number: signal.Signals) -> None:
-        send(self.pids(names), number)
-
-    def kill(self, names: Iterable[str]) -> None:
+    def kill(self, names: Iterable[str], number: signal.Signals = signal.SIGKILL) -> None:
         pids = self.pids(names)
-        send(pids, signal.SIGKILL)
-        wait_for(lambda: not any(map(_runs, pids)), 30)
+        send(pids, number)
+        if not wait_for(lambda: not any(map(_runs, pids)), 60):
+            raise RuntimeError(f"{names} outlived {number.name} by a minute")
 
     def start(self, names: Iterable[str]) -> None:
         for name in names:

@@ -10,31 +10,36 @@ from functools import partial
 from client import Client
 from data import Data
 from faults import meanwhile
+from meters import Meters
 from music import Music
 
 LOADERS = 2
-Workload = Data | Music
+Workload = Data | Music | Meters
 
 
 class Crowd:
     def __init__(self, client: Client, data: Workload, seed: int, think: float, rest: float = 2) -> None:
         """An analyst rests for up to `think` seconds after each query, and a loader for up to `rest`."""
         self._client, self._data, self._seed, self._think, self._rest = client, data, seed, think, rest
-        self._coordinators = client.cluster.names("coordinator")
         self._loaders = [threading.Lock() for _ in range(LOADERS)]
 
     def arrive(self) -> None:
         for batch in self._data.opening():
-            self._client.load(batch, self._coordinators)
+            self._client.load(batch, self._client.coordinators)
         for shape, question in self._data.questions.items():
             self._client.explain(shape, question.sql(), question.plan, **question.options)
 
     @contextmanager
     def working(self) -> Iterator[None]:
-        with ExitStack() as stack:
+        with self.loading(), ExitStack() as stack:
             # Each shape has an analyst of its own, so that a slow one does not crowd out the rest.
             for shape in self._data.questions:
                 stack.enter_context(meanwhile(partial(self._ask, random.Random(f"{self._seed}/{shape}"), shape)))
+            yield
+
+    @contextmanager
+    def loading(self) -> Iterator[None]:
+        with ExitStack() as stack:
             for loader, lock in enumerate(self._loaders):
                 stack.enter_context(meanwhile(partial(self._load, random.Random(f"{self._seed}/{loader}"), lock)))
             yield
@@ -53,13 +58,15 @@ class Crowd:
             options["until"] = dice.choice([0.01, 0.05])
         if shape == "ruler":
             options["max_rows"] = 1
-        query = self._client.query(shape, self._shuffled_coordinators(dice), **options)
-        countdown, canceller = itertools.count(dice.randrange(5), -1), dice.choice(self._coordinators)
+        query = self._client.query(shape, self._client.shuffled(dice), **options)
+        countdown, canceller = itertools.count(dice.randrange(5), -1), dice.choice(self._client.coordinators)
 
         def react(update: dict) -> str | None:
             if next(countdown) != 0:
                 return None
-            return query.cancel(canceller) if habit == "cancel" else habit
+            if habit == "cancel":
+                query.cancel(canceller)
+            return habit
 
         query.run(react)
         over.wait(dice.uniform(0, self._think))
@@ -68,8 +75,5 @@ class Crowd:
         with lock:
             batch = self._data.any_load(dice)
             manner = dice.choice(["plain", "plain", "repeated", "twins", "hung_up", "torn"])
-            self._client.load(batch, self._shuffled_coordinators(dice), manner)
+            self._client.load(batch, self._client.shuffled(dice), manner)
         over.wait(dice.uniform(self._rest / 4, self._rest))
-
-    def _shuffled_coordinators(self, dice: random.Random) -> list[str]:
-        return dice.sample(self._coordinators, len(self._coordinators))

@@ -4,6 +4,7 @@ Every question returns (group, count, sum, mean), and every one is a sum over lo
 works out each load's part once, and the judge can add up the true answer for any set of loads.
 """
 
+import itertools
 import random
 import threading
 from dataclasses import dataclass, field
@@ -14,6 +15,7 @@ import pyarrow as pa
 # Enough that the planner will not keep the table whole on each worker, and so must shuffle or gather.
 QUOTES = 1_100_000
 LANES = 40
+BY_KEY = "&shard_key=quote"
 
 
 @dataclass(frozen=True)
@@ -65,13 +67,30 @@ class Batch:
     parts: dict[str, list]
 
 
+class Batches:
+    """Makes loads, and keeps the last of each table for the next to be joined to."""
+
+    def __init__(self, seed: int, threads: int = 2) -> None:
+        self._duckdb = duckdb.connect(config={"threads": threads})
+        self._seed, self._numbers, self._lock = seed, itertools.count(1), threading.Lock()
+
+    def make(self, table: str, layout: str, select: str, rows: int, shapes: dict[str, Shape]) -> Batch:
+        """`select` may use the row `i`, `u(i, salt)`, `$number` and `$stamp`."""
+        with self._lock:
+            run, number = self._duckdb.execute, next(self._numbers)
+            (stamp,) = run(f"SELECT md5('{self._seed}/{number}')").fetchone()
+            run(uniform(self._seed, number))
+            filled = select.replace("$number", str(number)).replace("$stamp", f"'{stamp}'")
+            run(f"CREATE OR REPLACE TABLE {table} AS {filled} FROM range({rows}) r(i)")
+            parts = {name: run(shape.sql(last="COUNT")).fetchall() for name, shape in shapes.items()}
+            made = self._duckdb.table(table).to_arrow_table()
+        return Batch(number, table, layout, rows, stamp if "$stamp" in select else None, arrow_stream(made), parts)
+
+
 class Data:
     def __init__(self, seed: int, shapes: list[str]) -> None:
-        self._seed, self._shapes = seed, shapes
         self.questions = {shape: SHAPES[shape] for shape in shapes}
-        self._duckdb = duckdb.connect(config={"threads": 2})
-        self._lock = threading.Lock()
-        self._batches = 0
+        self._batches = Batches(seed)
 
     def opening(self) -> list[Batch]:
         return [self.quotes(), self.lanes(), self.events(1_200_000)]
@@ -85,10 +104,10 @@ class Data:
     def quotes(self, rows: int = QUOTES) -> Batch:
         select = """SELECT i AS quote, floor(600000 * u(i, 1))::BIGINT AS route, (i % 50)::INTEGER AS carrier,
             CASE WHEN u(i, 2) < 0.002 THEN i ELSE 0 END AS tag, (50 * pow(u(i, 3), -0.2))::DECIMAL(12, 2) AS cost"""
-        return self._batch("quotes", select, rows, [shape for shape in self._shapes if shape == "ruler"])
+        return self._batches.make("quotes", BY_KEY, select, rows, self._sampling("quotes"))
 
     def lanes(self) -> Batch:
-        return self._batch("lanes", "SELECT i::INTEGER AS lane, (3 * i)::DECIMAL(12, 2) AS toll", LANES, [])
+        return self._batches.make("lanes", "", "SELECT i::INTEGER AS lane, (3 * i)::DECIMAL(12, 2) AS toll", LANES, {})
 
     def events(self, rows: int, quote: str | None = None, lane: str | None = None, price: int = 100) -> Batch:
         """By default a tenth of the rows have one of three quotes, and a quarter are in one lane.
@@ -101,20 +120,10 @@ class Data:
             floor(600000 * u(i, 4))::BIGINT AS route,
             ({price} * pow(u(i, 5), -0.3) + hash(quote) % 40)::DECIMAL(12, 2) AS revenue,
             CASE WHEN i = 0 THEN $stamp END AS stamp"""
-        return self._batch("events", select, rows, [shape for shape in self._shapes if shape != "ruler"])
+        return self._batches.make("events", BY_KEY, select, rows, self._sampling("events"))
 
-    def _batch(self, table: str, select: str, rows: int, shapes: list[str]) -> Batch:
-        with self._lock:
-            self._batches += 1
-            run, number = self._duckdb.execute, self._batches
-            (stamp,) = run(f"SELECT md5('{self._seed}/{number}')").fetchone()
-            run(uniform(self._seed, number))
-            filled = select.replace("$number", str(number)).replace("$stamp", f"'{stamp}'")
-            run(f"CREATE OR REPLACE TABLE {table} AS {filled} FROM range({rows}) r(i)")
-            parts = {shape: run(SHAPES[shape].sql(last="COUNT")).fetchall() for shape in shapes}
-            made = self._duckdb.table(table).to_arrow_table()
-        layout = "" if table == "lanes" else "&shard_key=quote"
-        return Batch(number, table, layout, rows, stamp if table == "events" else None, arrow_stream(made), parts)
+    def _sampling(self, table: str) -> dict[str, Shape]:
+        return {name: shape for name, shape in self.questions.items() if shape.source.startswith(table)}
 
 
 def uniform(seed: int, batch: int) -> str:

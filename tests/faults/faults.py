@@ -70,10 +70,17 @@ class Faults:
         self._cluster.start(nodes)
 
     @contextmanager
-    def _pause(self, nodes: list[str]):
-        self._cluster.signal(nodes, signal.SIGSTOP)
+    def _restart(self, nodes: list[str]):
+        for node in nodes:
+            self._cluster.kill([node], signal.SIGTERM)
+            self._cluster.start([node])
         yield
-        self._cluster.signal(nodes, signal.SIGCONT)
+
+    @contextmanager
+    def _pause(self, nodes: list[str]):
+        send(self._cluster.pids(nodes), signal.SIGSTOP)
+        yield
+        send(self._cluster.pids(nodes), signal.SIGCONT)
 
     def _slow(self, nodes: list[str]):
         pids = self._cluster.pids(nodes)

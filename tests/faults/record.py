@@ -7,6 +7,7 @@ so "A was received before B was sent" in the record is true of the world.
 import gzip
 import json
 import os
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -17,7 +18,11 @@ Event = dict
 
 class Recorder:
     def __init__(self, path: Path) -> None:
-        self._file = gzip.open(path, "wt", compresslevel=1)
+        # Compressing here would keep hundreds of clients waiting for the lock, and make the cluster look late.
+        with path.open("wb") as file:
+            self._gzip = subprocess.Popen(
+                ["gzip", "-1"], stdin=subprocess.PIPE, stdout=file, text=True, bufsize=1 << 20
+            )
         self._lock = threading.Lock()
         self._origin = time.monotonic()
         # For those who need to know what is written, as it is written.
@@ -28,13 +33,13 @@ class Recorder:
         with self._lock:
             at = round(time.monotonic() - self._origin, 4)
             line = {"at": at, "event": event, "load_average": round(os.getloadavg()[0]), **fields}
-            self._file.write(json.dumps(line, default=str) + "\n")
+            self._gzip.stdin.write(json.dumps(line, default=str) + "\n")
             for listener in self.listeners:
                 listener(line)
 
     def close(self) -> None:
         with self._lock:
-            self._file.close()
+            self._gzip.communicate()
 
 
 def read(path: Path) -> list[Event]:

@@ -22,6 +22,7 @@ from pathlib import Path
 import cancels
 import pile_ups
 import record
+import rush
 import storm
 import stragglers
 import strangers
@@ -41,6 +42,8 @@ SCENARIOS = {
     "pile_ups": pile_ups.survivable,
     "blackouts": pile_ups.blackouts,
     "repeats": pile_ups.repeats,
+    "rush": rush.one_machine_after_another,
+    "embedded": rush.embedded,
     "stragglers": partial(stragglers.run, contracts=4),
     "every_copy_slow": partial(stragglers.run, contracts=1),
     "strangers": strangers.run,
@@ -48,7 +51,7 @@ SCENARIOS = {
     "brief": storm.brief,
 }
 FULL = [name for name in SCENARIOS if name != "brief"]
-SHORT = ["brief", "every_copy_slow", "strangers", "cancels"]
+SHORT = ["brief", "rush", "every_copy_slow", "strangers", "cancels"]
 # Uses every core, so it would starve the others.
 ALONE = "cancels"
 LIMIT_SECONDS = 900
@@ -94,7 +97,7 @@ def isolate(name: str, options: argparse.Namespace) -> None:
     as_root = [] if os.geteuid() == 0 else ["--map-root-user", "--map-auto"]
     namespaces = ["unshare", *as_root, "--net", "--pid", "--mount-proc", "--kill-child"]
     # The shell is the namespace's first process, and so reaps the nodes that are killed.
-    reaper = ["bash", "-c", 'PATH=$PATH:/usr/sbin; timeout "$@"; exit $?', "-", str(LIMIT_SECONDS + 20 * options.hold)]
+    reaper = ["bash", "-c", 'PATH=$PATH:/usr/sbin; timeout "$@"; exit $?', "-", str(LIMIT_SECONDS + 130 * options.hold)]
     flags = [f"--seed={options.seed}", f"--binary={options.binary}", f"--out={options.out}", f"--hold={options.hold}"]
     subprocess.run(
         [*namespaces, *reaper, sys.executable, __file__, "--inside", name, *flags, *["--short"] * options.short]

@@ -6,7 +6,6 @@ hosts are killed, which only a cluster that has made its copies again can bear.
 """
 
 import itertools
-import json
 import random
 import time
 from collections.abc import Callable, Iterator
@@ -22,8 +21,8 @@ from scene import Scene
 
 # Two workers share host-0. Short memories let files be swept and copies be moved within one run.
 HISTORY = 60
-FLAGS = f"""--workers 6 --hosts 5 --coordinators 3 --catalog etcd
-    --coordinator-flag=--away-seconds=4 --coordinator-flag=--history-seconds={HISTORY}"""
+FLAGS = f"--workers 6 --hosts 5 --coordinator-flag=--away-seconds=4 --coordinator-flag=--history-seconds={HISTORY}"
+ETCD = "--coordinators 3 --catalog etcd"
 ASKED = ["census", "aligned", "cached", "gathered", "shuffled", "exact_only", "ruler"]
 # The most seconds that the cluster may take to work around a fault, and to repair.
 WORK_AROUND = 30
@@ -31,15 +30,15 @@ REPAIR = 60
 
 
 class Storm:
-    def __init__(self, scene: Scene, data: Workload | None = None, think: float = 0.3) -> None:
+    def __init__(self, scene: Scene, data: Workload | None = None, think: float = 0.3, flags: str = ETCD) -> None:
         self.record, self.dice, self.hold = scene.record, scene.dice, scene.hold
         self.data = data or Data(scene.seed, ASKED)
-        self.cluster = scene.start(FLAGS)
+        self.cluster = scene.start(f"{FLAGS} {flags}")
         for name in self.cluster.names():
             self.cluster.equip(name)
         self.client = Client(self.cluster, self.record, self.data.questions)
         self.faults = Faults(self.cluster, self.record, random.Random(f"{scene.seed}/damage"))
-        self.coordinators = self.cluster.names("coordinator")
+        self.coordinators = self.client.coordinators
         self.retired: list[str] = []
         self.crowd = Crowd(self.client, self.data, scene.seed, think)
         self.crowd.arrive()
@@ -111,12 +110,12 @@ class Storm:
             def anyone_says_so() -> bool:
                 return any(
                     is_done([worker for worker in status["workers"] if worker["name"] == leaving])
-                    for status in (self.status(name, timeout=1) for name in self.coordinators)
+                    for status in (self.client.status(name, timeout=1) for name in self.coordinators)
                     if status.get("catalog_answers")
                 )
 
             if not (done := wait_for(anyone_says_so, began + seconds - time.monotonic(), every=0.3)):
-                self.record("unretired", node=leaving, seconds=seconds, status=self.status())
+                self.record("unretired", node=leaving, seconds=seconds, status=self.client.status())
             return done
 
         with ThreadPoolExecutor(1) as pool:
@@ -129,12 +128,13 @@ class Storm:
             self.cluster.kill([leaving])
 
     def audit(self, pairs) -> None:
+        aligned = next(shape for shape, question in self.data.questions.items() if "aligned" in question.plan)
         # A load may be acknowledged with two copies, so none may land between the repair and the kill.
         with self.crowd.no_loads():
             for first, second in pairs:
                 self.settle()
                 with self.faults.strike("kill", first + second, "audit"), ThreadPoolExecutor() as pool:
-                    queries = [self.client.query(shape, self.coordinators) for shape in ("census", "aligned")]
+                    queries = [self.client.query(shape, self.coordinators) for shape in ("census", aligned)]
                     list(pool.map(lambda query: query.run(patience=WORK_AROUND), queries))
 
     def settle(self) -> None:
@@ -145,14 +145,12 @@ class Storm:
                 self.cluster.start([name])
         time.sleep(0.5)
         if not wait_for(self._is_whole, REPAIR, every=0.3):
-            self.record("unrepaired", status=self.status() | {"members": self.cluster.members_that("has_leader")})
-
-    def status(self, coordinator: str = "coordinator-0", timeout: float = 10) -> dict:
-        status, body = self.client.call(coordinator, "GET", "/v1/status", timeout=timeout)
-        return json.loads(body) if status == 200 else {}
+            self.record(
+                "unrepaired", status=self.client.status() | {"members": self.cluster.members_that("has_leader")}
+            )
 
     def _is_whole(self) -> bool:
-        status = self.status()
+        status = self.client.status()
         if not (status.get("catalog_answers") and status.get("upkeep")):
             return False
         return (
@@ -217,7 +215,7 @@ def replacement(scene: Scene) -> None:
 
     def harm_the_leader() -> None:
         for kind in ("pause", "cut", "kill", "pause"):
-            leader = (storm.status().get("upkeep") or {}).get("leader", "coordinator-0")
+            leader = (storm.client.status().get("upkeep") or {}).get("leader", "coordinator-0")
             storm.ride_out(kind, [leader])
 
     with storm.working():

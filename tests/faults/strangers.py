@@ -8,7 +8,7 @@ import ssl
 from contextlib import closing, suppress
 
 from client import BROKEN, Client
-from cluster import shell, tls_with
+from cluster import send, shell, tls_with
 from data import SHAPES, Data
 from scene import Scene
 
@@ -79,7 +79,7 @@ class Strangers:
     def others_queries(self) -> None:
         """The workers are paused, so the query stays there to be meddled with."""
         workers, owner = self.cluster.names("worker"), self.tokens["reader"]
-        self.cluster.signal(workers, signal.SIGSTOP)
+        send(self.cluster.pids(workers), signal.SIGSTOP)
         body = json.dumps({"sql": self.sql})
         with closing(self.client.send("coordinator-0", "POST", "/v1/query", body, owner, 30)) as connection:
             stream = connection.getresponse()
@@ -90,11 +90,11 @@ class Strangers:
                     f"seeing a reader's query as {name}", name in ("reader", "admin"), first["query_id"] in status, ""
                 )
             for name in ("eve", "loader", "reader"):
-                path = f"/v1/query/{first['query_id']}"
-                self.knock(
-                    f"cancelling a reader's query as {name}", name == "reader", self.tokens[name], "DELETE", path
-                )
-        self.cluster.signal(workers, signal.SIGCONT)
+                path, right = f"/v1/query/{first['query_id']}", (name == "reader", self.tokens[name])
+                focus = {"column": "batch", "values": ["1"]}
+                self.knock(f"focusing a reader's query as {name}", *right, "PUT", f"{path}/focus", focus)
+                self.knock(f"cancelling a reader's query as {name}", *right, "DELETE", path)
+        send(self.cluster.pids(workers), signal.SIGCONT)
 
         def resume(attempt: str, entitled: bool, token: str, sql: str = self.sql, name: str = "reader") -> None:
             self.knock(attempt, entitled, self.tokens[name], "POST", "/v1/query", {"sql": sql, "resume": token})

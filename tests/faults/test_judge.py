@@ -13,7 +13,8 @@ from pathlib import Path
 import pytest
 import record
 from judge import RULES, judge
-from judge.history import History, Load, intervals
+from judge.analysts import ENOUGH_QUERIES
+from judge.history import History, Load, Query, intervals
 
 RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
 LIES: list[tuple[str, str, Callable[[History], None]]] = []
@@ -257,6 +258,105 @@ def a_cut_cuts_nothing(history):
 def the_wrong_machines_are_slow(history):
     heavy = history.all("placed")[-1]["bytes"]
     history.all("stragglers")[0]["slow"] = sorted(heavy, key=heavy.get)[:3]
+
+
+def stopped_analysts(history: History) -> list[Query]:
+    return [query for query in history.queries if query["by"] == "analyst" and query.stops()]
+
+
+def focused_stops(history: History) -> list[tuple[Query, dict]]:
+    return [(query, it) for query in history.queries if "focus" in query["request"] for _, it, _ in query.stops()]
+
+
+@caught_by("stops_only_when_usable", "rush")
+def an_analyst_is_told_too_soon_that_it_is_usable(history):
+    move_bounds(stopped_analysts(history)[0].usable()[1], scale=100)
+
+
+@caught_by("stops_only_when_usable", "rush")
+def a_focused_query_stops_too_soon(history):
+    move_bounds(focused_stops(history)[0][1], scale=100)
+
+
+@caught_by("intervals_cover", "rush")
+def focused_bounds_lean(history):
+    for _, update in focused_stops(history):
+        move_bounds(update, shift=2)
+
+
+@caught_by("intervals_cover", "rush")
+def bounds_for_80_percent_are_passed_off_as_99(history):
+    for query in history.queries:
+        if "confidence" in query["request"]:
+            query["request"]["confidence"] = 0.99
+            for _, update in query.updates():
+                if update["state"] != "exact":
+                    move_bounds(update, scale=0.5)
+
+
+@caught_by("usable_in_time", "rush")
+def two_queries_in_a_hundred_are_never_usable(history):
+    """A short run has too few queries to be judged, so one of them is asked again and again."""
+    query = stopped_analysts(history)[0]
+    events = [query.events[0], query.usable()[0]]
+    for number in range(ENOUGH_QUERIES):
+        history.events += [event | {"query": f"again {number}"} for event in (events if number % 50 else events[:1])]
+
+
+@caught_by("focus_is_kept", "rush")
+def a_focused_group_is_not_shown(history):
+    query, update = focused_stops(history)[0]
+    update["rows"] = [row for row in update["rows"] if str(row[0]) != query["request"]["focus"]["values"][0]]
+
+
+@caught_by("focus_is_kept", "rush")
+def other_groups_decide_the_error(history):
+    focused_stops(history)[0][1]["relative_error"] /= 2
+
+
+@caught_by("cancelled_queries_are_gone", "rush")
+def a_query_outlives_its_client(history):
+    query = next(it for it in stopped_analysts(history) if it.all("disconnected"))
+    listed = {"ids": [query.usable()[1]["query_id"]], "took": 0}
+    append(history, "queries_listed", at=query.at("disconnected") + 2.1, **listed)
+
+
+@caught_by("backups_are_whole", "rush")
+def a_backup_lacks_a_load(history):
+    history.all("restored")[0]["answers"]["census"]["rows"].pop()
+
+
+@caught_by("backups_are_whole", "rush")
+def a_backup_is_stale(history):
+    restored = history.all("restored")[0]
+    restored["at"] = history.events[-1]["at"] + 1
+    append(history, "backup_begun")
+
+
+@caught_by("backups_are_whole", "rush")
+def a_backup_overwrites_another_clusters(history):
+    history.all("restored")[0]["overwritten"] = True
+
+
+@caught_by("dropped_tables_are_gone", "rush")
+def a_dropped_table_answers(history):
+    history.all("asked_after_drop")[0]["status"] = 200
+
+
+@caught_by("dropped_tables_are_gone", "rush")
+def dropped_rows_stay_on_a_disk(history):
+    append(history, "dropped_sought", seconds=121, hosts=["host-1"])
+
+
+@caught_by("exact_is_exact", "rush")
+def a_new_table_has_the_rows_of_its_dropped_namesake(history):
+    updates(history, "draft/1", "exact")[0]["rows"] = updates(history, "draft/0", "exact")[0]["rows"]
+
+
+@caught_by("restarts_fail_nothing", "rush")
+def a_restart_breaks_a_stream(history):
+    (restart,) = [fault for fault in history.faults if fault["kind"] == "restart"]
+    append(history, "sent", at=restart["at"], query=stopped_analysts(history)[0]["query"], resumes=True)
 
 
 @functools.cache

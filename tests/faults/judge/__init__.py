@@ -6,10 +6,10 @@ A rule is a generator that takes the history and yields (event, complaint). Its 
 from collections import Counter
 from dataclasses import dataclass
 
-from . import coverage, naive, promises
+from . import analysts, chores, coverage, naive, promises
 from .history import Event, History
 
-RULES = [*promises.RULES, coverage.intervals_cover, coverage.never_precisely_wrong, naive.stragglers_bite]
+RULES = [*promises.RULES, *coverage.RULES, *analysts.RULES, *chores.RULES, naive.stragglers_bite]
 SHOWN = 4
 
 
@@ -41,7 +41,8 @@ def judge(events: list[Event], rules=RULES) -> Report:
         for rule in rules
         for event, complaint in rule(history)
     ]
-    return Report(_counts(history) + coverage.figures(history) + naive.figures(history), violations)
+    figures = [line for part in (analysts, chores, coverage, naive) for line in part.figures(history)]
+    return Report(_counts(history) + figures, violations)
 
 
 def _circumstances(history: History, event: Event) -> str:
@@ -62,7 +63,7 @@ def _counts(history: History) -> list[str]:
     counts = {
         "faults": tally(map(str, history.faults)),
         "loads": tally(load["manner"] for load in history.loads),
-        "queries": tally(query["shape"] for query in history.queries),
+        "queries": tally(query.question() for query in history.queries),
         "resumed": sum(event["resumes"] for event in history.all("sent")),
         "updates": tally(states),
         "mishaps": tally(event["event"] for event in events if event["event"] in mishaps),

@@ -2,8 +2,8 @@
 
 The intervals of one update share a sample, so each run gives one observation: the share that covered. Shapes,
 moments, and large and small groups are never pooled. Each is judged for every kind of fault apart, and once
-more over the whole scenario, where there are runs enough to show a smaller shortfall. In the music workload, whose
-columns are many kinds of aggregate, each is also judged alone, lest a wide interval hide a narrow one.
+more over the whole scenario, where there are runs enough to show a smaller shortfall. Each column is also judged
+alone, lest a wide interval hide a narrow one.
 """
 
 import functools
@@ -15,7 +15,7 @@ from statistics import fmean, median, variance
 from .history import History, close, intervals
 from .promises import LARGE_GROUPS
 
-CONFIDENCE = 0.95
+DEFAULT_CONFIDENCE = 0.95
 # With fewer runs a shortfall is judged by Chernoff's bound, which needs no variance, at this risk of a false alarm.
 MANY_RUNS = 100
 RISK = 1e-5
@@ -29,18 +29,19 @@ THROUGHOUT = "throughout"
 @dataclass(frozen=True)
 class Cell:
     label: tuple[str, str, str, str]
+    confidence: float
     shares: list[float]
     errors: list[float]
 
     def is_short(self) -> bool:
         runs, covered = len(self.shares), fmean(self.shares)
-        if covered >= CONFIDENCE:
+        if covered >= self.confidence:
             return False
         if runs >= MANY_RUNS:
             # An honest share varies no more than one hit or miss does, so a wild one buys no slack.
-            spread = min(variance(self.shares), CONFIDENCE * (1 - CONFIDENCE))
-            return covered + 3 * math.sqrt(spread / runs) < CONFIDENCE
-        pairs = [(covered, CONFIDENCE), (1 - covered, 1 - CONFIDENCE)]
+            spread = min(variance(self.shares), self.confidence * (1 - self.confidence))
+            return covered + 3 * math.sqrt(spread / runs) < self.confidence
+        pairs = [(covered, self.confidence), (1 - covered, 1 - self.confidence)]
         return runs * sum(p * math.log(p / q) for p, q in pairs if p) > -math.log(RISK)
 
     def __str__(self) -> str:
@@ -72,7 +73,7 @@ def figures(history: History) -> list[str]:
     apart = [cell for cell in cells(history) if cell.label[-1] != THROUGHOUT]
     if not whole:
         return []
-    whole.sort(key=lambda cell: fmean(cell.shares))
+    whole.sort(key=lambda cell: fmean(cell.shares) - cell.confidence)
     runs = median(len(cell.shares) for cell in apart)
     shown = whole if history.all("stragglers") else whole[:3]
     title = f"coverage: {len(apart)} cells by fault (median {runs:.0f} runs), {len(whole)} throughout; the lowest:"
@@ -86,24 +87,26 @@ def cells(history: History) -> list[Cell]:
         stated = [(event, update) for event, update in query.updates() if intervals(update)]
         if not stated:
             continue
-        ending = "stopping" if stated[-1][1]["state"] == "stopped" else "last"
-        for moment, (event, update) in {
-            "first": stated[0],
-            "middle": stated[len(stated) // 2],
-            ending: stated[-1],
-        }.items():
+        moments = {"first": stated[0], "middle": stated[len(stated) // 2]}
+        for event, update, _ in query.stops():
+            moments["stopping"] = (event, update)
+        if stated[-1] != moments.get("stopping"):
+            moments["last"] = stated[-1]
+        confidence = query["request"].get("confidence", DEFAULT_CONFIDENCE)
+        name = query.question() + (f" at {confidence:.0%}" if confidence != DEFAULT_CONFIDENCE else "")
+        name += ", focused" * ("focus" in query["request"])
+        for moment, (event, update) in moments.items():
             by_size = defaultdict(list)
             for size, column, *claim in _claims(history, query["shape"], update):
                 by_size[size].append(claim)
-                if history.has_references:
-                    by_size[f"{size}, column {column + 2}"].append(claim)
+                by_size[f"{size}, column {column + 2}"].append(claim)
             faults = {str(fault) for fault in history.faults_during(query["at"], event["at"])} or {"calm"}
             for size, claims in by_size.items():
                 share = fmean(low <= it <= high or close(low, it) or close(high, it) for low, high, it in claims)
                 error = median((high - low) / (abs(high + low) or 1) for low, high, _ in claims)
                 for fault in (*faults, THROUGHOUT):
-                    label = (query["shape"], moment, size, fault)
-                    cell = found.setdefault(label, Cell(label, [], []))
+                    label = (name, moment, size, fault)
+                    cell = found.setdefault(label, Cell(label, confidence, [], []))
                     cell.shares.append(share)
                     cell.errors.append(error)
     return list(found.values())
@@ -115,3 +118,6 @@ def _claims(history: History, shape: str, update: dict):
     for (group, column), (low, high) in intervals(update).items() if truth else []:
         value = truth[group][column] if group in truth else None
         yield "large" if group in large else "small", column, low, high, math.nan if value is None else float(value)
+
+
+RULES = [intervals_cover, never_precisely_wrong]

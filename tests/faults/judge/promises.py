@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from .history import Fault, History, close, intervals, number
+from .history import Fault, History, close, half_width, intervals, number
 
 CANCEL_SECONDS = 2
 # An idle node's heartbeats stay far below this share of a core, and one task left running far above.
@@ -15,9 +15,13 @@ IN_FLIGHT_SECONDS = 1
 # By when a query must have said that it is waiting.
 NOTICE_SECONDS = 3
 LARGE_GROUPS = 20
+# The table that each workload's census counts.
+COUNTED = ("events", "plays", "readings")
 # A group with this many times the rows of the 21st cannot be mistaken for a small one.
 CLEARLY_LARGER = 1.5
 CUTS = ("cut", "deaf", "mute", "half_cut")
+# No line can reach a client from a node under these. An isolated node is cut off from its clients too.
+SILENCING = ("kill", "pause", "isolate", "power_loss", "destroy")
 DISK_FAULTS = ("wipe", "roll_back", "corrupt", "truncate")
 
 
@@ -55,11 +59,9 @@ def loads_go_through(history: History):
 def copied_again(history: History):
     """Lost copies are restored by themselves."""
     for event in history.all("unrepaired"):
-        down = [it["name"] for it in event["status"].get("workers", []) if not it["up"]]
-        yield (
-            event,
-            f"not whole after a minute: {event['status'].get('upkeep')}, down: {down}, members: {event['status'].get('members')}",
-        )
+        status = event["status"]
+        down = [it["name"] for it in status.get("workers", []) if not it["up"]]
+        yield event, f"not whole after a minute: {status.get('upkeep')}, down: {down}, members: {status.get('members')}"
     for event in history.all("unretired"):
         held = [it["segments"] for it in event["status"].get("workers", []) if it["name"] == event["node"]]
         yield event, f"{event['node']} is still listed {event['seconds']} s after it was retired, with {held} segments"
@@ -75,7 +77,7 @@ def includes_acknowledged_loads(history: History):
             # A fifth of the table that has no row of a load of a thousand is not bad luck.
             read = min(update["inputs"].values())
             if query["shape"] == "census" and read >= 0.2 and update["groups"] == len(update["rows"]):
-                counted = {load["batch"] for _, load in due if load["stamp"] and load["rows"] >= 1000}
+                counted = {it["batch"] for _, it in due if it["table"] in COUNTED and it["rows"] >= 1000}
                 missing |= counted - {row[0] for row in update["rows"]}
             if missing:
                 yield event, f"{query} on snapshot {update['snapshot']} lacks batches {sorted(missing)}"
@@ -96,35 +98,38 @@ def exact_is_exact(history: History):
     """A result marked exact equals a single-machine reference."""
     for query in history.queries:
         for event, update in query.updates():
-            truth = history.truth(query["shape"], update["snapshot"])
-            if update["state"] != "exact" or not truth:
-                continue
-            groups, picked = [row[0] for row in update["rows"]], history.picked(query["shape"], update["snapshot"])
-            if Counter(groups) != Counter(list(truth)) if picked is None else groups != picked:
-                odd = list(set(groups) ^ set(picked or truth))[:10] or "repeated or out of order"
-                yield event, f"{query} has the wrong groups: {odd}"
-                continue
-            for group, *values in update["rows"]:
-                if len(values) != len(truth[group]) or not all(map(_equal, values, truth[group])):
-                    yield event, f"{query}, group {group}: {values} is not {truth[group]}"
-                    break
+            if update["state"] == "exact":
+                yield from ((event, f"{query} {it}") for it in differences(history, query["shape"], update))
+
+
+def differences(history: History, shape: str, update: dict):
+    """The first way, if any, in which an exact answer is not the true one."""
+    truth, picked = history.truth(shape, update["snapshot"]), history.picked(shape, update["snapshot"])
+    groups = [row[0] for row in update["rows"]]
+    if not truth:
+        return
+    if Counter(groups) != Counter(list(truth)) if picked is None else groups != picked:
+        yield f"has the wrong groups: {list(set(groups) ^ set(picked or truth))[:10] or 'repeated or out of order'}"
+        return
+    for group, *values in update["rows"]:
+        if len(values) != len(truth[group]) or not all(map(_equal, values, truth[group])):
+            yield f"has {values} in group {group}, not {truth[group]}"
+            return
 
 
 def stops_only_when_usable(history: History):
-    """A query that `until` stopped is that narrow in every aggregate of its 20 largest groups."""
+    """An answer that is called usable is that narrow in every aggregate of its 20 largest groups, or of its focus."""
     for query in history.queries:
-        for event, update in query.updates():
-            if update["state"] != "stopped":
-                continue
+        for event, update, until in query.stops():
             truth, rows = history.truth(query["shape"], update["snapshot"]), {it[0]: it[1:] for it in update["rows"]}
             # Where only some groups are returned, the largest are those among them.
             if history.picked(query["shape"], update["snapshot"]) is not None or update["groups"] > len(rows):
                 truth = {group: values for group, values in truth.items() if group in rows}
             counts = [count for count, *_ in truth.values()]
             least = CLEARLY_LARGER * max(counts[LARGE_GROUPS:], default=0)
-            for group in (group for group, count in zip(truth, counts) if count > least):
-                if group not in rows or not all(_within(cell, query["request"]["until"]) for cell in rows[group]):
-                    yield event, f"{query} stopped at {query['request']['until']} on {group}: {rows.get(group)}"
+            for group in query.focuses(event)[-1] or (group for group, count in zip(truth, counts) if count > least):
+                if group not in rows or max(map(half_width, rows[group])) > until * (1 + 1e-9):
+                    yield event, f"{query} stopped at {until} on {group}: {rows.get(group)}"
                     break
 
 
@@ -165,7 +170,9 @@ def fractions_are_true(history: History):
         for (_, before), (event, after) in pairwise(query.answers()):
             if before["inputs"] == after["inputs"] and after["state"] != "exact":
                 then, now = intervals(before), intervals(after)
-                if then.keys() != now.keys() or not all(_same(then[cell], now[cell]) for cell in now):
+                # Another focus shows other groups.
+                cells = then.keys() & now.keys() if query.at("focus_sent") < event["at"] else then.keys() | now.keys()
+                if not all(cell in then and cell in now and _same(then[cell], now[cell]) for cell in cells):
                     yield event, f"{query} changed its bounds at {after['inputs']}"
 
 
@@ -201,11 +208,12 @@ def says_that_it_waits(history: History):
 
 
 def cancel_ends_the_stream(history: History):
-    """A cancel that is accepted, through any coordinator, ends the query within 2 seconds."""
+    """A cancel, through any coordinator, ends the query within 2 seconds."""
     for query in history.queries:
         sent = query.at("cancel_sent")
+        involved = {event["coordinator"] for event in query.all("sent") + query.all("cancel_sent")}
         # Then a line may be late, and not the cancel.
-        if any("coordinator" in str(fault) for fault in history.faults_during(sent, sent + CANCEL_SECONDS)):
+        if any(involved & {*fault["nodes"]} for fault in history.faults_during(sent, sent + CANCEL_SECONDS)):
             continue
         late = [event for event, _ in query.updates() if event["at"] > sent + CANCEL_SECONDS]
         if late:
@@ -224,13 +232,13 @@ def cancel_stops_the_work(history: History):
 def a_line_each_second(history: History):
     """A coordinator that is left running never leaves a stream silent for 1.5 seconds, nor is so late to begin it."""
     for query in history.queries:
-        for before, event in pairwise(it for it in query.events if not it["event"].startswith("cancel")):
+        for before, event in pairwise(it for it in query.events if not it["event"].startswith(("cancel", "focus"))):
             if event["event"] != "silence":
                 continue
             span = (before["at"], event["at"])
             faults = history.faults_during(*span)
             own = [it for it in faults if event["coordinator"] in it["nodes"]]
-            if any(_stops_the_process(it, *span) for it in own):
+            if any(_silences(it, *span) for it in own):
                 continue
             # A first line names a snapshot, which only the catalog can give.
             no_catalog = any(it["kind"] in CUTS for it in own) or any("catalog" in str(it) for it in faults)
@@ -263,11 +271,11 @@ def the_test_was_real(history: History):
     for event in history.all("explained"):
         if event["wanted"] not in event["plan"]:
             yield event, f"{event['shape']} is no longer planned as {event['wanted']!r}: {event['plan'][-500:]}"
-    estimated = {query["shape"] for query in history.queries if any(intervals(it) for _, it in query.updates())}
+    estimated = {query.question() for query in history.queries if any(intervals(it) for _, it in query.updates())}
     referred = {event["shape"] for event in history.all("reference")}
     for event in history.all("explained"):
         known = event["shape"] in referred or history.truth(event["shape"], math.inf)
-        if known and event["wanted"] != "exact only" and event["shape"] not in estimated:
+        if known and event["wanted"] != "exact only" and event["shape"].split("/")[0] not in estimated:
             yield event, f"{event['shape']} never stated an interval"
     for event in history.all("packets_lost"):
         if not event["packets"]:
@@ -286,9 +294,9 @@ def the_test_was_real(history: History):
                 )
 
 
-def _stops_the_process(fault: Fault, start: float, end: float) -> bool:
+def _silences(fault: Fault, start: float, end: float) -> bool:
     """A harmed disk takes a restart, as the fault begins or lifts. In between, the node runs."""
-    return fault["kind"] in ("kill", "pause") or fault["kind"] in DISK_FAULTS and not fault.spans(start, end)
+    return fault["kind"] in SILENCING or fault["kind"] in DISK_FAULTS and not fault.spans(start, end)
 
 
 def _needs_much(update: dict) -> bool:
@@ -300,13 +308,6 @@ def _equal(cell, wanted) -> bool:
     if isinstance(wanted, float):
         return isinstance(cell, (int, float)) and close(cell, wanted)
     return not isinstance(cell, float) and number(cell) == wanted
-
-
-def _within(cell, half_width: float) -> bool:
-    if not isinstance(cell, dict):
-        return True
-    bounded = cell["low"] is not None and cell["high"] is not None
-    return bounded and (cell["high"] - cell["low"]) / 2 <= half_width * abs(cell["value"]) * (1 + 1e-9)
 
 
 def _same(a: tuple[float, float], b: tuple[float, float]) -> bool:
