@@ -254,6 +254,12 @@ def a_cut_cuts_nothing(history):
     history.all("packets_lost")[0]["packets"] = 0
 
 
+@caught_by("the_test_was_real")
+def an_outage_hides_nothing(history):
+    (outage,) = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    outage.all("fault_holds")[0]["at"] = 0
+
+
 @caught_by("stragglers_bite", "every_copy_slow")
 def the_wrong_machines_are_slow(history):
     heavy = history.all("placed")[-1]["bytes"]

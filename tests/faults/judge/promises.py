@@ -178,8 +178,9 @@ def fractions_are_true(history: History):
 
 def no_narrowing_on_missing_data(history: History):
     """While a needed partition is unreachable, bounds never narrow."""
-    outages = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    blinding = _blinding(history)
     for query in history.queries:
+        outages = blinding[query["shape"]]
         for (_, before), (event, after) in pairwise(query.answers()):
             blind = _needs_much(before) and any(
                 it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"]) for it in outages
@@ -190,8 +191,9 @@ def no_narrowing_on_missing_data(history: History):
 
 def says_that_it_waits(history: History):
     """A query that is held up by unreachable partitions says so, and names them."""
-    outages = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    blinding = _blinding(history)
     for query in history.queries:
+        outages = blinding[query["shape"]]
         for event, update in query.updates():
             if update["state"] == "waiting" and not update["unreachable"]:
                 yield event, f"{query} waits for nothing"
@@ -277,6 +279,9 @@ def the_test_was_real(history: History):
         known = event["shape"] in referred or history.truth(event["shape"], math.inf)
         if known and event["wanted"] != "exact only" and event["shape"].split("/")[0] not in estimated:
             yield event, f"{event['shape']} never stated an interval"
+    for outage in _outages(history):
+        if not any(outage in outages for outages in _blinding(history).values()):
+            yield outage.events[0], "the outage hid nothing"
     for event in history.all("packets_lost"):
         if not event["packets"]:
             yield event, "the cut lost no packet"
@@ -297,6 +302,25 @@ def the_test_was_real(history: History):
 def _silences(fault: Fault, start: float, end: float) -> bool:
     """A harmed disk takes a restart, as the fault begins or lifts. In between, the node runs."""
     return fault["kind"] in SILENCING or fault["kind"] in DISK_FAULTS and not fault.spans(start, end)
+
+
+def _outages(history: History) -> list[Fault]:
+    return [fault for fault in history.faults if fault["consequence"] == "outage"]
+
+
+def _blinding(history: History) -> dict[str, list[Fault]]:
+    """The outages that hid data from each shape.
+
+    The host that is left may have fetched a whole table earlier. A query that is asked and answered exactly within
+    the outage proves it, since `exact_is_exact` checks that answer.
+    """
+    outages = {query["shape"]: _outages(history) for query in history.queries}
+    for query in history.queries:
+        for event, update in query.updates()[-1:]:
+            if update["state"] == "exact":
+                shape = query["shape"]
+                outages[shape] = [it for it in outages[shape] if not it.spans(query["at"], event["at"])]
+    return outages
 
 
 def _needs_much(update: dict) -> bool:
