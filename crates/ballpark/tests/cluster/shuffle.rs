@@ -207,6 +207,25 @@ fn in_small_rounds(sql: &str) -> Value {
     request
 }
 
+/// Merging nodes then take over their children's parcels, and are lost with them.
+#[test]
+fn a_join_under_a_merge_tree_is_exact_whoever_is_lost() -> Result<()> {
+    let harness = start("--workers 40 --partitions 64")?;
+    for sql in ["b.k = t.k AND b.v < t.v", "b.hot = t.id AND b.v < t.v"].into_iter().flat_map(every_kind) {
+        harness.client().query(request(&sql, &[]))?.finish()?.table.must_answer(&sql, &harness.duckdb)?;
+    }
+    let question = harness.question("gaps", SQL)?;
+    for first in (0..40).step_by(2) {
+        let mut updates = harness.client().query(request(SQL, &[]))?;
+        read_until(&mut updates, |update| update.inputs["t"] > 0.0)?;
+        let workers = [first, first + 1].map(|number| format!("worker-{number}"));
+        workers.iter().try_for_each(|worker| harness.cluster.kill(worker))?;
+        question.must_be_exact(&updates.finish()?)?;
+        workers.iter().try_for_each(|worker| harness.cluster.start(worker))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn killed_workers_are_done_without() -> Result<()> {
     survive(|harness, worker| harness.cluster.kill(worker))

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
 use ballpark_storage::{Segment, SegmentId};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::SliceRandom;
 use tokio::sync::oneshot;
 
@@ -30,15 +30,21 @@ impl WorkerNode {
         self.open_or_fetch(located, Way::WithCrowd).await
     }
 
-    /// In the order in which they are named.
-    pub(crate) async fn segments(self: &Arc<Self>, wanted: &[&Located]) -> Result<Vec<Arc<Segment>>> {
-        let mut segments: Vec<_> = wanted.iter().map(|located| self.opened(located.id)).collect();
+    /// In the order in which they are named, each with its holders.
+    pub(crate) async fn segments(
+        self: &Arc<Self>,
+        wanted: Vec<(SegmentId, &[String])>,
+    ) -> Result<Vec<Arc<Segment>>> {
+        let mut segments: Vec<_> = wanted.iter().map(|&(id, _)| self.opened(id)).collect();
         let mut absent: Vec<_> = (0..wanted.len()).filter(|&index| segments[index].is_none()).collect();
         absent.shuffle(&mut rand::rng());
-        let holders: HashSet<_> = absent.iter().flat_map(|&index| &wanted[index].holders).collect();
+        let holders: HashSet<_> = absent.iter().flat_map(|&index| wanted[index].1).collect();
         let way = if holders.len() < MANY_HOLDERS { Way::WithCrowd } else { Way::Alone };
 
-        let open = |index: usize| self.open_or_fetch(wanted[index], way).map_ok(move |found| (index, found));
+        let open = async |index: usize| {
+            let located = Located { id: wanted[index].0, holders: wanted[index].1.to_vec() };
+            self.open_or_fetch(&located, way).await.map(|found| (index, found))
+        };
         let mut opening = stream::iter(absent).map(open).buffer_unordered(FETCHES_AT_ONCE);
         while let Some((index, segment)) = opening.try_next().await? {
             segments[index] = Some(segment);

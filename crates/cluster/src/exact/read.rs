@@ -49,7 +49,7 @@ impl Read {
             self.batches(&segment)?.iter().try_for_each(|batch| writer.write(&compacted(batch)?))?;
             Ok(writer.into_inner()?.into())
         };
-        let encoded = node.tasks.dispatcher.pool.run(Priority::Background, encode).await;
+        let encoded = node.tasks.pool.run(Priority::Background, encode).await;
         if is_corrupt(&encoded) {
             node.distrust(&[id]).await;
         }

@@ -134,7 +134,7 @@ impl WorkerNode {
         layout: Layout,
     ) -> Result<Vec<RecordBatch>> {
         let ids: Vec<_> = segments.iter().map(|located| located.id).collect();
-        let segments = self.segments(&Vec::from_iter(&segments)).await?;
+        let segments = self.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await?;
         let positions =
             layout.partition.map_or(0..=u32::MAX, |p| positions_of_partition(p, layout.partitions));
         let columns: Vec<_> = (0..schema.fields().len()).collect();

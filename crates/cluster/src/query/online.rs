@@ -188,6 +188,7 @@ impl<'a> Online<'a> {
             if lookup.source == Source::Gathered {
                 let job = Job::Gather { lookup: index, partitions: self.sampling.partitions };
                 let effort = self.stage(job, GUESSED_COST).await?;
+                self.harvest.take_received_bytes();
                 self.supplies.add(index, Arc::new(self.harvest.take_pieces()));
                 self.read_whole(&lookup.rows.aligned_inputs());
                 self.run.publisher.count(0, effort.bytes_moved);
@@ -213,10 +214,11 @@ impl<'a> Online<'a> {
             }
         };
         let cost = growing.as_secs_f64() / (share * self.sampled_rows() as f64);
+        let received = self.harvest.take_received_bytes();
         if is_focused {
             self.focused_cost = Some(cost);
         } else {
-            (self.cost, self.bulk) = (cost, effort.bytes_moved / pairs.len() as u64);
+            (self.cost, self.bulk) = (cost, received / pairs.len() as u64);
         }
         self.done = to;
 

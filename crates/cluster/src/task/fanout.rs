@@ -185,8 +185,9 @@ pub(super) async fn send(
     worker: Address,
     task: Task,
 ) -> Result<Done> {
-    let mut bytes_moved = 0;
-    for _ in 0..=task.stage.recipe.lookups.len() {
+    let Task { stage, layout, delegate } = task;
+    let (mut task, mut bytes_moved) = (Task { stage, layout: layout.abridged(), delegate }, 0);
+    for _ in 0..task.stage.recipe.lookups.len() + 2 {
         let asked = Instant::now();
         let reply = dispatcher.peers.run(&worker, &task).await?;
         bytes_moved += size(&task) + size(&reply);
@@ -196,7 +197,8 @@ pub(super) async fn send(
                 done.effort.bytes_moved += bytes_moved;
                 return Ok(done);
             }
-            Reply::Lacks { lookup } => {
+            Reply::LacksLayout => task.layout = layout.clone(),
+            Reply::LacksRows { lookup } => {
                 // Tasks that reach a worker together all hear this. Only the first acts on it.
                 let delivery =
                     supplies.deliveries.lock().entry((worker.clone(), lookup)).or_default().clone();

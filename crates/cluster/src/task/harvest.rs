@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::shuffle::Findings;
-use super::{Dispatcher, Done, Effort, Job, Output};
+use super::{Dispatcher, Done, Effort, Job, Output, size};
 use crate::pool::{Pool, Priority};
 
 /// Every worker gets a copy of a gathered lookup, and indexes it.
@@ -80,6 +80,7 @@ struct Crop {
     gathered_bytes: usize,
     findings: Findings,
     effort: Effort,
+    received_bytes: u64,
     reservation: Reservation,
 }
 
@@ -91,6 +92,7 @@ impl Harvest {
             gathered_bytes: 0,
             findings: Findings::default(),
             effort: Effort::default(),
+            received_bytes: 0,
             reservation: Reservation { memory: dispatcher.memory.clone(), bytes: 0 },
         };
         Ok(Self { pool: dispatcher.pool.clone(), crop: Arc::new(Mutex::new(crop)) })
@@ -117,6 +119,11 @@ impl Harvest {
 
     pub fn effort(&self) -> Effort {
         self.crop.lock().effort
+    }
+
+    /// Of the replies that came to this node itself, which under a merge tree are a small part of all that moved.
+    pub fn take_received_bytes(&self) -> u64 {
+        std::mem::take(&mut self.crop.lock().received_bytes)
     }
 
     /// The pieces gathered since the last call. They stay on this harvest's account.
@@ -161,6 +168,7 @@ impl Crop {
     fn add(&mut self, done: Done, stop: Stop) -> Result<()> {
         stop()?;
         self.effort += done.effort;
+        self.received_bytes += size(&done.output);
         match done.output {
             Output::Totals(partial) => self.totals.merge(partial, stop)?,
             Output::Shuffled(partial, mut findings) => {

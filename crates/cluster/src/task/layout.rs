@@ -2,14 +2,21 @@
 //!
 //! The segments are those of the query's snapshot, and never change. Their holders come from the newest
 //! state known, so that a long query follows repairs and restarted workers.
+//!
+//! A large table has a hundred thousand segments, and a layout is made and sent for every round. So holders
+//! are named once for each *lot* of segments, and a lookup's many lots are sent only to a worker that asks.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::Hash;
 use std::sync::Arc;
 
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_plan::{OnlinePlan, Source};
 use ballpark_storage::SegmentId;
+use itertools::chain;
+use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::Job;
 use crate::copies::Located;
@@ -19,33 +26,46 @@ use crate::scatter::Address;
 /// It fetches the rest.
 const WELL_STOCKED: f64 = 0.9;
 
+/// Lookups with more lots than this are named by a digest.
+const FEW_LOTS: usize = 32;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
-    /// What every task needs: the segments of cached and sought lookups, and those that span all partitions.
-    common: Arc<Vec<Read>>,
+    /// The segments of cached and sought lookups. Every task needs them all.
+    lookups: Arc<[Lot]>,
+    /// Stands for those, if they are many.
+    digest: Option<u128>,
+    /// The segments that span all partitions.
+    spanning: Arc<[Lot]>,
     /// Partitions with no rows are left out.
     shares: BTreeMap<u32, Arc<Share>>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Read {
+/// Segments of one input that follow each other and have the same holders.
+#[derive(Clone, Hash, Serialize, Deserialize)]
+pub struct Lot {
     pub input: usize,
-    pub segment: Located,
+    pub segments: Vec<SegmentId>,
+    pub holders: Vec<String>,
+    rows: u64,
 }
+
+/// The lookups that a worker has been told of, by digest.
+pub type KnownLookups = Cache<u128, Arc<[Lot]>>;
 
 /// One partition's part of a stage.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Share {
-    reads: Vec<Read>,
+    lots: Vec<Lot>,
     rows: u64,
     /// Each worker that has any of those rows, and how many.
     holders: Vec<(Address, u64)>,
 }
 
 impl Share {
-    fn count(&mut self, segment: &Located, rows: u64) {
+    fn count(&mut self, lot: &Lot, rows: u64) {
         self.rows += rows;
-        for address in &segment.holders {
+        for address in &lot.holders {
             match self.holders.iter_mut().find(|(holder, _)| **holder == **address) {
                 Some((_, held)) => *held += rows,
                 None => self.holders.push((address.as_str().into(), rows)),
@@ -56,36 +76,64 @@ impl Share {
 
 impl Layout {
     pub fn new(plan: &OnlinePlan, job: &Job, newest: &Snapshot) -> Self {
-        let mut common = Vec::new();
-        for lookup in job.lookups(&plan.recipe).map(|lookup| &plan.recipe.lookups[lookup]) {
-            if matches!(lookup.source, Source::Cached | Source::Sought) {
-                for input in lookup.rows.aligned_inputs() {
-                    common.extend(locate(plan, input, newest).map(|(_, read)| read));
-                }
-            }
-        }
-        let mut shares = BTreeMap::<u32, Share>::new();
+        let lookups = job.lookups(&plan.recipe).map(|lookup| &plan.recipe.lookups[lookup]);
+        let lookups: Arc<[Lot]> = lookups
+            .filter(|lookup| matches!(lookup.source, Source::Cached | Source::Sought))
+            .flat_map(|lookup| lookup.rows.aligned_inputs())
+            .flat_map(|input| lots(input, &current(plan, input, newest), newest))
+            .collect();
+
+        let (mut spanning, mut shares) = (Vec::new(), BTreeMap::<u32, Share>::new());
         for input in job.inputs(&plan.recipe) {
-            for (stored, read) in locate(plan, input, newest) {
-                if let Some(partition) = stored.info.partition {
-                    let share = shares.entry(partition).or_default();
-                    share.count(&read.segment, stored.info.rows);
-                    share.reads.push(read);
-                } else {
-                    let rows = stored.info.rows.div_ceil(newest.partitions.into());
-                    (0..newest.partitions)
-                        .for_each(|p| shares.entry(p).or_default().count(&read.segment, rows));
-                    common.push(read);
+            let mut segments = current(plan, input, newest);
+            segments.sort_by_key(|stored| stored.info.partition);
+            for segments in segments.chunk_by(|a, b| a.info.partition == b.info.partition) {
+                for lot in lots(input, segments, newest) {
+                    if let Some(partition) = segments[0].info.partition {
+                        let share = shares.entry(partition).or_default();
+                        share.count(&lot, lot.rows);
+                        share.lots.push(lot);
+                    } else {
+                        let rows = lot.rows.div_ceil(newest.partitions.into());
+                        (0..newest.partitions).for_each(|p| shares.entry(p).or_default().count(&lot, rows));
+                        spanning.push(lot);
+                    }
                 }
             }
         }
-        let shares = shares.into_iter().map(|(partition, share)| (partition, Arc::new(share))).collect();
-        Self { common: Arc::new(common), shares }
+        Self {
+            digest: (lookups.len() > FEW_LOTS).then(|| digest(&lookups)),
+            lookups,
+            spanning: spanning.into(),
+            shares: shares.into_iter().map(|(partition, share)| (partition, Arc::new(share))).collect(),
+        }
+    }
+
+    /// Without the lookups, if a digest stands for them.
+    pub fn abridged(&self) -> Self {
+        let lookups = if self.digest.is_some() { Arc::default() } else { self.lookups.clone() };
+        Self { lookups, ..self.clone() }
+    }
+
+    /// Undoes [`Self::abridged`], or else remembers the lookups for the next one. False if they are not known.
+    pub fn complete(&mut self, known: &KnownLookups) -> bool {
+        let Some(digest) = self.digest else { return true };
+        if self.lookups.is_empty() {
+            self.lookups = known.get(&digest).unwrap_or_default();
+        } else {
+            known.insert(digest, self.lookups.clone());
+        }
+        !self.lookups.is_empty()
     }
 
     pub fn narrowed(&self, partitions: impl IntoIterator<Item = u32>) -> Self {
         let share = |partition| (partition, self.shares[&partition].clone());
-        Self { common: self.common.clone(), shares: partitions.into_iter().map(share).collect() }
+        Self {
+            lookups: self.lookups.clone(),
+            digest: self.digest,
+            spanning: self.spanning.clone(),
+            shares: partitions.into_iter().map(share).collect(),
+        }
     }
 
     /// Only these partitions, each with a worker that failed at it and is now the last to be turned to.
@@ -107,8 +155,8 @@ impl Layout {
         self.shares[&partition].rows
     }
 
-    pub fn reads(&self) -> impl Iterator<Item = &Read> {
-        self.common.iter().chain(self.shares.values().flat_map(|share| &share.reads))
+    pub fn lots(&self) -> impl Iterator<Item = &Lot> {
+        chain!(&*self.lookups, &*self.spanning, self.shares.values().flat_map(|share| &share.lots))
     }
 
     pub fn worker_count(&self) -> usize {
@@ -119,9 +167,9 @@ impl Layout {
     /// The partitions that need a segment none of whose holders is `reachable`. A worker can still be
     /// asked for such a partition, and may have a cached copy, but more likely it waits in vain to fetch one.
     pub fn cut_off(&self, reachable: impl Fn(&str) -> bool) -> Vec<u32> {
-        let is_lost = |read: &Read| !read.segment.holders.iter().any(|holder| reachable(holder));
-        let all = self.common.iter().any(is_lost);
-        let shares = self.shares.iter().filter(|(_, share)| all || share.reads.iter().any(is_lost));
+        let is_lost = |lot: &Lot| !lot.holders.iter().any(|holder| reachable(holder));
+        let all = chain(&*self.lookups, &*self.spanning).any(is_lost);
+        let shares = self.shares.iter().filter(|(_, share)| all || share.lots.iter().any(is_lost));
         shares.map(|(&partition, _)| partition).collect()
     }
 
@@ -135,17 +183,32 @@ impl Layout {
     }
 }
 
-/// A segment that has been compacted or dropped since the snapshot is looked for where it was then.
-fn locate<'a>(
-    plan: &'a OnlinePlan,
-    input: usize,
-    newest: &'a Snapshot,
-) -> impl Iterator<Item = (&'a Stored, Read)> {
+/// An input's segments. One that has been compacted or dropped since the snapshot is looked for where it was then.
+fn current<'a>(plan: &'a OnlinePlan, input: usize, newest: &'a Snapshot) -> Vec<&'a Stored> {
     let table = newest.tables.get(&plan.recipe.inputs[input].table);
-    let current: HashMap<SegmentId, &Arc<Stored>> =
+    let by_id: HashMap<SegmentId, &Arc<Stored>, foldhash::fast::RandomState> =
         table.iter().flat_map(|table| &table.segments).map(|stored| (stored.info.id, stored)).collect();
-    plan.segments[input].iter().map(move |stored| {
-        let stored = current.get(&stored.info.id).copied().unwrap_or(stored);
-        (&**stored, Read { input, segment: Located::of(stored, newest) })
-    })
+    plan.segments[input]
+        .iter()
+        .map(|stored| &**by_id.get(&stored.info.id).copied().unwrap_or(stored))
+        .collect()
+}
+
+fn lots(input: usize, segments: &[&Stored], newest: &Snapshot) -> Vec<Lot> {
+    let lot = |alike: &[&Stored]| Lot {
+        input,
+        segments: alike.iter().map(|stored| stored.info.id).collect(),
+        holders: Located::of(alike[0], newest).holders,
+        rows: alike.iter().map(|stored| stored.info.rows).sum(),
+    };
+    let have_same_holders = |a: &&Stored, b: &&Stored| {
+        a.holders.len() == b.holders.len() && a.holders.iter().all(|holder| b.holders.contains(holder))
+    };
+    segments.chunk_by(have_same_holders).map(lot).collect()
+}
+
+fn digest(lots: &[Lot]) -> u128 {
+    let mut hash = Xxh3::new();
+    lots.hash(&mut hash);
+    hash.digest128()
 }

@@ -84,7 +84,7 @@ impl Tasks {
             program.set_lookup(lookup, index);
             Ok(())
         };
-        self.dispatcher.pool.run(Priority::FIRST, build).await
+        self.pool.run(Priority::FIRST, build).await
     }
 }
 

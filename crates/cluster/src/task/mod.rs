@@ -3,8 +3,8 @@
 //! A *stage* is one pass over all partitions: a round, the gathering of a lookup, or the sending of
 //! one side of a shuffled join. A *task* is a stage
 //! narrowed to some partitions. It says everything that is needed to do it, so any worker can, and a worker
-//! that has forgotten the query loses only time. The one thing left out is the rows of gathered lookups,
-//! which may be large: a worker that lacks them says so, and is supplied once.
+//! that has forgotten the query loses only time. Two things that may be large are left out: the rows of gathered
+//! lookups, and a long list of a lookup's segments. A worker that lacks either says so, and is supplied once.
 
 mod fanout;
 mod harvest;
@@ -84,7 +84,8 @@ impl Request for Task {
 #[expect(clippy::large_enum_variant, reason = "nearly every reply is the large one")]
 enum Reply {
     Done(Done),
-    Lacks { lookup: usize },
+    LacksRows { lookup: usize },
+    LacksLayout,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -14,21 +14,28 @@ use nix::time::ClockId;
 use tracing::Instrument;
 use uuid::Uuid;
 
+use super::layout::KnownLookups;
 use super::lookups::Indexes;
 use super::shuffle::{self, Exchange, Room, Workplace};
 use super::{
-    Dispatcher, Done, Effort, Fanout, Harvest, Job, Memory, Output, Progress, Reply, Supplies, Supply, Task,
+    Dispatcher, Done, Effort, Fanout, Harvest, Job, Memory, Output, Progress, Reply, Stage, Supplies, Supply,
+    Task,
 };
 use crate::WorkerNode;
+use crate::pool::Pool;
 
 /// Nobody tells a worker that a query has ended. It forgets one that has sent no task for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(15);
 /// Far more often, because the cache frees what it evicts only some calls later.
 const TIDY_EVERY: Duration = Duration::from_secs(2);
+const KNOWN_LAYOUTS: u64 = 32;
 
 /// What a worker keeps between tasks. All of it can be made again.
 pub struct Tasks {
-    pub dispatcher: Dispatcher,
+    pub pool: Pool,
+    /// It merges on threads of its own, or each of a branch's replies would wait for some task to end.
+    dispatcher: Dispatcher,
+    layouts: KnownLookups,
     pub(super) indexes: Indexes,
     pub(super) room: Arc<Room>,
     runs: Cache<Uuid, Arc<Run>>,
@@ -39,6 +46,12 @@ pub(super) struct Run {
     pub program: OnceLock<Arc<Program>>,
     pub exchange: Arc<Exchange>,
     supplies: Arc<Supplies>,
+}
+
+impl Run {
+    fn program(&self, stage: &Stage) -> Arc<Program> {
+        self.program.get_or_init(|| Arc::new(Program::new(stage.recipe.clone()))).clone()
+    }
 }
 
 impl Tasks {
@@ -57,6 +70,11 @@ impl Tasks {
             room: Room::new(shuffle_memory.unwrap_or(ballpark_memory::total() / 4), dir),
             indexes: Indexes::new(dispatcher.memory.limit()),
             runs: runs.build(),
+            layouts: Cache::builder()
+                .eviction_policy(EvictionPolicy::lru())
+                .max_capacity(KNOWN_LAYOUTS)
+                .build(),
+            pool: Pool::new(threads),
             dispatcher,
         }
     }
@@ -96,24 +114,27 @@ pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
         })
 }
 
-async fn answer(node: Arc<WorkerNode>, task: Task, lease: Lease) -> Result<Reply> {
+async fn answer(node: Arc<WorkerNode>, mut task: Task, lease: Lease) -> Result<Reply> {
+    if !task.layout.complete(&node.tasks.layouts) {
+        return Ok(Reply::LacksLayout);
+    }
     let run = node.tasks.run(task.stage.run);
     let recipe = &task.stage.recipe;
     let lacks = |&lookup: &usize| {
         recipe.lookups[lookup].source == Source::Gathered && run.supplies.get(lookup).is_none()
     };
     if let Some(lookup) = task.stage.job.lookups(recipe).find(lacks) {
-        return Ok(Reply::Lacks { lookup });
+        return Ok(Reply::LacksRows { lookup });
     }
     if task.delegate {
-        return delegate(&node.tasks.dispatcher, &run.supplies, task).await.map(Reply::Done);
+        return delegate(&node, &run, task, lease).await.map(Reply::Done);
     }
     let done = compute(&node, &run, &task, lease).await;
     if let Err(error) = &done
         && error.code == "corrupt"
     {
         tracing::warn!(%error, "a task met a bad copy");
-        let suspects: Vec<_> = task.layout.reads().map(|read| read.segment.id).collect();
+        let suspects: Vec<_> = task.layout.lots().flat_map(|lot| &lot.segments).copied().collect();
         node.distrust(&suspects).await;
     }
     done.map(Reply::Done)
@@ -121,13 +142,13 @@ async fn answer(node: Arc<WorkerNode>, task: Task, lease: Lease) -> Result<Reply
 
 async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -> Result<Done> {
     let Task { stage, layout, .. } = task;
-    let program = run.program.get_or_init(|| Arc::new(Program::new(stage.recipe.clone()))).clone();
+    let program = run.program(stage);
     let segments = Arc::new(open(node, task).await?);
     for lookup in stage.job.lookups(&stage.recipe).filter(|&lookup| !program.has_lookup(lookup)) {
         node.tasks.prepare(stage.run, &program, lookup, &segments, run.supplies.get(lookup), &lease).await?;
     }
 
-    let pool = &node.tasks.dispatcher.pool;
+    let pool = &node.tasks.pool;
     let (job, which, threads) = (stage.job.clone(), layout.partitions(), pool.threads());
     if let Job::Shuffle(errand) = job {
         let place = Workplace::new(
@@ -158,14 +179,12 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
 }
 
 async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {
-    let wanted: Vec<_> = task.layout.reads().map(|read| &read.segment).collect();
-    let opened = node.segments(&wanted).await?;
+    let wanted = task.layout.lots().flat_map(|lot| lot.segments.iter().map(|&id| (id, &lot.holders[..])));
+    let mut opened = node.segments(wanted.collect()).await?.into_iter();
     let mut segments = vec![Vec::new(); task.stage.recipe.inputs.len()];
-    for (read, segment) in task.layout.reads().zip(opened) {
-        segments
-            .get_mut(read.input)
-            .ok_or_else(|| Error::bug("a task reads an unknown input"))?
-            .push(segment);
+    for lot in task.layout.lots() {
+        let input = segments.get_mut(lot.input).ok_or_else(|| Error::bug("a task reads an unknown input"))?;
+        input.extend(opened.by_ref().take(lot.segments.len()));
     }
     Ok(segments)
 }
@@ -176,11 +195,11 @@ pub(super) fn thread_time() -> Result<Duration> {
 }
 
 /// Acts as a merging node. It does not wait out an outage, since it cannot learn of new holders.
-async fn delegate(dispatcher: &Dispatcher, supplies: &Arc<Supplies>, task: Task) -> Result<Done> {
-    let Task { stage, layout, .. } = task;
+async fn delegate(node: &Arc<WorkerNode>, run: &Run, task: Task, lease: Lease) -> Result<Done> {
+    let (Task { stage, layout, .. }, dispatcher) = (task, &node.tasks.dispatcher);
     let harvest = Harvest::new(dispatcher, &stage.recipe)?;
     let (mut missing, mut unreachable) = (layout.partitions(), Vec::new());
-    let mut fanout = Fanout::new(dispatcher, supplies, stage.clone(), layout);
+    let mut fanout = Fanout::new(dispatcher, &run.supplies, stage.clone(), layout);
     while !missing.iter().all(|partition| unreachable.contains(partition)) {
         match fanout.next(&harvest).await? {
             Some(Progress::Harvested(partitions)) => missing.retain(|other| !partitions.contains(other)),
@@ -189,7 +208,13 @@ async fn delegate(dispatcher: &Dispatcher, supplies: &Arc<Supplies>, task: Task)
         }
     }
     drop(fanout);
-    let effort = harvest.effort();
-    let output = harvest.into_output(&stage.job, stage.priority).await?;
-    Ok(Done { output, missing, effort, threads: dispatcher.pool.threads() })
+    let mut effort = harvest.effort();
+    let mut output = harvest.into_output(&stage.job, stage.priority).await?;
+    if let (Job::Shuffle(errand), Output::Shuffled(_, findings)) = (&stage.job, &mut output) {
+        let (exchange, program) = (run.exchange.clone(), run.program(&stage));
+        let place =
+            Workplace::new(node, exchange, (program, Arc::default()), (stage.run, stage.priority), lease);
+        effort += place.relay(errand, &mut findings.receipts).await?;
+    }
+    Ok(Done { output, missing, effort, threads: node.tasks.pool.threads() })
 }

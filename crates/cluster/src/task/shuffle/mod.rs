@@ -9,6 +9,7 @@
 //! shelf       one query's parcels on one worker
 //! sender      making parcels, and supplying them a page at a time
 //! pull        collecting one side's parcels from their senders
+//! relay       a merging node takes over its children's small parcels
 //! owner       a meeting: what to pull and in which order, and the join
 //! meetings    on the coordinator: every range met, by the owner that met it last
 //! ```
@@ -16,6 +17,7 @@
 mod meetings;
 mod owner;
 mod pull;
+mod relay;
 mod room;
 mod sender;
 mod shelf;
@@ -225,7 +227,7 @@ impl Workplace {
             place.effort.lock().cpu += thread_time()? - began;
             result
         };
-        self.node.tasks.dispatcher.pool.run(self.priority, job).await
+        self.node.tasks.pool.run(self.priority, job).await
     }
 
     fn room(&self) -> &Arc<Room> {

@@ -11,12 +11,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
 use super::sender::{Form, Page, Pull};
+use super::shelf::Label;
 use super::{Meeting, Traffic, Workplace};
 use crate::copies::blocking;
 use crate::scatter::Address;
 use crate::task::{Effort, size};
 
-const SENDERS_AT_ONCE: usize = 32;
+pub(super) const SENDERS_AT_ONCE: usize = 32;
 const PAGE_BYTES: RangeInclusive<usize> = 32 << 10..=1 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -63,16 +64,11 @@ impl Workplace {
         // Small pages take small doors, so that many senders can be asked at once.
         let size = |&at: &usize| meeting.receipts[at].bytes.max(4 * meeting.receipts[at].rows) as usize;
         let likely = receipts.iter().map(size).sum::<usize>() / meeting.routing.ranges() as usize;
-        let page_bytes = (2 * likely).clamp(*PAGE_BYTES.start(), *PAGE_BYTES.end());
-        let (mut parcels, mut due, mut from) = (Vec::new(), &receipts[..], None);
-        loop {
-            let (labels, form) = (due.iter().map(label).collect(), form.clone());
-            let pull = Pull { run: self.run, priority: self.priority, labels, from, page_bytes, form };
-            let Some(page) = self.receive(sender.as_ref(), pull).await? else { return Ok(Err(receipts)) };
-            parcels.extend(page.parcels.into_iter().filter_map(|(at, parcel)| Some((*due.get(at)?, parcel))));
-            let Some((at, bookmark)) = page.next else { break };
-            (due, from) = (due.get(at..).unwrap_or_default(), Some(bookmark));
-        }
+        let labels: Vec<_> = receipts.iter().map(label).collect();
+        let Some(parcels) = self.pages(sender.as_ref(), &labels, likely, form).await? else {
+            return Ok(Err(receipts));
+        };
+        let parcels: Vec<_> = parcels.into_iter().map(|(at, parcel)| (receipts[at], parcel)).collect();
         // Once the right side is whole, no left row is met twice.
         let is_needed_again =
             meeting.sampled[1] || (meeting.sampled[0] && label(&receipts[0]).side == Side::Right);
@@ -83,6 +79,28 @@ impl Workplace {
                 .for_each(|at| self.exchange.put(label(at), stocks.remove(at).unwrap_or_default(), false));
         }
         Ok(Ok(parcels))
+    }
+
+    /// All the parcels with these labels, each with its label's place, unless the sender cannot supply them.
+    pub(super) async fn pages(
+        &self,
+        sender: Option<&Address>,
+        labels: &[Label],
+        likely_bytes: usize,
+        form: &Form,
+    ) -> Result<Option<Vec<(usize, Parcel)>>> {
+        let page_bytes = (2 * likely_bytes).clamp(*PAGE_BYTES.start(), *PAGE_BYTES.end());
+        let (mut parcels, mut first, mut from) = (Vec::new(), 0, None);
+        while first < labels.len() {
+            let (due, form) = (labels[first..].to_vec(), form.clone());
+            let pull = Pull { run: self.run, priority: self.priority, labels: due, from, page_bytes, form };
+            let Some(page) = self.receive(sender, pull).await? else { return Ok(None) };
+            let placed = page.parcels.into_iter().map(|(at, parcel)| (first.saturating_add(at), parcel));
+            parcels.extend(placed.filter(|&(at, _)| at < labels.len()));
+            let Some((at, bookmark)) = page.next else { break };
+            (first, from) = (first.saturating_add(at), Some(bookmark));
+        }
+        Ok(Some(parcels))
     }
 
     async fn receive(&self, sender: Option<&Address>, mut pull: Pull) -> Result<Option<Page>> {

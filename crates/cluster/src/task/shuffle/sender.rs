@@ -17,7 +17,8 @@ use crate::WorkerNode;
 use crate::pool::Priority;
 use crate::task::Effort;
 
-/// Asks for the next page of the parcels with some labels, all of one side and one range.
+/// Asks for the next page of the parcels with some labels. They are of one side, and if a summary is to sift them,
+/// of one range.
 #[derive(Serialize, Deserialize)]
 pub struct Pull {
     pub(super) run: Uuid,
