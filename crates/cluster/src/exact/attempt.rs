@@ -25,10 +25,10 @@ use uuid::Uuid;
 
 use super::host::{Host, Report};
 use super::interrupt::{with_stoppable_aggregates, with_stoppable_condition};
-use super::pieces::{Pieces, Tally};
+use super::pieces::{Fractions, Pieces};
 use super::read::{Reader, compacted};
 use super::sandbox::{Allowance, Sandbox};
-use super::scan::Source;
+use super::scan::Input;
 use super::session::{Joins, Planner, Setting};
 
 /// The code of the error for an attempt that has used up its share of a disk.
@@ -44,7 +44,7 @@ pub struct Attempt<'a> {
     pub plan: &'a ExactPlan,
     pub pieces: &'a Arc<Pieces>,
     pub members: &'a [String],
-    pub tally: &'a Tally<'a>,
+    pub fractions: &'a Fractions<'a>,
 }
 
 pub enum Outcome {
@@ -76,7 +76,7 @@ impl Attempt<'_> {
             let mut work = AbortOnDropHandle::new(sandbox.handle.spawn(work));
             loop {
                 let ended = tokio::time::timeout(REPORT_EVERY, &mut work).await;
-                self.tally.count(&reader.newly_read());
+                self.fractions.count(&reader.newly_read());
                 // This comes before errors too: a stream cut short can cause one that looks like the user's.
                 if !self.all_open(id).await? {
                     return Err(Error::transient("lease_lapsed", "a worker gave the query up"));
@@ -99,7 +99,7 @@ impl Attempt<'_> {
         let report = Report { attempt };
         let reports =
             try_join_all(self.members.iter().map(|member| self.peers.call(member, &report))).await?;
-        reports.iter().flatten().for_each(|read| self.tally.count(read));
+        reports.iter().flatten().for_each(|read| self.fractions.count(read));
         Ok(reports.iter().all(Option::is_some))
     }
 }
@@ -126,7 +126,7 @@ fn runnable(logical: LogicalPlan, pieces: &Arc<Pieces>) -> Result<LogicalPlan> {
         Ok(Transformed::yes(match node {
             LogicalPlan::TableScan(scan) => match ExactPlan::input_of(&scan) {
                 Some(input) => {
-                    let source = Source { table: scan.source.schema(), pieces: pieces.clone(), input };
+                    let source = Input { table: scan.source.schema(), pieces: pieces.clone(), input };
                     let source = provider_as_source(Arc::new(source));
                     LogicalPlan::TableScan(TableScan { source, filters: Vec::new(), ..scan })
                 }

@@ -42,7 +42,7 @@ use tokio::time::{sleep, timeout};
 
 use self::attempt::{Attempt, Outcome, TOO_LARGE_TO_SPILL};
 pub(crate) use self::host::{Hosted, routes};
-use self::pieces::{Pieces, Tally};
+use self::pieces::{Fractions, Pieces};
 use self::sandbox::Allowance;
 pub use self::sandbox::ExactLimits;
 use self::session::Joins;
@@ -97,11 +97,12 @@ pub async fn run(
     snapshot: &Snapshot,
     progress: &watch::Sender<Progress>,
 ) -> Result<RecordBatch> {
-    let tally = Tally::new(plan, progress);
-    let small = tally.largest_input() < SMALL_ROWS;
+    let fractions = Fractions::new(plan, progress);
+    let small = fractions.largest_input() < SMALL_ROWS;
     let lane = if small { &coordinator.exact.small } else { &coordinator.exact.large };
     let _turn = lane.turns.acquire().await.map_err(Error::bug)?;
-    let query = Query { coordinator, plan, snapshot, progress, tally, lane, members_lost: Semaphore::new(0) };
+    let query =
+        Query { coordinator, plan, snapshot, progress, fractions, lane, members_lost: Semaphore::new(0) };
 
     let alone = async {
         let _lost = query.members_lost.acquire_many(LOSSES_BEFORE_ALONE).await;
@@ -122,7 +123,7 @@ struct Query<'a> {
     plan: &'a ExactPlan,
     snapshot: &'a Snapshot,
     progress: &'a watch::Sender<Progress>,
-    tally: Tally<'a>,
+    fractions: Fractions<'a>,
     lane: &'a Lane,
     /// A permit for each attempt that was lost with a member.
     members_lost: Semaphore,
@@ -130,7 +131,7 @@ struct Query<'a> {
 
 impl Query<'_> {
     async fn attempts(&self, mut tactics: Tactics) -> Result<RecordBatch> {
-        let Self { coordinator: Coordinator { catalog, peers, queries, .. }, plan, tally, .. } = self;
+        let Self { coordinator: Coordinator { catalog, peers, queries, .. }, plan, fractions, .. } = self;
         loop {
             let is_suspect =
                 |worker: &String| tactics.estranged.contains(worker) || queries.is_shunned(worker);
@@ -141,7 +142,7 @@ impl Query<'_> {
             if !held_up {
                 let mut members = pieces.members(tactics.members);
                 members.retain(|member| !tactics.estranged.contains(member));
-                let attempt = Attempt { peers, plan, pieces: &pieces, members: &members, tally };
+                let attempt = Attempt { peers, plan, pieces: &pieces, members: &members, fractions };
                 match attempt.run(tactics.joins, self.lane.allowance.clone()).await {
                     Ok(Outcome::Answer(rows)) => return Ok(rows),
                     Ok(Outcome::Estranged(pair)) => {

@@ -119,7 +119,7 @@ pub fn deal(pieces: &[Piece], members: &[String]) -> Vec<Vec<Piece>> {
 }
 
 /// Publishes each input's fraction, counting a piece once however often it is read.
-pub struct Tally<'a> {
+pub struct Fractions<'a> {
     rows: Vec<u64>,
     unread: Mutex<Unread>,
     progress: &'a watch::Sender<Progress>,
@@ -131,14 +131,14 @@ struct Unread {
     rows: Vec<u64>,
 }
 
-impl<'a> Tally<'a> {
+impl<'a> Fractions<'a> {
     pub fn new(plan: &ExactPlan, progress: &'a watch::Sender<Progress>) -> Self {
         let rows = plan.segments.iter().map(|segments| segments.iter().map(|stored| stored.info.rows).sum());
         let rows: Vec<u64> = rows.collect();
         let pieces = cut(plan).map(|(input, _, rows)| Some((input, rows.len() as u64))).collect();
-        let tally = Self { unread: Mutex::new(Unread { pieces, rows: rows.clone() }), rows, progress };
-        tally.count(&[]);
-        tally
+        let fractions = Self { unread: Mutex::new(Unread { pieces, rows: rows.clone() }), rows, progress };
+        fractions.count(&[]);
+        fractions
     }
 
     pub fn largest_input(&self) -> u64 {

@@ -31,14 +31,14 @@ const STRING_BYTES: usize = 32;
 
 /// One input of the query.
 #[derive(Debug)]
-pub struct Source {
+pub struct Input {
     pub table: SchemaRef,
     pub pieces: Arc<Pieces>,
     pub input: usize,
 }
 
 #[async_trait]
-impl TableProvider for Source {
+impl TableProvider for Input {
     fn schema(&self) -> SchemaRef {
         self.table.clone()
     }

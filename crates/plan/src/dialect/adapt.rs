@@ -16,13 +16,19 @@ use super::text::with_short_lists;
 use super::{Kernel, Lengthening, TIMESTAMP, digits};
 use crate::EXACT_SUM;
 
+/// DataFusion would compute these of a FLOAT to only seven digits.
+const OF_DOUBLES: [&str; 22] = [
+    "power", "log", "ln", "log2", "log10", "exp", "sqrt", "cbrt", "sin", "cos", "tan", "cot", "asin", "acos",
+    "atan", "atan2", "sinh", "cosh", "tanh", "atanh", "degrees", "radians",
+];
+
 pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
-        let typed = Typed(merge_schema(&node.inputs()));
+        let adapter = Adapter(merge_schema(&node.inputs()));
         let names = NamePreserver::new(&node);
         node.map_expressions(|expr| {
             let name = names.save(&expr);
-            let adapted = expr.transform_up(|expr| typed.adapt(expr).map(Transformed::yes))?;
+            let adapted = expr.transform_up(|expr| adapter.adapt(expr).map(Transformed::yes))?;
             Ok(adapted.update_data(|expr| name.restore(expr)))
         })?
         .map_data(LogicalPlan::recompute_schema)
@@ -31,9 +37,10 @@ pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
     .and_then(with_short_lists)
 }
 
-struct Typed(DFSchema);
+/// For the expressions of one step, whose columns these are.
+struct Adapter(DFSchema);
 
-impl Typed {
+impl Adapter {
     /// A mistake of typing is left for DataFusion, which reports it better.
     fn type_of(&self, expr: &Expr) -> DataType {
         expr.get_type(&self.0).unwrap_or(DataType::Null)
@@ -125,7 +132,9 @@ impl Typed {
                 }
                 ("now", []) => convert(&mut expr, &TIMESTAMP),
                 ("date_part" | "character_length" | "strpos", _) => return Ok(self.widened(expr)),
-                ("power" | "log", args) => args.iter_mut().for_each(|arg| convert(arg, &DataType::Float64)),
+                (name, args) if OF_DOUBLES.contains(&name) => {
+                    args.iter_mut().for_each(|arg| convert(arg, &DataType::Float64))
+                }
                 ("date_trunc", [_, time]) if self.type_of(time) == DataType::Date32 => {
                     convert(time, &TIMESTAMP)
                 }

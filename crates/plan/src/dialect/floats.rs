@@ -1,4 +1,4 @@
-//! The order of floats, in which there is one NaN and it is greater than every number.
+//! The order of floats, in which there is one zero, and one NaN that is greater than every number.
 //!
 //! Arrow compares floats by their bits, so the NaN that a processor makes of `0 / 0`, whose sign bit is set,
 //! is less than every number. DataFusion's grouped MIN and MAX forget what they have seen at each NaN, and
@@ -13,16 +13,17 @@ use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{ExprSchema, Result, internal_err};
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
+use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, ExprSchemable, GroupsAccumulator, LogicalPlan,
-    Operator, Signature, Volatility,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Case, Expr, ExprSchemable, GroupsAccumulator, LogicalPlan,
+    Operator, Signature, Volatility, WindowFunctionDefinition,
 };
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
-use super::{Kernel, Variance};
+use super::{Kernel, Quantile, Variance, WindowSum};
 
 /// `expr`, fit to be compared or sorted by.
 pub fn comparable(expr: Expr, schema: &dyn ExprSchema) -> Expr {
@@ -33,53 +34,78 @@ fn is_float(expr: &Expr, schema: &dyn ExprSchema) -> bool {
     expr.get_type(schema).is_ok_and(|of| of.is_floating())
 }
 
-/// Mends every comparison and every variance in an expression.
-pub fn order_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
-    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+/// Mends everything in an expression that compares floats, or that would lose their digits.
+pub fn mend_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
     expr.transform_up(|mut node| {
-        let operands: Vec<&mut Expr> = match &mut node {
-            Expr::BinaryExpr(binary) => match binary.op {
-                Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
-                    vec![&mut binary.left, &mut binary.right]
-                }
-                _ => Vec::new(),
-            },
-            Expr::InList(among) => vec![&mut among.expr],
-            Expr::WindowFunction(call) => {
-                let order = call.params.order_by.iter_mut().map(|by| &mut by.expr);
-                order.chain(&mut call.params.partition_by).collect()
+        for operand in compared(&mut node) {
+            *operand = comparable(std::mem::take(operand), schema);
+        }
+        match &mut node {
+            Expr::AggregateFunction(call) if call.params.args.iter().all(|it| is_float(it, schema)) => {
+                let steady = Variance::instead_of(call.func.name()).filter(|_| !call.params.distinct);
+                let ours =
+                    Extreme::named(call.func.name()).map(AggregateUDF::from).or(steady.map(Into::into));
+                call.func = ours.map_or(call.func.clone(), Arc::new);
             }
-            Expr::ScalarFunction(call) if ["greatest", "least"].contains(&call.name()) => {
-                call.args.iter_mut().collect()
-            }
-            Expr::AggregateFunction(call) => match Extreme::named(call.func.name()) {
-                Some(extreme) if is_float(&call.params.args[0], schema) => {
-                    call.func = Arc::new(extreme.into());
-                    call.params.args.iter_mut().collect()
+            Expr::WindowFunction(call) if call.params.args.iter().all(|it| is_float(it, schema)) => {
+                let sum = (call.fun.name() == "sum").then(|| AggregateUDF::from(WindowSum));
+                let ours = sum.or(Variance::instead_of(call.fun.name()).map(Into::into));
+                if let Some(ours) = ours.filter(|_| !call.params.distinct) {
+                    call.fun = WindowFunctionDefinition::AggregateUDF(ours.into());
                 }
-                _ => Vec::new(),
-            },
-            _ => Vec::new(),
-        };
-        operands.into_iter().for_each(|operand| *operand = comparable(std::mem::take(operand), schema));
-        if let Expr::AggregateFunction(call) = &mut node
-            && let Some(steady) = Variance::instead_of(call.func.name()).filter(|_| !call.params.distinct)
-        {
-            call.func = Arc::new(steady.into());
+            }
+            _ => {}
         }
         Ok(Transformed::yes(node))
     })
     .data()
 }
 
-/// Mends every comparison and every ORDER BY in a plan.
-pub fn order_floats_in(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// The operands that an expression compares, sorts or tells apart.
+fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    let compares = |name: &str| Extreme::named(name).is_some() || Quantile::named(name).is_some();
+    match expr {
+        Expr::BinaryExpr(binary) => match binary.op {
+            Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
+                vec![&mut binary.left, &mut binary.right]
+            }
+            _ => Vec::new(),
+        },
+        Expr::InList(among) => vec![&mut among.expr],
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
+            when_then_expr.iter_mut().map(|(when, _)| &mut **when).chain([&mut **value]).collect()
+        }
+        Expr::ScalarFunction(call) if ["greatest", "least", "nullif"].contains(&call.name()) => {
+            call.args.iter_mut().collect()
+        }
+        Expr::AggregateFunction(AggregateFunction { func, params }) => {
+            let value = params.args.first_mut().filter(|_| params.distinct || compares(func.name()));
+            params.order_by.iter_mut().map(|by| &mut by.expr).chain(value).collect()
+        }
+        Expr::WindowFunction(call) => {
+            let WindowFunction { fun, params } = &mut **call;
+            let value = params.args.first_mut().filter(|_| params.distinct || compares(fun.name()));
+            params
+                .order_by
+                .iter_mut()
+                .map(|by| &mut by.expr)
+                .chain(&mut params.partition_by)
+                .chain(value)
+                .collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// [`mend_floats`] all through a plan, and in every ORDER BY.
+pub fn mend_floats_in(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
         let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
         let sorts = matches!(node, LogicalPlan::Sort(_));
         node.map_expressions(|expr| {
             let name = names.save(&expr);
-            let expr = order_floats(expr, &schema)?;
+            let expr = mend_floats(expr, &schema)?;
             Ok(Transformed::yes(name.restore(if sorts { comparable(expr, &schema) } else { expr })))
         })
     })

@@ -18,6 +18,7 @@ mod calendar;
 mod floats;
 mod kernels;
 mod quantile;
+mod sliding;
 mod text;
 mod variance;
 
@@ -39,9 +40,10 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
 pub use adapt::adapt;
 pub use calendar::{DAY, Period};
-pub use floats::{Extreme, comparable, order_floats, order_floats_in};
+pub use floats::{Extreme, comparable, mend_floats, mend_floats_in};
 pub use kernels::{Kernel, arithmetic, quicken};
 pub use quantile::Quantile;
+use sliding::WindowSum;
 use text::Lengthening;
 pub use text::{lists_text, row_bytes, within_limit};
 use variance::Variance;
@@ -69,7 +71,8 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
 pub fn aggregate_functions() -> Vec<AggregateUDF> {
     let quantiles = [Quantile::Continuous, Quantile::Discrete].map(AggregateUDF::from);
     let extremes = [Extreme::Min, Extreme::Max].map(AggregateUDF::from);
-    itertools::chain!(quantiles, extremes, Variance::ALL.map(AggregateUDF::from)).collect()
+    itertools::chain!(quantiles, extremes, Variance::ALL.map(AggregateUDF::from), [WindowSum.into()])
+        .collect()
 }
 
 #[derive(Debug)]
@@ -151,15 +154,7 @@ impl ExprPlanner for Dialect {
             return Ok(PlannerResult::Original(raw));
         };
         let descending = raw.order_by.first().is_some_and(|order| !order.asc);
-        let args = match (raw.func.name(), raw.args.as_slice()) {
-            ("median", [value]) => vec![value.clone(), lit(0.5)],
-            // As in DuckDB, a negative fraction counts from the top.
-            (_, [value, fraction]) if descending => {
-                vec![value.clone(), -cast(fraction.clone(), DataType::Float64)]
-            }
-            (_, [value, fraction]) => vec![value.clone(), cast(fraction.clone(), DataType::Float64)],
-            (name, _) => return plan_err!("{name} has the wrong number of arguments"),
-        };
+        let args = value_and_fraction(raw.func.name(), &raw.args, descending)?;
         Ok(PlannerResult::Planned(call(AggregateUDF::from(quantile).into(), args)))
     }
 
@@ -176,10 +171,14 @@ impl ExprPlanner for Dialect {
             };
             Expr::from(WindowFunction { fun: WindowFunctionDefinition::AggregateUDF(function), params })
         };
-        Ok(match sum_or_mean(raw.func_def.name(), &raw.args, call) {
-            Some(planned) => PlannerResult::Planned(planned),
-            None => PlannerResult::Original(raw),
-        })
+        let name = raw.func_def.name();
+        let planned = match Quantile::named(name) {
+            Some(quantile) => {
+                Some(call(AggregateUDF::from(quantile).into(), value_and_fraction(name, &raw.args, false)?))
+            }
+            None => sum_or_mean(name, &raw.args, call),
+        };
+        Ok(planned.map_or(PlannerResult::Original(raw), PlannerResult::Planned))
     }
 }
 
@@ -195,4 +194,16 @@ fn sum_or_mean(
         ("avg", [_]) => Some(Kernel::Mean.of(vec![sum(), call(count_udaf(), args.to_vec())])),
         _ => None,
     }
+}
+
+/// The arguments of a [`Quantile`].
+fn value_and_fraction(name: &str, args: &[Expr], descending: bool) -> Result<Vec<Expr>> {
+    let double = |fraction: &Expr| cast(fraction.clone(), DataType::Float64);
+    Ok(match (name, args) {
+        ("median", [value]) => vec![value.clone(), lit(0.5)],
+        // As in DuckDB, a negative fraction counts from the top.
+        (_, [value, fraction]) if descending => vec![value.clone(), -double(fraction)],
+        (_, [value, fraction]) => vec![value.clone(), double(fraction)],
+        _ => return plan_err!("{name} has the wrong number of arguments"),
+    })
 }

@@ -79,7 +79,7 @@ impl AggregateUDFImpl for Quantile {
             _ => return plan_err!("a percentile's fraction must be a constant between 0 and 1"),
         };
         let data_type = args.return_type().clone();
-        Ok(Box::new(Tally {
+        Ok(Box::new(ValueCounts {
             kind: *self,
             fraction,
             distinct: args.is_distinct,
@@ -90,7 +90,7 @@ impl AggregateUDFImpl for Quantile {
 }
 
 #[derive(Debug)]
-struct Tally {
+struct ValueCounts {
     kind: Quantile,
     fraction: f64,
     distinct: bool,
@@ -99,7 +99,7 @@ struct Tally {
     counts: HashMap<i128, u64>,
 }
 
-impl Tally {
+impl ValueCounts {
     fn value(&self, low: i128, high: i128, weight: f64) -> Result<ScalarValue> {
         let float = |ordered: i128| f64::from_bits(flip(ordered as i64) as u64);
         match self.data_type {
@@ -124,7 +124,7 @@ impl Tally {
     }
 }
 
-impl Accumulator for Tally {
+impl Accumulator for ValueCounts {
     fn update_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
         let values = cast(&args[0], &self.data_type)?;
         let count = |value: i128| *self.counts.entry(value).or_default() += 1;

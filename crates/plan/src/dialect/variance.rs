@@ -15,6 +15,8 @@ use datafusion::logical_expr::{
 };
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::accumulate::accumulate;
 
+use super::sliding::{Sliding, Total};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Variance {
     name: &'static str,
@@ -60,6 +62,11 @@ impl AggregateUDFImpl for Variance {
         Ok(Box::new(Spreads { wanted: *self, groups: vec![Spread::default()] }))
     }
 
+    fn create_sliding_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let wanted = *self;
+        Ok(Sliding::giving(move |spread: Spread| spread.value(wanted)))
+    }
+
     fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
         true
     }
@@ -79,11 +86,18 @@ struct Spread {
     squares: f64,
 }
 
-impl Spread {
+impl Total for Spread {
     fn of(value: f64) -> Self {
         Self { count: 1.0, origin: value, mean: 0.0, squares: if value.is_finite() { 0.0 } else { f64::NAN } }
     }
 
+    fn and(mut self, other: Self) -> Self {
+        self.merge(other);
+        self
+    }
+}
+
+impl Spread {
     fn merge(&mut self, other: Self) {
         if self.count == 0.0 {
             *self = other;

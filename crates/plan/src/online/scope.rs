@@ -16,7 +16,7 @@ use itertools::Itertools;
 
 use super::facts::Facts;
 use super::{Planned, obstacle};
-use crate::dialect::{Kernel, arithmetic, digits, order_floats, quicken};
+use crate::dialect::{Kernel, arithmetic, digits, mend_floats, quicken};
 use crate::{Scalar, Source};
 
 /// A set of inputs, one bit for each.
@@ -248,7 +248,7 @@ impl Scope {
         fields.sort();
         Ok(match expr {
             Expr::Column(_) => Scalar::column(fields[0].0, fields[0].2.clone()),
-            _ => Scalar::computed(&order_floats(quicken(expr.clone(), self)?, self)?, fields)?,
+            _ => Scalar::computed(&mend_floats(quicken(expr.clone(), self)?, self)?, fields)?,
         })
     }
 }

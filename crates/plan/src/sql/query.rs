@@ -79,7 +79,7 @@ impl<'a> Typed<'a> {
         let logical = self.optimized(&LIBRARY.all_rules, 3)?;
         let segments = online::prune(&logical, self.inputs.len())?;
         let logical = duplicates::drop_in_subqueries(logical)
-            .and_then(dialect::order_floats_in)
+            .and_then(dialect::mend_floats_in)
             .map_err(|error| errors::of_planner(error, self.sql))?;
         Ok(ExactPlan {
             row_bytes: dialect::row_bytes(&logical)?,

@@ -15,6 +15,9 @@ SELECT a.sensor, AVG(a.ended - b.began) FROM readings a JOIN readings b ON a.sen
 SELECT SUM(a.gain * b.peak), SUM(b.peak * a.gain) FROM readings a JOIN readings b ON a.sensor = b.sensor;
 SELECT SUM(b.peak) FILTER (WHERE a.gain > 0), SUM(a.peak) FILTER (WHERE b.gain > 0) FROM readings a JOIN readings b ON a.sensor = b.sensor;
 SELECT COUNT(*) FROM readings WHERE -ratio IN (0, -1, -2, -3, -4);
+SELECT MEDIAN(kind / step), quantile_disc(kind / step, 0.2) FROM readings;
+SELECT COUNT(NULLIF((kind - 3) * 0e0, 0)), COUNT(CASE (kind - 3) * 0e0 WHEN 0 THEN 1 END) FROM readings;
+SELECT SUM(SQRT(kind::FLOAT)), SUM(LN(kind::FLOAT + 1)), SUM(EXP(step::FLOAT)) FROM readings;
 
 -- exact
 SELECT SUM(place * kind) FROM (SELECT kind, RANK() OVER (ORDER BY ratio) AS place FROM readings);
@@ -25,3 +28,10 @@ SELECT kind, MAX(odd) AS top, MIN(DISTINCT odd), COUNT(DISTINCT step) FROM readi
 SELECT DISTINCT kind, step FROM readings WHERE ratio > 1;
 SELECT kind, step, ratio FROM readings ORDER BY ratio DESC, 1, 2 LIMIT 5;
 SELECT DISTINCT ratio FROM readings ORDER BY 1;
+SELECT COUNT(DISTINCT (kind - 3) * 0e0), COUNT(DISTINCT CASE WHEN sensor % 2 = 0 THEN -ratio ELSE ratio END) FROM readings;
+SELECT DISTINCT MIN(kind / step) OVER (), MAX(kind / step) OVER (), quantile_cont(sensor, 0.3) OVER (), MEDIAN(sensor) OVER () FROM readings;
+SELECT string_agg(kind || '/' || step, ',' ORDER BY kind / step, kind, step) FROM readings WHERE sensor < 9;
+
+-- A value that has left a window's frame leaves nothing behind.
+SELECT SUM(odd) OVER w, AVG(CASE WHEN kind = 0 THEN 1e20 ELSE gain END) OVER w, MIN(kind / step) OVER w FROM readings WHERE sensor < 50 WINDOW w AS (ORDER BY began, kind ROWS 1 PRECEDING);
+SELECT SUM(gain) OVER w, STDDEV(CASE WHEN kind = 0 THEN 1e12 WHEN kind > 1 THEN step END) OVER w FROM readings WHERE sensor < 50 WINDOW w AS (ORDER BY began, kind ROWS BETWEEN 2 FOLLOWING AND 5 FOLLOWING);
