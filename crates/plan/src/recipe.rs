@@ -4,6 +4,8 @@
 //! any division of the driver's rows into slices, to the totals of the whole query. That one property
 //! gives the estimates and the exact answer alike, and everything here is chosen to keep it.
 
+use std::ops::{Index, IndexMut};
+
 use arrow::datatypes::DataType;
 use serde::{Deserialize, Serialize};
 
@@ -173,6 +175,21 @@ pub struct Term {
 pub enum Side {
     Left,
     Right,
+}
+
+/// Whatever is kept for each side is an array of two.
+impl<T> Index<Side> for [T; 2] {
+    type Output = T;
+
+    fn index(&self, side: Side) -> &T {
+        &self[side as usize]
+    }
+}
+
+impl<T> IndexMut<Side> for [T; 2] {
+    fn index_mut(&mut self, side: Side) -> &mut T {
+        &mut self[side as usize]
+    }
 }
 
 impl Recipe {

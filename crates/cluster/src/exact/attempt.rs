@@ -23,16 +23,14 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
+use super::allowance::Allowance;
 use super::host::{Host, Report};
 use super::interrupt::{with_stoppable_aggregates, with_stoppable_condition};
 use super::pieces::{Fractions, Pieces};
 use super::read::{Reader, compacted};
-use super::sandbox::{Allowance, Sandbox};
+use super::sandbox::Sandbox;
 use super::scan::Input;
 use super::session::{Joins, Planner, Setting};
-
-/// The code of the error for an attempt that has used up its share of a disk.
-pub const TOO_LARGE_TO_SPILL: &str = "too_large_to_spill";
 
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 const OPENING_POLL: Duration = Duration::from_millis(3);
@@ -194,14 +192,6 @@ async fn collect(planner: &Planner, logical: &LogicalPlan) -> Result<RecordBatch
 }
 
 fn explained(error: DataFusionError) -> Error {
-    // DataFusion reports its limit as a failing disk, which would be tried again for ever.
-    if error.to_string().contains("max_temp_directory_size") {
-        let advice = "filter its inputs, or raise --exact-spill";
-        return Error::user(
-            TOO_LARGE_TO_SPILL,
-            format!("the query needs more disk than it may have; {advice}"),
-        );
-    }
     let DataFusionError::ResourcesExhausted(error) = error.find_root() else { return error.into() };
     let advice = "filter its inputs, or raise --exact-memory";
     Error::user(OUT_OF_MEMORY, format!("the query needs more memory than it may have; {advice} ({error})"))

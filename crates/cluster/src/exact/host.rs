@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use uuid::Uuid;
 
+use super::allowance::{Allowance, ExactLimits};
 use super::read::{Read, Reader};
-use super::sandbox::{Allowance, ExactLimits, Sandbox};
+use super::sandbox::Sandbox;
 use super::session::Setting;
 use crate::WorkerNode;
 

@@ -5,7 +5,7 @@
 //! *attempt*, and the query starts again on those that are left. One attempt goes like this:
 //!
 //! 1. The inputs are cut into pieces, and a few live workers that hold most of them are chosen (`pieces`).
-//! 2. Each of these *members* opens a sandbox for the attempt, under a lease (`host`, `sandbox`).
+//! 2. Each of these *members* opens a sandbox for the attempt, under a lease (`host`, `sandbox`, `allowance`).
 //! 3. The coordinator plans the query (`session`) and runs its top stage, in a sandbox too (`attempt`).
 //!    Scans (`scan`) read what their own node holds, and ask a holder for the rest (`read`).
 //! 4. The answer counts only if every member then confirms that its sandbox is still open and sound.
@@ -16,6 +16,7 @@
 //!
 //! An input's fraction is the share of its rows that have been read at least once, by any attempt.
 
+mod allowance;
 mod attempt;
 mod budget;
 mod host;
@@ -40,11 +41,11 @@ use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 
-use self::attempt::{Attempt, Outcome, TOO_LARGE_TO_SPILL};
+pub use self::allowance::ExactLimits;
+use self::allowance::{Allowance, TOO_LARGE_TO_SPILL};
+use self::attempt::{Attempt, Outcome};
 pub(crate) use self::host::{Hosted, routes};
 use self::pieces::{Fractions, Pieces};
-use self::sandbox::Allowance;
-pub use self::sandbox::ExactLimits;
 use self::session::Joins;
 use crate::Coordinator;
 

@@ -9,26 +9,20 @@
 //! answer is believed until every sandbox has been found still open and free of panics.
 
 use std::cell::OnceCell;
-use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
 use ballpark_memory::Watch;
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
-use nix::sys::statvfs::statvfs;
+use datafusion::execution::runtime_env::RuntimeEnv;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::budget::Budget;
+use super::allowance::{Allowance, Spill};
 use crate::pool::give_way;
 
-const MEMORY_PER_THREAD: usize = 512 << 20;
-/// Spilled runs merged at once. Unbounded, the first sort to merge takes all the memory and the rest fail.
-const MERGE_FAN_IN: usize = 4;
 /// Plans and expressions are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
 /// A query can grow by a gigabyte a second.
@@ -54,58 +48,13 @@ impl Condition {
         }
     }
 
-    /// For what DataFusion does not count, such as the rows that a window holds.
-    async fn close_once_outgrown(self: Arc<Self>) {
+    /// For what DataFusion does not count, such as the rows that a window holds, and for the disk.
+    async fn close_once_outgrown(self: Arc<Self>, spill: Spill) {
         let mut growth = Watch::default();
-        while growth.check(0).map_err(|error| self.outgrown.set(error)).is_ok() {
+        while growth.check(0).and_then(|()| spill.check()).map_err(|error| self.outgrown.set(error)).is_ok() {
             tokio::time::sleep(WEIGH_EVERY).await;
         }
         self.close();
-    }
-}
-
-/// The bytes that one exact-only query may use on a node.
-#[derive(Clone, Copy, Default)]
-pub struct ExactLimits {
-    /// Before it spills. By default, so many for each thread.
-    pub memory: Option<usize>,
-    /// By default an eighth of the disk that is free, so that some is left for loads however many queries spill.
-    pub spill: Option<u64>,
-}
-
-/// What each of a node's sandboxes may use.
-#[derive(Clone)]
-pub struct Allowance {
-    threads: usize,
-    limits: ExactLimits,
-    spill_dir: PathBuf,
-}
-
-impl Allowance {
-    /// Clears away whatever a crash left spilled in the node's `dir`.
-    pub fn new(dir: &Path, threads: usize, limits: ExactLimits) -> Self {
-        let spill_dir = dir.join("exact-spill");
-        std::fs::remove_dir_all(&spill_dir).ok();
-        Self { threads, limits, spill_dir }
-    }
-
-    fn environment(&self) -> Result<Arc<RuntimeEnv>> {
-        let usual_memory = (self.threads * MEMORY_PER_THREAD).min(ballpark_memory::total() / 8);
-        let disk = self.spill_dir.parent().and_then(|dir| statvfs(dir).ok());
-        let usual_spill = disk.map_or(0, |disk| disk.blocks_available() * disk.fragment_size() / 8);
-        let with_disk = |mode| {
-            let disk = DiskManagerBuilder::default().with_mode(mode);
-            RuntimeEnvBuilder::new()
-                .with_memory_pool(Arc::new(Budget::new(self.limits.memory.unwrap_or(usual_memory))))
-                .with_disk_manager_builder(
-                    disk.with_max_temp_directory_size(self.limits.spill.unwrap_or(usual_spill)),
-                )
-                .with_max_spill_merge_fan_in(MERGE_FAN_IN)
-                .build_arc()
-        };
-        // A full disk should fail only the queries that need it.
-        let spilling = with_disk(DiskManagerMode::Directories(vec![self.spill_dir.clone()]));
-        Ok(spilling.or_else(|_| with_disk(DiskManagerMode::Disabled))?)
     }
 }
 
@@ -119,7 +68,7 @@ pub struct Sandbox {
 impl Sandbox {
     pub fn open(allowance: Allowance) -> Result<Self> {
         record_panics();
-        let environment = allowance.environment()?;
+        let (environment, spill) = allowance.grant()?;
         let condition = Arc::new(Condition::default());
         let shared = condition.clone();
         let runtime = Builder::new_multi_thread()
@@ -134,7 +83,7 @@ impl Sandbox {
             .build()?;
         let handle = runtime.handle().clone();
         *condition.runtime.lock() = Some(runtime);
-        let guard = AbortOnDropHandle::new(tokio::spawn(condition.clone().close_once_outgrown()));
+        let guard = AbortOnDropHandle::new(tokio::spawn(condition.clone().close_once_outgrown(spill)));
         Ok(Self { handle, environment, condition, _guard: guard })
     }
 
@@ -176,6 +125,7 @@ fn record_panics() {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ExactLimits;
 
     #[tokio::test]
     async fn a_panic_that_nobody_awaits_spoils_its_own_sandbox_only() {

@@ -80,6 +80,9 @@ impl Setting {
             .with_distributed_channel_resolver(peers.stage_channels(attempt));
         // DataFusion's two planners disagree on whether some CASE can be NULL, and would fail the query for it.
         config.options_mut().execution.skip_physical_aggregate_schema_check = true;
+        // A file for each batch that a repartition spills. With two files open, its reader can wait at the end of the
+        // first for a batch that is in the second, and the writers wait for the reader.
+        config.options_mut().set("datafusion.execution.max_spill_file_size_bytes", "1")?;
         // These filters are filled in through shared memory, from the rows that one task has seen.
         let optimizer = &mut config.options_mut().optimizer;
         optimizer.enable_dynamic_filter_pushdown = false;

@@ -9,20 +9,18 @@
 use arrow::buffer::BooleanBuffer;
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Mark;
-use ballpark_plan::{JoinKind, Polynomial, Scalar, Side, Step, Term};
+use ballpark_plan::Side::{Left, Right};
+use ballpark_plan::{JoinKind, Step};
 use serde::{Deserialize, Serialize};
 
+use super::marking::Marking;
 use super::parcel::portions;
 use super::{Parcel, Shuffle};
-use crate::fold::HashFold;
 use crate::frame::Frame;
 use crate::heavy::{Found, Sightings};
 use crate::lineage::Weights;
 use crate::steps::{Feed, Sink};
 use crate::{Counts, Index, Partial, Totals};
-
-/// What a fold takes for each key, at most.
-const FOLD_BYTES_PER_KEY: usize = 128;
 
 /// One side's parcels.
 #[derive(Clone, Default)]
@@ -68,7 +66,7 @@ pub struct Encounter<'a> {
 
 impl<'a> Encounter<'a> {
     pub fn new(shuffle: Shuffle<'a>, border: &'a Border, portion: usize) -> Result<Self> {
-        if shuffle.join.kind != JoinKind::Inner && border.sampled[1] {
+        if shuffle.join.kind != JoinKind::Inner && border.sampled[Right] {
             return Err(Error::bug("only an inner join can do with a sample of its right side"));
         }
         let mut totals = Totals::new(shuffle.program.recipe())?;
@@ -77,7 +75,7 @@ impl<'a> Encounter<'a> {
         }
         let matched = border.new_left().map(|parcel| BooleanBuffer::new_unset(parcel.rows())).collect();
         let mut encounter = Self { shuffle, border, portion, totals, matched };
-        if border.sampled[1] {
+        if border.sampled[Right] {
             encounter.sight_heavy_left_keys()?;
         }
         encounter.note(shuffle.lookup.rows.driver(), shuffle.weigh(&border.right_keys)?);
@@ -96,14 +94,14 @@ impl<'a> Encounter<'a> {
             let index = |margins: &[bool; 2]| {
                 let (mut frames, mut rows) = (Vec::new(), [0; 2]);
                 for (parcels, rows) in [old, new].into_iter().zip(&mut rows) {
-                    let marking = Marking::of(margins[1], sampled[1]);
-                    shuffle.open_all(Side::Right, parcels, marking, portion, &mut |frame| {
+                    let marking = Marking::of(margins[Right], sampled[Right]);
+                    shuffle.open_all(Right, parcels, marking, portion, &mut |frame| {
                         *rows += frame.rows() as u32;
                         frames.push(frame);
                         Ok(())
                     })?;
                 }
-                Ok((Index::marked(shuffle.joined_up(Side::Right, frames)?, &shuffle.lookup.keys)?, rows[0]))
+                Ok((Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys)?, rows[0]))
             };
             Ok(Partners { indexes: passes.iter().map(index).collect::<Result<_>>()? })
         })
@@ -112,12 +110,12 @@ impl<'a> Encounter<'a> {
     /// Joins the left side with one portion of the right.
     pub fn meet(&mut self, partners: &Partners) -> Result<()> {
         let Self { shuffle, border, portion, .. } = *self;
-        let (join, weights) = (shuffle.join, shuffle.weights(Side::Right));
+        let (join, weights) = (shuffle.join, shuffle.weights(Right));
         let old_left: Vec<_> = border.old_left().cloned().collect();
         let new_left: Vec<_> = border.new_left().cloned().collect();
         for (margins, (index, old_rows)) in self.passes().into_iter().zip(&partners.indexes) {
             let marking = if margins == [false, true] { Marking::Partner } else { Marking::Own };
-            let passes_weight = margins[0] && matches!(join.kind, JoinKind::Inner | JoinKind::Left);
+            let passes_weight = margins[Left] && matches!(join.kind, JoinKind::Inner | JoinKind::Left);
             let (mut sightings, mut matched) = (Sightings::default(), std::mem::take(&mut self.matched));
             let mut meet = |frame: &Frame, from_row: u32, sink: Sink| {
                 let ids = index.find(frame, &join.left_keys)?;
@@ -127,11 +125,11 @@ impl<'a> Encounter<'a> {
                 index.pair_up(join, frame, ids, from_row, sink)
             };
             self.add(margins, &mut |sink| {
-                shuffle.open_all(Side::Left, &old_left, marking, portion, &mut |frame| {
+                shuffle.open_all(Left, &old_left, marking, portion, &mut |frame| {
                     meet(&frame, *old_rows, sink).map(drop)
                 })?;
                 let mut matched = matched.iter_mut().filter(|_| join.kind != JoinKind::Inner);
-                shuffle.open_all(Side::Left, &new_left, marking, portion, &mut |frame| {
+                shuffle.open_all(Left, &new_left, marking, portion, &mut |frame| {
                     let here = meet(&frame, 0, sink)?;
                     matched.next().into_iter().for_each(|so_far| *so_far = &*so_far | &here);
                     Ok(())
@@ -165,7 +163,7 @@ impl<'a> Encounter<'a> {
         if shuffle.join.kind == JoinKind::Inner {
             return Ok(());
         }
-        let nobody = Index::marked(shuffle.joined_up(Side::Right, Vec::new())?, &shuffle.lookup.keys)?;
+        let nobody = Index::marked(shuffle.joined_up(Right, Vec::new())?, &shuffle.lookup.keys)?;
         self.add(self.border.sampled, &mut |sink| {
             let mut rows = parcels.iter().zip(&matched);
             rows.try_for_each(|(parcel, matched)| {
@@ -180,7 +178,7 @@ impl<'a> Encounter<'a> {
     fn passes(&self) -> Vec<[bool; 2]> {
         let is_folded = |side| matches!(self.shuffle.rows(side), Step::Fold { .. });
         match self.border.sampled {
-            [true, true] if is_folded(Side::Left) && is_folded(Side::Right) => {
+            [true, true] if is_folded(Left) && is_folded(Right) => {
                 vec![[true, false], [false, true]]
             }
             sampled => vec![sampled],
@@ -194,7 +192,7 @@ impl<'a> Encounter<'a> {
             [false, false] => totals.add_rows(program.recipe(), &frame),
             _ => totals.add_matches(program.recipe(), &frame, margins),
         })?;
-        if margins[0] {
+        if margins[Left] {
             totals.count(&counts);
         }
         Ok(())
@@ -203,10 +201,10 @@ impl<'a> Encounter<'a> {
     /// How often the sample of the right side has met the keys that outweigh the rest of the left.
     fn sight_heavy_left_keys(&mut self) -> Result<()> {
         let Self { shuffle, border, portion, .. } = *self;
-        let (left, weights) = (border.old_left().chain(border.new_left()), shuffle.weights(Side::Left));
+        let (left, weights) = (border.old_left().chain(border.new_left()), shuffle.weights(Left));
         for parcels in portions(&left.cloned().collect::<Vec<_>>(), portion) {
             let frames = parcels.iter().map(|parcel| shuffle.open(parcel)).collect::<Result<_>>()?;
-            let index = Index::marked(shuffle.joined_up(Side::Left, frames)?, &shuffle.join.left_keys)?;
+            let index = Index::marked(shuffle.joined_up(Left, frames)?, &shuffle.join.left_keys)?;
 
             for parcel in border.right.old.iter().chain(&border.right.new) {
                 let frame = shuffle.open(parcel)?;
@@ -246,7 +244,7 @@ impl Border {
             .map(Parcel::working_bytes)
             .sum();
         let left: usize = self.old_left().chain(self.new_left()).map(Parcel::working_bytes).sum();
-        if self.sampled[1] { left.max(2 * right) } else { right }
+        if self.sampled[Right] { left.max(2 * right) } else { right }
     }
 
     fn old_left(&self) -> impl Iterator<Item = &Parcel> {
@@ -277,69 +275,5 @@ impl Verdicts {
     pub fn merge(&mut self, other: Self) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours |= theirs);
-    }
-}
-
-/// How much of their marks the rows of one side keep in a pass.
-#[derive(Clone, Copy, PartialEq)]
-enum Marking {
-    Own,
-    /// Only whether they were sampled.
-    Partner,
-    /// Nothing, since the side is whole.
-    Certain,
-}
-
-impl Marking {
-    fn of(has_margins: bool, is_sampled: bool) -> Self {
-        match (has_margins, is_sampled) {
-            (true, _) => Self::Own,
-            (false, true) => Self::Partner,
-            (false, false) => Self::Certain,
-        }
-    }
-}
-
-impl Shuffle<'_> {
-    /// The rows of some parcels. With their own marks, they come as a frame for each parcel. Without, those of a
-    /// folded side are folded again.
-    fn open_all(
-        self,
-        side: Side,
-        parcels: &[Parcel],
-        marking: Marking,
-        portion: usize,
-        sink: Sink,
-    ) -> Result<()> {
-        let mut frames = parcels.iter().map(|parcel| {
-            let mut frame = self.open(parcel)?;
-            match marking {
-                Marking::Own => {}
-                Marking::Partner => {
-                    frame.origins.iter_mut().for_each(|mark| *mark = Mark(*mark).as_partner(side as usize).0)
-                }
-                Marking::Certain => frame.origins.fill(Mark::CERTAIN.0),
-            }
-            Ok::<_, Error>(frame)
-        });
-        let (Step::Fold { keys, sums, .. }, false) = (self.rows(side), marking == Marking::Own) else {
-            return frames.try_for_each(|frame| sink(frame?));
-        };
-        let column = |(at, key): (usize, &Scalar)| Scalar::column(at, key.data_type().clone());
-        let total = |(at, sum): (usize, &Polynomial)| {
-            let factors = vec![Scalar::column(keys.len() + at, sum.data_type())];
-            Polynomial { terms: vec![Term { coefficient: 1, factors }] }
-        };
-        let keys: Vec<_> = keys.iter().enumerate().map(column).collect();
-        let sums: Vec<_> = sums.iter().enumerate().map(total).collect();
-        let mut fold = HashFold::new(&keys, &sums, marking == Marking::Partner);
-        fold.expect((parcels.iter().map(Parcel::rows).sum::<usize>() / 2).min(portion / FOLD_BYTES_PER_KEY));
-        for frame in frames {
-            fold.add(&frame?)?;
-            if fold.keys() * FOLD_BYTES_PER_KEY >= portion {
-                sink(fold.drain()?)?;
-            }
-        }
-        if fold.keys() > 0 { sink(fold.drain()?) } else { Ok(()) }
     }
 }

@@ -11,12 +11,14 @@
 //! overlap    a sample of each side's keys, which tells whether a summary would pay
 //! summary    the keys that an owner has
 //! sift       the rows of some parcels that pass a summary
+//! marking    what rows remember of their slices, once they are opened
 //! meet       parcels to totals
 //! ```
 //!
 //! All of it is pure, down to the order of rows, so a lost parcel or a lost owner is simply computed again.
 //! No step holds more rows open at once than its caller allows.
 
+mod marking;
 mod meet;
 mod overlap;
 mod parcel;
@@ -62,11 +64,11 @@ impl<'a> Shuffle<'a> {
     }
 
     fn rows(self, side: Side) -> &'a Step {
-        [&self.join.left, &self.lookup.rows][side as usize]
+        [&self.join.left, &self.lookup.rows][side]
     }
 
     fn keys(self, side: Side) -> &'a [Scalar] {
-        [&self.join.left_keys, &self.lookup.keys][side as usize]
+        [&self.join.left_keys, &self.lookup.keys][side]
     }
 
     fn weights(self, side: Side) -> Weights {

@@ -8,7 +8,8 @@ use ballpark_error::Result;
 use ballpark_execute::shuffle::Verdicts;
 use itertools::Itertools;
 
-use super::{Ripple, owning_workers};
+use super::Ripple;
+use super::ranges::owning_workers;
 use crate::query::online::Online;
 use crate::task::shuffle::{Duty, Meeting, Meetings, Met, Owners};
 use crate::task::{Harvest, Layout};

@@ -5,6 +5,7 @@
 //! the join is a lookup: only the left is sampled, and no left row is kept.
 
 mod meet;
+mod ranges;
 mod sifting;
 
 use std::collections::VecDeque;
@@ -13,20 +14,21 @@ use std::time::Duration;
 
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
-use ballpark_execute::shuffle::{Consignment, Routing, Survey};
+use ballpark_execute::shuffle::{Consignment, Routing};
 use ballpark_execute::{Blame, Contender, Extent, Stop, Totals};
+use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{Answer, JoinKind, Side, Step};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use uuid::Uuid;
 
+use self::ranges::{owning_workers, survey};
 use self::sifting::{Outlook, Sifting};
 use super::online::Online;
 use super::update::Technique;
 use crate::pool::Priority;
-use crate::scatter::Address;
 use crate::task::shuffle::{Duty, Errand, Meeting, Owners, Receipt, Sending};
-use crate::task::{Dispatcher, Effort, Job};
+use crate::task::{Effort, Job};
 
 /// Sampling both sides makes a round several times dearer. So the right side is finished as soon as what is
 /// left of it is no more than this many times the left rows so far.
@@ -38,15 +40,6 @@ const DENSE: f64 = 4.0;
 const BLIND_GROWTH: f64 = 2.0;
 /// A query that is not yet usable is taken to have this many times its left rows at hand still to join.
 const URGENT_HORIZON: f64 = 4.0;
-/// A large left side wants a range for every so many rows, up to so many for each owner.
-const LEFT_ROWS_PER_RANGE: u64 = 8 << 20;
-const LEFT_RANGES_PER_OWNER: u64 = 3;
-/// Every range is pulled from every sender. Beyond this many pulls, they cost more than small ranges save.
-const CHEAP_PULLS: u64 = 768;
-const USUAL_OWNERS: usize = 32;
-const MOST_OWNERS: usize = 64;
-/// A survey reads about this many rows of each side.
-const SURVEYED_ROWS: u64 = 256 << 10;
 const REMEMBERED_ENDINGS: usize = 16;
 
 /// A coordinator's last few shuffled joins to have ended. The errands of the next ones spread the word.
@@ -57,7 +50,6 @@ pub(super) struct Ripple {
     run: Uuid,
     ended: Ended,
     kind: JoinKind,
-    /// By [`Side`].
     sampling: [Sampling; 2],
     rows: [u64; 2],
     /// Of the right rows, the share that is likely to pass their filters.
@@ -84,16 +76,11 @@ impl Ripple {
         let Sampling { seed, partitions, .. } = query.sampling;
         // The two orders must be independent, also where both tables have the same shard key.
         let sampling =
-            [query.sampling, Sampling::choose(!seed, partitions, rows[1], query.run.request.max_step)];
+            [query.sampling, Sampling::choose(!seed, partitions, rows[Right], query.run.request.max_step)];
 
         let workers = owning_workers(query);
-        let owners = workers.len().clamp(1, USUAL_OWNERS) as u64;
         let senders = query.run.snapshot.workers.len().clamp(1, partitions as usize);
-        let cheap = CHEAP_PULLS / senders as u64;
-        let for_left = (rows[0] / LEFT_ROWS_PER_RANGE).min(LEFT_RANGES_PER_OWNER * owners);
-        let ranges = Routing::ranges_for(lookup.expected_rows, cheap)
-            .max(for_left.min(cheap))
-            .next_multiple_of(owners);
+        let ranges = ranges::how_many(rows[Left], lookup.expected_rows, senders, workers.len());
         let surveys = survey(query, rows).await?;
 
         let summaries = query.run.request.uses(Technique::KeySummaries);
@@ -107,11 +94,11 @@ impl Ripple {
             kind: join.kind,
             sampling,
             rows,
-            right_passing: (lookup.expected_rows as f64 / rows[1] as f64).min(1.0),
+            right_passing: (lookup.expected_rows as f64 / rows[Right] as f64).min(1.0),
             pairs_done: [0; 2],
-            aspect: (rows[0] as f64 / rows[1] as f64).sqrt().max(1.0),
+            aspect: (rows[Left] as f64 / rows[Right] as f64).sqrt().max(1.0),
             is_dense: false,
-            routing: Arc::new(Routing::new(ranges as u32, &surveys)),
+            routing: Arc::new(Routing::new(ranges, &surveys)),
             owners: Owners::new(workers, ranges as usize, seed as u16 as usize),
             consignments: Vec::new(),
             receipts: Vec::new(),
@@ -123,38 +110,38 @@ impl Ripple {
     /// of its CPU that grows with the left rows. Pacing by the rest would shrink rounds for no gain.
     pub async fn round(&mut self, query: &mut Online<'_>, to: &Extent) -> Result<(Effort, Duration)> {
         let (before, first_new) = (query.harvest.effort(), self.consignments.len() as u32);
-        if self.is_whole(Side::Right) {
-            self.receipts.retain(|receipt| receipt.side == Side::Right);
-            self.sifting.keys[0] = Default::default();
+        if self.is_whole(Right) {
+            self.receipts.retain(|receipt| receipt.side == Right);
+            self.sifting.keys[Left] = Default::default();
         } else if let Some((join, lookup)) = query.plan.recipe.shuffled() {
             query.harvest.forget_sightings(join.left.driver());
             query.harvest.forget_sightings(lookup.rows.driver());
         }
-        self.pairs_done[0] = to.ahead.values().fold(to.pairs, |furthest, &pairs| furthest.max(pairs));
+        self.pairs_done[Left] = to.ahead.values().fold(to.pairs, |furthest, &pairs| furthest.max(pairs));
         let mut right_end = self.right_end(query);
-        if (self.pairs_done[1], right_end) == (0, self.sampling[1].pairs()) {
+        if (self.pairs_done[Right], right_end) == (0, self.sampling[Right].pairs()) {
             // It will never be a sample, so its slices need not be many.
-            self.sampling[1] = self.sampling[1].coarsest(self.rows[1]);
-            right_end = self.sampling[1].pairs();
+            self.sampling[Right] = self.sampling[Right].coarsest(self.rows[Right]);
+            right_end = self.sampling[Right].pairs();
         }
-        let sampled = [to.pairs < self.sampling[0].pairs(), right_end < self.sampling[1].pairs()];
-        while self.pairs_done[1] < right_end {
-            let from = self.pairs_done[1];
-            let most = query.affordable_of(query.cost * self.rows[1] as f64, self.sampling[1]).max(1);
-            self.pairs_done[1] = right_end.min(from.saturating_add(most));
-            self.send(query, Side::Right, [from, self.pairs_done[1]].map(Extent::even), sampled[1]).await?;
+        let sampled = [to.pairs < self.sampling[Left].pairs(), right_end < self.sampling[Right].pairs()];
+        while self.pairs_done[Right] < right_end {
+            let from = self.pairs_done[Right];
+            let most = query.affordable_of(query.cost * self.rows[Right] as f64, self.sampling[Right]).max(1);
+            self.pairs_done[Right] = right_end.min(from.saturating_add(most));
+            self.send(query, Right, [from, self.pairs_done[Right]].map(Extent::even), sampled[Right]).await?;
         }
         let with_right = query.harvest.effort();
-        self.send(query, Side::Left, [query.done.clone(), to.clone()], sampled[0]).await?;
+        self.send(query, Left, [query.done.clone(), to.clone()], sampled[Left]).await?;
 
         let has_deferred = self.sifting.has_deferred();
         let sift = self.sifting.decide(self.outlook(query, to));
-        let weigh = sift[1] && sampled[0] && !has_deferred;
+        let weigh = sift[Right] && sampled[Left] && !has_deferred;
         let (routing, receipts) = (self.routing.clone(), Arc::default());
         let mut meeting =
             Meeting { range: 0, routing, receipts, first_new, sampled, sift, weigh, verdicts: None };
         let verdicts = self.meet(query, (0..self.routing.ranges()).collect(), &meeting).await?;
-        if self.kind != JoinKind::Inner && self.routing.has_common(Side::Left) {
+        if self.kind != JoinKind::Inner && self.routing.has_common(Left) {
             meeting.verdicts = Some(verdicts);
             self.meet(query, [0].into(), &meeting).await?;
         }
@@ -167,33 +154,33 @@ impl Ripple {
     }
 
     pub async fn answer(&mut self, query: &Online<'_>, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
-        let (plan, sampling, fractions) = (query.plan.clone(), self.sampling[0], self.fractions());
+        let (plan, sampling, fractions) = (query.plan.clone(), self.sampling[Left], self.fractions());
         let asked = query.run.asked();
         let answer = move |totals: &Totals, stop: Stop| {
-            totals.answer_rectangle(&plan, (sampling, &extent, fractions[1]), &asked, stop)
+            totals.answer_rectangle(&plan, (sampling, &extent, fractions[Right]), &asked, stop)
         };
         let (answer, contenders, blame) = query.harvest.read(query.priority, answer).await?;
-        if let Some(Blame { left_share, partners }) = blame.filter(|_| !self.is_whole(Side::Right)) {
+        if let Some(Blame { left_share, partners }) = blame.filter(|_| !self.is_whole(Right)) {
             self.is_dense = partners >= DENSE;
             // A side's variance is σ²(1/f − 1) and its cost is f · rows, so the best f goes as σ / √rows.
             let shares = [left_share, 1.0 - left_share];
-            let best = [0, 1]
+            let best = [Left, Right]
                 .map(|side| (shares[side] / (1.0 / fractions[side] - 1.0) / self.rows[side] as f64).sqrt());
-            self.aspect = (best[1] / best[0]).max(1.0);
+            self.aspect = (best[Right] / best[Left]).max(1.0);
         }
         if answer.error.is_none() {
             // The evidence is thin, and the right side is the cheaper one to have more of.
             self.aspect *= BLIND_GROWTH;
         }
         // The planner can only guess what a filter leaves. Now it has been seen.
-        self.right_passing = self.total(Side::Right, |it| it.rows) / fractions[1] / self.rows[1] as f64;
+        self.right_passing = self.total(Right, |it| it.rows) / fractions[Right] / self.rows[Right] as f64;
         Ok((answer, contenders))
     }
 
     /// How far the left side should go, given how far it would have to on its own. In a sparse join the
     /// evidence is the matches, which grow as the square while the right side grows too. In a dense one it is the rows.
     pub fn temper(&self, query: &Online<'_>, mut alone: Extent) -> Extent {
-        if !self.is_whole(Side::Right) && !self.is_dense && query.priority != Priority::Background {
+        if !self.is_whole(Right) && !self.is_dense && query.priority != Priority::Background {
             let temper = |done: u32, alone: u32| (f64::from(done) * f64::from(alone)).sqrt().ceil() as u32;
             alone.pairs = temper(query.done.pairs, alone.pairs);
             alone.ahead.iter_mut().for_each(|(&value, to)| *to = temper(query.done.of(Some(value)), *to));
@@ -207,35 +194,35 @@ impl Ripple {
     }
 
     fn fractions(&self) -> [f64; 2] {
-        [0, 1].map(|side| f64::from(self.pairs_done[side]) / f64::from(self.sampling[side].pairs()))
+        [Left, Right].map(|side| f64::from(self.pairs_done[side]) / f64::from(self.sampling[side].pairs()))
     }
 
     fn is_whole(&self, side: Side) -> bool {
-        self.pairs_done[side as usize] == self.sampling[side as usize].pairs()
+        self.pairs_done[side] == self.sampling[side].pairs()
     }
 
     /// How far the right side goes in this round. On the way to exact it is finished first, so that the left
     /// need not be kept. Whether a left row has no partner cannot be told from a sample at all.
     fn right_end(&self, query: &Online<'_>) -> u32 {
-        let ([left, right], all) = (self.fractions(), f64::from(self.sampling[1].pairs()));
-        let [left_rows, unread] = [self.rows[0] as f64, (1.0 - right) * self.rows[1] as f64];
+        let ([left, right], all) = (self.fractions(), f64::from(self.sampling[Right].pairs()));
+        let [left_rows, unread] = [self.rows[Left] as f64, (1.0 - right) * self.rows[Right] as f64];
         // A row that fails its filter costs less than one that is sent, but not nothing.
         let finishes = unread * self.right_passing.sqrt() <= FINISHING * left * left_rows;
         let wanted =
             if finishes || query.priority == Priority::Background { 1.0 } else { left * self.aspect };
         let is_lookup = unread * self.right_passing <= LIKE_A_LOOKUP * left_rows;
         let step = query.run.request.max_step.filter(|_| !is_lookup);
-        let allowed = step.map_or(all, |step| f64::from(self.pairs_done[1]) + (step * all).floor());
+        let allowed = step.map_or(all, |step| f64::from(self.pairs_done[Right]) + (step * all).floor());
         let least = if self.kind == JoinKind::Inner { left } else { 1.0 };
-        ((wanted * all).min(allowed).max(least * all).min(all).ceil() as u32).max(self.pairs_done[1])
+        ((wanted * all).min(allowed).max(least * all).min(all).ceil() as u32).max(self.pairs_done[Right])
     }
 
     fn outlook(&self, query: &Online<'_>, to: &Extent) -> Outlook {
         let pairs = query.done.span(to);
-        let remaining = f64::from(self.sampling[0].pairs() - pairs.start) / pairs.len() as f64;
+        let remaining = f64::from(self.sampling[Left].pairs() - pairs.start) / pairs.len() as f64;
         Outlook {
-            bytes: [Side::Left, Side::Right].map(|side| self.total(side, |receipt| receipt.bytes)),
-            right_is_whole: self.is_whole(Side::Right),
+            bytes: [Left, Right].map(|side| self.total(side, |receipt| receipt.bytes)),
+            right_is_whole: self.is_whole(Right),
             horizon: if query.priority == Priority::Background {
                 remaining
             } else {
@@ -251,23 +238,23 @@ impl Ripple {
         [from, to]: [Extent; 2],
         is_sample: bool,
     ) -> Result<()> {
-        let (sampling, routing) = (self.sampling[side as usize], self.routing.clone());
+        let (sampling, routing) = (self.sampling[side], self.routing.clone());
         let (number, packing) =
             (self.consignments.len() as u32, query.run.request.uses(Technique::ParcelPacking));
         self.consignments.push(Consignment { side, sampling, from, to, routing, is_sample, packing });
         query.stage(self.sending(number), self.cost_of(query, number)).await?;
         let findings = query.harvest.take_findings();
         self.receipts.extend(findings.receipts.into_iter().sorted_by_key(|receipt| receipt.partition));
-        self.sifting.keys[side as usize].merge(findings.keys);
+        self.sifting.keys[side].merge(findings.keys);
         Ok(())
     }
 
     /// The job of making the parcels of one consignment.
     fn sending(&self, number: u32) -> Job {
-        let left = self.receipts.iter().filter(|receipt| receipt.side == Side::Left);
+        let left = self.receipts.iter().filter(|receipt| receipt.side == Left);
         let keep_left_from = left.map(|receipt| receipt.consignment).min().unwrap_or(number);
         let consignment = self.consignments[number as usize].clone();
-        let sift = self.sifting.sifts_left() && consignment.side == Side::Left;
+        let sift = self.sifting.sifts_left() && consignment.side == Left;
         self.job(Duty::Send(Sending { number, consignment, keep_left_from, sift }))
     }
 
@@ -288,29 +275,4 @@ impl Drop for Ripple {
         ended.push_front(self.run);
         ended.truncate(REMEMBERED_ENDINGS);
     }
-}
-
-/// Looks for hot keys in a small sample of each side, of finer slices than the join's.
-async fn survey(query: &mut Online<'_>, rows: [u64; 2]) -> Result<[Survey; 2]> {
-    if query.run.request.uses(Technique::HotKeySplitting) {
-        let pairs = rows.map(|rows| (rows / SURVEYED_ROWS).clamp(16, 1 << 15).next_power_of_two() as u32);
-        let samplings = pairs.map(|pairs| Sampling { grain: 2 * pairs, ..query.sampling });
-        let job = Job::Shuffle(Errand { duty: Duty::Survey(samplings), ended: Vec::new() });
-        query.stage(job, query.cost / f64::from(pairs[0])).await?;
-    }
-    Ok(query.harvest.take_findings().surveys)
-}
-
-/// The workers that may own ranges. Every owner talks to every sender, so in a large cluster they are always
-/// the same few, taken at even steps through the hosts: otherwise connections would grow with its square.
-/// Every round waits for every owner, so the slow and the silent are left out, as long as they are few.
-fn owning_workers(query: &Online<'_>) -> Vec<Address> {
-    let known = query.run.coordinator.catalog.known();
-    let by_host = known.workers.values().sorted_by_key(|worker| &worker.host);
-    let step = known.workers.len().div_ceil(MOST_OWNERS).max(1);
-    let all: Vec<Address> = by_host.step_by(step).map(|worker| worker.address.as_str().into()).collect();
-    let Dispatcher { crew, peers, .. } = &query.run.coordinator.queries.dispatcher;
-    let is_well = |worker: &&Address| !crew.is_shunned(worker) && !peers.is_silent(worker);
-    let well: Vec<_> = all.iter().filter(is_well).cloned().collect();
-    if 2 * well.len() > all.len() { well } else { all }
 }

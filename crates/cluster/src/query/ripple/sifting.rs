@@ -6,6 +6,7 @@
 //! 4 million right keys, and four times as many are likely to follow. The summary costs 29 MB and saves 63.
 
 use ballpark_execute::shuffle::{KeySample, KeySummary};
+use ballpark_plan::Side::{Left, Right};
 
 /// A summary that lets more than this share through costs more to ask than it saves.
 const USELESS_PASS_RATE: f64 = 0.7;
@@ -20,13 +21,13 @@ pub struct Sifting {
     senders: f64,
     /// For each side, of the parcels that may be needed again.
     pub keys: [KeySample; 2],
-    left: Left,
+    left: LeftRows,
     /// How many more times right rows may be deferred. Once they have been pulled, none.
     deferrals: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Left {
+enum LeftRows {
     NotYet,
     Sifted,
     Never,
@@ -47,13 +48,13 @@ impl Sifting {
         Self {
             senders: senders as f64,
             keys: Default::default(),
-            left: if allowed[0] { Left::NotYet } else { Left::Never },
-            deferrals: if allowed[1] { MOST_DEFERRALS } else { 0 },
+            left: if allowed[Left] { LeftRows::NotYet } else { LeftRows::Never },
+            deferrals: if allowed[Right] { MOST_DEFERRALS } else { 0 },
         }
     }
 
     pub fn sifts_left(&self) -> bool {
-        self.left == Left::Sifted
+        self.left == LeftRows::Sifted
     }
 
     /// It says nothing once deferring has been given up.
@@ -72,17 +73,18 @@ impl Sifting {
             |ours: &KeySample, theirs| ours.share_with_partners(theirs) + KeySummary::FALSE_POSITIVES;
 
         let left_passing = passing(left, right);
-        let saved = horizon * bytes[0] * (1.0 - left_passing);
-        if self.left == Left::NotYet && left_passing < USELESS_PASS_RATE && summary(right.keys()) < saved {
-            self.left = Left::Sifted;
+        let saved = horizon * bytes[Left] * (1.0 - left_passing);
+        if self.left == LeftRows::NotYet && left_passing < USELESS_PASS_RATE && summary(right.keys()) < saved
+        {
+            self.left = LeftRows::Sifted;
         }
 
         // Some senders may have sifted already, and about half of what they let through has a partner.
         let left_keys = left.keys() * if self.sifts_left() { (2.0 * left_passing).min(1.0) } else { 1.0 };
         // Deferring is paid for again in each round, and pulling the right side only once.
-        let deferring = summary(left_keys) + bytes[1] * (passing(right, left) + RESIFTING);
+        let deferring = summary(left_keys) + bytes[Right] * (passing(right, left) + RESIFTING);
         let keys_alone = if self.has_deferred() { 0.0 } else { BYTES_PER_KEY_ALONE * right.keys() };
-        let defers = self.deferrals > 0 && keys_alone + horizon * deferring < bytes[1];
+        let defers = self.deferrals > 0 && keys_alone + horizon * deferring < bytes[Right];
         self.deferrals = if defers { self.deferrals - 1 } else { 0 };
         [self.sifts_left(), defers]
     }
@@ -91,7 +93,7 @@ impl Sifting {
     /// happened: for each side, the rows that were asked about and that passed.
     pub fn learn(&mut self, sifted: [[u64; 2]; 2]) {
         let [left, right] = sifted.map(|[asked, passed]| passed as f64 > USELESS_PASS_RATE * asked as f64);
-        self.left = if left { Left::Never } else { self.left };
+        self.left = if left { LeftRows::Never } else { self.left };
         self.deferrals = if right { 0 } else { self.deferrals };
     }
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use ballpark_error::{Error, Result};
 use ballpark_execute::Partial;
 use ballpark_execute::shuffle::{Arrivals, Border, Encounter, Parcel, Shuffle};
-use ballpark_plan::Side;
+use ballpark_plan::Side::{Left, Right};
 
 use super::sender::Form;
 use super::shelf::{KeptPartners, Topic};
@@ -71,7 +71,7 @@ impl Workplace {
 
     /// The indexes of a whole right side are kept for the rounds to come, if there is room for all of them.
     fn index_and_meet(&self, encounter: &mut Encounter, meeting: &Meeting) -> Result<()> {
-        let mut kept = (meeting.sampled == [true, false] && !meeting.sift[1]).then(Vec::new);
+        let mut kept = (meeting.sampled == [true, false] && !meeting.sift[Right]).then(Vec::new);
         let (mut portions, mut began) = (encounter.partners(), thread_time()?);
         while let Some(partners) = portions.next().transpose()? {
             self.note(Traffic { indexing: thread_time()? - began, ..Traffic::default() });
@@ -102,7 +102,7 @@ impl Workplace {
                 parcels.into_iter().partition(|&(at, _)| meeting.receipts[at].consignment < first_new);
             Arrivals { old: bare(old), new: bare(new) }
         };
-        let common_left = common(Side::Left).await?;
+        let common_left = common(Left).await?;
         let mut border = Border { common_left: by_age(common_left.clone()), sampled, ..Border::default() };
         if meeting.verdicts.is_some() {
             return Ok(border);
@@ -111,34 +111,34 @@ impl Workplace {
         let of_right = Topic { range, left_round: None };
         let known = self.exchange.summary(of_right);
         // A range that is likely to be too large is not even asked for its keys.
-        let right_rows = meeting.receipts.iter().filter(|it| it.side == Side::Right).map(|it| it.rows);
+        let right_rows = meeting.receipts.iter().filter(|it| it.side == Right).map(|it| it.rows);
         let likely = right_rows.sum::<u64>() as usize / routing.ranges() as usize;
         let mut sift = meeting.sift.map(|sift| sift && self.can_summarize(likely));
         let mut keys = Vec::new();
-        if sift[1] && (meeting.weigh || (sift[0] && known.is_none())) {
-            keys = pull(Side::Right, range, Form::Keys).await?;
+        if sift[Right] && (meeting.weigh || (sift[Left] && known.is_none())) {
+            keys = pull(Right, range, Form::Keys).await?;
             if !self.can_summarize(keys.iter().map(|(_, keys)| keys.rows()).sum()) {
-                (sift[1], keys) = (false, Vec::new());
+                (sift[Right], keys) = (false, Vec::new());
             }
         }
         let mut right = Vec::new();
-        if !is_indexed || (sift[0] && known.is_none()) {
-            right = common(Side::Right).await?;
-            if !sift[1] {
-                right.extend(pull(Side::Right, range, Form::Rows).await?);
+        if !is_indexed || (sift[Left] && known.is_none()) {
+            right = common(Right).await?;
+            if !sift[Right] {
+                right.extend(pull(Right, range, Form::Rows).await?);
             }
         }
-        let wanted = match (sift[0], known) {
+        let wanted = match (sift[Left], known) {
             (false, _) => Form::Rows,
             (true, Some(known)) => Form::Passing(of_right, Some(known)),
             (true, None) => self.passing(of_right, right.clone(), keys.clone()).await?,
         };
         border.right_keys = if meeting.weigh { bare(keys) } else { Vec::new() };
-        let left = pull(Side::Left, range, wanted).await?;
-        if sift[1] && !is_indexed {
+        let left = pull(Left, range, wanted).await?;
+        if sift[Right] && !is_indexed {
             let of_left = Topic { range, left_round: Some(first_new) };
             let wanted = self.passing(of_left, [&left[..], &common_left].concat(), Vec::new()).await?;
-            right.extend(pull(Side::Right, range, wanted).await?);
+            right.extend(pull(Right, range, wanted).await?);
         }
         (border.left, border.right) = (by_age(left), by_age(right));
         Ok(border)
@@ -157,7 +157,7 @@ impl Workplace {
             return Ok(Form::Rows);
         }
         let desk = SUMMARY_BYTES_PER_ROW * count;
-        let side = if topic.left_round.is_some() { Side::Left } else { Side::Right };
+        let side = if topic.left_round.is_some() { Left } else { Right };
         let summary =
             self.compute(desk, move |_, shuffle| shuffle.summarize(side, &rows, &keys).map(Arc::new));
         let summary = summary.await?;

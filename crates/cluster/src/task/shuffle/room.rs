@@ -42,8 +42,8 @@ pub struct Room {
     shelves: usize,
     shelved: AtomicUsize,
     /// Both in KiB.
-    desks: Allowance,
-    doors: Allowance,
+    desks: Quota,
+    doors: Quota,
     /// Spilled parcels go here, into files with no name, which vanish with their query or with the process.
     dir: PathBuf,
 }
@@ -57,8 +57,8 @@ impl Room {
             swept: AtomicUsize::new(0),
             shelves,
             shelved: AtomicUsize::new(0),
-            desks: Allowance::new(desks.max(LEAST_DESKS) >> 10),
-            doors: Allowance::new(doors >> 10),
+            desks: Quota::new(desks.max(LEAST_DESKS) >> 10),
+            doors: Quota::new(doors >> 10),
             dir: dir.into(),
         })
     }
@@ -122,7 +122,7 @@ impl Room {
 }
 
 /// Something to wait for. Background work, which may be kept from running for long, never holds over half.
-struct Allowance {
+struct Quota {
     size: usize,
     free: Arc<Semaphore>,
     free_for_background: Arc<Semaphore>,
@@ -134,7 +134,7 @@ pub struct Share {
     _of_background: OwnedSemaphorePermit,
 }
 
-impl Allowance {
+impl Quota {
     fn new(size: usize) -> Self {
         let size = size.max(2);
         Self { size, free: Semaphore::new(size).into(), free_for_background: Semaphore::new(size / 2).into() }
@@ -202,8 +202,8 @@ mod tests {
 
     #[tokio::test]
     async fn background_work_leaves_half_for_analysts_who_wait() {
-        let allowance = Allowance::new(10);
-        let take = |wanted, priority| allowance.take(wanted, priority);
+        let quota = Quota::new(10);
+        let take = |wanted, priority| quota.take(wanted, priority);
         let (_held, mut waiting) =
             (take(50, Priority::Background).await, take(1, Priority::Background).boxed());
         assert!((&mut waiting).now_or_never().is_none());

@@ -1,0 +1,92 @@
+//! How much of a node one attempt may use.
+//!
+//! DataFusion can limit its own spill files, but a write that it refuses may leave the reader of that file waiting
+//! for ever. So it is given no limit, and the sandbox is closed from outside once [`Spill::check`] fails.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use ballpark_error::{Error, Result};
+use datafusion::execution::disk_manager::{DiskManager, DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use nix::sys::statvfs::statvfs;
+
+use super::budget::Budget;
+
+/// The code of the error for an attempt that has used up its share of a disk.
+pub const TOO_LARGE_TO_SPILL: &str = "too_large_to_spill";
+
+const MEMORY_PER_THREAD: usize = 512 << 20;
+/// Spilled runs merged at once. Unbounded, the first sort to merge takes all the memory and the rest fail.
+const MERGE_FAN_IN: usize = 4;
+/// An attempt that spills is ended before something else can fill the last of the disk under it.
+const LEAST_FREE_BYTES: u64 = 64 << 20;
+
+/// The bytes that one exact-only query may use on a node.
+#[derive(Clone, Copy, Default)]
+pub struct ExactLimits {
+    /// Before it spills. By default, so many for each thread.
+    pub memory: Option<usize>,
+    /// By default an eighth of the disk that is free, so that some is left for loads however many queries spill.
+    pub spill: Option<u64>,
+}
+
+#[derive(Clone)]
+pub struct Allowance {
+    pub threads: usize,
+    limits: ExactLimits,
+    dir: PathBuf,
+}
+
+impl Allowance {
+    /// Clears away whatever a crash left spilled in the node's `dir`.
+    pub fn new(dir: &Path, threads: usize, limits: ExactLimits) -> Self {
+        std::fs::remove_dir_all(spill_dir(dir)).ok();
+        Self { threads, limits, dir: dir.into() }
+    }
+
+    /// The memory and the disk of one attempt.
+    pub fn grant(&self) -> Result<(Arc<RuntimeEnv>, Spill)> {
+        let usual_memory = (self.threads * MEMORY_PER_THREAD).min(ballpark_memory::total() / 8);
+        let with_disk = |mode| {
+            let disk = DiskManagerBuilder::default().with_mode(mode).with_max_temp_directory_size(u64::MAX);
+            RuntimeEnvBuilder::new()
+                .with_memory_pool(Arc::new(Budget::new(self.limits.memory.unwrap_or(usual_memory))))
+                .with_disk_manager_builder(disk)
+                .with_max_spill_merge_fan_in(MERGE_FAN_IN)
+                .build_arc()
+        };
+        // A full disk should fail only the queries that need it.
+        let environment = with_disk(DiskManagerMode::Directories(vec![spill_dir(&self.dir)]))
+            .or_else(|_| with_disk(DiskManagerMode::Disabled))?;
+        let most = self.limits.spill.unwrap_or(free_bytes(&self.dir) / 8);
+        let spill = Spill { files: environment.disk_manager.clone(), dir: self.dir.clone(), most };
+        Ok((environment, spill))
+    }
+}
+
+/// One attempt's share of the disk.
+pub struct Spill {
+    files: Arc<DiskManager>,
+    dir: PathBuf,
+    most: u64,
+}
+
+impl Spill {
+    pub fn check(&self) -> Result<()> {
+        let used = self.files.used_disk_space();
+        if used == 0 || used <= self.most && free_bytes(&self.dir) >= LEAST_FREE_BYTES {
+            return Ok(());
+        }
+        let advice = "filter its inputs, free some space, or raise --exact-spill";
+        Err(Error::user(TOO_LARGE_TO_SPILL, format!("the query needs more disk than it may have; {advice}")))
+    }
+}
+
+fn spill_dir(dir: &Path) -> PathBuf {
+    dir.join("exact-spill")
+}
+
+fn free_bytes(dir: &Path) -> u64 {
+    statvfs(dir).map_or(0, |disk| disk.blocks_available() * disk.fragment_size())
+}

@@ -1,0 +1,56 @@
+//! What is settled before a shuffled join's first round: how many ranges its keys are cut into, which keys are too
+//! hot for one, and who may own them.
+
+use ballpark_error::Result;
+use ballpark_estimate::Sampling;
+use ballpark_execute::shuffle::{Routing, Survey};
+use ballpark_plan::Side::Left;
+use itertools::Itertools;
+
+use crate::query::online::Online;
+use crate::query::update::Technique;
+use crate::scatter::Address;
+use crate::task::shuffle::{Duty, Errand};
+use crate::task::{Dispatcher, Job};
+
+/// A large left side wants a range for every so many rows, up to so many for each owner.
+const LEFT_ROWS_PER_RANGE: u64 = 8 << 20;
+const LEFT_RANGES_PER_OWNER: u64 = 3;
+/// Every range is pulled from every sender. Beyond this many pulls, they cost more than small ranges save.
+const CHEAP_PULLS: u64 = 768;
+const USUAL_OWNERS: usize = 32;
+const MOST_OWNERS: usize = 64;
+/// A survey reads about this many rows of each side.
+const SURVEYED_ROWS: u64 = 256 << 10;
+
+/// `right_rows` are those that are likely to pass their filters. Every owner gets as many ranges as every other.
+pub fn how_many(left_rows: u64, right_rows: u64, senders: usize, workers: usize) -> u32 {
+    let (owners, cheap) = (workers.clamp(1, USUAL_OWNERS) as u64, CHEAP_PULLS / senders as u64);
+    let for_left = (left_rows / LEFT_ROWS_PER_RANGE).min(LEFT_RANGES_PER_OWNER * owners);
+    Routing::ranges_for(right_rows, cheap).max(for_left.min(cheap)).next_multiple_of(owners) as u32
+}
+
+/// Looks for hot keys in a small sample of each side, of finer slices than the join's.
+pub async fn survey(query: &mut Online<'_>, rows: [u64; 2]) -> Result<[Survey; 2]> {
+    if query.run.request.uses(Technique::HotKeySplitting) {
+        let pairs = rows.map(|rows| (rows / SURVEYED_ROWS).clamp(16, 1 << 15).next_power_of_two() as u32);
+        let samplings = pairs.map(|pairs| Sampling { grain: 2 * pairs, ..query.sampling });
+        let job = Job::Shuffle(Errand { duty: Duty::Survey(samplings), ended: Vec::new() });
+        query.stage(job, query.cost / f64::from(pairs[Left])).await?;
+    }
+    Ok(query.harvest.take_findings().surveys)
+}
+
+/// The workers that may own ranges. Every owner talks to every sender, so in a large cluster they are always
+/// the same few, taken at even steps through the hosts: otherwise connections would grow with its square.
+/// Every round waits for every owner, so the slow and the silent are left out, as long as they are few.
+pub fn owning_workers(query: &Online<'_>) -> Vec<Address> {
+    let known = query.run.coordinator.catalog.known();
+    let by_host = known.workers.values().sorted_by_key(|worker| &worker.host);
+    let step = known.workers.len().div_ceil(MOST_OWNERS).max(1);
+    let all: Vec<Address> = by_host.step_by(step).map(|worker| worker.address.as_str().into()).collect();
+    let Dispatcher { crew, peers, .. } = &query.run.coordinator.queries.dispatcher;
+    let is_well = |worker: &&Address| !crew.is_shunned(worker) && !peers.is_silent(worker);
+    let well: Vec<_> = all.iter().filter(is_well).cloned().collect();
+    if 2 * well.len() > all.len() { well } else { all }
+}
