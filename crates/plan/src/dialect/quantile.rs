@@ -122,27 +122,41 @@ impl ValueCounts {
                 .cast_to(&self.data_type),
         }
     }
+
+    /// Every value but the NULLs, as an integer that sorts as it does.
+    fn ordered(&self, values: &ArrayRef) -> Result<Vec<i128>> {
+        let values = cast(values, &self.data_type)?;
+        Ok(match values.data_type() {
+            DataType::Decimal128(..) => values.as_primitive::<Decimal128Type>().iter().flatten().collect(),
+            DataType::Float32 | DataType::Float64 => {
+                let values = cast(&values, &DataType::Float64)?;
+                let floats = values.as_primitive::<Float64Type>().iter().flatten();
+                floats.map(|value| flip(value.to_bits() as i64).into()).collect()
+            }
+            _ => {
+                let values = cast(&values, &DataType::Int64)?;
+                values.as_primitive::<Int64Type>().iter().flatten().map(i128::from).collect()
+            }
+        })
+    }
 }
 
 impl Accumulator for ValueCounts {
     fn update_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
-        let values = cast(&args[0], &self.data_type)?;
-        let count = |value: i128| *self.counts.entry(value).or_default() += 1;
-        match values.data_type() {
-            DataType::Decimal128(..) => {
-                values.as_primitive::<Decimal128Type>().iter().flatten().for_each(count)
-            }
-            DataType::Float32 | DataType::Float64 => {
-                let values = cast(&values, &DataType::Float64)?;
-                let floats = values.as_primitive::<Float64Type>().iter().flatten();
-                floats.map(|value| flip(value.to_bits() as i64).into()).for_each(count);
-            }
-            _ => {
-                let values = cast(&values, &DataType::Int64)?;
-                values.as_primitive::<Int64Type>().iter().flatten().map(i128::from).for_each(count);
-            }
+        self.ordered(&args[0])?.into_iter().for_each(|value| *self.counts.entry(value).or_default() += 1);
+        Ok(())
+    }
+
+    /// For rows that leave a window's frame.
+    fn retract_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
+        for value in self.ordered(&args[0])? {
+            self.counts.entry(value).and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
         }
         Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

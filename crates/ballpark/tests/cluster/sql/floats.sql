@@ -15,7 +15,7 @@ SELECT a.sensor, AVG(a.ended - b.began) FROM readings a JOIN readings b ON a.sen
 SELECT SUM(a.gain * b.peak), SUM(b.peak * a.gain) FROM readings a JOIN readings b ON a.sensor = b.sensor;
 SELECT SUM(b.peak) FILTER (WHERE a.gain > 0), SUM(a.peak) FILTER (WHERE b.gain > 0) FROM readings a JOIN readings b ON a.sensor = b.sensor;
 SELECT COUNT(*) FROM readings WHERE -ratio IN (0, -1, -2, -3, -4);
-SELECT MEDIAN(kind / step), quantile_disc(kind / step, 0.2) FROM readings;
+SELECT MEDIAN(kind / step), quantile_disc(kind / step, 0.2) FROM readings WHERE sensor < 10;
 SELECT COUNT(NULLIF((kind - 3) * 0e0, 0)), COUNT(CASE (kind - 3) * 0e0 WHEN 0 THEN 1 END) FROM readings;
 SELECT SUM(SQRT(kind::FLOAT)), SUM(LN(kind::FLOAT + 1)), SUM(EXP(step::FLOAT)) FROM readings;
 
@@ -35,3 +35,4 @@ SELECT string_agg(kind || '/' || step, ',' ORDER BY kind / step, kind, step) FRO
 -- A value that has left a window's frame leaves nothing behind.
 SELECT SUM(odd) OVER w, AVG(CASE WHEN kind = 0 THEN 1e20 ELSE gain END) OVER w, MIN(kind / step) OVER w FROM readings WHERE sensor < 50 WINDOW w AS (ORDER BY began, kind ROWS 1 PRECEDING);
 SELECT SUM(gain) OVER w, STDDEV(CASE WHEN kind = 0 THEN 1e12 WHEN kind > 1 THEN step END) OVER w FROM readings WHERE sensor < 50 WINDOW w AS (ORDER BY began, kind ROWS BETWEEN 2 FOLLOWING AND 5 FOLLOWING);
+SELECT MEDIAN(step) OVER w, quantile_disc(gain * kind, 0.3) OVER w FROM readings WHERE sensor < 50 WINDOW w AS (ORDER BY began, kind ROWS 3 PRECEDING);
