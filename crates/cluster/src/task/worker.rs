@@ -16,7 +16,7 @@ use uuid::Uuid;
 
 use super::layout::KnownLookups;
 use super::lookups::Indexes;
-use super::shuffle::{self, Exchange, Room, Workplace};
+use super::shuffle::{self, Room, Shelf, Workplace};
 use super::{
     Dispatcher, Done, Effort, Fanout, Harvest, Job, Memory, Output, Progress, Reply, Stage, Supplies, Supply,
     Task,
@@ -44,7 +44,7 @@ pub struct Tasks {
 #[derive(Default)]
 pub(super) struct Run {
     pub program: OnceLock<Arc<Program>>,
-    pub exchange: Arc<Exchange>,
+    pub shelf: Arc<Shelf>,
     supplies: Arc<Supplies>,
 }
 
@@ -90,7 +90,7 @@ impl Tasks {
 
     /// Frees at once what an ended query's shuffled join holds.
     pub(super) fn forget(&self, id: &Uuid) {
-        self.runs.remove(id).inspect(|run| run.exchange.clear());
+        self.runs.remove(id).inspect(|run| run.shelf.clear());
     }
 
     pub(super) fn run(&self, id: Uuid) -> Arc<Run> {
@@ -151,13 +151,8 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
     let pool = &node.tasks.pool;
     let (job, which, threads) = (stage.job.clone(), layout.partitions(), pool.threads());
     if let Job::Shuffle(errand) = job {
-        let place = Workplace::new(
-            node,
-            run.exchange.clone(),
-            (program, segments),
-            (stage.run, stage.priority),
-            lease,
-        );
+        let place =
+            Workplace::new(node, run.shelf.clone(), (program, segments), (stage.run, stage.priority), lease);
         let (output, effort) = place.run(errand, which).await?;
         return Ok(Done { output, missing: Vec::new(), effort, threads });
     }
@@ -211,9 +206,9 @@ async fn delegate(node: &Arc<WorkerNode>, run: &Run, task: Task, lease: Lease) -
     let mut effort = harvest.effort();
     let mut output = harvest.into_output(&stage.job, stage.priority).await?;
     if let (Job::Shuffle(errand), Output::Shuffled(_, findings)) = (&stage.job, &mut output) {
-        let (exchange, program) = (run.exchange.clone(), run.program(&stage));
+        let (shelf, program) = (run.shelf.clone(), run.program(&stage));
         let place =
-            Workplace::new(node, exchange, (program, Arc::default()), (stage.run, stage.priority), lease);
+            Workplace::new(node, shelf, (program, Arc::default()), (stage.run, stage.priority), lease);
         effort += place.relay(errand, &mut findings.receipts).await?;
     }
     Ok(Done { output, missing, effort, threads: node.tasks.pool.threads() })

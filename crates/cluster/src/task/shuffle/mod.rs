@@ -39,8 +39,8 @@ use uuid::Uuid;
 pub use self::meetings::{Meetings, Met, Owners};
 pub(super) use self::room::Room;
 pub(super) use self::sender::supply;
-pub(super) use self::shelf::Exchange;
 use self::shelf::Label;
+pub(super) use self::shelf::Shelf;
 use super::worker::thread_time;
 use super::{Effort, Output};
 use crate::WorkerNode;
@@ -164,7 +164,7 @@ impl Findings {
 impl Traffic {
     fn sifted(side: Side, rows: [u64; 2]) -> Self {
         let mut traffic = Self::default();
-        traffic.sifted[side as usize] = rows;
+        traffic.sifted[side] = rows;
         traffic
     }
 }
@@ -183,7 +183,7 @@ impl AddAssign for Traffic {
 #[derive(Clone)]
 pub(super) struct Workplace {
     node: Arc<WorkerNode>,
-    exchange: Arc<Exchange>,
+    shelf: Arc<Shelf>,
     program: Arc<Program>,
     segments: Arc<Segments>,
     run: Uuid,
@@ -195,12 +195,12 @@ pub(super) struct Workplace {
 impl Workplace {
     pub fn new(
         node: &Arc<WorkerNode>,
-        exchange: Arc<Exchange>,
+        shelf: Arc<Shelf>,
         (program, segments): (Arc<Program>, Arc<Segments>),
         (run, priority): (Uuid, Priority),
         lease: Lease,
     ) -> Self {
-        Self { node: node.clone(), exchange, program, segments, run, priority, lease, effort: Arc::default() }
+        Self { node: node.clone(), shelf, program, segments, run, priority, lease, effort: Arc::default() }
     }
 
     pub async fn run(self, Errand { duty, ended }: Errand, partitions: Vec<u32>) -> Result<(Output, Effort)> {

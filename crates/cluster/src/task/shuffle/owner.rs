@@ -44,7 +44,7 @@ impl From<Error> for Setback {
 
 impl Workplace {
     pub(super) async fn meet(&self, meeting: Meeting) -> Result<(Option<Partial>, Findings)> {
-        let kept = self.exchange.partners(meeting.range);
+        let kept = self.shelf.partners(meeting.range);
         let border = match self.collect(&meeting, kept.is_some()).await {
             Ok(border) => border,
             Err(Setback::Missing(missing)) => return Ok((None, Findings { missing, ..Findings::default() })),
@@ -84,7 +84,7 @@ impl Workplace {
             self.room().sweep();
             began = thread_time()?;
         }
-        kept.into_iter().for_each(|kept| self.exchange.keep_partners(meeting.range, KeptPartners::new(kept)));
+        kept.into_iter().for_each(|kept| self.shelf.keep_partners(meeting.range, KeptPartners::new(kept)));
         Ok(())
     }
 
@@ -109,7 +109,7 @@ impl Workplace {
         }
 
         let of_right = Topic { range, left_round: None };
-        let known = self.exchange.summary(of_right);
+        let known = self.shelf.summary(of_right);
         // A range that is likely to be too large is not even asked for its keys.
         let right_rows = meeting.receipts.iter().filter(|it| it.side == Right).map(|it| it.rows);
         let likely = right_rows.sum::<u64>() as usize / routing.ranges() as usize;
@@ -162,7 +162,7 @@ impl Workplace {
             self.compute(desk, move |_, shuffle| shuffle.summarize(side, &rows, &keys).map(Arc::new));
         let summary = summary.await?;
         // With no room even for that, rows had better come unsifted.
-        let is_kept = self.exchange.keep_summary(self.room(), topic, &summary);
+        let is_kept = self.shelf.keep_summary(self.room(), topic, &summary);
         Ok(if is_kept { Form::Passing(topic, Some(summary)) } else { Form::Rows })
     }
 }

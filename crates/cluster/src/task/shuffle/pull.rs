@@ -38,7 +38,7 @@ impl Workplace {
             .enumerate()
             .filter(|(_, receipt)| receipt.side == side && receipt.rows > 0);
         let by_sender = wanted.into_group_map_by(|(_, receipt)| {
-            Some(receipt.sender.clone()).filter(|_| self.exchange.stock(&receipt.label(range)).is_none())
+            Some(receipt.sender.clone()).filter(|_| self.shelf.stock(&receipt.label(range)).is_none())
         });
         let mut pulls = Vec::new();
         for (sender, receipts) in by_sender {
@@ -70,13 +70,13 @@ impl Workplace {
         };
         let parcels: Vec<_> = parcels.into_iter().map(|(at, parcel)| (receipts[at], parcel)).collect();
         // Once the right side is whole, no left row is met twice.
-        let is_needed_again =
-            meeting.sampled[1] || (meeting.sampled[0] && label(&receipts[0]).side == Side::Right);
+        let is_needed_again = meeting.sampled[Side::Right]
+            || (meeting.sampled[Side::Left] && label(&receipts[0]).side == Side::Right);
         if matches!(form, Form::Rows) && (is_needed_again || range == meeting.routing.ranges()) {
             let mut stocks = parcels.iter().cloned().into_group_map();
             receipts
                 .iter()
-                .for_each(|at| self.exchange.put(label(at), stocks.remove(at).unwrap_or_default(), false));
+                .for_each(|at| self.shelf.put(label(at), stocks.remove(at).unwrap_or_default(), false));
         }
         Ok(Ok(parcels))
     }
@@ -109,14 +109,14 @@ impl Workplace {
             return if matches!(pull.form, Form::Rows) { Ok(page) } else { self.keep(page).await };
         };
         if let Form::Passing(topic, summary) = &mut pull.form {
-            summary.take_if(|_| self.exchange.has_told(*topic, sender));
+            summary.take_if(|_| self.shelf.has_told(*topic, sender));
         }
         let _door = self.room().door(pull.page_bytes, self.priority).await?;
         let page = self.ask(sender, &pull).await?;
         if let Some(page) = &page {
             *self.effort.lock() += Effort { bytes_moved: size(&pull) + size(page), ..page.effort };
             if let Form::Passing(topic, _) = pull.form {
-                self.exchange.set_told(topic, sender, page.keeps_summary);
+                self.shelf.set_told(topic, sender, page.keeps_summary);
             }
         }
         self.keep(page).await

@@ -22,7 +22,7 @@ impl Workplace {
     pub async fn relay(self, errand: &Errand, receipts: &mut [Receipt]) -> Result<Effort> {
         errand.ended.iter().for_each(|run| self.node.tasks.forget(run));
         if let Duty::Send(sending) = &errand.duty {
-            self.exchange.clear_left_before(sending.keep_left_from);
+            self.shelf.clear_left_before(sending.keep_left_from);
             let ranges = sending.consignment.routing.ranges();
             let small = receipts.iter_mut().filter(|receipt| {
                 let is_elsewhere = *receipt.sender != self.node.address;
@@ -42,7 +42,7 @@ impl Workplace {
         if let Some(parcels) = pages.await? {
             let mut stocks = parcels.into_iter().into_group_map();
             for (at, label) in labels.into_iter().enumerate() {
-                self.exchange.put(label, stocks.remove(&at).unwrap_or_default(), false);
+                self.shelf.put(label, stocks.remove(&at).unwrap_or_default(), false);
             }
             receipt.sender = self.node.address.as_str().into();
         }

@@ -65,20 +65,15 @@ impl Request for Pull {
 pub async fn supply(node: Arc<WorkerNode>, pull: Pull, lease: Lease) -> Result<Option<Page>> {
     let run = node.tasks.run(pull.run);
     let Some(program) = run.program.get().cloned() else { return Ok(None) };
-    let place = Workplace::new(
-        &node,
-        run.exchange.clone(),
-        (program, Arc::default()),
-        (pull.run, pull.priority),
-        lease,
-    );
+    let place =
+        Workplace::new(&node, run.shelf.clone(), (program, Arc::default()), (pull.run, pull.priority), lease);
     Ok(place.page(&pull).await?.map(|page| Page { effort: *place.effort.lock(), ..page }))
 }
 
 impl Workplace {
     pub(super) async fn survey(&self, samplings: [Sampling; 2], partitions: Vec<u32>) -> Result<Findings> {
         let survey = move |_: &Self, shuffle: Shuffle| {
-            let of = |side: Side| shuffle.survey(side, samplings[side as usize], &partitions);
+            let of = |side: Side| shuffle.survey(side, samplings[side], &partitions);
             Ok(Findings { surveys: [of(Side::Left)?, of(Side::Right)?], ..Findings::default() })
         };
         self.compute(Shuffle::SENDING_BYTES, survey).await
@@ -89,10 +84,10 @@ impl Workplace {
         Sending { number, consignment, keep_left_from, sift }: Sending,
         partitions: Vec<u32>,
     ) -> Result<Findings> {
-        self.exchange.clear_left_before(keep_left_from);
+        self.shelf.clear_left_before(keep_left_from);
         let send = move |place: &Self, shuffle: Shuffle| {
             let (side, ranges) = (consignment.side, consignment.routing.ranges());
-            let summary = |range| place.exchange.summary(Topic { range, left_round: None }).filter(|_| sift);
+            let summary = |range| place.shelf.summary(Topic { range, left_round: None }).filter(|_| sift);
             let summaries: Vec<_> = (0..=ranges).map(summary).collect();
             let (mut sent, mut receipts) = (Sent::default(), Vec::new());
             for partition in partitions {
@@ -112,7 +107,7 @@ impl Workplace {
                     bytes: stocks.iter().flatten().map(|parcel| parcel.bytes.len() as u64).sum(),
                 };
                 for (range, parcels) in (0..).zip(stocks) {
-                    place.exchange.put(receipt.label(range), parcels, summaries[range as usize].is_some());
+                    place.shelf.put(receipt.label(range), parcels, summaries[range as usize].is_some());
                 }
                 receipts.push(receipt);
             }
@@ -133,9 +128,9 @@ impl Workplace {
                 page.parcels = vec![(0, keys.await?)];
             }
             Form::Passing(topic, given) => {
-                let kept = self.exchange.summary(*topic);
+                let kept = self.shelf.summary(*topic);
                 page.keeps_summary = kept.is_some()
-                    || given.as_ref().is_some_and(|it| self.exchange.keep_summary(self.room(), *topic, it));
+                    || given.as_ref().is_some_and(|it| self.shelf.keep_summary(self.room(), *topic, it));
                 if let Some(summary) = kept.or(given.clone()).filter(|_| !is_sifted) {
                     let rows = |parcels: &[Parcel]| parcels.iter().map(|parcel| parcel.rows() as u64).sum();
                     let asked = rows(&parcels);
@@ -155,7 +150,7 @@ impl Workplace {
             Page { parcels: Vec::new(), next: None, keeps_summary: false, effort: Effort::default() };
         let (mut bytes, mut is_sifted, mut from) = (0, true, *from);
         for (at, label) in labels.iter().enumerate() {
-            let stock = self.exchange.stock(label)?;
+            let stock = self.shelf.stock(label)?;
             let Bookmark { edition, parcel: first } =
                 from.take().unwrap_or(Bookmark { edition: stock.edition, parcel: 0 });
             (edition == stock.edition).then_some(())?;

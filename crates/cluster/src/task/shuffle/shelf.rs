@@ -38,10 +38,10 @@ pub struct Topic {
 }
 
 #[derive(Default)]
-pub struct Exchange(Mutex<Shelf>);
+pub struct Shelf(Mutex<Contents>);
 
 #[derive(Default)]
-struct Shelf {
+struct Contents {
     stocks: HashMap<Label, Arc<Stock>>,
     /// An owner's own, and those that a sender has been given.
     summaries: HashMap<Topic, (Arc<KeySummary>, Arc<Claim>)>,
@@ -53,7 +53,7 @@ struct Shelf {
 
 pub type KeptPartners = Arc<Vec<(Partners, Arc<Claim>)>>;
 
-impl Exchange {
+impl Shelf {
     pub(super) fn stock(&self, label: &Label) -> Option<Arc<Stock>> {
         self.0.lock().stocks.get(label).cloned()
     }
@@ -94,7 +94,7 @@ impl Exchange {
     /// Drops the left parcels of earlier consignments, which have met all that they ever will, and what was
     /// said of them.
     pub(super) fn clear_left_before(&self, consignment: u32) {
-        let Shelf { stocks, summaries, told, .. } = &mut *self.0.lock();
+        let Contents { stocks, summaries, told, .. } = &mut *self.0.lock();
         let is_wanted = |topic: &Topic| topic.left_round.is_none_or(|round| round >= consignment);
         stocks.retain(|label, _| label.side == Side::Right || label.consignment >= consignment);
         summaries.retain(|topic, _| is_wanted(topic));
@@ -102,6 +102,6 @@ impl Exchange {
     }
 
     pub fn clear(&self) {
-        *self.0.lock() = Shelf::default();
+        *self.0.lock() = Contents::default();
     }
 }
