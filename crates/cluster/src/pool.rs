@@ -6,6 +6,9 @@
 //! aside whenever an urgent one wants their core, and leaves about a tenth of it. A shared queue with a
 //! priority would not do: a job cannot be interrupted, and on a slow machine one lasts for seconds.
 //!
+//! Where several workers share each core, their tenths would add up to most of it. Their background threads
+//! then get only idle time, and [`crate::scatter`] sees to it that no query starves.
+//!
 //! Threads start when there is work for them and end when there has been none, since a thousand idle
 //! workers may share a host.
 
@@ -41,6 +44,8 @@ pub struct Pool {
     threads: usize,
     urgent: Arc<Lane>,
     background: Arc<Lane>,
+    /// What a background thread does first.
+    give_way: fn(),
 }
 
 #[derive(Default)]
@@ -61,7 +66,11 @@ struct Queue {
 
 impl Pool {
     pub fn new(threads: usize) -> Self {
-        Self { threads: threads.max(1), urgent: Arc::default(), background: Arc::default() }
+        Self { threads: threads.max(1), urgent: Arc::default(), background: Arc::default(), give_way }
+    }
+
+    pub fn crowded(threads: usize) -> Self {
+        Self { give_way: take_only_idle_time, ..Self::new(threads) }
     }
 
     pub fn threads(&self) -> usize {
@@ -87,7 +96,7 @@ impl Pool {
             return Err(Error::transient("overloaded", "this node has too many tasks waiting"));
         }
         if !lane.arrival.notify_one() && queue.threads < self.threads {
-            let lane = lane.clone();
+            let (lane, give_way) = (lane.clone(), self.give_way);
             std::thread::Builder::new().name("compute".into()).spawn(move || {
                 if is_background {
                     give_way();
@@ -137,6 +146,15 @@ pub fn give_way() {
     // SAFETY: it takes and returns plain integers.
     unsafe {
         nix::libc::nice(10);
+    }
+}
+
+fn take_only_idle_time() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: the parameters outlive the call.
+    unsafe {
+        use nix::libc::{SCHED_IDLE, sched_param, sched_setscheduler};
+        sched_setscheduler(0, SCHED_IDLE, &sched_param { sched_priority: 0 });
     }
 }
 

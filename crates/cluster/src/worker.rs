@@ -12,6 +12,7 @@ use ballpark_transport::{Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
+use crate::pool::Pool;
 use crate::{copies, exact, load, query, task};
 
 const CACHE_BYTES: u64 = 4 << 30;
@@ -27,6 +28,8 @@ pub struct WorkerOptions {
     pub cache_dir: PathBuf,
     /// How many threads may compute at once.
     pub threads: usize,
+    /// Its machine runs several workers to each core.
+    pub is_crowded: bool,
     pub exact_limits: exact::ExactLimits,
     /// The bytes that all shuffled joins may use here together. By default, a share of the machine's.
     pub shuffle_memory: Option<usize>,
@@ -49,13 +52,23 @@ pub struct WorkerNode {
 
 impl WorkerNode {
     pub fn open(options: WorkerOptions, credentials: &Credentials) -> Result<Arc<Self>> {
-        let WorkerOptions { name, host, address, dir, cache_dir, threads, exact_limits, shuffle_memory } =
-            options;
+        let WorkerOptions {
+            name,
+            host,
+            address,
+            dir,
+            cache_dir,
+            threads,
+            is_crowded,
+            exact_limits,
+            shuffle_memory,
+        } = options;
         let peers = Peers::new(credentials);
+        let pool = if is_crowded { Pool::crowded(threads) } else { Pool::new(threads) };
         Ok(Arc::new(Self {
             store: Store::open(&dir)?,
             cache: Cache::open(cache_dir, CACHE_BYTES)?,
-            tasks: task::Tasks::new(&peers, threads, &dir, shuffle_memory),
+            tasks: task::Tasks::new(&peers, pool, &dir, shuffle_memory),
             peers,
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),

@@ -44,6 +44,11 @@ impl Sampling {
         Self { grain: for_size.clamp(2, FINEST_GRAIN).next_power_of_two() as u32, ..self }
     }
 
+    /// The same for a table that is still a sample.
+    pub fn coarse(self, rows: u64) -> Self {
+        Self { grain: self.coarsest(rows).grain.max(LEAST_GRAIN as u32), ..self }
+    }
+
     /// Pairs of slices in each partition.
     pub fn pairs(&self) -> u32 {
         self.grain / 2

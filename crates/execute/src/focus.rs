@@ -43,6 +43,11 @@ impl Extent {
         value.and_then(|value| self.ahead.get(&value)).map_or(self.pairs, |&pairs| pairs.max(self.pairs))
     }
 
+    /// Of any value.
+    pub fn furthest(&self) -> u32 {
+        self.ahead.values().copied().fold(self.pairs, u32::max)
+    }
+
     /// The pairs in which some rows lie between here and `to`.
     pub fn span(&self, to: &Self) -> Range<u32> {
         let moves = self.values(to).map(Some).chain([None]).map(|value| self.of(value)..to.of(value));

@@ -26,6 +26,9 @@ const START_WITHIN: Duration = Duration::from_secs(5);
 /// For a process that was just killed to let go of its files.
 const DEATH_TAKES: Duration = Duration::from_secs(5);
 
+/// So many workers to a core are started with `--crowded`.
+const CROWDED: usize = 4;
+
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
     /// Make a cluster and start it, or start again the one that is in the folder, with its data
@@ -174,6 +177,9 @@ impl Up {
         for worker in 0..workers {
             let added = cluster.add(Role::Worker, self.hosts.map(|hosts| format!("host-{}", worker % hosts)));
             cluster.nodes[added].flags.clone_from(&self.worker_flag);
+            if workers as usize >= CROWDED * crate::node::cores() {
+                cluster.nodes[added].flags.push("--crowded".into());
+            }
         }
         Ok(cluster)
     }

@@ -5,6 +5,7 @@
 //! megabytes for good.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use nix::time::ClockId;
@@ -13,20 +14,19 @@ use tokio::task::JoinSet;
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 /// A node that used less processor time than this since the last look is idle.
 const IDLE: Duration = Duration::from_millis(30);
-/// Threads that compute end, and queries are forgotten, some time after their last job. What they held is
-/// free only then.
-const LOOKS_AFTER_WORK: u32 = 20;
+/// Counted from the last work. A shorter lull is no reason: the next query would only fault the pages in again,
+/// and a thousand workers that all collect after each one use a core between them. Threads that compute end, and
+/// queries are forgotten, later still, and what they held is free only then.
+const COLLECTING_LOOKS: Range<u32> = 4..21;
 
 pub async fn return_memory() -> Infallible {
     let used = || ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from);
-    let mut looks_left = 0;
+    let mut idle_looks = COLLECTING_LOOKS.end;
     loop {
         let before = used();
         tokio::time::sleep(LOOK_EVERY).await;
-        if used().saturating_sub(before) >= IDLE {
-            looks_left = LOOKS_AFTER_WORK;
-        } else if looks_left > 0 {
-            looks_left -= 1;
+        idle_looks = if used().saturating_sub(before) < IDLE { idle_looks.saturating_add(1) } else { 0 };
+        if COLLECTING_LOOKS.contains(&idle_looks) {
             collect_on_network_threads().await;
         }
     }

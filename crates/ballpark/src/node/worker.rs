@@ -32,6 +32,9 @@ pub struct WorkerCommand {
     /// How many threads may compute at once
     #[arg(long, env = "BALLPARK_THREADS", default_value_t = cores())]
     threads: usize,
+    /// This machine runs several workers to each core, so queries that run on to exact take only its idle time
+    #[arg(long, env = "BALLPARK_CROWDED")]
+    crowded: bool,
     /// MiB for all shuffled joins together. What does not fit spills or waits [default: 1/4 of the machine's]
     #[arg(long, env = "BALLPARK_SHUFFLE_MEMORY")]
     shuffle_memory: Option<usize>,
@@ -44,7 +47,7 @@ impl WorkerCommand {
     }
 
     pub async fn run(self) -> Result<()> {
-        let Self { node, addresses, memory, host, join, cache_dir, threads, shuffle_memory } = self;
+        let Self { node, addresses, memory, host, join, cache_dir, threads, crowded, shuffle_memory } = self;
         start_logging(&node.name);
         memory.apply();
         let _folder = occupy(&node.data_dir)?;
@@ -57,6 +60,7 @@ impl WorkerCommand {
             cache_dir: cache_dir.unwrap_or(node.data_dir.join("cache")),
             dir: node.data_dir,
             threads: threads.max(1),
+            is_crowded: crowded,
             exact_limits: memory.exact_limits(),
             shuffle_memory: shuffle_memory.map(|mib| mib << 20),
         };

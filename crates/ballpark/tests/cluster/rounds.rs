@@ -129,6 +129,24 @@ fn another_coordinator_carries_on_from_a_token_on_the_same_snapshot() -> Result<
     Ok(())
 }
 
+/// A token brings its fine slices along, and without `max_step` nothing holds the query to them.
+#[test]
+fn a_usable_query_goes_on_with_coarser_slices_and_counts_each_row_once() -> Result<()> {
+    let harness = start("--workers 2 --worker-flag=--crowded")?;
+    let sql = "SELECT AVG(1000 + f.v * d.weight / 100), AVG(f.v + 5000) \
+               FROM facts f JOIN dims d ON d.id = f.dim";
+    let mut updates = harness.client().query(json!({"sql": sql, "seed": 3, "max_step": 0.002}))?;
+    let left = read_until(&mut updates, Update::states_an_interval)?;
+    drop(updates);
+
+    let updates: Vec<Update> =
+        harness.client().query(json!({"sql": sql, "resume": left.resume}))?.collect::<Result<_>>()?;
+    let last = updates.last().context("no update")?;
+    let rows_read = last.extra["rows_read"].as_u64().context("no count")?;
+    assert!(rows_read > 3_000_097, "it never began again: {rows_read} rows were read");
+    harness.question("means", sql)?.must_be_exact(last)
+}
+
 #[test]
 fn only_its_owner_or_an_admin_cancels_a_query() -> Result<()> {
     let harness = start("--workers 2 --coordinators 2")?;

@@ -40,6 +40,7 @@ use self::ripple::Ended;
 use self::run::Run;
 pub use self::update::{QueryRequest, RunningQuery, State, Update};
 use crate::pool::Priority;
+use crate::scatter::Crew;
 use crate::task::{Dispatcher, Memory};
 use crate::{Caller, Coordinator};
 
@@ -60,6 +61,7 @@ impl Queries {
         Self {
             dispatcher: Dispatcher::new(
                 peers,
+                Crew::with_reserve(),
                 threads,
                 memory.map_or_else(Memory::of_this_machine, Memory::new),
             ),

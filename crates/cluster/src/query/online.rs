@@ -110,7 +110,6 @@ impl<'a> Online<'a> {
     }
 
     async fn rounds(&mut self) -> Result<Ending> {
-        let all = self.sampling.pairs();
         if self.rows[self.plan.recipe.rows.driver()] == 0 {
             return self.finish().await;
         }
@@ -118,12 +117,12 @@ impl<'a> Online<'a> {
         self.ripple = Ripple::begin(self).await?;
 
         let target = self.run.request.until.unwrap_or(USABLE);
-        let pacing = Pacing::new(self.sampling, self.sampled_rows(), self.run.request.max_step);
+        let mut pacing = Pacing::new(self.sampling, self.sampled_rows(), self.run.request.max_step);
         let mut replayed = self.run.publisher.bookmark().pairs;
         if replayed > 0 && self.ripple.is_some() {
             // Each owner judges the heavy keys of its own range, so other owners may find other bounds in the
             // same rows. They are shown only once there is more behind them.
-            replayed = all.min(replayed + 1);
+            replayed = self.sampling.pairs().min(replayed + 1);
         }
         let mut wanted =
             if replayed > 0 { Extent::even(replayed) } else { pacing.aim(target, &self.done, None, &[]) };
@@ -135,7 +134,7 @@ impl<'a> Online<'a> {
                 }
                 false => pacing.step(&self.done, &wanted, self.affordable(!wanted.ahead.is_empty())),
             };
-            let end = next.pairs;
+            let (end, all) = (next.pairs, self.sampling.pairs());
             if end < all || self.plan.second_pass.is_none() {
                 self.round(next).await?;
             }
@@ -179,7 +178,29 @@ impl<'a> Online<'a> {
             {
                 tokio::time::sleep(GRACE).await;
             }
+            if is_settled && let Some(pairs) = self.coarsen()? {
+                pacing = Pacing::new(self.sampling, self.sampled_rows(), None);
+                (replayed, wanted) = (pairs, Extent::even(self.sampling.pairs()));
+            }
         }
+    }
+
+    /// Fine slices keep the first rounds small where partitions are many, but cost half as much again on the way
+    /// to exact. So a query that has read little begins again with coarse ones, like one that is resumed. Returns
+    /// the pairs that it must have read before it publishes, which are as many as any group had.
+    fn coarsen(&mut self) -> Result<Option<u32>> {
+        let coarse = self.sampling.coarse(self.rows[self.plan.recipe.rows.driver()]);
+        let is_free =
+            self.ripple.is_none() && self.run.request.max_step.is_none() && !self.plan.groups_are_keys;
+        if !is_free || coarse.grain >= self.sampling.grain || self.done.furthest() > coarse.pairs() / 2 {
+            return Ok(None);
+        }
+        tracing::debug!(from = self.sampling.grain, to = coarse.grain, "beginning again with coarser slices");
+        self.bulk *= u64::from(self.sampling.grain / coarse.grain);
+        self.sampling = coarse;
+        self.harvest = Harvest::new(&self.run.coordinator.queries.dispatcher, &self.plan.recipe)?;
+        self.plan.recipe.rows.aligned_inputs().into_iter().for_each(|input| self.read[input] = 0);
+        Ok(Some(std::mem::take(&mut self.done).furthest()))
     }
 
     /// Reads, where they lie, the lookups that are too large for workers to keep.

@@ -3,6 +3,7 @@
 //! [`schedule`] decides, and is pure. This file gives it a clock and a network. What a task does is the
 //! business of a [`Work`], which must be safe to run twice and to drop half way.
 
+mod reserve;
 mod roster;
 mod schedule;
 #[cfg(test)]
@@ -13,12 +14,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
-use futures::future::BoxFuture;
+use futures::FutureExt;
+use futures::future::{BoxFuture, pending};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tracing::Instrument;
 
+use self::reserve::{Reserve, Turn};
 pub use self::roster::Address;
 use self::roster::{Roster, Time};
 pub use self::schedule::TASK_COST;
@@ -32,6 +35,9 @@ pub trait Work {
     type Reply: Send + 'static;
 
     fn priority(&self) -> Priority;
+
+    /// For the attempts that are yet to be made.
+    fn set_priority(&mut self, priority: Priority);
 
     /// How long each item should take on one thread. A rough guess will do.
     fn costs(&self) -> Vec<Duration>;
@@ -53,6 +59,8 @@ pub struct Crew {
     /// from them, and the hedges that they use, are kept apart.
     urgent: Mutex<Roster>,
     background: Mutex<Roster>,
+    /// Only a coordinator has one. A merging node's stages are parts of a coordinator's.
+    reserve: Option<Reserve>,
     pub tasks: Counter,
     pub hedges: Counter,
     pub failures: Counter,
@@ -62,11 +70,15 @@ impl Default for Crew {
     fn default() -> Self {
         let [tasks, hedges, failures] = Default::default();
         let [urgent, background] = Default::default();
-        Self { epoch: Instant::now(), urgent, background, tasks, hedges, failures }
+        Self { epoch: Instant::now(), urgent, background, reserve: None, tasks, hedges, failures }
     }
 }
 
 impl Crew {
+    pub fn with_reserve() -> Self {
+        Self { reserve: Some(Reserve::default()), ..Self::default() }
+    }
+
     /// Notes how many tasks a worker says it can run at once.
     pub fn set_threads(&self, worker: &Address, threads: usize) {
         self.urgent.lock().set_threads(worker, threads);
@@ -103,6 +115,9 @@ pub struct Scatter<W: Work> {
     running: JoinSet<Outcome<W::Reply>>,
     attempts: HashMap<AttemptId, (AbortHandle, Vec<usize>)>,
     reported: (Vec<usize>, Time),
+    /// Never comes for urgent work.
+    next_turn: BoxFuture<'static, Turn>,
+    turn: Option<Turn>,
 }
 
 struct Outcome<Reply> {
@@ -114,7 +129,10 @@ struct Outcome<Reply> {
 
 impl<W: Work> Scatter<W> {
     pub fn new(crew: &Arc<Crew>, work: W) -> Self {
+        let reserve = crew.reserve.clone().filter(|_| work.priority() == Priority::Background);
         Self {
+            next_turn: reserve.map_or_else(|| pending().boxed(), |reserve| reserve.turn().boxed()),
+            turn: None,
             schedule: Schedule::new(work.costs(), work.patience()),
             work,
             crew: crew.clone(),
@@ -134,12 +152,18 @@ impl<W: Work> Scatter<W> {
                     let now = self.crew.epoch.elapsed();
                     self.launch(now);
                     if let Some(stranded) = self.news_of_stranded(now) {
+                        // Waiting out an outage is no use of a turn.
+                        self.turn.take_if(|_| !stranded.is_empty());
                         return Ok(Some(Event::Stranded(stranded)));
                     }
                     let deadline = self.crew.epoch + self.schedule.next_deadline(now);
                     tokio::select! {
                         Some(ended) = self.running.join_next() => ended,
                         () = tokio::time::sleep_until(deadline.into()) => continue,
+                        turn = &mut self.next_turn => {
+                            self.hurry(turn);
+                            continue;
+                        }
                     }
                 }
             };
@@ -148,6 +172,16 @@ impl<W: Work> Scatter<W> {
             }
         }
         Ok(None)
+    }
+
+    /// Withdraws every attempt, so that the items that are left are sent again, ahead of all other work.
+    fn hurry(&mut self, turn: Turn) {
+        tracing::debug!("a starved stage takes its turn");
+        self.schedule.abandon(&mut self.crew.roster(self.work.priority()));
+        self.attempts.drain().for_each(|(_, (task, _))| task.abort());
+        self.schedule.forget_speeds();
+        self.work.set_priority(Priority::FIRST);
+        (self.turn, self.next_turn) = (Some(turn), pending().boxed());
     }
 
     fn launch(&mut self, now: Time) {

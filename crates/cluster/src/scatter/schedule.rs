@@ -206,6 +206,12 @@ impl Schedule {
         }
     }
 
+    /// The replies so far say nothing of how long the next should take.
+    pub fn forget_speeds(&mut self) {
+        self.stretches.clear();
+        self.finishers.clear();
+    }
+
     fn end(&mut self, id: AttemptId, roster: &mut Roster) -> Option<Attempt> {
         let attempt = self.live.remove(&id)?;
         roster.task_ended(&attempt.worker);

@@ -40,9 +40,9 @@ pub struct Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(peers: &Peers, threads: usize, memory: Memory) -> Self {
+    pub fn new(peers: &Peers, crew: Crew, threads: usize, memory: Memory) -> Self {
         let pool = Arc::new(Pool::new(threads));
-        Self { peers: peers.clone(), crew: Arc::default(), pool, memory: Arc::new(memory) }
+        Self { peers: peers.clone(), crew: Arc::new(crew), pool, memory: Arc::new(memory) }
     }
 }
 
@@ -148,6 +148,10 @@ impl Work for Assignment {
 
     fn priority(&self) -> Priority {
         self.stage.priority
+    }
+
+    fn set_priority(&mut self, priority: Priority) {
+        Arc::make_mut(&mut self.stage).priority = priority;
     }
 
     /// A branch takes as long as its longest task, and is never packed with another.

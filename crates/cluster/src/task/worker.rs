@@ -23,6 +23,7 @@ use super::{
 };
 use crate::WorkerNode;
 use crate::pool::Pool;
+use crate::scatter::Crew;
 
 /// Nobody tells a worker that a query has ended. It forgets one that has sent no task for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(15);
@@ -55,8 +56,8 @@ impl Run {
 }
 
 impl Tasks {
-    pub fn new(peers: &Peers, threads: usize, dir: &Path, shuffle_memory: Option<usize>) -> Self {
-        let dispatcher = Dispatcher::new(peers, threads, Memory::of_this_machine());
+    pub fn new(peers: &Peers, pool: Pool, dir: &Path, shuffle_memory: Option<usize>) -> Self {
+        let dispatcher = Dispatcher::new(peers, Crew::default(), pool.threads(), Memory::of_this_machine());
         let room = (dispatcher.memory.limit() >> 10) as u64;
         // In KiB. An index takes about twice what its pieces do.
         let weigh =
@@ -74,7 +75,7 @@ impl Tasks {
                 .eviction_policy(EvictionPolicy::lru())
                 .max_capacity(KNOWN_LAYOUTS)
                 .build(),
-            pool: Pool::new(threads),
+            pool,
             dispatcher,
         }
     }

@@ -117,7 +117,7 @@ impl Ripple {
             query.harvest.forget_sightings(join.left.driver());
             query.harvest.forget_sightings(lookup.rows.driver());
         }
-        self.pairs_done[Left] = to.ahead.values().fold(to.pairs, |furthest, &pairs| furthest.max(pairs));
+        self.pairs_done[Left] = to.furthest();
         let mut right_end = self.right_end(query);
         if (self.pairs_done[Right], right_end) == (0, self.sampling[Right].pairs()) {
             // It will never be a sample, so its slices need not be many.

@@ -134,6 +134,10 @@ impl Work for Appointments {
         self.stages.first().map_or(Priority::Background, |stage| stage.priority)
     }
 
+    fn set_priority(&mut self, priority: Priority) {
+        self.stages.iter_mut().for_each(|stage| Arc::make_mut(stage).priority = priority);
+    }
+
     /// Never so little that two would share a task.
     fn costs(&self) -> Vec<Duration> {
         vec![self.cost.max(TASK_COST); self.stages.len()]

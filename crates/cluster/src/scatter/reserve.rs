@@ -1,0 +1,112 @@
+//! The share of a cluster that is kept for queries that run on to exact.
+//!
+//! Background tasks get what urgent ones leave, which on a saturated cluster may be next to nothing. So a
+//! background stage that has waited long takes a *turn*: what is left of it is sent again, ahead of everything.
+//! A coordinator gives one turn at a time, in order of asking, and rests after each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Several times what a round is sized to take.
+const STARVED_AFTER: Duration = Duration::from_secs(3);
+/// The rest is so many times as long as the turn was, which leaves analysts four fifths of the time.
+const REST: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_secs(10);
+
+/// Holds the time at which the next turn may begin.
+#[derive(Clone)]
+pub struct Reserve(Arc<Mutex<Instant>>);
+
+/// It ends when dropped.
+pub struct Turn {
+    next: OwnedMutexGuard<Instant>,
+    began: Instant,
+}
+
+impl Default for Reserve {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+}
+
+impl Reserve {
+    /// For a stage that begins now.
+    pub async fn turn(self) -> Turn {
+        sleep(STARVED_AFTER).await;
+        let next = self.0.lock_owned().await;
+        sleep_until(*next).await;
+        Turn { next, began: Instant::now() }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *self.next = Instant::now() + LONGEST_REST.min(REST * self.began.elapsed());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use ballpark_error::Result;
+    use futures::FutureExt;
+    use futures::future::{BoxFuture, join_all};
+
+    use super::*;
+    use crate::pool::Priority;
+    use crate::scatter::{Address, Crew, Event, Scatter, TASK_COST, Work};
+
+    /// Only its first item is ever done in the background.
+    struct Starved(Priority);
+
+    impl Work for Starved {
+        type Reply = ();
+
+        fn priority(&self) -> Priority {
+            self.0
+        }
+
+        fn set_priority(&mut self, priority: Priority) {
+            self.0 = priority;
+        }
+
+        fn costs(&self) -> Vec<Duration> {
+            vec![TASK_COST; 3]
+        }
+
+        fn patience(&self) -> f64 {
+            2.0
+        }
+
+        fn holders(&self, _: usize) -> Vec<Address> {
+            vec!["worker".into()]
+        }
+
+        fn attempt(&self, _: &Address, items: &[usize]) -> BoxFuture<'static, Result<()>> {
+            if self.0 == Priority::Background && items != [0] {
+                pending().boxed()
+            } else {
+                ready(Ok(())).boxed()
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn every_starved_stage_gets_a_turn_and_does_each_item_once() {
+        let crew = Arc::new(Crew::with_reserve());
+        let items_of_a_stage = async |_| {
+            let (mut scatter, mut done) = (Scatter::new(&crew, Starved(Priority::Background)), Vec::new());
+            while let Some(Event::Reply { items, .. }) = scatter.next().await.unwrap() {
+                done.extend(items);
+            }
+            done.sort_unstable();
+            done
+        };
+        let stages = tokio::time::timeout(100 * STARVED_AFTER, join_all((0..4).map(items_of_a_stage)));
+        assert_eq!(stages.await.unwrap(), [[0, 1, 2]; 4]);
+    }
+}
