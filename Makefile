@@ -9,7 +9,7 @@ TEST_THREADS ?= $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 2 : n 
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
-.PHONY: build tools lint test faults coverage demo bench bench-joins bench-load bench-trickle bench-workers fuzz
+.PHONY: build tools lint test faults coverage demo bench bench-joins bench-load bench-lookup bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
@@ -47,6 +47,9 @@ bench-joins: tools
 
 bench-load: build tools
 	.tools/venv/bin/python tests/bench_load.py 100e6 --workers 3
+
+bench-lookup: build tools
+	.tools/venv/bin/python tests/bench_lookup.py 5e6 --workers 64 --hosts 4 --partitions 512
 
 # It takes an hour.
 bench-trickle: build tools

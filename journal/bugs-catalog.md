@@ -9,3 +9,8 @@
   sleeps through the whole episode still cannot tell.
 - **A worker that moved to another host with its disk stopped being a holder** (found while writing the
   Kubernetes manifests, where volumes move; fixed in d80e725). Only a new disk empties a worker now.
+- **A gap in the embedded log was taken for its end** (found by reading, fixed in c10c592). With one entry's file lost, a
+  coordinator that started afresh answered without the later loads, and would have appended in their place. With the
+  checkpoint lost, it founded a new cluster. Both are now `corrupt_catalog`. Losing only the *last* entries still cannot be seen.
+- **A new cluster acknowledged loads on one host** (c10c592) until a worker of a second had joined. The runbook said to wait,
+  but the promise says two hosts. On etcd a load is now refused, unless the coordinator has `--allow-one-host`.

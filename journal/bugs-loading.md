@@ -63,3 +63,26 @@ was not built. A handler now maps zeros over the file, and the checksums do the 
 That showed an older hole. A page was checked and *then* unpacked, so damage that landed in between gave wrong values
 with no error; with the handler, it would have given zeros. Pages are now unpacked first and checked afterwards,
 which costs nothing for numbers and one copy for text.
+
+## Repair trusted a copy because its file was there
+
+A worker that came back after its copies had been made elsewhere became a holder again if it had a file of the right name, and
+the stand-in's sound copy was then swept. A file that had rotted meanwhile left one good copy where the catalog listed two. Repair
+now has every worker check what it promises (c10c592). A load does not: its files were checked as they were written, moments before.
+
+## Keepers that waited for each other
+
+A worker holds a segment's turn while it fetches it, and a holder with no copy waited a second for that turn in case one was on its
+way. When a load's files had been swept, its three homes asked each other and themselves, and each of 40 attempts took seconds:
+a test of a paused coordinator ran for 149 s. Only a crowd's readers now wait. Worse, the request to check a copy waited for
+the turn without any limit, so two keepers could have waited for ever, and repair with them. That one was found by reading, and has no test.
+
+That test first passed with the load's confirmation taken out, twice. Ballpark's client gives up on a silent coordinator
+after 5 s, so the attempt that slept never woke. It now loads over plain HTTP.
+
+## Syncing had no test on one machine
+
+Killing a process loses nothing that it wrote. `power.rs` runs a cluster under `strace`, and then removes or tears whatever had
+not been synced at the acknowledgment. It found nothing, and failed for each of seven syncs taken out in turn: those of new files,
+of catalog records, and of five folders. Reading found one gap that it cannot reach: a worker killed between renaming a segment and syncing
+the folder would, once restarted, have promised the file unsynced. The folder is now synced at each start and before each promise.

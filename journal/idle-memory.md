@@ -33,7 +33,19 @@ MB of anonymous memory, with six workers and 20 million events, at least 30 s af
 | Worker, after the load | 52 | **27** | 31 | 15 |
 | Worker, after the whole mix | 162 | **48** | 133 | 28 |
 
-**Still missed, after queries on a few large workers.** At 400 million events, an idle worker of 1,000 held 24 MiB (80 at
-most), but one of 10 held 119 MiB (5ab241b, `tests/bench_workers.py`). We did not take that figure apart. Two things in it
-are kept on purpose. A worker keeps its indexes of small tables for an hour, so that the next query need not wait for them. And huge
-pages about double what is left, but without them the same queries, run side by side, took 3%, 13% and 7% more CPU to exact.
+## What is left after queries
+
+**Still missed, on a few large workers.** At 400 million events, an idle worker of 1,000 held 24 MiB (80 at most), but one of 10
+held 119 MiB (5ab241b, `tests/bench_workers.py`). To take that apart, ten workers were restarted on the same data with and without
+`MIMALLOC_ALLOW_THP=0`, and looked at 35 s after each step. MiB, as the mean of the ten; one run, at `c10c592`:
+
+| After | With huge pages | Without |
+|---|---|---|
+| Three exact joins with no lookup | 42 | 15 |
+| And the headline, ten times to usable | 57 | 30 |
+| And `ballpark verify` | 88 | 57 |
+
+So 15 MiB is the worker, 42 come with the indexes of lookups, and about 30 with huge pages. We saw no sign of a leak. To get
+under 40 MB both would have to go, and each is there for speed. An index is kept for an hour, so that the next query need
+not wait for it. And without huge pages the same queries, run side by side, took 3%, 13% and 7% more CPU to exact. We chose the
+analysts' wait over the idle figure.

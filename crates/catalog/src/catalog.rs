@@ -9,7 +9,6 @@ use std::time::{Duration, Instant, SystemTime};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use crate::history::{Entry, History, Lasting, encode};
 use crate::log::embedded::Embedded;
@@ -37,7 +36,8 @@ pub struct Settings {
 pub struct Catalog {
     log: Box<dyn Log>,
     history: Mutex<History>,
-    known: watch::Sender<Arc<Snapshot>>,
+    /// The latest of `history`, for readers that must not wait while it takes in a long read.
+    known: Mutex<Arc<Snapshot>>,
     /// This coordinator's commits take turns, so that they race only with other coordinators'.
     turn: tokio::sync::Mutex<()>,
     /// Set for good if the log is ever found shorter than it was. Whatever it grows into after that does
@@ -74,7 +74,7 @@ impl Catalog {
         Self {
             log,
             history,
-            known: watch::Sender::default(),
+            known: Mutex::default(),
             turn: tokio::sync::Mutex::default(),
             diverged: false.into(),
         }
@@ -111,20 +111,13 @@ impl Catalog {
         let mut history = self.history.lock();
         history.absorb(tail)?;
         let latest = history.latest().clone();
-        if latest.version > self.known().version {
-            self.known.send_replace(latest.clone());
-        }
+        self.known.lock().clone_from(&latest);
         Ok(latest)
     }
 
     /// The last snapshot seen. It may be stale: good for holders and addresses, never for rows.
     pub fn known(&self) -> Arc<Snapshot> {
-        self.known.borrow().clone()
-    }
-
-    /// Wakes whenever [`Self::known`] moves on.
-    pub fn watch(&self) -> watch::Receiver<Arc<Snapshot>> {
-        self.known.subscribe()
+        self.known.lock().clone()
     }
 
     /// An earlier snapshot, for as long as history is kept: see [`Self::forget_older_than`].

@@ -42,7 +42,7 @@ pub enum Change {
         removed: Vec<SegmentId>,
         added: Vec<Placed>,
     },
-    /// Records copies made and lost. Segments that have left the catalog are skipped.
+    /// Records copies made, and those that they replace. Segments that have left the catalog are skipped.
     Holders {
         begun: u64,
         changes: Vec<HolderChange>,

@@ -102,12 +102,10 @@ fn same_rows(now: &Snapshot, table_id: u64, removed: &[SegmentId], added: &[Plac
     Ok(())
 }
 
-/// A loss is a fact, and is always recorded. A move is a choice, made on a view that may have aged: it
-/// is refused if by now it would leave the segment on too few hosts.
+/// A move is chosen on a view that may have aged. It is refused if by now it would leave the segment on too few hosts.
 fn moves_lose_nothing(now: &Snapshot, changes: &[HolderChange]) -> Result<()> {
-    let is_move = |change: &&HolderChange| !change.gained.is_empty() && !change.lost.is_empty();
-    let moves: HashMap<_, _> =
-        changes.iter().filter(is_move).map(|change| (change.segment, change)).collect();
+    let moves = changes.iter().filter(|change| !change.lost.is_empty());
+    let moves: HashMap<_, _> = moves.map(|change| (change.segment, change)).collect();
     let hosts = |names: &[String]| count_hosts(names.iter().filter_map(|name| now.workers.get(name)));
     for stored in now.segments() {
         let Some(change) = moves.get(&stored.info.id) else { continue };

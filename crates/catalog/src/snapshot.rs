@@ -77,25 +77,13 @@ impl Snapshot {
         self.tables.values().flat_map(|table| &table.segments)
     }
 
-    /// One worker of each host, best first. The first `copies` are where the partition belongs.
-    pub fn homes(&self, partition: u32) -> Vec<&Worker> {
-        self.on_distinct_hosts(partition, |_| true).collect()
-    }
-
     /// Where the partition's copies belong while only the `available` workers can take them: at most
-    /// `copies` workers, on distinct hosts.
+    /// `copies` workers, on distinct hosts, best first.
     pub fn homes_among(&self, partition: u32, available: impl Fn(&Worker) -> bool) -> Vec<&Worker> {
-        self.on_distinct_hosts(partition, available).take(self.copies as usize).collect()
-    }
-
-    fn on_distinct_hosts(
-        &self,
-        partition: u32,
-        available: impl Fn(&Worker) -> bool,
-    ) -> impl Iterator<Item = &Worker> {
         let mut hosts = HashSet::new();
         let ranking = self.placement.ranking(partition, &self.workers);
-        ranking.filter(move |worker| available(worker) && hosts.insert(&worker.host))
+        let homes = ranking.filter(|worker| available(worker) && hosts.insert(&worker.host));
+        homes.take(self.copies as usize).collect()
     }
 
     /// On how many hosts a segment must be before it is acknowledged: two, unless the cluster has only

@@ -69,7 +69,6 @@ impl Coordinator {
             query_memory,
             exact_limits,
         } = options;
-        std::fs::create_dir_all(dir)?;
         let catalog = Catalog::open(backend, *settings).await?;
         catalog.commit(Change::Coordinator { name: name.clone(), address: address.clone() }).await?;
         let peers = Peers::new(credentials);

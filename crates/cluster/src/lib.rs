@@ -15,7 +15,7 @@ mod worker;
 
 pub use caller::{Caller, Role};
 pub use coordinator::{Coordinator, CoordinatorOptions};
-pub use copies::Located;
+use copies::Located;
 pub use exact::ExactLimits;
 pub use load::{LoadRequest, Loaded};
 pub use query::{QueryRequest, RunningQuery, State, Update};

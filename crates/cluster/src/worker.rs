@@ -36,14 +36,13 @@ pub struct WorkerOptions {
 }
 
 pub struct WorkerNode {
-    pub name: String,
-    pub host: String,
-    pub address: String,
-    pub dir: PathBuf,
-    pub threads: usize,
+    pub(crate) name: String,
+    pub(crate) host: String,
+    pub(crate) address: String,
+    pub(crate) dir: PathBuf,
     pub(crate) store: Store,
     pub(crate) cache: Cache,
-    pub peers: Peers,
+    pub(crate) peers: Peers,
     pub(crate) copies: copies::Copies,
     pub(crate) builds: load::Builds,
     pub(crate) tasks: task::Tasks,
@@ -77,7 +76,6 @@ impl WorkerNode {
             host,
             address,
             dir,
-            threads,
         }))
     }
 

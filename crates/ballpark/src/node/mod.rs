@@ -7,16 +7,16 @@ mod coordinator;
 mod credentials;
 mod idle;
 mod member;
-mod raft_log;
 mod worker;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use ballpark_cluster::ExactLimits;
 use ballpark_error::{Error, Result};
+use ballpark_storage::create_synced_folder;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
@@ -106,7 +106,7 @@ fn listen(address: SocketAddr) -> Result<TcpListener> {
 
 /// Keeps other nodes out of the folder for as long as the file is open.
 fn occupy(dir: &Path) -> Result<File> {
-    let open = || fs::create_dir_all(dir).and_then(|()| File::open(dir));
+    let open = || create_synced_folder(dir).and_then(|()| File::open(dir));
     let folder = open().map_err(|error| Error::from(error).during(format!("opening {}", dir.display())))?;
     let taken = |_| Error::user("bad_settings", format!("another node is using {}", dir.display()));
     folder.try_lock().map_err(taken)?;

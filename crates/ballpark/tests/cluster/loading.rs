@@ -6,6 +6,7 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Result, ensure};
+use arrow::ipc::writer::StreamWriter;
 use ballpark::client::{Client, Load, Loaded, Source};
 use ballpark_referee::Oracle;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -93,40 +94,41 @@ fn racing_loads_with_one_id_count_once() -> Result<()> {
     harness.check(TOTALS)
 }
 
-/// The pause outlasts the history and the sweep's grace, so the sleeper's files are taken for orphans.
+/// The pause comes when some parcels are done and others not begun, and lasts until the sweep has taken their files.
 #[test]
 fn a_coordinator_that_is_paused_in_mid_load_holds_up_nobody_and_loses_nothing() -> Result<()> {
-    let harness = Harness::start("--workers 3 --coordinators 2 --coordinator-flag=--history-seconds=1")?;
+    let flags = "--workers 3 --coordinators 2 --partitions 256 --coordinator-flag=--history-seconds=1";
+    let harness = Harness::start(flags)?;
     let (cluster, urls) = (&harness.cluster, harness.cluster.urls()?);
-    let load_through = |url: &str, file: &Path, id: &str| {
-        let mut command = cluster.command()?;
-        command.env("BALLPARK_URL", url).args(["load", "t", "--shard-key", "k", "--load-id", id]).arg(file);
-        anyhow::Ok(command.output()?.status.success())
+    let client = |url: &String| ballpark_referee::Client::new(vec![url.clone()], &cluster.token()?);
+    let large = ipc_stream(&harness.export("large.parquet", &rows(10..3_000_000))?)?;
+    let small = ipc_stream(&harness.export("small.parquet", &rows(0..10))?)?;
+    // Ballpark's own client would give up on a silent coordinator, and the first attempt would end with it.
+    let http = reqwest::blocking::Client::builder().no_proxy().timeout(None).build()?;
+    let load_through = |url: &str, rows: &[u8], id: &str| {
+        let request = http.post(format!("{url}/v1/tables/t/load?shard_key=k&load_id={id}"));
+        anyhow::Ok(request.bearer_auth(cluster.token()?).body(rows.to_vec()).send()?.status().is_success())
     };
-    let (large, small) = (
-        harness.export("large.parquet", &rows(0..3_000_000))?,
-        harness.export("small.parquet", &rows(0..10))?,
-    );
-    harness.duckdb.execute(&format!("CREATE TABLE t AS {} UNION ALL {}", rows(0..3_000_000), rows(0..10)))?;
+    harness.duckdb.execute(&format!("CREATE TABLE t AS {}", rows(0..3_000_000)))?;
     thread::scope(|scope| {
         let sleeper = scope.spawn(|| load_through(&urls[0], &large, "large"));
-        eventually("a segment is written", || Ok(!hosts(&harness, &[])?.is_empty()))?;
+        eventually("some parcels are done", || Ok(hosts(&harness, &[])?.len() > 40))?;
         cluster.pause("coordinator-0")?;
         let meanwhile = || {
             ensure!(load_through(&urls[1], &small, "small")?);
-            eventually("the sleeper's files are swept", || Ok(hosts(&harness, &[])?.len() == 1))
+            let came_late =
+                || anyhow::Ok(client(&urls[1])?.answer("SELECT COUNT(*) FROM t")?.rows[0][0] != 10);
+            eventually("the sleeper's files are swept", || {
+                Ok(hosts(&harness, &[])?.len() == 1 || came_late()?)
+            })
         };
         meanwhile().and(cluster.resume("coordinator-0"))?;
         let is_acknowledged = sleeper.join().expect("the load panicked")?;
         ensure!(is_acknowledged || load_through(&urls[0], &large, "large")?);
         Ok(())
     })?;
-    for url in urls {
-        ballpark_referee::Client::new(vec![url], &cluster.token()?)?
-            .answer(TOTALS)?
-            .must_answer(TOTALS, &harness.duckdb)?;
-    }
-    Ok(())
+    assert!(hosts(&harness, &[])?.len() > 256, "the load was acknowledged without its files");
+    urls.iter().try_for_each(|url| client(url)?.answer(TOTALS)?.must_answer(TOTALS, &harness.duckdb))
 }
 
 #[test]
@@ -149,6 +151,13 @@ fn a_load_must_agree_with_the_tables_layout() -> Result<()> {
     assert!(refusal("--shard-key v").contains("the shard key of t is k, not v"));
     assert!(refusal("--time-column day").contains("the time column of t is none, not day"));
     harness.check(TOTALS)
+}
+
+fn ipc_stream(file: &Path) -> Result<Vec<u8>> {
+    let file = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
+    let mut stream = StreamWriter::try_new(Vec::new(), file.schema())?;
+    file.build()?.try_for_each(|batch| stream.write(&batch?))?;
+    Ok(stream.into_inner()?)
 }
 
 /// Loads the file into `t` in batches of 1,024 rows, of which the one numbered `failing` cannot be read.

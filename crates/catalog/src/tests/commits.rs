@@ -208,7 +208,7 @@ async fn a_worker_leaves_only_once_its_copies_have_moved() {
     catalog.commit(move_to(3)).await.unwrap();
     let after = catalog.commit(Change::Remove { worker: "worker-2".into() }).await.unwrap();
     assert_eq!(after.tables["t"].segments[0].holders, ["worker-0", "worker-3"]);
-    assert_eq!(after.homes(0).len(), 2);
+    assert_eq!(after.homes_among(0, |_| true).len(), 2);
 }
 
 #[tokio::test]
@@ -236,8 +236,8 @@ async fn old_snapshots_and_their_files_last_until_the_checkpoint_and_load_ids_be
         assert!(!reader.referenced().contains(&old.info.id) && reader.referenced().contains(&new.info.id));
         assert_eq!(refusal(reader, load(reader, Some("first"), &old)).await, "repeated_load");
         assert_eq!(
-            (reader.cluster(), reader.known().homes(5)),
-            (catalog.cluster(), catalog.known().homes(5))
+            (reader.cluster(), reader.known().homes_among(5, |_| true)),
+            (catalog.cluster(), catalog.known().homes_among(5, |_| true))
         );
     }
 }

@@ -39,7 +39,7 @@ fn six_workers_are_even_also_with_one_down() {
     for (seed, wanted) in (0..50).flat_map(|seed| [(seed, 2), (seed, 3)]) {
         let snapshot = cluster(6, 6, 32, wanted, seed);
         assert!(gap(copies(&snapshot, |_| true).iter().map(|copy| &copy.0), 6) <= 1);
-        assert!(gap((0..32).map(|partition| &snapshot.homes(partition)[0].name), 6) <= 2);
+        assert!(gap((0..32).map(|partition| &snapshot.homes_among(partition, |_| true)[0].name), 6) <= 2);
         for down in snapshot.workers.keys() {
             let left = copies(&snapshot, |worker| worker.name != *down);
             assert_eq!(left.len(), 32 * wanted as usize);

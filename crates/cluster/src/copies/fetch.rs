@@ -30,7 +30,7 @@ struct ReadPiece {
     offset: usize,
     /// Check the whole copy first, and quarantine it if it is bad.
     distrust: bool,
-    /// How long to wait for a copy that is still on its way.
+    /// How long to wait for a copy that is still on its way, as it may be in a `crowd`.
     patience: Duration,
 }
 
@@ -53,12 +53,12 @@ async fn read_piece(
     node: Arc<WorkerNode>,
     ReadPiece { id, offset, distrust, patience }: ReadPiece,
 ) -> Result<Piece> {
-    if distrust {
-        node.distrust(&[id]).await;
-    }
+    // A worker with no copy may hold the segment's turn while it asks this very question. So it must never wait
+    // for that turn without a limit.
     if node.opened(id).is_none() {
-        // It may be on its way here: see `crowd`.
         _ = timeout(patience, node.copies.turn(id)).await;
+    } else if distrust {
+        node.distrust(&[id]).await;
     }
     node.on_disk(move |node| {
         let segment = node.open_copy(id)?.ok_or_else(|| Error::transient("missing", "it has no copy"))?;
@@ -80,9 +80,10 @@ pub(super) fn ranked<'a>(peers: &Peers, located: &'a Located) -> Vec<&'a str> {
 
 /// The segment's file, with every byte checked.
 pub(crate) async fn download(peers: &Peers, located: &Located) -> Result<Bytes> {
-    download_from(peers, located.id, ranked(peers, located), HEDGE_AFTER).await
+    download_from(peers, located.id, ranked(peers, located), Duration::ZERO).await
 }
 
+/// Each holder has `patience` for a copy that is on its way to it.
 pub(super) async fn download_from(
     peers: &Peers,
     id: SegmentId,
@@ -105,9 +106,8 @@ async fn attempt(
 ) -> Result<Bytes> {
     let mut whole = BytesMut::new();
     loop {
-        let piece =
-            first_reply(peers, holders, &ReadPiece { id, offset: whole.len(), distrust, patience }, patience)
-                .await;
+        let request = ReadPiece { id, offset: whole.len(), distrust, patience };
+        let piece = first_reply(peers, holders, &request, patience.max(HEDGE_AFTER)).await;
         let piece = piece.map_err(|error| error.during(format_args!("segment {id}")))?;
         whole.reserve(piece.of.saturating_sub(whole.len()));
         whole.extend_from_slice(&piece.bytes);

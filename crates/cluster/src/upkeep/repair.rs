@@ -82,15 +82,10 @@ impl<'a> View<'a> {
         stored.holders.iter().filter(move |name| self.survey.workers.get(*name).is_some_and(has))
     }
 
-    fn sources(&self, stored: &'a Stored) -> Vec<String> {
-        let has = |seen: &Sighting| seen.has_spare(stored.info.id);
-        let others =
-            self.survey.workers.iter().filter(|(name, seen)| has(seen) && !stored.holders.contains(name));
-        self.standing(stored).chain(others.map(|(name, _)| name)).cloned().collect()
-    }
-
-    fn mend(&self, stored: &'a Arc<Stored>, partition: u32) -> Mend {
-        let sources = self.sources(stored);
+    /// `spares` are the workers that have a copy of which the catalog did not know.
+    fn mend(&self, stored: &'a Arc<Stored>, partition: u32, spares: &[&'a String]) -> Mend {
+        let spares = spares.iter().copied().filter(|name| !stored.holders.contains(name));
+        let sources: Vec<_> = self.standing(stored).chain(spares).cloned().collect();
         let sighting = |worker: &Worker| self.survey.workers.get(&worker.name);
         let can_have = |worker: &Worker| {
             sighting(worker).is_some_and(|seen| {
@@ -110,7 +105,7 @@ impl<'a> View<'a> {
     fn mends(&self, status: &mut UpkeepStatus) -> Vec<Mend> {
         let partitions = self.snapshot.partitions;
         let homes: Vec<_> = (0..partitions).map(|p| self.snapshot.homes_among(p, |_| true)).collect();
-        let mut mends = Vec::new();
+        let (spares, mut mends) = (self.survey.spares(), Vec::new());
         for table in self.snapshot.tables.values() {
             for stored in &table.segments {
                 let partition = home_partition(&table.name, stored.info.partition, partitions);
@@ -119,7 +114,8 @@ impl<'a> View<'a> {
                 if is_sound && stored.holders.iter().all(is_home) {
                     continue;
                 }
-                let mend = self.mend(stored, partition);
+                let mend =
+                    self.mend(stored, partition, spares.get(&stored.info.id).map_or(&[], Vec::as_slice));
                 status.short_segments += u64::from(!is_sound);
                 status.unreachable_segments += u64::from(mend.sources.is_empty());
                 let is_unlisted = mend.targets.iter().any(|target| !stored.holders.contains(target));

@@ -25,6 +25,19 @@ pub(super) struct Survey {
     pub workers: BTreeMap<String, Sighting>,
 }
 
+impl Survey {
+    /// Who has a usable copy that the catalog does not know of, by segment.
+    pub fn spares(&self) -> HashMap<SegmentId, Vec<&String>> {
+        let mut spares: HashMap<_, Vec<_>> = HashMap::new();
+        for (name, seen) in self.workers.iter().filter(|(_, seen)| !seen.is_silent()) {
+            for id in seen.unlisted.keys().filter(|id| !seen.quarantined.contains(id)) {
+                spares.entry(*id).or_default().push(name);
+            }
+        }
+        spares
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Sighting {
     /// When the last inventory came, and from which of the worker's starts.
@@ -58,11 +71,6 @@ impl Sighting {
 
     pub fn is_full(&self, now: Instant) -> bool {
         self.found_full.is_some_and(|found| now - found < FULL_FOR)
-    }
-
-    /// Whether it has a usable copy that the catalog does not know of.
-    pub fn has_spare(&self, id: SegmentId) -> bool {
-        !self.is_silent() && self.unlisted.contains_key(&id) && !self.quarantined.contains(&id)
     }
 
     fn is_due(&self, worker: &Worker, now: Instant, period: Duration) -> bool {

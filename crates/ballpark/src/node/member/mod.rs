@@ -14,6 +14,9 @@
 //! The price: with one member gone for good and another restarted, nothing starts until an operator
 //! vouches for the disk with `--trust-disk`.
 
+mod raft_log;
+mod standing;
+
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::process::CommandExt;
@@ -32,8 +35,9 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
+use self::raft_log::log_end;
+use self::standing::{Standing, next_standing};
 use super::credentials::CATALOG_FOLDER;
-use super::raft_log::{LogEnd, log_end};
 use super::{NodeFlags, catalog_access, listen, occupy, start_logging};
 
 const PATIENCE: Duration = Duration::from_millis(700);
@@ -90,15 +94,6 @@ impl Member {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Standing {
-    Waiting(Option<LogEnd>),
-    /// Has seen every member without a log, and waits until the others have seen that too.
-    Founding,
-    Running,
-    Away,
-}
-
 /// A member answers this on etcd's own port until it becomes etcd.
 #[derive(Serialize, Deserialize)]
 struct AskStanding;
@@ -106,22 +101,6 @@ struct AskStanding;
 impl Request for AskStanding {
     const METHOD: &'static str = "catalog-standing";
     type Reply = Standing;
-}
-
-/// What member `me` should be next, given how all stand while there is no quorum.
-fn next_standing(me: usize, all: &[Standing]) -> Standing {
-    use Standing::{Away, Founding, Running, Waiting};
-    let count = |wanted: &[Standing]| all.iter().filter(|standing| wanted.contains(standing)).count();
-    let log = |member: usize| if let Waiting(log) = all[member] { log } else { None };
-    let is_longest = (0..all.len()).max_by_key(|&member| log(member)) == Some(me);
-    match all[me] {
-        Waiting(None) if count(&[Waiting(None), Founding]) == all.len() => Founding,
-        Founding if count(&[Founding, Running]) == all.len() => Running,
-        Waiting(Some(_)) if is_longest && count(&[Away]) == 0 && count(&[Running]) <= all.len() / 2 => {
-            Running
-        }
-        unchanged => unchanged,
-    }
 }
 
 /// Whether this member serves a linearizable read, which takes a quorum.
@@ -295,42 +274,5 @@ async fn standing_of(member: &Member, peers: &Peers) -> Standing {
     match timeout(PATIENCE, peers.call(&member.address(), &AskStanding)).await {
         Ok(Ok(standing)) => standing,
         _ => Standing::Away,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::Standing::{Away, Founding, Running, Waiting};
-    use super::*;
-
-    fn with_log(term: u64, index: u64) -> Standing {
-        Waiting(Some(LogEnd { term, index }))
-    }
-
-    fn step(all: [Standing; 3]) -> [Standing; 3] {
-        [0, 1, 2].map(|me| next_standing(me, &all))
-    }
-
-    #[test]
-    fn after_an_outage_the_longest_logs_start_and_the_shortest_never_does() {
-        let [long, short, middle] = [with_log(3, 20), with_log(2, 90), with_log(3, 10)];
-        assert_eq!(step([long, short, middle]), [Running, short, middle]);
-        assert_eq!(step([Running, short, middle]), [Running, short, Running]);
-        assert_eq!(step([Running, short, Running]), [Running, short, Running]);
-    }
-
-    #[test]
-    fn no_disk_is_trusted_while_a_member_is_out_of_sight() {
-        for all in [[Running, with_log(9, 9), Away], [Waiting(None), Waiting(None), Away]] {
-            assert_eq!(step(all), all);
-        }
-    }
-
-    #[test]
-    fn only_members_that_are_all_empty_found_a_catalog() {
-        assert_eq!(step([Waiting(None); 3]), [Founding; 3]);
-        assert_eq!(step([Founding, Waiting(None), Founding]), [Founding; 3]);
-        assert_eq!(step([Running, Founding, Founding]), [Running; 3]);
-        assert_eq!(step([Running, Waiting(None), Waiting(None)]), [Running, Waiting(None), Waiting(None)]);
     }
 }
