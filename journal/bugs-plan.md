@@ -40,3 +40,17 @@ A cached table's cheap filters are applied after the join, so that its index ser
 `o.mode <> 'post' AND CAST(o.mode ...) > l.quantity` the cast, a condition of the join, then met the rows that the filter was
 there to keep from it, and a valid query failed. A reader of the code found it, and no test had. Filters now stay
 below a join whose keys or conditions can fail.
+
+## Floats, again
+
+Found by reading `dialect/floats.rs` for what it did *not* list, and then asking DuckDB. Each was a wrong answer marked
+exact. The random queries draw no window, no NaN and no FLOAT, so they could not have found them. Cases are in `floats.sql` (c9af8de).
+
+| Symptom | Cause |
+|---|---|
+| A moving `SUM`, `AVG` or `STDDEV` of doubles stayed NaN after an infinity had passed, or lost its digits to a huge value | DataFusion subtracts what leaves the frame. `sliding.rs` never subtracts. |
+| `SUM(SQRT(x))` of a FLOAT was off in the eighth digit | DataFusion computes in the argument's type, and DuckDB in doubles. |
+| `MEDIAN(a / b)` was too low, and `MIN(a / b) OVER ()` was NaN | `0 / 0` has its sign bit set, and sorted first. |
+| `NULLIF(x, 0)`, `CASE x WHEN 0` and `COUNT(DISTINCT x)` told -0 from 0 | They compare bits. |
+
+Percentiles over a window, which had been refused, now work. The first version broke `MEDIAN` over a sliding frame, which a test of cancelling caught.

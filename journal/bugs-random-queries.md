@@ -62,9 +62,15 @@ All had the right answer, or would have had. Times are core-seconds.
 | 1011 | 24 s | DataFusion lists every matching pair even for `NOT IN`. | The subquery is made distinct first (dd59fad). | under 3 s |
 | 2152 | 57 s, and no end | A join fanned out, and the next one, to a table of one row, dropped nearly every pair. | The small table is joined to its partner first (8ecd836). | under 3 s |
 | 2313 | 61 s, and no end | As 1060, but the fold merged only neighbours, which differed in their groups. | That fold hashes (45b40ca). | under 3 s |
+| 2326 | 35 s | A hot key met itself before the small table that drops most of the pairs. | See below (a642db0). | under 3 s |
+| 2414 | 104 s | The same. | | under 3 s |
 
-**Still slow.** Worlds 2326 (30 s of CPU, then right) and 2414 (78 s, and given up unfinished after a minute) join a hot
-key to itself before the table that drops most of the pairs. The planner knows only a key's average fan-out.
+World 2414's query had been given up after a minute, and might have been endless. It is not: on a quieter host it
+ended within the minute, equal to DuckDB. The rule from 2152 did not apply, because it went by the *average* fan-out, and a
+hot key hides in that. The rule was strict for a reason: a table that is joined to a small one first can no longer be folded,
+which is far worse. But in both queries the small table asked for a nearly unique column, so there was nothing to fold
+anyway. In that case it is now joined first whenever the key can repeat at all. Not built: counts of hot values for every
+column, or folding above a join on the right side. Either would cover the general case, which remains.
 
 ## A misread operator
 

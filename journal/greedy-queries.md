@@ -51,9 +51,51 @@ strings, on a host at a load of 100:
 
 The second row was a surprise. The work had stopped, and 89% of what was left was freeing a box for each key.
 
+## Slack
+
+Peaks were still near 890 MiB. Two causes, both mended in a642db0:
+
+- What one query had freed was still resident when the next began, so that one could start at 700 MiB and be
+  granted its first megabytes on top. A node that is a
+  quarter full now takes freed memory back from the allocator before it looks, at most every 50 ms.
+- The limit counts mapped files, and the look did not. The binary alone is 90 MiB. An eighth of a limit is now left for them.
+
+The highest peak became 717 MiB. The price: under `--memory` or a container's limit, one query may grow to half of it,
+where it had five eighths.
+
+## Long stored texts
+
+Five texts of a megabyte, joined to 400,000 rows: `SELECT id, body` killed both workers (their address space was held to
+4 GB), and was then retried on whichever came back. A join's output is only views, so it looks small, until something
+copies it: a function, or the compaction before rows are sent.
+
+| Option | |
+|---|---|
+| Refuse long texts at load | The limit would have to be a few kilobytes to help. |
+| Check each batch between operators | DataFusion's operators copy inside themselves, and coalesce batches again. |
+| **Size batches by the longest text that the plan reads** | Built (a642db0). Each segment records it for each column. |
+
+Compaction also no longer copies a column that it would make larger, and an online expression halves its rows until their
+texts are 8 MB. The price is that one outlier shortens every batch of an exact-only query that reads its column.
+
+## A test that had been weakened, and the two hangs that it hid
+
+When operators were granted their first megabytes, the test's widest query stopped failing and did not end. It was taken to
+be spilling for long, was removed (fbdf5cc), and came back cut off after 12 updates (5217f75). Twelve updates were 2.3 s,
+so the test no longer asked that it end, nor saw it spill much. Given a spill limit that a test can reach, it still did not end:
+
+1. DataFusion reports its limit as an I/O error, which we took for a failing disk, and tried again for ever.
+2. With that mended, a similar query hung, idle, in 2 runs of 30. By reading: a repartition's refused write leaves its
+   file open, and the reader waits at the end of it, with the error queued behind. So DataFusion is now given no limit, and
+   the sandbox is closed from outside (6ab2168). None of 100 runs hung after that. The same code can wait on the first of
+   two open files for a batch that is in the second; that was not seen, and each batch now has a file to itself.
+
+Every query of the test again runs to its end. The only difference from d42dbd0 is `--exact-spill=512`, without which the
+refusal comes only after an eighth of the machine's disk.
+
 ## Not covered
 
-- A *stored* text may be of any length. Megabyte values that a join repeats are counted when they become keys or
-  are sent online, but not between the exact-only path's operators.
+- A page of 256 texts is decoded whole, and an online scan does not shorten its frames for long texts that differ. So a
+  worker needs several times the memory of 64,000 of a table's rows, much as it did to load them.
 - Growing a hash table is still one step, whose time follows the number of groups.
 - The look needs Linux's `/proc`. Elsewhere only the budgets and the limit on text apply.

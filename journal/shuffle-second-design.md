@@ -82,6 +82,11 @@ keys on their way to the owners are 8 MB more. Coding both as sorted gaps, and t
 rows are wanted, would come to about 33 MB, just inside. That is not built: it is a second kind of summary, for a gain in
 bytes that no query's time would show.
 
+A second look tried to find a cheaper way, on paper only. The target is 34 MB. At 1.6% false positives, summaries coded
+as sorted gaps would be 19 MB, the keys 7, the left rows that pass 6.4, and the wanted right rows and their list 2.6: 35 MB. So
+better coding alone is not enough after all. A coarse summary, followed by the passing left *keys* and only then their rows,
+comes to about 31, for two more round trips in every round. Neither is built, and the target stands as missed.
+
 A summary of a *sample* is a danger to the intervals, which I saw only while writing it. Owners find heavy keys in their
 index, and a heavy key that no left row has met is just the one that deferring would hide. Letting heavy rows through was
 the first cure, and on paper it fails: among few other rows they look usual. So the keys travel with their weights, and the owner

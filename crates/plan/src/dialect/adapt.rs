@@ -3,6 +3,7 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::math::expr_fn::round;
 use datafusion::functions::string::expr_fn::replace;
 use datafusion::logical_expr::expr::InList;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -13,7 +14,7 @@ use datafusion::logical_expr::{
 };
 
 use super::text::with_short_lists;
-use super::{Kernel, Lengthening, TIMESTAMP, digits};
+use super::{Kernel, Lengthening, TIMESTAMP, digits, is_comparison};
 use crate::EXACT_SUM;
 
 /// DataFusion would compute these of a FLOAT to only seven digits.
@@ -55,6 +56,7 @@ impl Adapter {
             let value = if is_flag { cast(value.clone(), DataType::Int64) } else { value.clone() };
             return Ok(cast(value, expr.get_type(&self.0)?));
         }
+        self.compare_lengths(&mut expr);
         match &mut expr {
             Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. }) => {
                 return Ok(Kernel::Short.of(vec![expr]));
@@ -115,6 +117,13 @@ impl Adapter {
             }
             Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
                 let (from, to) = (self.type_of(value), field.data_type());
+                // DataFusion takes `CAST(price AS INTEGER) = 3` for `price = 3`, which is right once it is rounded.
+                if let (Some((_, places)), Some((_, kept))) = (digits(&from), digits(to))
+                    && kept < places
+                    && value.any_column_refs()
+                {
+                    **value = round(vec![std::mem::take(value), lit(kept)]);
+                }
                 if to.is_integer() && from.is_floating() {
                     **value = Kernel::Nearest.of(vec![std::mem::take(value)]);
                 } else if to.is_integer() && from.is_decimal() {
@@ -131,6 +140,10 @@ impl Adapter {
                     return Ok(Kernel::Round.of(std::mem::take(&mut call.args)));
                 }
                 ("now", []) => convert(&mut expr, &TIMESTAMP),
+                ("date_part", [_, span]) if matches!(self.type_of(span), DataType::Duration(_)) => {
+                    *span = Kernel::InDays.of(vec![std::mem::take(span)]);
+                    return Ok(self.widened(expr));
+                }
                 ("date_part" | "character_length" | "strpos", _) => return Ok(self.widened(expr)),
                 (name, args) if OF_DOUBLES.contains(&name) => {
                     args.iter_mut().for_each(|arg| convert(arg, &DataType::Float64))
@@ -143,6 +156,23 @@ impl Adapter {
             _ => {}
         }
         Ok(expr)
+    }
+
+    /// Arrow compares intervals by their months, then their days, then the rest. So 100 hours are less than a day.
+    fn compare_lengths(&self, expr: &mut Expr) {
+        let operands: Vec<&mut Expr> = match expr {
+            Expr::BinaryExpr(binary) if is_comparison(binary.op) => vec![&mut binary.left, &mut binary.right],
+            Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
+            Expr::InList(among) => among.list.iter_mut().chain([&mut *among.expr]).collect(),
+            _ => return,
+        };
+        let is_span =
+            |expr: &Expr| matches!(self.type_of(expr), DataType::Interval(_) | DataType::Duration(_));
+        if operands.iter().any(|operand| is_span(operand)) {
+            operands
+                .into_iter()
+                .for_each(|operand| *operand = Kernel::Length.of(vec![std::mem::take(operand)]));
+        }
     }
 
     fn widened(&self, expr: Expr) -> Expr {

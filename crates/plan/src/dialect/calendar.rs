@@ -1,17 +1,19 @@
-//! Times cut back to the start of their minute, day or month, by arithmetic.
+//! Times cut back to the start of their minute, day or month, by arithmetic; and intervals.
 //!
-//! These are the commonest group and join keys, so they are computed for every row. Arrow and DataFusion turn
+//! Cut times are the commonest group and join keys, so they are computed for every row. Arrow and DataFusion turn
 //! each time into a calendar date to do it, which costs more than reading the row. Here a period of fixed
 //! length is a division, and a month is found once for each day that a batch spans.
 
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, ArrowPrimitiveType, AsArray, Date32Array, IntervalMonthDayNanoArray, TimestampMicrosecondArray,
+    ArrayRef, ArrowPrimitiveType, AsArray, Date32Array, Int64Array, IntervalMonthDayNanoArray,
+    TimestampMicrosecondArray,
 };
 use arrow::compute::{cast, max, min, try_binary};
 use arrow::datatypes::{
-    DataType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType,
+    DataType, DurationMicrosecondType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
+    TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
 use ballpark_error::{Error, Result};
@@ -124,4 +126,26 @@ pub fn stretched(args: &[ArrayRef]) -> Result<ArrayRef> {
         },
     )?;
     Ok(cast(&stretched, args[0].data_type())?)
+}
+
+/// Intervals as DuckDB compares them, in microseconds. A month has 30 days.
+pub fn lengths(spans: &ArrayRef) -> Result<ArrayRef> {
+    let length = |span: IntervalMonthDayNano| {
+        (30 * i64::from(span.months) + i64::from(span.days))
+            .saturating_mul(DAY)
+            .saturating_add(span.nanoseconds / 1000)
+    };
+    let lengths: Int64Array = in_days(spans)?.as_primitive::<IntervalMonthDayNanoType>().unary(length);
+    Ok(Arc::new(lengths))
+}
+
+/// The same intervals, where the time between two timestamps has whole days, and then less than a day.
+pub fn in_days(spans: &ArrayRef) -> Result<ArrayRef> {
+    if !matches!(spans.data_type(), DataType::Duration(_)) {
+        return Ok(cast(spans, &IntervalMonthDayNanoType::DATA_TYPE)?);
+    }
+    let split = |length: i64| IntervalMonthDayNano::new(0, (length / DAY) as i32, length % DAY * 1000);
+    let lengths = cast(spans, &DurationMicrosecondType::DATA_TYPE)?;
+    let spans: IntervalMonthDayNanoArray = lengths.as_primitive::<DurationMicrosecondType>().unary(split);
+    Ok(Arc::new(spans))
 }

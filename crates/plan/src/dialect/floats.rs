@@ -19,11 +19,11 @@ use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, Case, Expr, ExprSchemable, GroupsAccumulator, LogicalPlan,
-    Operator, Signature, Volatility, WindowFunctionDefinition,
+    Signature, Volatility, WindowFunctionDefinition,
 };
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
-use super::{Kernel, Quantile, Variance, WindowSum};
+use super::{Kernel, Quantile, Variance, WindowSum, is_comparison};
 
 /// `expr`, fit to be compared or sorted by.
 pub fn comparable(expr: Expr, schema: &dyn ExprSchema) -> Expr {
@@ -63,15 +63,9 @@ pub fn mend_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
 
 /// The operands that an expression compares, sorts or tells apart.
 fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
-    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
     let compares = |name: &str| Extreme::named(name).is_some() || Quantile::named(name).is_some();
     match expr {
-        Expr::BinaryExpr(binary) => match binary.op {
-            Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom => {
-                vec![&mut binary.left, &mut binary.right]
-            }
-            _ => Vec::new(),
-        },
+        Expr::BinaryExpr(binary) if is_comparison(binary.op) => vec![&mut binary.left, &mut binary.right],
         Expr::InList(among) => vec![&mut among.expr],
         Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
             when_then_expr.iter_mut().map(|(when, _)| &mut **when).chain([&mut **value]).collect()

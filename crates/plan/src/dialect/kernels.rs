@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, AsArray, Datum, Float64Array, Scalar};
 use arrow::compute::kernels::numeric;
 use arrow::compute::{binary, cast};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, IntervalUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{ExprSchema, Result, plan_err};
 use datafusion::logical_expr::{
@@ -43,10 +43,14 @@ pub enum Kernel {
     Short,
     /// An interval times a whole number.
     Stretch,
+    /// An interval's microseconds, by which it compares.
+    Length,
+    /// An interval whose parts can be extracted.
+    InDays,
 }
 
 impl Kernel {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 16] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
@@ -61,6 +65,8 @@ impl Kernel {
         Self::Comparable,
         Self::Short,
         Self::Stretch,
+        Self::Length,
+        Self::InDays,
     ];
 
     pub fn of(self, args: Vec<Expr>) -> Expr {
@@ -129,6 +135,8 @@ impl ScalarUDFImpl for Kernel {
             Self::Comparable => "comparable",
             Self::Short => "short",
             Self::Stretch => "stretch",
+            Self::Length => "length_of_interval",
+            Self::InDays => "in_days",
         }
     }
 
@@ -155,6 +163,8 @@ impl ScalarUDFImpl for Kernel {
                 of,
             ) => of.clone(),
             (Self::Truncate, _) => TIMESTAMP,
+            (Self::Length, _) => DataType::Int64,
+            (Self::InDays, _) => DataType::Interval(IntervalUnit::MonthDayNano),
             (Self::Date, _) => DataType::Date32,
             (Self::Quotient, _) => {
                 if types.contains(&EXACT_SUM) {
@@ -182,6 +192,8 @@ impl ScalarUDFImpl for Kernel {
             Self::Labelled => return Ok(call.args[0].clone()),
             Self::Short => return text::short(call.args[0].clone()),
             Self::Stretch => return Ok(calendar::stretched(&arrays()?)?.into()),
+            Self::Length => return Ok(calendar::lengths(&arrays()?[0])?.into()),
+            Self::InDays => return Ok(calendar::in_days(&arrays()?[0])?.into()),
             Self::Round => return Ok(round(&arrays()?)?.into()),
             Self::Comparable => return Ok(floats::canonical(&arrays()?[0]).into()),
             Self::Date => return Ok(calendar::dates(&arrays()?[0]).into()),

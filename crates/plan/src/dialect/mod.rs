@@ -9,6 +9,7 @@
 //! | a float beside a decimal | both decimal | both float |
 //! | NaN | below or above all, by its sign bit | above all |
 //! | `date + interval` | a date | a timestamp |
+//! | two intervals | compare part by part | by their length |
 //!
 //! Both paths plan from the result, so they agree with each other. What changes the type of an expression is
 //! done here, as SQL is first planned, so that every schema is right from the start. The rest is in `adapt`.
@@ -60,6 +61,11 @@ pub fn digits(of: &DataType) -> Option<(i32, i32)> {
         DataType::Decimal128(precision, scale) => Some(((*precision).into(), (*scale).into())),
         _ => None,
     }
+}
+
+fn is_comparison(op: Operator) -> bool {
+    use Operator::{Eq, Gt, GtEq, IsDistinctFrom, IsNotDistinctFrom, Lt, LtEq, NotEq};
+    matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }
 
 /// Ballpark's own functions, which a session must know to decode or run a plan.

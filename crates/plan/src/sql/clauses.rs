@@ -1,16 +1,19 @@
 //! Clauses that analysts and their tools write, spelled out in what DataFusion plans, and plans well.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query, Select,
-    SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
+    BinaryOperator, Expr, GroupByExpr, JoinConstraint, JoinOperator, LimitClause, ObjectName, OrderByExpr,
+    OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, UnaryOperator, Value,
 };
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use itertools::Itertools;
 
 use super::shorthand::fill;
 
 /// Each field of a tuple adds a level to an expression.
 const MOST_KEYS: usize = 16;
 
-/// `FETCH FIRST n ROWS ONLY`, and `ORDER BY ALL`.
+/// `FETCH FIRST n ROWS ONLY`, `ORDER BY ALL`, and ordering by what is selected.
 pub fn of_query(query: &mut Query) {
     let offset = match &query.limit_clause {
         None => Some(None),
@@ -24,22 +27,75 @@ pub fn of_query(query: &mut Query) {
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
     }
 
-    let is_one_column =
-        |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. });
-    if let Some(OrderByKind::Expressions(order)) = query.order_by.as_mut().map(|by| &mut by.kind)
-        && let [all @ OrderByExpr { expr: Expr::Identifier(word), .. }] = &order[..]
+    let (Some(OrderByKind::Expressions(order)), SetExpr::Select(select)) =
+        (query.order_by.as_mut().map(|by| &mut by.kind), &*query.body)
+    else {
+        return;
+    };
+    let Some(columns) = select.projection.iter().map(one_column).collect::<Option<Vec<_>>>() else { return };
+    if let [all @ OrderByExpr { expr: Expr::Identifier(word), .. }] = &order[..]
         && word.quote_style.is_none()
         && word.value.eq_ignore_ascii_case("all")
-        && let SetExpr::Select(select) = &*query.body
-        && select.projection.iter().all(is_one_column)
     {
-        *order =
-            (1..=select.projection.len()).map(|at| OrderByExpr { expr: number(at), ..all.clone() }).collect();
+        *order = (1..=columns.len()).map(|at| OrderByExpr { expr: number(at), ..all.clone() }).collect();
+    }
+    // In `SELECT SUM(a) AS a .. ORDER BY SUM(a)`, DataFusion would take the last `a` for the sum.
+    for by in order.iter_mut().filter(|by| !matches!(by.expr, Expr::Identifier(_) | Expr::Value(_))) {
+        if let Some(at) = columns.iter().position(|&column| *column == by.expr) {
+            by.expr = number(at + 1);
+        }
     }
 }
 
-/// `SEMI JOIN`, `ANTI JOIN`, `GROUP BY ()`, and `(a, b) IN (SELECT ..)`.
+fn one_column(item: &SelectItem) -> Option<&Expr> {
+    match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    }
+}
+
+/// `*` over tables that are left-joined with USING, table by table, so that such a column is the left side's.
+fn each_table(from: &[TableWithJoins]) -> Option<Vec<SelectItem>> {
+    let all_but = |table: &TableFactor, merged: &[ObjectName]| {
+        let name = match table {
+            TableFactor::Table { alias: Some(alias), .. }
+            | TableFactor::Derived { alias: Some(alias), .. } => alias.name.to_string(),
+            TableFactor::Table { name, .. } => name.to_string(),
+            _ => return None,
+        };
+        let but =
+            if merged.is_empty() { String::new() } else { format!("EXCLUDE ({})", merged.iter().join(", ")) };
+        Parser::new(&DuckDbDialect {}).try_with_sql(&format!("{name}.* {but}")).ok()?.parse_select_item().ok()
+    };
+    let [TableWithJoins { relation, joins }] = from else { return None };
+    let (mut items, mut is_needed) = (vec![all_but(relation, &[])?], false);
+    for join in joins {
+        let (by, is_left) = match &join.join_operator {
+            JoinOperator::Left(by) | JoinOperator::LeftOuter(by) => (by, true),
+            JoinOperator::Join(by) | JoinOperator::Inner(by) => (by, false),
+            _ => return None,
+        };
+        let merged = match by {
+            JoinConstraint::Using(columns) => &columns[..],
+            JoinConstraint::Natural => return None,
+            _ => &[],
+        };
+        is_needed |= is_left && !merged.is_empty();
+        items.push(all_but(&join.relation, merged)?);
+    }
+    is_needed.then_some(items)
+}
+
+/// `*`, `SEMI JOIN`, `ANTI JOIN`, `GROUP BY ()`, and `(a, b) IN (SELECT ..)`.
 pub fn of_select(select: &mut Select) {
+    if let Some(at) = select
+        .projection
+        .iter()
+        .position(|item| matches!(item, SelectItem::Wildcard(_)) && item.to_string() == "*")
+        && let Some(items) = each_table(&select.from)
+    {
+        select.projection.splice(at..=at, items);
+    }
     for join in select.from.iter_mut().flat_map(|table| &mut table.joins) {
         match &join.join_operator {
             JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
@@ -123,6 +179,17 @@ pub fn regroup(expr: &mut Expr) {
         *last = left.clone();
         regroup(expr);
         *expr = Expr::BinaryOp { left: expr.clone().into(), op, right };
+    }
+}
+
+/// The parser reads `-a ^ b` as `-(a ^ b)`. In PostgreSQL and DuckDB it is `(-a) ^ b`.
+pub fn negate_base(expr: &mut Expr) {
+    if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } = expr
+        && let Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } = &**power
+    {
+        let mut base = Expr::UnaryOp { op: UnaryOperator::Minus, expr: left.clone() };
+        negate_base(&mut base);
+        *expr = Expr::BinaryOp { left: base.into(), op: BinaryOperator::PGExp, right: right.clone() };
     }
 }
 

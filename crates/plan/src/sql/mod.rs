@@ -13,6 +13,8 @@ pub(crate) mod null_keys;
 mod parse;
 mod query;
 mod shorthand;
+mod unknowns;
+mod unsupported;
 
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
-use super::{clauses, errors, shorthand};
+use super::{clauses, errors, shorthand, unsupported};
 use crate::dialect::within_limit;
 
 /// Words and operators. Values and commas are not counted, so IN lists may be long.
@@ -142,8 +142,9 @@ impl VisitorMut for Prepare {
         self.depth -= 1;
         self.doublings -= usize::from(doubles(expr));
         clauses::regroup(expr);
+        clauses::negate_base(expr);
         shorthand::label_cast(expr);
-        shorthand::spell_out(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+        flow(shorthand::spell_out(expr))?;
         match expr {
             Expr::Tuple(fields) => {
                 let computed = fields.iter().filter(|field| !is_constant(field)).count();
@@ -177,7 +178,7 @@ impl VisitorMut for Prepare {
 
     fn pre_visit_value(&mut self, value: &mut ast::ValueWithSpan) -> ControlFlow<Error> {
         let bytes = value.value.clone().into_string().map_or(0, |text| text.len());
-        within_limit(bytes).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        flow(within_limit(bytes))
     }
 
     fn pre_visit_relation(&mut self, _: &mut ast::ObjectName) -> ControlFlow<Error> {
@@ -206,7 +207,11 @@ impl VisitorMut for Prepare {
                 }
             }
         }
-        ControlFlow::Continue(())
+        flow(unsupported::in_query(query))
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Error> {
+        flow(unsupported::in_table(table))
     }
 
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
@@ -230,6 +235,10 @@ fn is_constant(expr: &Expr) -> bool {
         Expr::UnaryOp { expr, .. } | Expr::Cast { expr, .. } => is_constant(expr),
         other => matches!(other, Expr::Value(_) | Expr::TypedString(_)),
     }
+}
+
+fn flow(checked: Result<()>) -> ControlFlow<Error> {
+    checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
 fn within(count: usize, most: usize, what: &str) -> ControlFlow<Error> {

@@ -20,7 +20,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
-use super::{bulk, duplicates, errors};
+use super::{bulk, duplicates, errors, unknowns, unsupported};
 use crate::{ExactPlan, Input, Source, Statement, dialect, online};
 
 /// One use of a table in a query.
@@ -107,6 +107,10 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
     if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
         return plan_err!("a query cannot write; to add rows, use `ballpark load`");
     }
+    bulk::check(&plan)?;
+    plan.apply_with_subqueries(unsupported::in_plan)?;
+    let plan = unknowns::spell_out(plan)?;
+    // That has copied subqueries.
     bulk::check(&plan)?;
     plan.apply_with_subqueries(|node| {
         if matches!(node, LogicalPlan::Distinct(Distinct::On(_))) {

@@ -11,11 +11,12 @@ use ballpark_referee::Oracle;
 
 use crate::harness::Harness;
 
-const FILES: [&str; 9] = [
+const FILES: [&str; 10] = [
     include_str!("aggregates.sql"),
     include_str!("floats.sql"),
     include_str!("found.sql"),
     include_str!("idioms.sql"),
+    include_str!("inherited.sql"),
     include_str!("joins.sql"),
     include_str!("mistakes.sql"),
     include_str!("numbers.sql"),

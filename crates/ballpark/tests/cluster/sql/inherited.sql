@@ -1,0 +1,46 @@
+-- What DataFusion, left to itself, answers otherwise than DuckDB.
+
+-- Intervals compare by their length.
+-- online
+SELECT COUNT(*) FROM lines WHERE sold - TIMESTAMP '1969-06-01' > INTERVAL '5 days';
+SELECT COUNT(*) FROM lines l JOIN orders o ON o.id = l.order_id WHERE l.sold - o.placed::TIMESTAMP BETWEEN INTERVAL '-36 hours' AND INTERVAL '1 month';
+SELECT COUNT(*) FILTER (WHERE INTERVAL '6 hours' * quantity >= INTERVAL '1 day'), COUNT(*) FILTER (WHERE sold - TIMESTAMP '1969-06-01' < '2 days') FROM lines;
+SELECT SUM(EXTRACT(day FROM span)), SUM(EXTRACT(hour FROM span)), SUM(EXTRACT(minute FROM span)), SUM(EXTRACT(second FROM span)), SUM(EXTRACT(epoch FROM span)) FROM (SELECT sold - TIMESTAMP '1970-01-01' AS span FROM lines);
+SELECT SUM(-quantity ^ 2), SUM(-(quantity ^ 2)), SUM(1 - quantity ^ 2) FROM lines;
+
+-- A cast that rounds is no mere change of type.
+SELECT COUNT(*) FILTER (WHERE CAST(price AS INTEGER) = 3), COUNT(*) FILTER (WHERE CAST(price AS DECIMAL(9, 1)) IN (1.1, -2.5)) FROM lines;
+SELECT COUNT(*), SUM(CAST(price AS INTEGER)) FROM lines WHERE price::INTEGER BETWEEN -3 AND 7;
+
+-- Names.
+SELECT mode, SUM(price) AS price FROM lines GROUP BY mode ORDER BY SUM(price) DESC LIMIT 2;
+SELECT COUNT(id), COUNT(cost) FROM (SELECT * FROM orders z LEFT JOIN products a USING (id));
+
+-- IN is NULL, and not false, where a NULL may hide the partner.
+-- exact
+SELECT COUNT(*) FROM orders WHERE id = 0 OR customer NOT IN (SELECT customer FROM orders WHERE id < 40);
+SELECT COUNT(*) FROM orders WHERE id = 0 OR customer NOT IN (SELECT customer FROM orders WHERE id BETWEEN 1 AND 9);
+SELECT COUNT(*) FROM orders WHERE id = 0 OR NOT customer IN (SELECT customer FROM orders WHERE id < 0);
+SELECT COUNT(*) FROM orders WHERE (customer IN (SELECT customer FROM orders WHERE id < 40)) IS NULL;
+SELECT COUNT(*) FROM products a WHERE id = 1 OR cost NOT IN (SELECT cost FROM products b WHERE b.kind = a.kind AND b.id < 9);
+SELECT COUNT(*) FROM products a WHERE cost NOT IN (SELECT cost FROM products b WHERE b.id > a.id + 495);
+SELECT COUNT(*) FROM products a WHERE cost NOT IN (SELECT cost FROM products b WHERE b.kind = a.kind AND b.id < 9);
+
+-- What is refused below is not where the merged column goes unnamed.
+SELECT COUNT(*), COUNT(a.id), COUNT(b.id) FROM products a FULL JOIN orders b USING (id);
+
+-- error: ALL is not supported
+SELECT customer FROM orders EXCEPT ALL SELECT id FROM products;
+SELECT customer FROM orders INTERSECT ALL SELECT id FROM products;
+
+-- error: COALESCE
+SELECT SUM(id) FROM products FULL JOIN orders USING (id);
+SELECT * FROM products RIGHT JOIN orders USING (id);
+SELECT SUM(id) FROM products NATURAL FULL JOIN orders;
+
+-- error: not supported
+SELECT COUNT(*) FROM orders TABLESAMPLE BERNOULLI (10);
+
+-- error: correlated EXISTS
+SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100);
+SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_id = p.id LIMIT 1 OFFSET 570);

@@ -1,0 +1,64 @@
+//! `x IN (SELECT ..)` where it matters whether it is false or NULL.
+//!
+//! DataFusion knows of the NULL only where an uncorrelated `NOT IN` is a whole condition of a WHERE. Anywhere else
+//! it asks just whether there is a partner, so `a OR x NOT IN (..)` would keep the rows for which SQL
+//! cannot tell.
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::expr::{Exists, InSubquery};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, binary_expr, lit, when,
+};
+
+pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| {
+        let is_condition = matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
+        let names = NamePreserver::new(&node);
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let spelled = if is_condition { condition(expr, true) } else { value(expr) }?;
+            Ok(Transformed::yes(name.restore(spelled)))
+        })
+    })
+    .data()
+}
+
+/// An expression whose NULL is as good as false. It `is_required` unless it lies under an OR.
+fn condition(expr: Expr, is_required: bool) -> Result<Expr> {
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) => {
+            let is_required = is_required && op == Operator::And;
+            Ok(binary_expr(condition(*left, is_required)?, op, condition(*right, is_required)?))
+        }
+        Expr::InSubquery(InSubquery { negated: false, .. }) => Ok(expr),
+        Expr::Not(ref inner) if is_required && is_uncorrelated_in(inner) => Ok(expr),
+        _ if is_required && is_uncorrelated_in(&expr) => Ok(expr),
+        other => value(other),
+    }
+}
+
+fn is_uncorrelated_in(expr: &Expr) -> bool {
+    matches!(expr, Expr::InSubquery(among) if among.subquery.outer_ref_columns.is_empty())
+}
+
+fn value(expr: Expr) -> Result<Expr> {
+    expr.transform_up(|part| {
+        let Expr::InSubquery(InSubquery { expr: sought, subquery, negated }) = part else {
+            return Ok(Transformed::no(part));
+        };
+        let column = subquery.subquery.schema().columns().swap_remove(0);
+        let nulls =
+            LogicalPlanBuilder::from(subquery.subquery.clone()).filter(Expr::Column(column).is_null())?;
+        let exists = |rows| Expr::Exists(Exists::new(Subquery { subquery: rows, ..subquery.clone() }, false));
+        let is_unknown =
+            exists(nulls.build()?.into()).or(sought.clone().is_null().and(exists(subquery.subquery.clone())));
+        let is_found = Expr::InSubquery(InSubquery::new(sought, subquery, false));
+        let spelled = when(is_found, lit(!negated))
+            .when(is_unknown, lit(ScalarValue::Boolean(None)))
+            .otherwise(lit(negated));
+        spelled.map(Transformed::yes)
+    })
+    .data()
+}

@@ -1,0 +1,93 @@
+//! What DataFusion would accept, and answer wrongly.
+
+use std::ops::ControlFlow;
+
+use ballpark_error::{Error, Result};
+use datafusion::common::not_impl_err;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr::Exists;
+use datafusion::logical_expr::{Expr as Expression, LogicalPlan, Projection};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
+    SetQuantifier, TableFactor, TableWithJoins, visit_expressions,
+};
+
+/// Of one query, but not of those inside it.
+pub fn in_query(query: &Query) -> Result<()> {
+    let mut bodies = vec![&*query.body];
+    while let Some(body) = bodies.pop() {
+        match body {
+            // It keeps or drops all the copies of a row, where SQL counts them.
+            SetExpr::SetOperation { op, set_quantifier: SetQuantifier::All, .. }
+                if *op != SetOperator::Union =>
+            {
+                return Err(Error::user("unsupported", format!("{op} ALL is not supported")));
+            }
+            SetExpr::SetOperation { left, right, .. } => bodies.extend([&**left, right]),
+            SetExpr::Select(select) if select.from.iter().any(|from| merges_columns(from, select, query)) => {
+                let advice = "join with ON, and name the column as COALESCE(a.key, b.key)";
+                let message = format!("this outer join cannot merge the columns that it joins by; {advice}");
+                return Err(Error::user("unsupported", message));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// It would read the whole table.
+pub fn in_table(table: &TableFactor) -> Result<()> {
+    match table {
+        TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => Err(
+            Error::user("unsupported", "TABLESAMPLE is not supported; ask about all rows, and stop early"),
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// As a join, a correlated EXISTS asks only whether any row matches.
+pub fn in_plan(node: &LogicalPlan) -> datafusion::common::Result<TreeNodeRecursion> {
+    let is_misread = |expr: &Expression| {
+        let Expression::Exists(Exists { subquery, .. }) = expr else { return Ok(false) };
+        let mut top = subquery.subquery.as_ref();
+        while let LogicalPlan::Projection(Projection { input, .. }) = top {
+            top = input;
+        }
+        let is_one_row = matches!(top, LogicalPlan::Aggregate(it) if it.group_expr.is_empty());
+        let skips = matches!(top, LogicalPlan::Limit(it) if it.skip.is_some());
+        Ok(!subquery.outer_ref_columns.is_empty() && (is_one_row || skips))
+    };
+    node.apply_expressions(|expr| match expr.exists(is_misread)? {
+        true => not_impl_err!("a correlated EXISTS cannot have an OFFSET, or be one row of aggregates"),
+        false => Ok(TreeNodeRecursion::Continue),
+    })
+}
+
+/// The bare name of a USING column is taken for the left side's, even where only the right side has a row. And `*`
+/// takes that of the table whose name sorts first.
+fn merges_columns(from: &TableWithJoins, select: &Select, query: &Query) -> bool {
+    let is_named = |column: &Ident| {
+        let is_it = |expr: &Expr| matches!(expr, Expr::Identifier(it) if it.value.eq_ignore_ascii_case(&column.value));
+        let find = |expr: &Expr| if is_it(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        visit_expressions(select, find).is_break() || visit_expressions(&query.order_by, find).is_break()
+    };
+    let names_all = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
+    let merges = |operator: &JoinOperator| match operator {
+        JoinOperator::FullOuter(by) | JoinOperator::Right(by) | JoinOperator::RightOuter(by) => match by {
+            JoinConstraint::Using(columns) => {
+                let mut columns = columns.iter().filter_map(|name| name.0.last()?.as_ident());
+                names_all || from.joins.len() > 1 || columns.any(is_named)
+            }
+            other => *other == JoinConstraint::Natural,
+        },
+        JoinOperator::Left(by) | JoinOperator::LeftOuter(by) => {
+            names_all && matches!(by, JoinConstraint::Using(_) | JoinConstraint::Natural)
+        }
+        _ => false,
+    };
+    let mut tables = from.joins.iter().map(|join| &join.relation).chain([&from.relation]);
+    from.joins.iter().any(|join| merges(&join.join_operator))
+        || tables.any(|table| {
+            matches!(table, TableFactor::NestedJoin { table_with_joins: inner, .. } if merges_columns(inner, select, query))
+        })
+}
