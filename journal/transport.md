@@ -11,7 +11,7 @@ good at: its planner, workers and Flight streams run every query that cannot be 
 
 ## The trial
 
-`crates/transport/examples/trial.rs` starts real worker processes on loopback, under mutual TLS. At d245a0b a
+`crates/transport/examples/trial.rs` (last in 8e22be8) starts real worker processes on loopback, under mutual TLS. At d245a0b a
 task went through datafusion-distributed 4.0.0's `Worker` and `WorkerChannel`, as cheaply as they allow: a plan
 of one custom node, a fresh `TaskKey`, a session with no functions or rules built once and cloned, no
 compression, and the plan sent at the same time as the request to execute it. The host had 32 cores and was

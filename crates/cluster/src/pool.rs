@@ -159,11 +159,7 @@ fn take_only_idle_time() {
 }
 
 fn without_panic<T>(job: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str);
-        let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
-        Err(Error::bug(format!("a task panicked: {message}")))
-    })
+    catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|panic| Err(Error::panicked("a task", panic)))
 }
 
 #[cfg(test)]

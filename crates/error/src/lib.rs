@@ -40,6 +40,13 @@ impl Error {
         Self { kind: Kind::Bug, code: "internal".into(), message: message.to_string() }
     }
 
+    /// `panic` is what `catch_unwind` caught.
+    pub fn panicked(who: impl fmt::Display, panic: Box<dyn std::any::Any + Send>) -> Self {
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        Self::bug(format!("{who} panicked: {message}"))
+    }
+
     pub fn overflow(what: impl fmt::Display) -> Self {
         Self::user("overflow", format!("arithmetic overflow: {what}; cast to a wider type or to DOUBLE"))
     }

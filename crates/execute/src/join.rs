@@ -8,28 +8,20 @@ use arrow::compute::take;
 use ballpark_error::Result;
 use ballpark_plan::{Join, JoinKind, Scalar};
 
-use crate::dictionary::{ABSENT, Dictionary, is_integer, nulls_of};
-use crate::directory::Directory;
+use crate::dictionary::{ABSENT, Dictionary, nulls_of};
 use crate::frame::{FRAME_ROWS, Frame, key_of, pick, truths};
 use crate::heavy::{Found, Heavy, Sightings};
 use crate::lineage::Weights;
 use crate::numbers::Numbers;
-use crate::sieve::Sieve;
 use crate::steps::Sink;
 
 /// The rows of a join's right side, by key.
 #[derive(Debug)]
 pub struct Index {
-    /// Random, and so unlike that of any other index.
-    pub(crate) identity: u128,
     columns: Vec<ArrayRef>,
     /// In a shuffled join, each row's mark, which its matches inherit.
     marks: Option<Vec<u32>>,
     dictionary: Dictionary,
-    /// For each key that is an integer, if they were asked for.
-    pub(crate) sieves: Vec<Option<Sieve>>,
-    /// If this is only the witness of a sought table.
-    pub(crate) directory: Option<Directory>,
     /// Absent where no key repeats, since a key's id is then its row.
     repeats: Option<Repeats>,
     /// The rows with no NULL in their key.
@@ -46,36 +38,17 @@ struct Repeats {
 }
 
 impl Index {
-    pub(crate) fn new(columns: Vec<ArrayRef>, rows: usize, keys: &[Scalar]) -> Result<Self> {
+    pub fn new(columns: Vec<ArrayRef>, rows: usize, keys: &[Scalar]) -> Result<Self> {
         let key = |scalar| key_of(&columns, rows, scalar);
         let mut dictionary = Dictionary::new(keys.len(), rows);
         let keys = keys.iter().map(key).collect::<Result<Vec<_>>>()?;
         let (ids, joinable) = (dictionary.intern(&keys, rows)?, nulls_of(&keys));
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
         let heavy = (0..=columns.len()).map(|_| OnceLock::new()).collect();
-        Ok(Self {
-            heavy,
-            identity: rand::random(),
-            columns,
-            marks: None,
-            sieves: Vec::new(),
-            directory: None,
-            dictionary,
-            repeats,
-            joinable,
-        })
+        Ok(Self { columns, marks: None, dictionary, repeats, joinable, heavy })
     }
 
-    /// An index that a scan can sift its rows by.
-    pub(crate) fn sifting(columns: Vec<ArrayRef>, rows: usize, keys: &[Scalar]) -> Result<Self> {
-        let sieve = |key: &Scalar| {
-            is_integer(key.data_type()).then(|| Sieve::of_keys(&key_of(&columns, rows, key)?)).transpose()
-        };
-        let sieves = keys.iter().map(sieve).collect::<Result<_>>()?;
-        Ok(Self { sieves, ..Self::new(columns, rows, keys)? })
-    }
-
-    pub(crate) fn marked(Frame { columns, origins }: Frame, keys: &[Scalar]) -> Result<Self> {
+    pub fn marked(Frame { columns, origins }: Frame, keys: &[Scalar]) -> Result<Self> {
         let index = Self::new(columns, origins.len(), keys)?;
         Ok(Self { marks: Some(origins), ..index })
     }
@@ -86,12 +59,11 @@ impl Index {
         self.columns.iter().map(|column| column.get_array_memory_size()).sum::<usize>()
             + self.dictionary.bytes()
             + repeats
-            + self.directory.as_ref().map_or(0, Directory::bytes)
             + self.marks.as_ref().map_or(0, |marks| 4 * marks.len())
     }
 
     /// How the keys that were found weigh, by their number of rows and by each of `weights`.
-    pub(crate) fn sight(&self, weights: &Weights, found: Found) -> Sightings {
+    pub fn sight(&self, weights: &Weights, found: Found) -> Sightings {
         let by = |column: usize| {
             let values = match self.columns.get(column) {
                 Some(values) => Numbers::of(values).ok()?.floats().into_owned(),
@@ -130,20 +102,20 @@ impl Index {
     }
 
     /// The id of each row's key, or [`ABSENT`].
-    pub(crate) fn find(&self, frame: &Frame, keys: &[Scalar]) -> Result<Vec<u32>> {
+    pub fn find(&self, frame: &Frame, keys: &[Scalar]) -> Result<Vec<u32>> {
         self.dictionary.find(&frame.keys(keys)?, frame.rows())
     }
 
     /// Joins one frame of the left side, whose keys have these ids. However far it fans out, `sink` gets
     /// frames of bounded size.
-    pub(crate) fn probe(&self, join: &Join, left: &Frame, ids: Vec<u32>, sink: Sink) -> Result<()> {
+    pub fn probe(&self, join: &Join, left: &Frame, ids: Vec<u32>, sink: Sink) -> Result<()> {
         let matched = self.pair_up(join, left, ids, 0, sink)?;
         self.lone_rows(join, left, &matched, sink)
     }
 
     /// Yields the pairs of an inner or left join with our rows from `from_row` on. For every join but an inner
     /// one, it returns which left rows have a partner.
-    pub(crate) fn pair_up(
+    pub fn pair_up(
         &self,
         join: &Join,
         left: &Frame,
@@ -179,13 +151,7 @@ impl Index {
     }
 
     /// Yields the left rows that a semi, anti or left join keeps without a partner beside them.
-    pub(crate) fn lone_rows(
-        &self,
-        join: &Join,
-        left: &Frame,
-        matched: &BooleanBuffer,
-        sink: Sink,
-    ) -> Result<()> {
+    pub fn lone_rows(&self, join: &Join, left: &Frame, matched: &BooleanBuffer, sink: Sink) -> Result<()> {
         let alone: UInt32Array = match join.kind {
             JoinKind::Inner => return Ok(()),
             JoinKind::Semi => matched.set_indices_u32().collect(),

@@ -1,31 +1,23 @@
-//! A worker's view of one query: its recipe, and the indexes of its lookups.
+//! A worker's view of one query: its recipe, and its lookups once they are prepared.
 
-use std::hash::Hash;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Sampling;
-use ballpark_plan::{Recipe, Source, Step, Stop};
-use ballpark_storage::{Position, Segment, positions_of_partition};
-use bytes::Bytes;
-use xxhash_rust::xxh3::Xxh3;
+use ballpark_plan::{Recipe, Step, Stop};
+use ballpark_storage::Segment;
 
 use crate::chosen::{Choice, Chosen};
-use crate::directory::Directory;
 use crate::focus::{Due, Focus};
-use crate::frame::{concatenate, pack, unpack};
-use crate::lineage::{Sources, Weights, lookups_of, summed_columns};
+use crate::lineage::{Sources, Weights, summed_columns};
 use crate::slices::{Cut, Slice};
 use crate::steps::Runner;
 use crate::tally::Tally;
-use crate::{Extent, Index, Partial, Totals, seek};
+use crate::{Extent, Partial, Prepared, Totals};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
 pub type Segments = Vec<Vec<Arc<Segment>>>;
-
-/// A gathered partition is read in pieces of about this many rows, which bounds its aligned joins' memory.
-const GATHER_ROWS: u64 = 4 << 20;
 
 /// What a round wants of every partition.
 pub(crate) struct Itinerary {
@@ -41,16 +33,13 @@ enum Visit {
     For(Arc<Choice>),
 }
 
-/// A sought table is held in memory only if a worker's memory is so many times as large.
-const DIRECTORIES: usize = 24;
-
 pub struct Program {
     recipe: Arc<Recipe>,
     pub(crate) summed: Sources,
     /// For each lookup.
     weights: Vec<Weights>,
     focus: Option<Focus>,
-    lookups: Vec<OnceLock<Arc<Index>>>,
+    pub(crate) lookups: Vec<OnceLock<Arc<Prepared>>>,
 }
 
 impl Program {
@@ -118,90 +107,6 @@ impl Program {
         })
     }
 
-    /// Equal for two lookups, of any queries, only if their indexes are the same.
-    pub fn lookup_key(&self, lookup: usize, segments: &Segments) -> u128 {
-        let of = &self.recipe.lookups[lookup];
-        let mut hash = Xxh3::new();
-        // Two sides with no segments differ in nothing but their types.
-        postcard::to_stdvec(&(&of.rows, &of.keys, of.source, of.rows.types(&self.recipe)))
-            .ok()
-            .hash(&mut hash);
-        for input in of.rows.aligned_inputs() {
-            segments[input].iter().map(|segment| segment.info().id).collect::<Vec<_>>().hash(&mut hash);
-        }
-        if of.source == Source::Sought {
-            self.summed.hash(&mut hash);
-        }
-        // An index that was itself built with another is as fresh as that one.
-        lookups_of(&of.rows)
-            .into_iter()
-            .for_each(|inner| self.lookups[inner].get().map(|index| index.identity).hash(&mut hash));
-        hash.digest128()
-    }
-
-    /// Indexes a side whose segments the worker keeps: all of a small one, or the witness of one that is
-    /// sought. The lookups that it probes are already set.
-    pub fn index_cached(&self, lookup: usize, segments: &Segments, stop: Stop) -> Result<Arc<Index>> {
-        let (of, runner) = (&self.recipe.lookups[lookup], self.runner(segments, stop));
-        let slice = match of.source {
-            Source::Sought => seek::witness(of, &self.summed, segments)?,
-            _ => Slice::plain(&of.rows, segments, &(0..=Position::MAX))?,
-        };
-        let (columns, rows) = runner.collect(&of.rows, |sink| runner.run(&of.rows, &slice, sink))?;
-        let mut index = Index::new(columns, rows, &of.keys)?;
-        if of.source == Source::Sought {
-            index.directory =
-                Directory::of(&self.recipe, of, segments, ballpark_memory::total() / DIRECTORIES);
-        }
-        Ok(Arc::new(index))
-    }
-
-    /// What is left of some partitions of a large side, as a piece for [`Self::index_gathered`].
-    pub fn gather(
-        &self,
-        lookup: usize,
-        partitions: u32,
-        which: &[u32],
-        segments: &Segments,
-        stop: Stop,
-    ) -> Result<Bytes> {
-        let step = &self.recipe.lookups[lookup].rows;
-        let runner = self.runner(segments, stop);
-        let (columns, rows) = runner.collect(step, |sink| {
-            for &partition in which {
-                let all = step.aligned_inputs().into_iter().flat_map(|input| &segments[input]);
-                let rows: u64 = all
-                    .map(|segment| segment.info())
-                    .filter(|info| info.partition == Some(partition))
-                    .map(|info| info.rows)
-                    .sum();
-                let pieces = (rows / GATHER_ROWS).next_power_of_two() as u32;
-                for piece in 0..pieces {
-                    let positions = positions_of_partition(partition * pieces + piece, partitions * pieces);
-                    runner.run(step, &Slice::plain(step, segments, &positions)?, sink)?;
-                }
-            }
-            Ok(())
-        })?;
-        pack(&columns, rows)
-    }
-
-    pub fn index_gathered(&self, lookup: usize, pieces: &[Bytes]) -> Result<Arc<Index>> {
-        let of = &self.recipe.lookups[lookup];
-        let (columns, rows): (Vec<_>, Vec<_>) = pieces.iter().map(unpack).collect::<Result<_>>()?;
-        let columns = concatenate(&columns, &of.rows.types(&self.recipe))?;
-        Ok(Arc::new(Index::sifting(columns, rows.iter().sum(), &of.keys)?))
-    }
-
-    /// The first index to be set stays. Any other holds the same rows.
-    pub fn set_lookup(&self, lookup: usize, index: Arc<Index>) {
-        self.lookups[lookup].get_or_init(|| index);
-    }
-
-    pub fn has_lookup(&self, lookup: usize) -> bool {
-        self.lookups[lookup].get().is_some()
-    }
-
     /// Gives `read` each slice that is due, with its partition and its place in that partition's order. The rows
     /// that are read in full have no place, and come with the first pair.
     pub(crate) fn each_slice(
@@ -235,7 +140,7 @@ impl Program {
     pub(crate) fn runner<'a>(&'a self, segments: &'a Segments, stop: Stop<'a>) -> Runner<'a> {
         Runner::new(
             &self.recipe,
-            self.lookups.iter().map(|index| index.get().cloned()).collect(),
+            self.lookups.iter().map(|lookup| lookup.get().cloned()).collect(),
             &self.weights,
             segments,
             stop,

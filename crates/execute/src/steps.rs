@@ -13,11 +13,12 @@ use crate::directory::Partners;
 use crate::fold::{self, HashFold};
 use crate::frame::{Frame, concatenate, truths};
 use crate::heavy::Found;
+use crate::join::Index;
 use crate::lineage::{Weights, at_scan};
 use crate::scan::Scan;
 use crate::sieve::{KeyTest, Record, Sieve};
 use crate::slices::Slice;
-use crate::{Counts, Index, Segments, Stop, seek};
+use crate::{Counts, Prepared, Segments, Stop, seek};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
 pub type Feed<'a> = &'a mut dyn FnMut(Sink) -> Result<()>;
@@ -32,7 +33,7 @@ const HELD_ROWS: usize = 256 << 10;
 /// What the steps of one task share.
 pub struct Runner<'a> {
     recipe: &'a Recipe,
-    lookups: Vec<Option<Arc<Index>>>,
+    lookups: Vec<Option<Arc<Prepared>>>,
     /// For each lookup.
     weights: &'a [Weights],
     /// For each lookup, for each of its keys.
@@ -64,7 +65,7 @@ impl<'a> Wanted<'a> {
 impl<'a> Runner<'a> {
     pub fn new(
         recipe: &'a Recipe,
-        lookups: Vec<Option<Arc<Index>>>,
+        lookups: Vec<Option<Arc<Prepared>>>,
         weights: &'a [Weights],
         segments: &'a Segments,
         stop: Stop<'a>,
@@ -140,7 +141,8 @@ impl<'a> Runner<'a> {
                     self.sought_join(join, *lookup, wanted, sink)
                 }
                 Right::Lookup(lookup) => {
-                    let (index, tests) = (self.index(*lookup)?, self.tests(join, *lookup, wanted.tests)?);
+                    let (index, tests) =
+                        (&self.lookup(*lookup)?.index, self.tests(join, *lookup, wanted.tests)?);
                     self.push(&join.left, Wanted { tests: &tests, ..wanted }, &mut |frame| {
                         self.look_up(join, (*lookup, index), wanted.slice, frame, sink)
                     })
@@ -149,7 +151,7 @@ impl<'a> Runner<'a> {
         }
     }
 
-    fn index(&self, lookup: usize) -> Result<&Index> {
+    fn lookup(&self, lookup: usize) -> Result<&Prepared> {
         self.lookups[lookup].as_deref().ok_or_else(|| Error::bug("a lookup was not prepared"))
     }
 
@@ -157,7 +159,7 @@ impl<'a> Runner<'a> {
     fn tests<'b>(&'b self, join: &Join, lookup: usize, above: &[KeyTest<'b>]) -> Result<Vec<KeyTest<'b>>> {
         let mut tests = above.to_vec();
         if matches!(join.kind, JoinKind::Inner | JoinKind::Semi) {
-            let keys = izip!(&join.left_keys, &self.index(lookup)?.sieves, &self.records[lookup]);
+            let keys = izip!(&join.left_keys, &self.lookup(lookup)?.sieves, &self.records[lookup]);
             tests.extend(keys.filter_map(|(key, sieve, record)| {
                 let (key, _) = at_scan(self.recipe, &join.left, key)?;
                 Some(KeyTest { key, sieve: sieve.as_ref()?, record })
@@ -210,7 +212,8 @@ impl<'a> Runner<'a> {
     }
 
     fn sought_join(&self, join: &Join, lookup: usize, wanted: Wanted, sink: Sink) -> Result<()> {
-        let (of, witness) = (&self.recipe.lookups[lookup], self.index(lookup)?);
+        let (of, Prepared { index: witness, directory, .. }) =
+            (&self.recipe.lookups[lookup], self.lookup(lookup)?);
         let mut probe = |frame: &Frame, index: &Index, ids: Vec<u32>| {
             // A key that the witness lacks is a usual one.
             let witnessed = witness.find(frame, &join.left_keys)?.into_iter().zip(&ids);
@@ -218,7 +221,7 @@ impl<'a> Runner<'a> {
             self.sight(join, (lookup, witness), &witnessed.collect::<Vec<_>>(), wanted.slice);
             index.probe(join, frame, ids, sink)
         };
-        if let Some(directory) = &witness.directory
+        if let Some(directory) = directory
             && directory.fill(self.segments, self.stop)?
         {
             return self.push(&join.left, wanted, &mut |frame| {

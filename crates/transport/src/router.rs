@@ -108,10 +108,8 @@ fn unknown(method: &str) -> Error {
 
 /// Turns every way of failing into a reply. A panic fails its own request and no other.
 async fn contained(method: &str, reply: impl Future<Output = Result<Bytes>>) -> Bytes {
-    let reply = AssertUnwindSafe(reply).catch_unwind().await.unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
-        Err(Error::bug(format!("the handler of {method:?} panicked: {text}")))
-    });
+    let reply = AssertUnwindSafe(reply).catch_unwind().await;
+    let reply =
+        reply.unwrap_or_else(|panic| Err(Error::panicked(format!("the handler of {method:?}"), panic)));
     reply.unwrap_or_else(wire::encode_error)
 }

@@ -70,7 +70,7 @@ impl Run {
         let reading = AssertUnwindSafe(self.read_while(has_client, &reading, analyze)).catch_unwind();
         if let Some(ending) = cancellation.run_until_cancelled(reading).await {
             self.publisher
-                .end(ending.unwrap_or_else(|_| Err(Error::bug("the query's coordinator panicked"))));
+                .end(ending.unwrap_or_else(|panic| Err(Error::panicked("the query's coordinator", panic))));
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
-use ballpark_execute::{Index, Program, Segments};
+use ballpark_execute::{Prepared, Program, Segments};
 use ballpark_transport::Lease;
 use bytes::Bytes;
 use moka::policy::EvictionPolicy;
@@ -24,7 +24,7 @@ const TURNSTILES: usize = 64;
 
 pub struct Indexes {
     /// Of cached lookups, by [`Program::lookup_key`]. Those of gathered ones end with their query.
-    kept: Cache<u128, Arc<Index>>,
+    kept: Cache<u128, Arc<Prepared>>,
     turnstiles: [Arc<Mutex<()>>; TURNSTILES],
 }
 
@@ -33,7 +33,7 @@ impl Indexes {
         let kept = Cache::builder()
             .eviction_policy(EvictionPolicy::lru())
             .max_capacity((bytes >> 10) as u64)
-            .weigher(|_, index: &Arc<Index>| 1 + (index.bytes() >> 10) as u32)
+            .weigher(|_, index: &Arc<Prepared>| 1 + (index.bytes() >> 10) as u32)
             .time_to_idle(Duration::from_secs(3600));
         Self { kept: kept.build(), turnstiles: std::array::from_fn(|_| Arc::default()) }
     }
@@ -74,9 +74,9 @@ impl Tasks {
         let build = move || {
             let _turn = turn;
             let index = match pieces {
-                Some(pieces) => program.index_gathered(lookup, &pieces)?,
+                Some(pieces) => program.prepare_gathered(lookup, &pieces)?,
                 None => {
-                    let index = program.index_cached(lookup, &segments, &stop)?;
+                    let index = program.prepare_cached(lookup, &segments, &stop)?;
                     kept.insert(key, index.clone());
                     index
                 }

@@ -18,9 +18,10 @@ use super::parcel::portions;
 use super::{Parcel, Shuffle};
 use crate::frame::Frame;
 use crate::heavy::{Found, Sightings};
+use crate::join::Index;
 use crate::lineage::Weights;
 use crate::steps::{Feed, Sink};
-use crate::{Counts, Index, Partial, Totals};
+use crate::{Counts, Partial, Totals};
 
 /// One side's parcels.
 #[derive(Clone, Default)]
