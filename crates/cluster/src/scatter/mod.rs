@@ -95,6 +95,11 @@ impl Crew {
         self.urgent.lock().is_shunned(worker, self.epoch.elapsed())
     }
 
+    /// Another node has found a worker slow or silent.
+    pub fn hear_ill_of(&self, worker: &Address) {
+        self.urgent.lock().hear_ill_of(worker, self.epoch.elapsed());
+    }
+
     fn roster(&self, priority: Priority) -> MutexGuard<'_, Roster> {
         if priority == Priority::Background { self.background.lock() } else { self.urgent.lock() }
     }

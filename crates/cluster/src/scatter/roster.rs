@@ -28,11 +28,16 @@ const WELL: f64 = 1.5;
 /// One observation cannot make a worker look slower than this, or it would be shunned for too long.
 const SLOWEST: f64 = 50.0;
 
+/// How slow a worker is taken to be that another node shuns.
+const RUMOURED: f64 = 2.0 * SHUNNED;
+
 /// On an overloaded cluster many tasks look late, and hedging them all would overload it more. So hedges
 /// are rationed: a burst, and then one for every twenty tasks and a few each second.
 const HEDGE_BURST: f64 = 48.0;
 const HEDGES_PER_TASK: f64 = 0.05;
 const HEDGES_PER_SECOND: f64 = 4.0;
+
+const GUESSED_THREADS: usize = 2;
 
 #[derive(Default)]
 pub struct Roster {
@@ -41,22 +46,17 @@ pub struct Roster {
     hedged: (f64, Time),
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Record {
     /// Tasks sent to it that have not ended.
     tasks: usize,
-    threads: usize,
+    /// Known once it has answered.
+    threads: Option<usize>,
     /// The logarithm of how many times longer than its peers it takes, as of `observed`.
     lag: f64,
     observed: Time,
     /// Since when it has been found slow every time.
     slow_since: Option<Time>,
-}
-
-impl Default for Record {
-    fn default() -> Self {
-        Self { tasks: 0, threads: 2, lag: 0.0, observed: Time::ZERO, slow_since: None }
-    }
 }
 
 impl Record {
@@ -82,18 +82,17 @@ impl Roster {
     }
 
     pub fn threads(&self, worker: &Address) -> usize {
-        self.get(worker).threads
+        self.get(worker).threads.unwrap_or(GUESSED_THREADS)
     }
 
     pub fn usual_threads(&self) -> usize {
-        let threads: usize = self.workers.values().map(|record| record.threads).sum();
-        threads.checked_div(self.workers.len()).unwrap_or(Record::default().threads)
+        let known = self.workers.values().filter_map(|record| record.threads);
+        known.clone().sum::<usize>().checked_div(known.count()).unwrap_or(GUESSED_THREADS)
     }
 
     /// Tasks for each thread: from 1 on, another task has to wait.
     pub fn load(&self, worker: &Address) -> f64 {
-        let record = self.get(worker);
-        record.tasks as f64 / record.threads as f64
+        self.get(worker).tasks as f64 / self.threads(worker) as f64
     }
 
     /// How many times longer than its peers the worker is expected to take. At least 1.
@@ -106,7 +105,7 @@ impl Roster {
     }
 
     pub fn set_threads(&mut self, worker: &Address, threads: usize) {
-        self.entry(worker).threads = threads.max(1);
+        self.entry(worker).threads = Some(threads.max(1));
     }
 
     pub fn task_began(&mut self, worker: &Address) {
@@ -131,6 +130,12 @@ impl Roster {
     pub fn observe(&mut self, worker: &Address, slowness: f64, now: Time) {
         let record = self.entry(worker);
         record.set_lag(record.lag(now).midpoint(slowness.clamp(1.0, SLOWEST).ln()), now);
+    }
+
+    /// Hearsay is enough to shun a worker for a moment, and for longer if it keeps coming.
+    pub fn hear_ill_of(&mut self, worker: &Address, now: Time) {
+        let record = self.entry(worker);
+        record.set_lag(record.lag(now).max(RUMOURED.ln()), now);
     }
 
     /// A task was overtaken after `slowness` times the usual wait, and who knows how long it would have taken.

@@ -44,6 +44,11 @@ impl Dispatcher {
         let pool = Arc::new(Pool::new(threads));
         Self { peers: peers.clone(), crew: Arc::new(crew), pool, memory: Arc::new(memory) }
     }
+
+    /// Whether a worker is silent, or has lately been far slower than the others.
+    pub fn is_ailing(&self, worker: &Address) -> bool {
+        self.crew.is_shunned(worker) || self.peers.is_silent(worker)
+    }
 }
 
 /// The rows of one query's gathered lookups, and who has been sent them.
@@ -87,7 +92,7 @@ pub struct Fanout {
 impl Fanout {
     pub fn new(dispatcher: &Dispatcher, supplies: &Arc<Supplies>, stage: Arc<Stage>, layout: Layout) -> Self {
         let partitions = layout.partitions();
-        let delegate = partitions.len() > MAX_CHILDREN && layout.worker_count() > MAX_CHILDREN;
+        let delegate = partitions.len() > MAX_CHILDREN && layout.workers().count() > MAX_CHILDREN;
         let width = if delegate { partitions.len().div_ceil(MAX_CHILDREN).max(LEAST_BRANCH) } else { 1 };
         let items = partitions.chunks(width).map(<[u32]>::to_vec).collect();
         let (dispatcher, supplies) = (dispatcher.clone(), supplies.clone());
@@ -198,6 +203,7 @@ pub(super) async fn send(
         match reply {
             Reply::Done(mut done) => {
                 dispatcher.crew.set_threads(&worker, done.threads);
+                done.ailing.iter().for_each(|worker| dispatcher.crew.hear_ill_of(worker));
                 done.effort.bytes_moved += bytes_moved;
                 return Ok(done);
             }

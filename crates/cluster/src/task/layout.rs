@@ -6,14 +6,14 @@
 //! A large table has a hundred thousand segments, and a layout is made and sent for every round. So holders
 //! are named once for each *lot* of segments, and a lookup's many lots are sent only to a worker that asks.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::sync::Arc;
 
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_plan::{OnlinePlan, Source};
 use ballpark_storage::SegmentId;
-use itertools::chain;
+use itertools::{Itertools, chain};
 use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -159,9 +159,9 @@ impl Layout {
         chain!(&*self.lookups, &*self.spanning, self.shares.values().flat_map(|share| &share.lots))
     }
 
-    pub fn worker_count(&self) -> usize {
-        let holders = self.shares.values().flat_map(|share| &share.holders);
-        holders.map(|(address, _)| address).collect::<HashSet<_>>().len()
+    /// Each holder of any partition, once.
+    pub fn workers(&self) -> impl Iterator<Item = &Address> {
+        self.shares.values().flat_map(|share| &share.holders).map(|(address, _)| address).unique()
     }
 
     /// The partitions that need a segment none of whose holders is `reachable`. A worker can still be

@@ -30,6 +30,7 @@ pub use self::layout::Layout;
 use self::shuffle::{Errand, Findings, Traffic};
 pub use self::worker::{Tasks, routes};
 use crate::pool::Priority;
+use crate::scatter::Address;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Stage {
@@ -93,9 +94,18 @@ struct Done {
     output: Output,
     /// Partitions that a merging node could not reach, and that `output` leaves out.
     missing: Vec<u32>,
+    /// The workers that a merging node has found slow or silent, which its parent cannot see for itself.
+    ailing: Vec<Address>,
     effort: Effort,
     /// How many tasks the worker can run at once.
     threads: usize,
+}
+
+impl Done {
+    /// By a worker that delegated nothing.
+    fn alone(output: Output, effort: Effort, threads: usize) -> Self {
+        Self { output, missing: Vec::new(), ailing: Vec::new(), effort, threads }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -155,7 +155,7 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
         let place =
             Workplace::new(node, run.shelf.clone(), (program, segments), (stage.run, stage.priority), lease);
         let (output, effort) = place.run(errand, which).await?;
-        return Ok(Done { output, missing: Vec::new(), effort, threads });
+        return Ok(Done::alone(output, effort, threads));
     }
     let work = move || {
         let (began, stop) = (thread_time()?, &|| lease.check());
@@ -169,7 +169,7 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
             Job::Shuffle(_) => unreachable!("errands have a workplace of their own"),
         };
         let effort = Effort { tasks: 1, cpu: thread_time()? - began, ..Effort::default() };
-        Ok(Done { output, missing: Vec::new(), effort, threads })
+        Ok(Done::alone(output, effort, threads))
     };
     pool.run(stage.priority, work).await
 }
@@ -195,7 +195,7 @@ async fn delegate(node: &Arc<WorkerNode>, run: &Run, task: Task, lease: Lease) -
     let (Task { stage, layout, .. }, dispatcher) = (task, &node.tasks.dispatcher);
     let harvest = Harvest::new(dispatcher, &stage.recipe)?;
     let (mut missing, mut unreachable) = (layout.partitions(), Vec::new());
-    let mut fanout = Fanout::new(dispatcher, &run.supplies, stage.clone(), layout);
+    let mut fanout = Fanout::new(dispatcher, &run.supplies, stage.clone(), layout.clone());
     while !missing.iter().all(|partition| unreachable.contains(partition)) {
         match fanout.next(&harvest).await? {
             Some(Progress::Harvested(partitions)) => missing.retain(|other| !partitions.contains(other)),
@@ -204,6 +204,7 @@ async fn delegate(node: &Arc<WorkerNode>, run: &Run, task: Task, lease: Lease) -
         }
     }
     drop(fanout);
+    let ailing = layout.workers().filter(|worker| dispatcher.is_ailing(worker)).cloned().collect();
     let mut effort = harvest.effort();
     let mut output = harvest.into_output(&stage.job, stage.priority).await?;
     if let (Job::Shuffle(errand), Output::Shuffled(_, findings)) = (&stage.job, &mut output) {
@@ -212,5 +213,5 @@ async fn delegate(node: &Arc<WorkerNode>, run: &Run, task: Task, lease: Lease) -
             Workplace::new(node, shelf, (program, Arc::default()), (stage.run, stage.priority), lease);
         effort += place.relay(errand, &mut findings.receipts).await?;
     }
-    Ok(Done { output, missing, effort, threads: node.tasks.pool.threads() })
+    Ok(Done { output, missing, ailing, effort, threads: node.tasks.pool.threads() })
 }

@@ -10,8 +10,8 @@ use itertools::Itertools;
 use crate::query::online::Online;
 use crate::query::update::Technique;
 use crate::scatter::Address;
+use crate::task::Job;
 use crate::task::shuffle::{Duty, Errand};
-use crate::task::{Dispatcher, Job};
 
 /// A large left side wants a range for every so many rows, up to so many for each owner.
 const LEFT_ROWS_PER_RANGE: u64 = 8 << 20;
@@ -20,6 +20,8 @@ const LEFT_RANGES_PER_OWNER: u64 = 3;
 const CHEAP_PULLS: u64 = 768;
 const USUAL_OWNERS: usize = 32;
 const MOST_OWNERS: usize = 64;
+/// A host is taken to be slow or silent if this share of its workers is known to be.
+const AILING_SHARE: f64 = 0.25;
 /// A survey reads about this many rows of each side.
 const SURVEYED_ROWS: u64 = 256 << 10;
 
@@ -43,14 +45,21 @@ pub async fn survey(query: &mut Online<'_>, rows: [u64; 2]) -> Result<[Survey; 2
 
 /// The workers that may own ranges. Every owner talks to every sender, so in a large cluster they are always
 /// the same few, taken at even steps through the hosts: otherwise connections would grow with its square.
-/// Every round waits for every owner, so the slow and the silent are left out, as long as they are few.
+/// Every round waits for every owner, so the slow and the silent are left out, as long as they are few. One that
+/// has had no task lately is judged by the others on its host.
 pub fn owning_workers(query: &Online<'_>) -> Vec<Address> {
     let known = query.run.coordinator.catalog.known();
-    let by_host = known.workers.values().sorted_by_key(|worker| &worker.host);
-    let step = known.workers.len().div_ceil(MOST_OWNERS).max(1);
-    let all: Vec<Address> = by_host.step_by(step).map(|worker| worker.address.as_str().into()).collect();
-    let Dispatcher { crew, peers, .. } = &query.run.coordinator.queries.dispatcher;
-    let is_well = |worker: &&Address| !crew.is_shunned(worker) && !peers.is_silent(worker);
-    let well: Vec<_> = all.iter().filter(is_well).cloned().collect();
-    if 2 * well.len() > all.len() { well } else { all }
+    let is_ailing = |worker: &Address| query.run.coordinator.queries.dispatcher.is_ailing(worker);
+    let by_host = known.workers.values().sorted_by_key(|worker| &worker.host).collect_vec();
+    let mut workers = Vec::new();
+    for on_host in by_host.chunk_by(|a, b| a.host == b.host) {
+        let addresses = on_host.iter().map(|worker| Address::from(worker.address.as_str())).collect_vec();
+        let ailing = addresses.iter().filter(|worker| is_ailing(worker)).count();
+        let is_host_ailing = ailing > 1 && ailing as f64 >= AILING_SHARE * addresses.len() as f64;
+        workers.extend(addresses.into_iter().map(|worker| (is_host_ailing || is_ailing(&worker), worker)));
+    }
+    let step = workers.len().div_ceil(MOST_OWNERS).max(1);
+    let all = workers.into_iter().step_by(step).collect_vec();
+    let are_few = 2 * all.iter().filter(|(is_ailing, _)| *is_ailing).count() < all.len();
+    all.into_iter().filter(|&(is_ailing, _)| !(is_ailing && are_few)).map(|(_, worker)| worker).collect()
 }
