@@ -197,6 +197,13 @@ def a_fraction_is_clamped(history):
 
 
 @caught_by("fractions_are_true")
+def a_group_vanishes_at_the_same_fraction(history):
+    query = next(it for it in history.queries if it["shape"] == "cached" and len(it.answers()) > 5)
+    before, after = (update for _, update in query.answers()[3:5])
+    after.update(before, rows=before["rows"][1:])
+
+
+@caught_by("fractions_are_true")
 def a_resumed_query_stops_with_no_rows(history):
     rulers = (it for it in history.queries if it["shape"] == "ruler" and it.answers())
     query = next(it for it in rulers if it.answers()[-1][1]["groups"] > 99)
@@ -255,9 +262,11 @@ def a_cut_cuts_nothing(history):
 
 
 @caught_by("the_test_was_real")
-def an_outage_hides_nothing(history):
+def an_outage_catches_no_estimate(history):
     (outage,) = [fault for fault in history.faults if fault["consequence"] == "outage"]
-    outage.all("fault_holds")[0]["at"] = 0
+    for event in history.all("update"):
+        if outage.touches(event["at"], event["at"]):
+            event["update"]["rows"] = []
 
 
 @caught_by("stragglers_bite", "every_copy_slow")

@@ -153,6 +153,10 @@ def intervals(update: dict) -> dict[tuple[object, int], tuple[float, float]]:
     }
 
 
+def estimate(cell):
+    return cell["value"] if isinstance(cell, dict) else cell
+
+
 def half_width(cell) -> float:
     """Relative to the estimate."""
     if not isinstance(cell, dict):

@@ -4,7 +4,7 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from .history import Fault, History, close, half_width, intervals, number
+from .history import Fault, History, Query, close, estimate, half_width, intervals, number
 
 CANCEL_SECONDS = 2
 # An idle node's heartbeats stay far below this share of a core, and one task left running far above.
@@ -170,8 +170,8 @@ def fractions_are_true(history: History):
         for (_, before), (event, after) in pairwise(query.answers()):
             if before["inputs"] == after["inputs"] and after["state"] != "exact":
                 then, now = intervals(before), intervals(after)
-                # Another focus shows other groups.
-                cells = then.keys() & now.keys() if query.at("focus_sent") < event["at"] else then.keys() | now.keys()
+                swapped = _swapped(before, after, refocused=query.at("focus_sent") < event["at"])
+                cells = [cell for cell in then.keys() | now.keys() if cell[0] not in swapped]
                 if not all(cell in then and cell in now and _same(then[cell], now[cell]) for cell in cells):
                     yield event, f"{query} changed its bounds at {after['inputs']}"
 
@@ -180,7 +180,7 @@ def no_narrowing_on_missing_data(history: History):
     """While a needed partition is unreachable, bounds never narrow."""
     blinding = _blinding(history)
     for query in history.queries:
-        outages = blinding[query["shape"]]
+        outages = blinding[query]
         for (_, before), (event, after) in pairwise(query.answers()):
             blind = _needs_much(before) and any(
                 it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"]) for it in outages
@@ -193,7 +193,7 @@ def says_that_it_waits(history: History):
     """A query that is held up by unreachable partitions says so, and names them."""
     blinding = _blinding(history)
     for query in history.queries:
-        outages = blinding[query["shape"]]
+        outages = blinding[query]
         for event, update in query.updates():
             if update["state"] == "waiting" and not update["unreachable"]:
                 yield event, f"{query} waits for nothing"
@@ -280,8 +280,8 @@ def the_test_was_real(history: History):
         if known and event["wanted"] != "exact only" and event["shape"].split("/")[0] not in estimated:
             yield event, f"{event['shape']} never stated an interval"
     for outage in _outages(history):
-        if not any(outage in outages for outages in _blinding(history).values()):
-            yield outage.events[0], "the outage hid nothing"
+        if not any(outage in outages and _is_held(query, outage) for query, outages in _blinding(history).items()):
+            yield outage.events[0], "the outage held up no interval"
     for event in history.all("packets_lost"):
         if not event["packets"]:
             yield event, "the cut lost no packet"
@@ -308,19 +308,39 @@ def _outages(history: History) -> list[Fault]:
     return [fault for fault in history.faults if fault["consequence"] == "outage"]
 
 
-def _blinding(history: History) -> dict[str, list[Fault]]:
-    """The outages that hid data from each shape.
+def _blinding(history: History) -> dict[Query, list[Fault]]:
+    """The outages that hid data from each query.
 
-    The host that is left may have fetched a whole table earlier. A query that is asked and answered exactly within
-    the outage proves it, since `exact_is_exact` checks that answer.
+    The host that is left may have fetched a whole table earlier. A query that is asked and rightly answered within
+    the outage proves it, for its shape and snapshot.
     """
-    outages = {query["shape"]: _outages(history) for query in history.queries}
+    outages, proofs = _outages(history), set()
     for query in history.queries:
         for event, update in query.updates()[-1:]:
-            if update["state"] == "exact":
-                shape = query["shape"]
-                outages[shape] = [it for it in outages[shape] if not it.spans(query["at"], event["at"])]
-    return outages
+            spanning = [it for it in outages if it.spans(query["at"], event["at"])]
+            if spanning and update["state"] == "exact" and history.truth(*_subject(query)):
+                proofs |= {(outage, _subject(query)) for outage in spanning}
+    return {query: [it for it in outages if (it, _subject(query)) not in proofs] for query in history.queries}
+
+
+def _subject(query: Query) -> tuple[str, int | None]:
+    return query["shape"], next((update["snapshot"] for _, update in query.updates()), None)
+
+
+def _is_held(query: Query, outage: Fault) -> bool:
+    """Whether the outage caught it with bounds that could have narrowed."""
+    return any(
+        outage.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"]) and _needs_much(update) and intervals(update)
+        for event, update in query.answers()
+    )
+
+
+def _swapped(before: dict, after: dict, refocused: bool) -> set:
+    """The groups that only one update shows, if a new focus explains that, or a tie for the last row shown."""
+    counts = [{row[0]: estimate(row[1]) for row in update["rows"]} for update in (before, after)]
+    swapped = {group: (counts[0] | counts[1])[group] for group in counts[0].keys() ^ counts[1].keys()}
+    tied = before["groups"] == after["groups"] > len(counts[0]) == len(counts[1]) and len({*swapped.values()}) == 1
+    return set(swapped) if refocused or tied else set()
 
 
 def _needs_much(update: dict) -> bool:
