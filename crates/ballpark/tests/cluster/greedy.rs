@@ -11,7 +11,7 @@ use crate::harness::Harness;
 
 const MEBIBYTES: u64 = 1024;
 /// Left to itself, a query may spill for as long as the machine's disk lasts.
-const SPILLED_MEBIBYTES: u64 = 512;
+const LITTLE_DISK: &[&str] = &["--exact-spill=512"];
 
 fn queries() -> Vec<String> {
     let long = |bytes| format!("'{}'", "x".repeat(bytes));
@@ -46,13 +46,13 @@ fn queries() -> Vec<String> {
 
 #[test]
 fn no_query_takes_a_node_down() -> Result<()> {
-    withstands(&small_cluster()?, queries())
+    withstands(&small_cluster(LITTLE_DISK)?, queries())
 }
 
 /// Five texts of a megabyte, which a join gives to every row.
 #[test]
 fn no_stored_text_takes_a_node_down() -> Result<()> {
-    let harness = small_cluster()?;
+    let harness = small_cluster(LITTLE_DISK)?;
     harness.load(
         "docs",
         "SELECT i AS k, repeat('page ' || i || ' ', 150000) AS body FROM range(5) r(i)",
@@ -78,10 +78,20 @@ fn no_stored_text_takes_a_node_down() -> Result<()> {
     withstands(&harness, vec!["SELECT 1".into()])
 }
 
-fn small_cluster() -> Result<Harness> {
-    let limits = [format!("--memory={MEBIBYTES}"), format!("--exact-spill={SPILLED_MEBIBYTES}")];
-    let limits =
-        limits.iter().map(|limit| format!("--worker-flag={limit} --coordinator-flag={limit}")).join(" ");
+/// 1.2 GB of distinct rows, more than a node's memory, with the usual share of the disk.
+#[test]
+fn a_large_spill_is_merged_within_memory() -> Result<()> {
+    let harness = small_cluster(&[])?;
+    let wide = (0..200).map(|n| format!("lpad(name, 4000, '{n}')")).join(", ");
+    let sql = |columns| format!("SELECT COUNT(*) FROM (SELECT DISTINCT {columns} FROM t WHERE id < 1500) s");
+    harness.client().answer(&sql(&*wide))?.must_answer(&sql("name"), &harness.duckdb)?;
+    withstands(&harness, vec!["SELECT 1".into()])
+}
+
+fn small_cluster(limits: &[&str]) -> Result<Harness> {
+    let memory = format!("--memory={MEBIBYTES}");
+    let limits = limits.iter().copied().chain([&*memory]);
+    let limits = limits.map(|limit| format!("--worker-flag={limit} --coordinator-flag={limit}")).join(" ");
     let harness = Harness::start(&format!("--workers 2 {limits}"))?;
     let rows = "SELECT i AS id, i % 5 AS k, 'a name and a half ' || i AS name FROM range(400000) r(i)";
     harness.load("t", rows, "--shard-key id")?;

@@ -10,7 +10,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
 use datafusion::logical_expr::utils::{disjunction, merge_schema};
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit, when,
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, binary_expr, cast, lit, when,
 };
 
 use super::text::with_short_lists;
@@ -115,29 +115,33 @@ impl Adapter {
                 self.unify(tests.into_iter().chain(case.expr.as_deref_mut()).collect());
                 self.unify_branches(values.into_iter().chain(case.else_expr.as_deref_mut()).collect());
             }
-            Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
-                let (from, to) = (self.type_of(value), field.data_type());
-                // DataFusion takes `CAST(price AS INTEGER) = 3` for `price = 3`, which is right once it is rounded.
-                if let (Some((_, places)), Some((_, kept))) = (digits(&from), digits(to))
-                    && kept < places
-                    && value.any_column_refs()
-                {
-                    **value = round(vec![std::mem::take(value), lit(kept)]);
-                }
-                if to.is_integer() && from.is_floating() {
-                    **value = Kernel::Nearest.of(vec![std::mem::take(value)]);
-                } else if to.is_integer() && from.is_decimal() {
-                    convert(value, &EXACT_SUM);
-                } else if to.is_string() && matches!(from, DataType::Timestamp(..)) {
-                    **value = replace(cast(std::mem::take(value), to.clone()), lit("T"), lit(" "));
-                }
+            Expr::Cast(Cast { expr: value, field }) => self.prepare_for_cast(value, field.data_type()),
+            Expr::TryCast(TryCast { expr: value, field }) => {
+                self.prepare_for_cast(value, field.data_type());
+                // DataFusion would take `TRY_CAST(x AS TINYINT) > 100` for `x > 100`.
+                return Ok(Kernel::Labelled.of(vec![expr, lit("or NULL")]));
+            }
+            // DataFusion looks for the pattern anywhere in the text.
+            Expr::SimilarTo(like) => {
+                *like.pattern = binary_expr(
+                    binary_expr(lit("^(?:"), Operator::StringConcat, std::mem::take(&mut like.pattern)),
+                    Operator::StringConcat,
+                    lit(")$"),
+                )
             }
             Expr::ScalarFunction(call) => match (call.func.name(), call.args.as_mut_slice()) {
+                ("greatest" | "least", spans) if spans.iter().any(|it| self.is_span(it)) => {
+                    spans.iter_mut().for_each(|span| *span = Kernel::InDays.of(vec![std::mem::take(span)]))
+                }
                 ("coalesce" | "nullif" | "nvl" | "greatest" | "least", args) => {
                     self.unify(args.iter_mut().collect())
                 }
                 ("round", [value, _]) if self.type_of(value).is_floating() => {
                     return Ok(Kernel::Round.of(std::mem::take(&mut call.args)));
+                }
+                // The type of the result follows the places only while they are a literal that needs no cast.
+                ("round", [_, Expr::Literal(places @ ScalarValue::Int64(_), _)]) => {
+                    *places = places.cast_to(&DataType::Int32)?
                 }
                 ("now", []) => convert(&mut expr, &TIMESTAMP),
                 ("date_part", [_, span]) if matches!(self.type_of(span), DataType::Duration(_)) => {
@@ -158,6 +162,28 @@ impl Adapter {
         Ok(expr)
     }
 
+    fn prepare_for_cast(&self, value: &mut Expr, to: &DataType) {
+        let from = self.type_of(value);
+        // DataFusion takes `CAST(price AS INTEGER) = 3` for `price = 3`, which is right once it is rounded.
+        if let (Some((_, places)), Some((_, kept))) = (digits(&from), digits(to))
+            && kept < places
+            && value.any_column_refs()
+        {
+            *value = round(vec![std::mem::take(value), lit(kept)]);
+        }
+        if to.is_integer() && from.is_floating() {
+            *value = Kernel::Nearest.of(vec![std::mem::take(value)]);
+        } else if to.is_integer() && from.is_decimal() {
+            convert(value, &EXACT_SUM);
+        } else if to.is_string() && matches!(from, DataType::Timestamp(..)) {
+            *value = replace(cast(std::mem::take(value), to.clone()), lit("T"), lit(" "));
+        }
+    }
+
+    fn is_span(&self, expr: &Expr) -> bool {
+        matches!(self.type_of(expr), DataType::Interval(_) | DataType::Duration(_))
+    }
+
     /// Arrow compares intervals by their months, then their days, then the rest. So 100 hours are less than a day.
     fn compare_lengths(&self, expr: &mut Expr) {
         let operands: Vec<&mut Expr> = match expr {
@@ -166,9 +192,7 @@ impl Adapter {
             Expr::InList(among) => among.list.iter_mut().chain([&mut *among.expr]).collect(),
             _ => return,
         };
-        let is_span =
-            |expr: &Expr| matches!(self.type_of(expr), DataType::Interval(_) | DataType::Duration(_));
-        if operands.iter().any(|operand| is_span(operand)) {
+        if operands.iter().any(|operand| self.is_span(operand)) {
             operands
                 .into_iter()
                 .for_each(|operand| *operand = Kernel::Length.of(vec![std::mem::take(operand)]));

@@ -129,23 +129,22 @@ pub fn stretched(args: &[ArrayRef]) -> Result<ArrayRef> {
 }
 
 /// Intervals as DuckDB compares them, in microseconds. A month has 30 days.
-pub fn lengths(spans: &ArrayRef) -> Result<ArrayRef> {
+pub fn lengths(spans: &ArrayRef) -> Result<Int64Array> {
+    if matches!(spans.data_type(), DataType::Duration(_)) {
+        let spans = cast(spans, &DurationMicrosecondType::DATA_TYPE)?;
+        return Ok(spans.as_primitive::<DurationMicrosecondType>().reinterpret_cast());
+    }
     let length = |span: IntervalMonthDayNano| {
-        (30 * i64::from(span.months) + i64::from(span.days))
-            .saturating_mul(DAY)
-            .saturating_add(span.nanoseconds / 1000)
+        let days = 30 * i64::from(span.months) + i64::from(span.days);
+        days.saturating_mul(DAY).saturating_add(span.nanoseconds / 1000)
     };
-    let lengths: Int64Array = in_days(spans)?.as_primitive::<IntervalMonthDayNanoType>().unary(length);
-    Ok(Arc::new(lengths))
+    Ok(cast(spans, &IntervalMonthDayNanoType::DATA_TYPE)?
+        .as_primitive::<IntervalMonthDayNanoType>()
+        .unary(length))
 }
 
-/// The same intervals, where the time between two timestamps has whole days, and then less than a day.
+/// Intervals of the same lengths, as whole days and less than a day.
 pub fn in_days(spans: &ArrayRef) -> Result<ArrayRef> {
-    if !matches!(spans.data_type(), DataType::Duration(_)) {
-        return Ok(cast(spans, &IntervalMonthDayNanoType::DATA_TYPE)?);
-    }
     let split = |length: i64| IntervalMonthDayNano::new(0, (length / DAY) as i32, length % DAY * 1000);
-    let lengths = cast(spans, &DurationMicrosecondType::DATA_TYPE)?;
-    let spans: IntervalMonthDayNanoArray = lengths.as_primitive::<DurationMicrosecondType>().unary(split);
-    Ok(Arc::new(spans))
+    Ok(Arc::new(lengths(spans)?.unary::<_, IntervalMonthDayNanoType>(split)))
 }

@@ -30,7 +30,7 @@ pub enum Kernel {
     Mean,
     /// The nearest whole double, halves to even.
     Nearest,
-    /// Its first argument. The second only shows in its name.
+    /// Its first argument, which DataFusion cannot see through. The second only shows in its name.
     Labelled,
     /// A float to so many places, by its true value: the double nearest to 5.05 is under it, and rounds down.
     Round,
@@ -45,7 +45,7 @@ pub enum Kernel {
     Stretch,
     /// An interval's microseconds, by which it compares.
     Length,
-    /// An interval whose parts can be extracted.
+    /// An interval in days and less, so that it sorts by its length, and its parts can be extracted.
     InDays,
 }
 
@@ -192,7 +192,7 @@ impl ScalarUDFImpl for Kernel {
             Self::Labelled => return Ok(call.args[0].clone()),
             Self::Short => return text::short(call.args[0].clone()),
             Self::Stretch => return Ok(calendar::stretched(&arrays()?)?.into()),
-            Self::Length => return Ok(calendar::lengths(&arrays()?[0])?.into()),
+            Self::Length => return Ok(ColumnarValue::Array(Arc::new(calendar::lengths(&arrays()?[0])?))),
             Self::InDays => return Ok(calendar::in_days(&arrays()?[0])?.into()),
             Self::Round => return Ok(round(&arrays()?)?.into()),
             Self::Comparable => return Ok(floats::canonical(&arrays()?[0]).into()),

@@ -165,7 +165,7 @@ impl ExprPlanner for Dialect {
     }
 
     fn plan_window(&self, raw: RawWindowExpr) -> Result<PlannerResult<RawWindowExpr>> {
-        let call = |function, args| {
+        let over = |fun, args| {
             let params = WindowFunctionParams {
                 args,
                 partition_by: raw.partition_by.clone(),
@@ -175,12 +175,17 @@ impl ExprPlanner for Dialect {
                 null_treatment: None,
                 distinct: raw.distinct,
             };
-            Expr::from(WindowFunction { fun: WindowFunctionDefinition::AggregateUDF(function), params })
+            Expr::from(WindowFunction { fun, params })
         };
+        let call = |function, args| over(WindowFunctionDefinition::AggregateUDF(function), args);
         let name = raw.func_def.name();
         let planned = match Quantile::named(name) {
             Some(quantile) => {
                 Some(call(AggregateUDF::from(quantile).into(), value_and_fraction(name, &raw.args, false)?))
+            }
+            // DataFusion's have no sign, so that the difference of two would wrap.
+            None if ["row_number", "rank", "dense_rank", "ntile"].contains(&name) => {
+                Some(cast(over(raw.func_def.clone(), raw.args.clone()), DataType::Int64))
             }
             None => sum_or_mean(name, &raw.args, call),
         };

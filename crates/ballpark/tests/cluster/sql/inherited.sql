@@ -6,11 +6,16 @@ SELECT COUNT(*) FROM lines WHERE sold - TIMESTAMP '1969-06-01' > INTERVAL '5 day
 SELECT COUNT(*) FROM lines l JOIN orders o ON o.id = l.order_id WHERE l.sold - o.placed::TIMESTAMP BETWEEN INTERVAL '-36 hours' AND INTERVAL '1 month';
 SELECT COUNT(*) FILTER (WHERE INTERVAL '6 hours' * quantity >= INTERVAL '1 day'), COUNT(*) FILTER (WHERE sold - TIMESTAMP '1969-06-01' < '2 days') FROM lines;
 SELECT SUM(EXTRACT(day FROM span)), SUM(EXTRACT(hour FROM span)), SUM(EXTRACT(minute FROM span)), SUM(EXTRACT(second FROM span)), SUM(EXTRACT(epoch FROM span)) FROM (SELECT sold - TIMESTAMP '1970-01-01' AS span FROM lines);
+SELECT SUM(EXTRACT(epoch FROM LEAST(sold - TIMESTAMP '1969-06-01', INTERVAL '30 days'))) FROM lines WHERE sold IS NOT NULL;
 SELECT SUM(-quantity ^ 2), SUM(-(quantity ^ 2)), SUM(1 - quantity ^ 2) FROM lines;
 
 -- A cast that rounds is no mere change of type.
 SELECT COUNT(*) FILTER (WHERE CAST(price AS INTEGER) = 3), COUNT(*) FILTER (WHERE CAST(price AS DECIMAL(9, 1)) IN (1.1, -2.5)) FROM lines;
 SELECT COUNT(*), SUM(CAST(price AS INTEGER)) FROM lines WHERE price::INTEGER BETWEEN -3 AND 7;
+SELECT COUNT(*) FILTER (WHERE ROUND(price, 1) = 3.3), COUNT(*) FILTER (WHERE TRY_CAST(product_id AS TINYINT) > 100) FROM lines;
+
+-- Patterns.
+SELECT COUNT(*) FROM lines WHERE mode SIMILAR TO 'r.*d|ai';
 
 -- Names.
 SELECT mode, SUM(price) AS price FROM lines GROUP BY mode ORDER BY SUM(price) DESC LIMIT 2;
@@ -25,6 +30,10 @@ SELECT COUNT(*) FROM orders WHERE (customer IN (SELECT customer FROM orders WHER
 SELECT COUNT(*) FROM products a WHERE id = 1 OR cost NOT IN (SELECT cost FROM products b WHERE b.kind = a.kind AND b.id < 9);
 SELECT COUNT(*) FROM products a WHERE cost NOT IN (SELECT cost FROM products b WHERE b.id > a.id + 495);
 SELECT COUNT(*) FROM products a WHERE cost NOT IN (SELECT cost FROM products b WHERE b.kind = a.kind AND b.id < 9);
+
+-- Ranks have a sign.
+SELECT MIN(gap), SUM(ABS(gap)) FROM (SELECT ROW_NUMBER() OVER (ORDER BY id) - RANK() OVER (ORDER BY fee, id) AS gap FROM orders);
+SELECT id, NTILE(4) OVER (ORDER BY id) - 3 FROM products QUALIFY DENSE_RANK() OVER (PARTITION BY kind ORDER BY id) = 2;
 
 -- What is refused below is not where the merged column goes unnamed.
 SELECT COUNT(*), COUNT(a.id), COUNT(b.id) FROM products a FULL JOIN orders b USING (id);
