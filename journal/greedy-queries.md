@@ -91,7 +91,8 @@ so the test no longer asked that it end, nor saw it spill much. Given a spill li
    two open files for a batch that is in the second; that was not seen, and each batch now has a file to itself.
 
 Every query of the test again runs to its end. The only difference from d42dbd0 is `--exact-spill=512`, without which the
-refusal comes only after an eighth of the machine's disk.
+refusal comes only after an eighth of the machine's disk. A reviewer pointed out that no large spill was then merged, so
+another test does that, with the usual share. A smaller default would fail large queries that could have been answered.
 
 ## Not covered
 
