@@ -78,7 +78,7 @@ sparse shuffled join, and the mean of a constant whose errors are all listed.
   Strangers stood only for a hub's *values*, and a count has none. They now stand for its rows too.
 - A resumed query stated bounds up to 0.15% narrower at the same fractions. The pooled kurtosis was merged by an
   approximation, and so depended on the order of replies. Hiding that, by showing nothing until one more pair was read,
-  failed the test that a resumed query repeats its estimate. The merge is now exact (`estimate/kurtosis.rs`).
+  failed the test that a resumed query repeats its estimate. The merge is now exact (now in `estimate/tail.rs`).
 
 ## What only 1,000 runs showed
 

@@ -23,7 +23,7 @@ const TABLES: &str = include_str!("tables.sql");
 /// Thirty runs call an entry short at 6 misses, which one that covers 96% has 1 time in 1,000. There are hundreds of
 /// entries, and dealing and compaction differ from one cluster to the next, so the seeds do not fix the outcome.
 /// A case that looks short is therefore judged on 300 new runs. An entry that covers 96% fails those 1 time in
-/// 10,000, and one that covers 83% passes them 1 time in 30,000.
+/// 10,000, and one that covers 83% passes them 1 time in 40,000.
 #[test]
 fn hard_cases_cover() -> Result<()> {
     let screen = |trial: &Trial| match trial.judge(0..30)? {

@@ -245,7 +245,7 @@ SELECT AVG(s.bell / NULLIF(s.hours, 0) * b.cost) AS quotient, AVG(EXP(s.growth) 
 SELECT u.g, AVG(u.amount) AS mean FROM unalike u JOIN bids b ON b.lane = u.lane AND b.parcel % 100 = u.depot GROUP BY u.g
 
 -- Shuffled join, a hot key that varies far more than the rest of its group: shuffled
-SELECT r.g, AVG(r.amount) AS mean FROM restless r JOIN bids b ON b.lane = r.lane AND b.parcel % 2 = r.g GROUP BY r.g
+SELECT r.g, AVG(r.amount) AS mean FROM restless r JOIN bids b ON b.lane = r.lane AND b.region = r.region GROUP BY r.g
 
 -- Shuffled join, many to many, focused by the analyst: shuffled; focus g 12 25 38
 SELECT t.g, COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids b ON b.lane = t.lane AND b.region = t.region GROUP BY t.g

@@ -62,7 +62,7 @@ SELECT i AS id, g, uniform(i, 1) AS u, 100 + 20 * normal(i, 2) AS bell,
 FROM (SELECT i, pick(i, 0, 100) AS g FROM range(320000) r(i))
 
 -- restless --shard-key id
-SELECT id, g, pick(i, 2, 1000) AS lane, 100 + IF(id < 0, 30, 1) * normal(i, 3) AS amount
+SELECT id, g, pick(i, 2, 1000) AS lane, lane // 2 AS region, 100 + IF(id < 0, 30, 1) * normal(i, 3) AS amount
 FROM (SELECT i, pick(i, 0, 2) AS g, IF(uniform(i, 1) < 0.2, -1 - g, i) AS id FROM range(1000000) r(i))
 
 -- restless_apart --shard-key id
