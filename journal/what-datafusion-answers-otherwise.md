@@ -1,8 +1,8 @@
 # What DataFusion answers otherwise
 
 **Problem.** 200,000 random queries had equalled DuckDB, and that was taken to mean that the dialect was right. But the generator
-draws what its author thought of. After [reading turned up wrong answers on floats](bugs-plan.md#floats-again), about 210 queries were written by hand to
-be *unlike* its queries, on a table of 60 rows, and compared with DuckDB. It took ten minutes, and found these. Each was a wrong
+draws what its author thought of. After [reading turned up wrong answers on floats](bugs-plan.md#floats-again), about 260 queries were written by hand to
+be *unlike* its queries, on a table of 60 rows, and compared with DuckDB. They found these. Each was a wrong
 answer marked exact unless it says otherwise. The cases are in `tests/cluster/sql/inherited.sql` (72e2473, 1fcb9bf).
 
 | Query | What happened | Now |
@@ -12,11 +12,11 @@ answer marked exact unless it says otherwise. The cases are in `tests/cluster/sq
 | `CAST(price AS INTEGER) = 3` | The cast was dropped, as if it lost nothing. So was a `TRY_CAST`. | Rounded first; hidden |
 | `ROUND(price, 1) = 3.3` | An error: the type of the result changed after coercion. | Its places need no cast |
 | `ROW_NUMBER() OVER a - RANK() OVER b` | Wrapped, since ranks have no sign. | BIGINT |
-| `a OR x NOT IN (SELECT ..)`, and a correlated `NOT IN` | Forgot NULL. | Written out with two `EXISTS` |
+| `a OR x NOT IN (SELECT ..)`, and a correlated or constant `NOT IN` | Forgot NULL. | Written out with two `EXISTS` |
 | `SELECT * FROM z LEFT JOIN a USING (k)` | `k` came from the table whose name sorts first. | `*` is written out |
 | `FULL` or `RIGHT JOIN .. USING (k)` | `k` was always the left side's. | Refused |
 | `EXCEPT ALL`, `INTERSECT ALL` | Did not count copies. | Refused |
-| A correlated `EXISTS (SELECT COUNT(*) ..)`, or with an OFFSET | Became a plain semi join. | Refused |
+| A correlated `COUNT` under `EXISTS`, `IN` or `HAVING`; an OFFSET | Became a join, which loses the count of zero. | Refused |
 | `TABLESAMPLE` | Was ignored. | Refused |
 | `SIMILAR TO`, `-a ^ b` | Not anchored; the wrong precedence. | Mended |
 | `SELECT SUM(a) AS a .. ORDER BY SUM(a)` | An error. | Ordered by position |
@@ -25,6 +25,6 @@ answer marked exact unless it says otherwise. The cases are in `tests/cluster/sq
 to be resolved before DataFusion does it, or a new operator, is refused with advice. What is left is listed in
 [docs/sql.md](../docs/sql.md#differences-from-duckdb).
 
-**What this says of the rest.** Each of four batches found something new, the last one too. So more remains, most likely in
+**What this says of the rest.** Each of five batches found something new, the last one too. So more remains, most likely in
 windows, correlated subqueries and functions of time and text. The next step is to run DuckDB's own SQL logic tests against
 Ballpark, rather than more random queries of the same kind.

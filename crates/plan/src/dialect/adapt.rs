@@ -76,6 +76,10 @@ impl Adapter {
                 {
                     return Ok(checked);
                 }
+                if self.is_span(&binary.left) && self.is_span(&binary.right) {
+                    self.count_days(&mut binary.left, &binary.right);
+                    self.count_days(&mut binary.right, &binary.left);
+                }
                 self.unify(vec![&mut binary.left, &mut binary.right]);
             }
             Expr::Negative(value) if !matches!(**value, Expr::Literal(..)) => {
@@ -182,6 +186,13 @@ impl Adapter {
 
     fn is_span(&self, expr: &Expr) -> bool {
         matches!(self.type_of(expr), DataType::Interval(_) | DataType::Duration(_))
+    }
+
+    /// The time between two timestamps must have its days before an interval is added to it.
+    fn count_days(&self, span: &mut Expr, other: &Expr) {
+        if let (DataType::Duration(_), DataType::Interval(_)) = (self.type_of(span), self.type_of(other)) {
+            *span = Kernel::InDays.of(vec![std::mem::take(span)]);
+        }
     }
 
     /// Arrow compares intervals by their months, then their days, then the rest. So 100 hours are less than a day.

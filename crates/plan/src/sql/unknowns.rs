@@ -33,14 +33,15 @@ fn condition(expr: Expr, is_required: bool) -> Result<Expr> {
             Ok(binary_expr(condition(*left, is_required)?, op, condition(*right, is_required)?))
         }
         Expr::InSubquery(InSubquery { negated: false, .. }) => Ok(expr),
-        Expr::Not(ref inner) if is_required && is_uncorrelated_in(inner) => Ok(expr),
-        _ if is_required && is_uncorrelated_in(&expr) => Ok(expr),
+        Expr::Not(ref inner) if is_required && is_plain_in(inner) => Ok(expr),
+        _ if is_required && is_plain_in(&expr) => Ok(expr),
         other => value(other),
     }
 }
 
-fn is_uncorrelated_in(expr: &Expr) -> bool {
-    matches!(expr, Expr::InSubquery(among) if among.subquery.outer_ref_columns.is_empty())
+/// Whether it seeks a column among rows that are the same for all.
+fn is_plain_in(expr: &Expr) -> bool {
+    matches!(expr, Expr::InSubquery(among) if among.subquery.outer_ref_columns.is_empty() && among.expr.any_column_refs())
 }
 
 fn value(expr: Expr) -> Result<Expr> {

@@ -5,8 +5,7 @@ use std::ops::ControlFlow;
 use ballpark_error::{Error, Result};
 use datafusion::common::not_impl_err;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::expr::Exists;
-use datafusion::logical_expr::{Expr as Expression, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr as Expression, Filter, LogicalPlan, Projection};
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
     SetQuantifier, TableFactor, TableWithJoins, visit_expressions,
@@ -45,22 +44,40 @@ pub fn in_table(table: &TableFactor) -> Result<()> {
     }
 }
 
-/// As a join, a correlated EXISTS asks only whether any row matches.
 pub fn in_plan(node: &LogicalPlan) -> datafusion::common::Result<TreeNodeRecursion> {
-    let is_misread = |expr: &Expression| {
-        let Expression::Exists(Exists { subquery, .. }) = expr else { return Ok(false) };
-        let mut top = subquery.subquery.as_ref();
-        while let LogicalPlan::Projection(Projection { input, .. }) = top {
-            top = input;
-        }
-        let is_one_row = matches!(top, LogicalPlan::Aggregate(it) if it.group_expr.is_empty());
-        let skips = matches!(top, LogicalPlan::Limit(it) if it.skip.is_some());
-        Ok(!subquery.outer_ref_columns.is_empty() && (is_one_row || skips))
-    };
-    node.apply_expressions(|expr| match expr.exists(is_misread)? {
-        true => not_impl_err!("a correlated EXISTS cannot have an OFFSET, or be one row of aggregates"),
+    node.apply_expressions(|expr| match expr.exists(|part| Ok(is_no_join(part)))? {
+        true => not_impl_err!(
+            "this correlated subquery is not supported; compare its value instead, as in (SELECT COUNT(*) ..) > 5"
+        ),
         false => Ok(TreeNodeRecursion::Continue),
     })
+}
+
+/// A correlated subquery becomes a join, which has no row where nothing matches. But an aggregate with no GROUP BY
+/// has one, with a count of zero. And a join knows nothing of an OFFSET.
+fn is_no_join(expr: &Expression) -> bool {
+    let (subquery, is_exists, is_value) = match expr {
+        Expression::Exists(it) => (&it.subquery, true, false),
+        Expression::InSubquery(it) => (&it.subquery, false, false),
+        Expression::ScalarSubquery(subquery) => (subquery, false, true),
+        _ => return false,
+    };
+    let (mut top, mut has_having) = (subquery.subquery.as_ref(), false);
+    while let LogicalPlan::Projection(Projection { input, .. }) | LogicalPlan::Filter(Filter { input, .. }) =
+        top
+    {
+        has_having |= matches!(top, LogicalPlan::Filter(_));
+        top = input;
+    }
+    let is_count = |expr: &Expression| matches!(expr.clone().unalias(), Expression::AggregateFunction(call) if call.func.name() == "count");
+    let is_misread = match top {
+        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => {
+            is_exists && !has_having || it.aggr_expr.iter().any(is_count) && (has_having || !is_value)
+        }
+        LogicalPlan::Limit(it) => it.skip.is_some(),
+        _ => false,
+    };
+    is_misread && !subquery.outer_ref_columns.is_empty()
 }
 
 /// The bare name of a USING column is taken for the left side's, even where only the right side has a row. And `*`

@@ -7,6 +7,7 @@ SELECT COUNT(*) FROM lines l JOIN orders o ON o.id = l.order_id WHERE l.sold - o
 SELECT COUNT(*) FILTER (WHERE INTERVAL '6 hours' * quantity >= INTERVAL '1 day'), COUNT(*) FILTER (WHERE sold - TIMESTAMP '1969-06-01' < '2 days') FROM lines;
 SELECT SUM(EXTRACT(day FROM span)), SUM(EXTRACT(hour FROM span)), SUM(EXTRACT(minute FROM span)), SUM(EXTRACT(second FROM span)), SUM(EXTRACT(epoch FROM span)) FROM (SELECT sold - TIMESTAMP '1970-01-01' AS span FROM lines);
 SELECT SUM(EXTRACT(epoch FROM LEAST(sold - TIMESTAMP '1969-06-01', INTERVAL '30 days'))) FROM lines WHERE sold IS NOT NULL;
+SELECT SUM(EXTRACT(day FROM sold - TIMESTAMP '1969-06-01' + INTERVAL '1 day')) FROM lines;
 SELECT SUM(-quantity ^ 2), SUM(-(quantity ^ 2)), SUM(1 - quantity ^ 2) FROM lines;
 
 -- A cast that rounds is no mere change of type.
@@ -30,6 +31,8 @@ SELECT COUNT(*) FROM orders WHERE (customer IN (SELECT customer FROM orders WHER
 SELECT COUNT(*) FROM products a WHERE id = 1 OR cost NOT IN (SELECT cost FROM products b WHERE b.kind = a.kind AND b.id < 9);
 SELECT COUNT(*) FROM products a WHERE cost NOT IN (SELECT cost FROM products b WHERE b.id > a.id + 495);
 SELECT COUNT(*) FROM products a WHERE cost NOT IN (SELECT cost FROM products b WHERE b.kind = a.kind AND b.id < 9);
+SELECT COUNT(*) FROM products WHERE -1 NOT IN (SELECT customer FROM orders);
+SELECT COUNT(*) FROM products p WHERE (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100) = 0;
 
 -- Ranks have a sign.
 SELECT MIN(gap), SUM(ABS(gap)) FROM (SELECT ROW_NUMBER() OVER (ORDER BY id) - RANK() OVER (ORDER BY fee, id) AS gap FROM orders);
@@ -50,6 +53,9 @@ SELECT SUM(id) FROM products NATURAL FULL JOIN orders;
 -- error: not supported
 SELECT COUNT(*) FROM orders TABLESAMPLE BERNOULLI (10);
 
--- error: correlated EXISTS
+-- error: correlated subquery
 SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100);
 SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_id = p.id LIMIT 1 OFFSET 570);
+SELECT COUNT(*) FROM products p WHERE 0 IN (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100);
+SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_id = p.id + 100 HAVING COUNT(*) = 0);
+SELECT COUNT(*) FROM products p WHERE (SELECT COUNT(*) FROM lines WHERE product_id = p.id HAVING COUNT(*) < 570) IS NULL;
