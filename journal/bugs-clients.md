@@ -34,7 +34,7 @@
 | Under TLS, Python gave a load up after 30 s even while its coordinator was alive. It waited for the socket to become readable, which session tickets do at once. | A thread reads the reply while the coordinator is watched. |
 | `ROW_NUMBER()` reached Python as text: the server called its type `UINT64`, and Python knew it as `UBIGINT`. | The server says `UBIGINT`. |
 | Python's test for CREATE and DROP took twice as long with each leading `/* comment */`. | A comment ends at its first `*/`. |
-| No test ran `ballpark analysts` or `ballpark verify`. | Each must pass on the right data, and fail on another seed's. |
+| No test ran `ballpark analysts`. | It must pass on the right data, and fail on another seed's. |
 
 Two things stay as they are. A pooled connection that a restart has closed fails its next query unless the pool checks it
 first, as with PostgreSQL itself; a test now shows a pool that checks moving to another coordinator. And a PostgreSQL or

@@ -52,3 +52,19 @@ values, which depend on DuckDB's hash. Both at 10 million events:
 
 The analysts' questions were first drawn independently by weight. In a pool of 40, a query of weight 15 made up 7
 of 268 asks. Each hundred now holds the weights exactly.
+
+## The analysts' truths come afterwards
+
+`ballpark analysts` used to find the truth of every question before the clock started, so that each analyst could stop
+at the referee's "usable". That took two exact runs a question, at up to 75 s each on 16 billion events. So the figures
+at that size came from a script that took the engine's word and checked nothing, and could not be repeated.
+
+Since 3c77911 an analyst stops on `relative_error`, as a real one must, and the updates that she saw are kept. The waits
+are printed at once. Then the truths are found, with the run's own exact answers standing in for one of the two runs, and
+each wait is judged again: it ends at the first update that is usable by the truth.
+
+The risk is that the engine ranks groups by estimated size, so an analyst may stop while the true twentieth is over 1%.
+Such a wait counts as infinite, though she would have had an answer a moment later. In a first run, at 150 million events,
+that was 0 of 323 queries, and the two tables were the same.
+
+The truths had also warmed the cluster, unannounced. Now each query is asked once beforehand, and those times are printed.

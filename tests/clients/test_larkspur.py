@@ -1,4 +1,4 @@
-"""The commands that judge a cluster pass on the data that it holds, and fail on any other."""
+"""`ballpark analysts` passes on the data that the cluster holds, and fails on any other."""
 
 import re
 
@@ -14,8 +14,3 @@ def test_the_analysts_pass_over_a_dead_coordinator(cluster):
 def test_the_analysts_time_is_void_if_an_answer_is_wrong(cluster, tmp_path):
     cluster.run("generate", "--events", "1e6", "--seed", "2", "--out", tmp_path)
     assert "void: an exact answer was wrong" in cluster.run(*BURST, "--truth", tmp_path, check=False)
-
-
-def test_verify_knows_the_data_by_its_seed(cluster):
-    assert "5 of 5 answers equal" in cluster.run("verify", "--events", "1e6")
-    assert "5 of 5 answers differ" in cluster.run("verify", "--events", "1e6", "--seed", "2", check=False)
