@@ -4,29 +4,59 @@ export PATH := $(CURDIR)/.tools/bin:$(PATH):$(HOME)/.cargo/bin
 
 # The same flags everywhere: any other choice of packages or profile would compile DataFusion again.
 CARGO_FLAGS := --release --workspace --locked
+CORES := $(shell nproc)
 # Most tests start a whole cluster.
-TEST_THREADS ?= $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 8 ? 2 : n / 4)))
+TEST_THREADS ?= $(shell echo $$(($(CORES) < 8 ? 2 : $(CORES) / 4)))
+# A large machine runs independent steps side by side.
+AT_ONCE := --no-print-directory $(shell [ $(CORES) -lt 16 ] || echo --jobs --output-sync)
+CARGO_TEST := cargo test $(CARGO_FLAGS) --tests --no-fail-fast -- --test-threads $(TEST_THREADS)
+# These take minutes each. Left to their place in the alphabet, they would start late and end alone.
+LONG_TESTS := coverage:: random:: sql::intervals::
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
-.PHONY: build tools lint test faults coverage demo bench bench-joins bench-load bench-lookup bench-trickle bench-workers fuzz
+.PHONY: build tools lint test build-tests test-long test-short test-clients test-faults bare-machine
+.PHONY: faults coverage demo bench bench-joins bench-load bench-lookup bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
 	cargo build $(CARGO_FLAGS)
 
 tools:
-	@scripts/install-tools build test
+	@scripts/install-tools build test python
 
-lint: tools
+# Clippy cannot use what a build has compiled. In a profile of its own, it need not wait for the build either.
+lint:
+	@scripts/install-tools build lint
 	cargo fmt --all --check
-	cargo clippy $(CARGO_FLAGS) --all-targets -- --deny warnings
+	cargo clippy --workspace --locked --all-targets -- --deny warnings
 
-test: lint
-	cargo test $(CARGO_FLAGS) --no-fail-fast -- --test-threads $(TEST_THREADS)
+# The fault tests judge time limits, so they have the machine to themselves.
+test:
+	@scripts/install-tools build lint test
+	@$(MAKE) $(AT_ONCE) lint tools build-tests
+	@$(MAKE) $(AT_ONCE) --keep-going test-long test-short test-clients
+	@$(MAKE) --no-print-directory test-faults
+
+# The steps of `make test`. Each expects those before it.
+build-tests:
+	cargo test $(CARGO_FLAGS) --tests --no-run
+
+test-long:
+	$(CARGO_TEST) $(LONG_TESTS)
+
+test-short:
+	$(CARGO_TEST) $(LONG_TESTS:%=--skip %)
+
+test-clients:
 	.tools/venv/bin/python -m pytest --quiet tests/clients
+
+test-faults:
 	.tools/venv/bin/python tests/faults/run.py --short
 	.tools/venv/bin/python -m pytest --quiet tests/faults
+
+bare-machine:
+	scripts/bare-machine $(NSPAWN_FLAGS)
 
 # For other runs: make faults FAULTS="--seed 7 --hold 30 workers"
 faults: build tools
