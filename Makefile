@@ -34,6 +34,7 @@ lint:
 # The fault tests judge time limits, so they have the machine to themselves.
 test:
 	@scripts/install-tools build lint test
+	@echo "Building, and then testing. Steps that run side by side show their output when they end."
 	@$(MAKE) $(AT_ONCE) lint tools build-tests
 	@$(MAKE) $(AT_ONCE) --keep-going test-long test-short test-clients
 	@$(MAKE) --no-print-directory test-faults
