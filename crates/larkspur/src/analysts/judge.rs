@@ -18,7 +18,7 @@ use crate::{Draft, MIX};
 /// Where the true answers come from.
 pub enum Truth<'a> {
     DuckDb(&'a DuckDb),
-    /// Its exact answers, of which the record already holds many.
+    /// Its exact answers, of which the record already holds many. That shows only that they agree.
     Cluster(&'a Client),
 }
 
