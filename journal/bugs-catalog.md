@@ -14,3 +14,8 @@
   checkpoint lost, it founded a new cluster. Both are now `corrupt_catalog`. Losing only the *last* entries still cannot be seen.
 - **A new cluster acknowledged loads on one host** (c10c592) until a worker of a second had joined. The runbook said to wait,
   but the promise says two hosts. On etcd a load is now refused, unless the coordinator has `--allow-one-host`.
+- **A member sometimes took six seconds to rejoin.** `each_member_in_turn_is_wiped_and_returns_as_a_stranger` failed once for want of a
+  quorum, and left no logs. Wiping members in a loop showed a stall in 2 of 796 turns, which is enough: `cluster start` returns after
+  5 s, and the test then kills the next. In the logs the removal was committed and the addition never answered. Raft drops a change of members
+  while the last is unapplied, so a read now lies between the two. After that there was no stall in 1,032 turns, which suggests the cure
+  and does not prove it.

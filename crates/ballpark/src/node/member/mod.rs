@@ -213,6 +213,8 @@ impl MemberCommand {
         if self.etcd_dir().exists() {
             fs::remove_dir_all(self.etcd_dir())?;
         }
+        // A leader that has yet to apply the removal would drop the addition, and never answer.
+        read_through_all().await;
         let added = guide.member_add([url], None).await.map_err(failure)?;
         // A new etcd asks any member who the others are, so all must have caught up with the addition.
         read_through_all().await;
