@@ -2,19 +2,43 @@
 
 **The problem.** Every run of `make demo` and `make test` had been on a machine where much was installed by hand.
 
-**The trial.** A `debootstrap --variant=minbase` root of Debian 12 under `systemd-nspawn`, with nothing added but `make`,
-and a fresh clone. Two things were lent from outside: the Rust toolchain with its downloaded crates, so **installing
-Rust was not tried**, and the compiled dependencies, to save 50 minutes.
+**The trial** is `make bare-machine`: a `debootstrap --variant=minbase` root of Debian 12 under `systemd-nspawn`, with nothing
+added but `make`, and a fresh clone. A first one, by hand at b05754a, borrowed the compiled dependencies and left out the lints
+and `cargo test`. It found that the demo showed no convergence without a terminal. The same root, booted, ran the systemd
+units (`deploy/systemd/rehearse`), which needed no change.
 
-| In that root | Outcome |
-|---|---|
-| `make demo` (b05754a) | Installed a compiler and `protoc`, built, and ran. |
-| `make tools` | Installed Python, etcd, psql, Java, Chromium and the firewall in 2 min 21 s. |
-| `tests/clients` | 94 passed. |
-| `tests/faults/run.py --short` | Every promise held. |
-| The README's *With your own data* (c667fdb) | Worked as written. |
-| The lints, `cargo test` and the judge's own tests | **Not run there.** By reading, they call nothing that the above did not install. |
+The whole trial was at 8e22be8, as root, in memory, and on 24 cores of a host whose load was 100 to 230:
 
-`install-tools` lacked nothing. What got in the way was the demo, which without a terminal showed no convergence.
+| In that root | Outcome | Seconds |
+|---|---|---|
+| `make demo` | Installed a compiler and `protoc`, fetched and compiled every crate, and ran | 872 |
+| `make test`: its tools | Installed Python, etcd, psql, Java, Chromium and the firewall | 120 |
+| rustfmt and clippy | Clean | 300 |
+| `cargo test` | Every test passed | 112 to build, 491 to run |
+| `tests/clients` | 96 passed | 79 |
+| `tests/faults/run.py --short`, and the judge's own tests | Every promise held; 35 passed | 91, 46 |
 
-The same root, booted, ran the systemd units (`deploy/systemd/rehearse`). They needed no change.
+`install-tools` lacked nothing.
+
+**Installing Rust has never been seen to work.** With nothing lent, `install-tools` installed `curl` and then could not reach
+rustup's site, which that network does not allow. So the toolchain, and the network's certificate, were lent through the script's
+options. Nor was a user who needs `sudo` tried, or Ubuntu.
+
+## Where `make test` spent its time
+
+From cold it took 1,239 s on 32 cores, one step after another. The log above showed four kinds of waste:
+
+- Clippy checks all of DataFusion for itself, and held the release profile's lock meanwhile. In the other profile it runs beside
+  the build, and so does installing Python's packages.
+- The cluster tests start in alphabetical order. Two of the longest started late, and ran alone for the last 120 s of 467. The
+  longest now start first, in a second `cargo test` whose filters are the first one's `--skip`s, so no test can fall between them.
+- The clients' tests waited for Rust's, though they judge no times. They now run beside them.
+- It linked examples, which clippy checks anyway, and two test programs with no tests.
+
+The fault tests still run alone, and under 16 cores everything is still in turn. No test was changed.
+
+Two guesses were wrong. `cargo build` and `cargo test` do not compile DataFusion twice: `cargo tree` gives them the same features.
+And running the unit tests apart would have saved only 25 s.
+
+The new order (a9c244d, then on top of 813ff8e) passed in the same root. The host was as busy, and tests had been added, so that run does not
+say what was saved.
