@@ -54,7 +54,7 @@ test-clients:
 
 test-faults:
 	.tools/venv/bin/python tests/faults/run.py --short
-	.tools/venv/bin/python -m pytest --quiet tests/faults
+	.tools/venv/bin/python -m pytest --quiet --numprocesses $(TEST_THREADS) tests/faults
 
 bare-machine:
 	scripts/bare-machine $(NSPAWN_FLAGS)

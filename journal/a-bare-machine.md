@@ -26,7 +26,7 @@ options. Nor was a user who needs `sudo` tried, or Ubuntu.
 
 ## Where `make test` spent its time
 
-From cold it took 1,239 s on 32 cores, one step after another. The log above showed four kinds of waste:
+From cold it took 1,239 s on 32 cores, one step after another. The log above showed five kinds of waste:
 
 - Clippy checks all of DataFusion for itself, and held the release profile's lock meanwhile. In the other profile it runs beside
   the build, and so does installing Python's packages.
@@ -34,6 +34,7 @@ From cold it took 1,239 s on 32 cores, one step after another. The log above sho
   longest now start first, in a second `cargo test` whose filters are the first one's `--skip`s, so no test can fall between them.
 - The clients' tests waited for Rust's, though they judge no times. They now run beside them.
 - It linked examples, which clippy checks anyway, and two test programs with no tests.
+- The judge's own tests took one core. In six processes, 51 of them took 27 s where they had taken 106.
 
 The fault tests still run alone, and under 16 cores everything is still in turn. No test was changed.
 
