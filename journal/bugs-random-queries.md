@@ -30,6 +30,9 @@ and so lack a few of its neighbours. From world 2218 the generator also draws [a
 | 99d4e55 to d5217be | 2272 to 2520 | 49,795 | **1 wrong**; 3 took over 60 s; DuckDB ran out of memory on 1 |
 | e9567b3 | 2521 to 2582 | 12,199 | DuckDB ran out of memory on 1 |
 
+After the last tidying, at 4ae2739, worlds 4000 to 4019 gave 4,000 equal answers of 4,000, and none took over 3 s of CPU.
+The generator has blind spots all the same: [queries written by hand](what-datafusion-answers-otherwise.md) found what it could not.
+
 About one query in five showed an estimate before its exact answer. Only exact answers and the shape of the stream
 are judged here, not intervals.
 
