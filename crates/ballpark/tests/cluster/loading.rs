@@ -116,11 +116,7 @@ fn a_coordinator_that_is_paused_in_mid_load_holds_up_nobody_and_loses_nothing() 
         cluster.pause("coordinator-0")?;
         let meanwhile = || {
             ensure!(load_through(&urls[1], &small, "small")?);
-            let came_late =
-                || anyhow::Ok(client(&urls[1])?.answer("SELECT COUNT(*) FROM t")?.rows[0][0] != 10);
-            eventually("the sleeper's files are swept", || {
-                Ok(hosts(&harness, &[])?.len() == 1 || came_late()?)
-            })
+            eventually("the sleeper's files are swept", || Ok(hosts(&harness, &[])?.len() == 1))
         };
         meanwhile().and(cluster.resume("coordinator-0"))?;
         let is_acknowledged = sleeper.join().expect("the load panicked")?;
