@@ -33,6 +33,7 @@ from cluster import cpu_seconds, wait_for
 from crowd import Crowd
 from data import Data
 from judge import judge
+from judge.promises import CANCEL_SECONDS
 from meters import Meters
 from music import Music
 from record import Event, Recorder
@@ -93,7 +94,7 @@ def cancel(recorder: Recorder, options: argparse.Namespace) -> None:
         recorder("all_cancelled", way=options.record.name, queries=len(queries), running=running)
         for query in queries:
             query.hang_up() if options.through is None else pool.submit(query.cancel, f"coordinator-{options.through}")
-        time.sleep(cancels.LIMIT + cancels.WINDOW)
+        time.sleep(CANCEL_SECONDS + cancels.WINDOW)
         for query in queries:
             query.hang_up()
 
@@ -126,7 +127,7 @@ def completed(events: list[Event], options: argparse.Namespace) -> list[Event]:
             added.append({"load_average": 0, "consequence": None} | fault | when)
     for trial in (event for event in events if event["event"] == "all_cancelled"):
         sent = origin + trial["at"]
-        before, after = (_cores(options.cpu, sent + offset) for offset in (-cancels.LIMIT, cancels.LIMIT))
+        before, after = (_cores(options.cpu, sent + offset) for offset in (-CANCEL_SECONDS, CANCEL_SECONDS))
         added.append(trial | {"event": "cancel_measured", "before": before, "after": after})
     return sorted(events + added, key=lambda event: event["at"])
 

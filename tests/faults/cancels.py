@@ -12,7 +12,7 @@ from client import Client
 from cluster import Cluster, wait_for
 from data import Data
 from faults import Faults
-from judge.promises import BUSY_CORES
+from judge.promises import BUSY_CORES, CANCEL_SECONDS
 from scene import Scene
 
 # The condition takes both sides, so the hundreds of millions of pairs cannot be folded away.
@@ -39,7 +39,6 @@ WAYS = {
     "through another that is cut off from its own": ("coordinator-1", ("half_cut", ["coordinator-1"])),
     "by disconnecting, unheard": (None, ("unplug_clients", ["coordinator-0"])),
 }
-LIMIT = 2
 WINDOW = 1
 
 
@@ -91,7 +90,7 @@ def _trial(client: Client, faults: Faults, way: str, plans: list[str], postponab
         sent = time.monotonic()
         for query in queries if way != NOT_AT_ALL else []:
             pool.submit(query.cancel, told) if told else query.hang_up()
-        time.sleep(sent + LIMIT - time.monotonic())
+        time.sleep(sent + CANCEL_SECONDS - time.monotonic())
         after = _cores(client.cluster, WINDOW)
         event = "cancel_withheld" if way == NOT_AT_ALL else "cancel_measured"
         way += f" ({plans[0]} alone)" if len(plans) == 1 else ""

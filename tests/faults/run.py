@@ -33,6 +33,8 @@ from scene import Scene
 
 ROOT = Path(__file__).parents[2]
 SCENARIOS = {
+    "rush": rush.one_machine_after_another,
+    "embedded": rush.embedded,
     "workers": partial(storm.one_at_a_time, role="worker"),
     "coordinators": partial(storm.one_at_a_time, role="coordinator"),
     "catalog": partial(storm.one_at_a_time, role="catalog"),
@@ -42,8 +44,6 @@ SCENARIOS = {
     "pile_ups": pile_ups.survivable,
     "blackouts": pile_ups.blackouts,
     "repeats": pile_ups.repeats,
-    "rush": rush.one_machine_after_another,
-    "embedded": rush.embedded,
     "stragglers": partial(stragglers.run, contracts=4),
     "every_copy_slow": partial(stragglers.run, contracts=1),
     "strangers": strangers.run,
@@ -54,7 +54,8 @@ FULL = [name for name in SCENARIOS if name != "brief"]
 SHORT = ["brief", "rush", "every_copy_slow", "strangers", "cancels"]
 # Uses every core, so it would starve the others.
 ALONE = "cancels"
-LIMIT_SECONDS = 900
+# A scenario is ended after so long, and so many times `--hold`.
+LIMIT_SECONDS, HOLDS = 900, 130
 
 
 def play(name: str, options: argparse.Namespace) -> None:
@@ -97,7 +98,13 @@ def isolate(name: str, options: argparse.Namespace) -> None:
     as_root = [] if os.geteuid() == 0 else ["--map-root-user", "--map-auto"]
     namespaces = ["unshare", *as_root, "--net", "--pid", "--mount-proc", "--kill-child"]
     # The shell is the namespace's first process, and so reaps the nodes that are killed.
-    reaper = ["bash", "-c", 'PATH=$PATH:/usr/sbin; timeout "$@"; exit $?', "-", str(LIMIT_SECONDS + 130 * options.hold)]
+    reaper = [
+        "bash",
+        "-c",
+        'PATH=$PATH:/usr/sbin; timeout "$@"; exit $?',
+        "-",
+        str(LIMIT_SECONDS + HOLDS * options.hold),
+    ]
     flags = [f"--seed={options.seed}", f"--binary={options.binary}", f"--out={options.out}", f"--hold={options.hold}"]
     subprocess.run(
         [*namespaces, *reaper, sys.executable, __file__, "--inside", name, *flags, *["--short"] * options.short]
