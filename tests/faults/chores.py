@@ -35,12 +35,13 @@ class Chores:
         with meanwhile(partial(self._back_up_and_restore, backups)), meanwhile(partial(self._make_and_drop, drops)):
             yield
 
-    def look_for_dropped(self, older_than: float) -> None:
+    def look_for_dropped(self, after: float, not_before: float) -> None:
+        """Each table's rows must have left the disks so many seconds `after` its drop, or else by `not_before`."""
         for stamp, made, dropped in self._dropped:
-            if (seconds := time.time() - dropped) > older_than:
-                self._record(
-                    "dropped_sought", seconds=round(seconds), hosts=self._client.cluster.hosts_with(stamp, made)
-                )
+            hosts = partial(self._client.cluster.hosts_with, stamp, made)
+            while (left := hosts()) and time.time() < max(dropped + after, not_before):
+                time.sleep(1)
+            self._record("dropped_sought", seconds=round(time.time() - dropped), hosts=left)
 
     def _back_up_and_restore(self, dice: random.Random, over: threading.Event) -> None:
         """A whole backup, then one of what is new, then one that is killed, and the folder must still be good."""

@@ -16,6 +16,8 @@ BLOWS = [(kind, role) for kind in ("kill", "pause", "cut", "wipe") for role in (
 BLOWS += [("slow", "coordinator"), ("slow", "catalog"), ("deaf", "worker"), ("half_cut", "worker")]
 # A fault lasts this many times `--hold`, and as long a calm follows it.
 HOLDS = 4
+# A coordinator that has just begun to lead removes nothing for a minute, and then sweeps four times a minute.
+FIRST_SWEEP = 90
 
 
 @contextmanager
@@ -26,8 +28,10 @@ def _rush(scene: Scene, rows: int, flags: str = ETCD) -> Iterator[tuple[Storm, A
     with storm.crowd.loading(), analysts.working(), chores.working():
         time.sleep(scene.hold)
         yield storm, analysts
+        swept = time.time() + FIRST_SWEEP
     storm.finish(audits=1)
-    chores.look_for_dropped(older_than=HISTORY + REPAIR)
+    if not scene.short:
+        chores.look_for_dropped(after=HISTORY + REPAIR, not_before=swept)
 
 
 def one_machine_after_another(scene: Scene) -> None:

@@ -339,7 +339,8 @@ def _swapped(before: dict, after: dict, refocused: bool) -> set:
     """The groups that only one update shows, if a new focus explains that, or a tie for the last row shown."""
     counts = [{row[0]: estimate(row[1]) for row in update["rows"]} for update in (before, after)]
     swapped = {group: (counts[0] | counts[1])[group] for group in counts[0].keys() ^ counts[1].keys()}
-    tied = before["groups"] == after["groups"] > len(counts[0]) == len(counts[1]) and len({*swapped.values()}) == 1
+    cut_short = before["groups"] == after["groups"] > len(counts[0]) == len(counts[1]) > 0
+    tied = cut_short and {*swapped.values()} == {min(counts[0].values())}
     return set(swapped) if refocused or tied else set()
 
 
