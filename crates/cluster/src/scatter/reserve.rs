@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// Several times what a round is sized to take.
 const STARVED_AFTER: Duration = Duration::from_secs(3);
-/// The rest is so many times as long as the turn was, which leaves analysts four fifths of the time.
-const REST: u32 = 4;
+/// The rest is so many times as long as the turn was, which leaves analysts nine tenths of the time.
+const REST: u32 = 9;
 const LONGEST_REST: Duration = Duration::from_secs(10);
 
 /// Holds the time at which the next turn may begin.

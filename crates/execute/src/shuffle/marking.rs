@@ -3,12 +3,13 @@
 //! A row's *mark* names the slice that it came from, which the margins of a sampled side need. A side that needs
 //! none forgets its marks, and then rows of one key from many slices can be folded into one.
 
-use ballpark_error::{Error, Result};
+use ballpark_error::Result;
 use ballpark_estimate::Mark;
 use ballpark_plan::{Polynomial, Scalar, Side, Step, Term};
 
 use super::{Parcel, Shuffle};
-use crate::fold::HashFold;
+use crate::fold::{HashFold, Shape};
+use crate::frame::Frame;
 use crate::steps::Sink;
 
 /// What a fold takes for each key, at most.
@@ -40,40 +41,60 @@ impl Shuffle<'_> {
     pub(super) fn open_all(
         self,
         side: Side,
-        parcels: &[Parcel],
+        mut parcels: &[Parcel],
         marking: Marking,
         portion: usize,
         sink: Sink,
     ) -> Result<()> {
-        let mut frames = parcels.iter().map(|parcel| {
-            let mut frame = self.open(parcel)?;
-            match marking {
-                Marking::Own => {}
-                Marking::Partner => {
-                    frame.origins.iter_mut().for_each(|mark| *mark = Mark(*mark).as_partner(side as usize).0)
-                }
-                Marking::Certain => frame.origins.fill(Mark::CERTAIN.0),
-            }
-            Ok::<_, Error>(frame)
-        });
-        let (Step::Fold { keys, sums, .. }, false) = (self.rows(side), marking == Marking::Own) else {
-            return frames.try_for_each(|frame| sink(frame?));
+        let Some((keys, sums)) = self.refold(side).filter(|_| marking != Marking::Own) else {
+            return parcels.iter().try_for_each(|parcel| sink(self.open_marked(side, parcel, marking)?));
         };
+        while !parcels.is_empty() {
+            let most_keys = portion / FOLD_BYTES_PER_KEY;
+            sink(self.fold_some(side, &mut parcels, marking, (&keys, &sums), most_keys)?)?;
+        }
+        Ok(())
+    }
+
+    /// Takes parcels off the front, and folds them, until there are so many keys.
+    pub(super) fn fold_some(
+        self,
+        side: Side,
+        parcels: &mut &[Parcel],
+        marking: Marking,
+        (keys, sums): Shape,
+        most_keys: usize,
+    ) -> Result<Frame> {
+        let mut fold = HashFold::new(keys, sums, marking == Marking::Partner);
+        fold.expect((parcels.iter().map(Parcel::rows).sum::<usize>() / 2).min(most_keys));
+        while fold.keys() < most_keys.max(1)
+            && let Some(parcel) = parcels.split_off_first()
+        {
+            fold.add(&self.open_marked(side, parcel, marking)?)?;
+        }
+        fold.drain()
+    }
+
+    fn open_marked(self, side: Side, parcel: &Parcel, marking: Marking) -> Result<Frame> {
+        let mut frame = self.open(parcel)?;
+        match marking {
+            Marking::Own => {}
+            Marking::Partner => {
+                frame.origins.iter_mut().for_each(|mark| *mark = Mark(*mark).as_partner(side as usize).0)
+            }
+            Marking::Certain => frame.origins.fill(Mark::CERTAIN.0),
+        }
+        Ok(frame)
+    }
+
+    /// If a side is folded, the keys and sums that fold its rows again.
+    pub(super) fn refold(self, side: Side) -> Option<(Vec<Scalar>, Vec<Polynomial>)> {
+        let Step::Fold { keys, sums, .. } = self.rows(side) else { return None };
         let column = |(at, key): (usize, &Scalar)| Scalar::column(at, key.data_type().clone());
         let total = |(at, sum): (usize, &Polynomial)| {
             let factors = vec![Scalar::column(keys.len() + at, sum.data_type())];
             Polynomial { terms: vec![Term { coefficient: 1, factors }] }
         };
-        let keys: Vec<_> = keys.iter().enumerate().map(column).collect();
-        let sums: Vec<_> = sums.iter().enumerate().map(total).collect();
-        let mut fold = HashFold::new(&keys, &sums, marking == Marking::Partner);
-        fold.expect((parcels.iter().map(Parcel::rows).sum::<usize>() / 2).min(portion / FOLD_BYTES_PER_KEY));
-        for frame in frames {
-            fold.add(&frame?)?;
-            if fold.keys() * FOLD_BYTES_PER_KEY >= portion {
-                sink(fold.drain()?)?;
-            }
-        }
-        if fold.keys() > 0 { sink(fold.drain()?) } else { Ok(()) }
+        Some((keys.iter().enumerate().map(column).collect(), sums.iter().enumerate().map(total).collect()))
     }
 }

@@ -10,7 +10,8 @@ use arrow::buffer::BooleanBuffer;
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Mark;
 use ballpark_plan::Side::{Left, Right};
-use ballpark_plan::{JoinKind, Step};
+use ballpark_plan::{JoinKind, Polynomial, Scalar, Step};
+use itertools::Either;
 use serde::{Deserialize, Serialize};
 
 use super::marking::Marking;
@@ -85,6 +86,40 @@ impl<'a> Encounter<'a> {
 
     /// Indexes the right side, one portion each time that it is asked.
     pub fn partners(&self) -> impl Iterator<Item = Result<Partners>> + use<'a> {
+        match self.shuffle.refold(Right).filter(|_| !self.border.sampled[Right]) {
+            Some(shape) => Either::Left(self.folded_partners(shape)),
+            None => Either::Right(self.partners_by_parcels()),
+        }
+    }
+
+    /// A whole side that is folded may shrink a hundredfold, so its portions are cut by what is left of it. It can
+    /// then be kept for the rounds to come, and each left row is looked up once.
+    fn folded_partners(
+        &self,
+        (keys, sums): (Vec<Scalar>, Vec<Polynomial>),
+    ) -> impl Iterator<Item = Result<Partners>> + use<'a> {
+        let &Self { shuffle, border: Border { right, .. }, portion, .. } = self;
+        let (mut old, mut new) = (&right.old[..], &right.new[..]);
+        let total = |of: fn(&Parcel) -> usize| old.iter().chain(new).map(of).sum::<usize>().max(1);
+        let most_keys = portion / total(Parcel::working_bytes).div_ceil(total(Parcel::rows));
+        std::iter::from_fn(move || {
+            let fold = |parcels: &mut &[Parcel], most_keys| {
+                shuffle.fold_some(Right, parcels, Marking::Certain, (&keys, &sums), most_keys)
+            };
+            (old.len() + new.len() > 0).then(|| {
+                let mut frames = vec![fold(&mut old, most_keys)?];
+                let old_rows = frames[0].rows();
+                if old.is_empty() {
+                    frames.push(fold(&mut new, most_keys.saturating_sub(old_rows))?);
+                }
+                frames.retain(|frame| frame.rows() > 0);
+                let index = Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys)?;
+                Ok(Partners { indexes: vec![(index, old_rows as u32)] })
+            })
+        })
+    }
+
+    fn partners_by_parcels(&self) -> impl Iterator<Item = Result<Partners>> + use<'a> {
         let &Self { shuffle, border: Border { right, sampled, .. }, portion, .. } = self;
         let (passes, all) = (self.passes(), [&right.old[..], &right.new].concat());
         let lengths: Vec<_> = portions(&all, portion / passes.len()).map(<[Parcel]>::len).collect();
