@@ -17,7 +17,7 @@ use crate::log::Tail;
 use crate::{Change, Snapshot};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const KEEP_EVERY: u64 = 64;
 
 #[derive(Serialize, Deserialize)]
