@@ -19,7 +19,7 @@ use datafusion::logical_expr::{Cast, Expr, Operator, TryCast};
 
 use super::monotone::stored_integer;
 use super::scope::{Inputs, Scope, branches, scale_of};
-use crate::dialect::arithmetic;
+use crate::dialect::{Kernel, arithmetic};
 
 const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
 /// It adds nothing to a sum.
@@ -164,7 +164,7 @@ impl Reckoner<'_> {
             ("greatest", _) => self.each(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
             ("least", _) => self.each(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
             ("nullif" | "round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", _) => first(),
-            ("date_trunc", [_, time]) => self.ends(time),
+            ("labelled", [value, _]) | ("date_trunc", [_, value]) => self.ends(value),
             ("date_part", [part, time]) => self.part_of(part, time).unwrap_or(UNBOUNDED),
             ("quotient", [left, right]) => self.combined(left, Operator::Divide, right),
             ("character_length" | "octet_length" | "strpos", [text, ..]) => {
@@ -197,12 +197,13 @@ impl Reckoner<'_> {
     }
 
     fn part_of(self, part: &Expr, time: &Expr) -> Option<Ends> {
+        let time = if let Some((Kernel::InDays, [span])) = Kernel::called_by(time) { span } else { time };
         let seconds = || self.seconds_in_a_unit(time).map(|unit| map(self.ends(time), |end| end * unit));
         let is_moment = matches!(self.scope.type_of(time), DataType::Date32 | DataType::Timestamp(..));
         let most = match part.as_literal()?.try_as_str()??.to_lowercase().trim_end_matches('s') {
             "epoch" => return seconds(),
             "day" if !is_moment => return Some(map(seconds()?, |end| end / 86_400.0)),
-            "hour" if !is_moment => return Some(map(seconds()?, |end| end / 3_600.0)),
+            "hour" | "minute" | "second" if !is_moment => return Some((-60.0, 60.0)),
             "year" | "isoyear" if is_moment => {
                 return Some(map(seconds()?, |end| 1970.0 + end / SECONDS_IN_A_YEAR));
             }
@@ -263,7 +264,7 @@ impl Reckoner<'_> {
             (_, Some((a, Operator::Multiply, b))) => self.nearest_zero(a) * self.nearest_zero(b),
             (_, Some((a, Operator::Divide, b))) => self.nearest_zero(a) / size(span(b)),
             (Expr::ScalarFunction(call), _) => match call.name() {
-                "nullif" | "abs" => self.nearest_zero(&call.args[0]),
+                "nullif" | "abs" | "labelled" => self.nearest_zero(&call.args[0]),
                 "sqrt" => self.nearest_zero(&call.args[0]).sqrt(),
                 "coalesce" | "nvl" | "greatest" | "least" => least(call.args.iter().collect()),
                 _ => 0.0,

@@ -24,12 +24,14 @@ const COLUMNS: [&str; 10] = [
 ];
 
 /// A value that the planner cannot bound has no interval, so these must be among those that it can.
-const VALUES: [&str; 12] = [
+const VALUES: [&str; 14] = [
     "LENGTH(TRIM(event_type))",
     "EXTRACT(hour FROM event_time) + YEAR(event_time)",
     "DATE_DIFF('day', event_time, TIMESTAMP '2027-01-01')",
     "DATE '2027-01-01' - event_time::DATE",
     "EXTRACT(day FROM TIMESTAMP '2027-01-01' - event_time)",
+    "EXTRACT(hour FROM TIMESTAMP '2027-01-01' - event_time)",
+    "EXTRACT(epoch FROM TIMESTAMP '2027-01-01' - event_time)",
     "LOG(revenue) + LN(weight_lb) + SQRT(weight_lb)",
     "SIGN(revenue - 1000) + SIN(weight_lb)",
     "GREATEST(LEAST(TAN(weight_lb), 5), 0)",
