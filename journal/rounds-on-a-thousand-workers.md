@@ -1,0 +1,84 @@
+# Keeping a thousand workers answering
+
+## The problem
+
+With 16 billion events on 1,024 one-thread workers and 256 cores, 200 analysts drove the output to zero, and 60 had a p99 of
+7.3 s ([the earlier account](a-thousand-workers.md#overload)). A limit on rounds in flight had been added, but not tried there.
+
+## What a round cost, besides its rows
+
+Found by reading one round's path with the sizes of that cluster in mind. All five went in together, in `df9556d`, so **we
+do not know what each is worth alone.**
+
+| What | At that size | Now |
+|---|---|---|
+| Each owner of a shuffle pulled from each sender | 16,384 calls for each side of each round | Small parcels ride up the merge tree: 1,536 calls |
+| A round was limited by all the bytes that moved, as if the coordinator had to hold them | `top_carriers` moves 800 MB, so it went to exact a pair at a time: 27 s | Limited by the replies that reach the coordinator: 5 rounds, 3.8 s |
+| Every task listed every segment of every lookup, each with its holders | 1,024 segments in each of 512 tasks | A digest, and the list only if the worker asks |
+| Holders were named for each segment | 73,000 lists for each round | Once for each lot |
+| A merging node merged on its one computing thread | Each of 16 replies could wait for a task to end | Threads of its own |
+
+The machines of the two runs differ, and the later ones were perhaps twice as fast, which accounts for some of the 27 s.
+
+## A model an eighth of the size
+
+8 machines of 4 cores, 128 workers, 64 partitions and 2 billion events give each machine the load that it has in the large
+cluster, at a seventh of the price. Slices were held to the large cluster's 32,000 rows by a switch that was never committed.
+
+**Who gets the cores.** A light query that took 0.05 s alone took 0.35 s under load, and over half of the processors' time went to
+runs to exact. A background thread leaves an urgent one nine tenths of a core, but here there were four to each core. Their class
+was changed from outside, in this order, for 60 to 75 s each. Seconds to usable:
+
+| Background threads | Mix p50 | Mix p99 | Greatest backlog |
+|---|---|---|---|
+| Nice 10 | 0.57 | 2.68 | 19 |
+| **Only idle time** | 0.35 | 1.71 | 15 |
+| Nice 19 | 0.55 | 2.52 | 18 |
+| Nice 10 again | 0.77 | 3.25 | 14 |
+
+I had expected the weight to be what mattered, and so nice 19 to do as well. The idle class also gives way at once when an urgent
+thread wakes. But it gets nothing on a machine that something else keeps busy, so it is only for workers that are started with
+`--crowded`.
+
+**A reserved share.** The independent check then found that even nice 10 could leave a run to exact without a round for 59 s. So a
+background stage that has waited 3 s now takes a turn ahead of everything (`4669e0c`). At first turns could take a fifth of each
+coordinator's time. With three coordinators and a backlog that is half of all the time, so it became a tenth. That was reasoned, and not
+measured apart.
+
+**Slices.** Workers' core-seconds for the headline, and megabytes that `top_carriers` moves until it is usable:
+
+| Rows in a slice | Headline to usable | To exact | `top_carriers` |
+|---|---|---|---|
+| 128,000 | 1.8 | 17.9 | 152 |
+| 32,000 | 1.5 | 27.8 | 101 |
+| 8,000 | 3.0 | 52.4 | 39 |
+
+Finer slices would shrink the first round, and lose it all again afterwards. The first rounds keep 32,000, and a query that is
+usable begins again with 128,000, silently, as one that is resumed does. It repeats the little that it had read.
+
+## What the model missed
+
+At 16 billion `price_against_market` took 80 s and 1,277 core-s to exact, five times what the model gave. An owner cut its right side
+into portions by the size of the parcels, though their rows fold to a small part of that. The portions were too many to keep, so
+every round indexed them all again. Cut by what is left after folding (`5d7c1ec`), it took 19 s and 550.
+
+## The outcome
+
+On the 256 cores, 200 analysts got 6.4 answers a second for eight minutes, and none failed. The headline's p99 was 4.0 s. But the
+mix's was 7.6 s, all of it `price_against_market`, and the runs to exact piled up to 208: they need some 170 cores, and were left 90.
+[The report](../docs/separate-machines.md) has every run.
+
+## Not built
+
+- **Sampling partitions**, so that a round need not visit them all. Hot keys and extreme rows lie in nearly every one, so it needs
+  two fractions for each group.
+- **Splitting a hot key into strata of its own.** Lanes that are mostly one key make every partition read 20 pairs. On paper that is
+  twice the rows that the other lanes need, and no more.
+- **Fewer barriers in a shuffle.** `price_against_market` has seven before it is usable. Its two sides could be sent at once.
+
+## The cancel that seemed to leave work behind
+
+On 1,000 workers of one host, 0.66 cores were once in use from 2 to 3 s after a cancel. Sampled every half second on 300 workers, the
+use fell from 3.5 cores to 0.02 within 1.5 s, and then rose to between 0.3 and 0.55 every 3 s. That is the period at which an idle
+node gave its memory back, so it was not the queries' work. A node now waits for 12 s of quiet before it does so, which also spares the next query
+from faulting the pages in again.
