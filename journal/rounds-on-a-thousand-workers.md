@@ -80,5 +80,9 @@ mix's was 7.6 s, all of it `price_against_market`, and the runs to exact piled u
 
 On 1,000 workers of one host, 0.66 cores were once in use from 2 to 3 s after a cancel. Sampled every half second on 300 workers, the
 use fell from 3.5 cores to 0.02 within 1.5 s, and then rose to between 0.3 and 0.55 every 3 s. That is the period at which an idle
-node gave its memory back, so it was not the queries' work. A node now waits for 12 s of quiet before it does so, which also spares the next query
-from faulting the pages in again.
+node gave its memory back, so I blamed that, and a node now waits for 12 s of quiet first.
+
+**That was at best a part of it**: bumps of up to 0.4 cores remained. A profile of all 300, from 1.8 to 6.8 s after a cancel, had no
+sample in any computing thread. It was all timers that wake a process to find nothing to do: those of HTTP/2 connections, and of the
+loops that tidy. So no query's work goes on, but a thousand idle processes are not free. The longer wait stays, since it spares the
+next query from faulting the pages in again.

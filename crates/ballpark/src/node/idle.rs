@@ -14,9 +14,8 @@ use tokio::task::JoinSet;
 const LOOK_EVERY: Duration = Duration::from_secs(3);
 /// A node that used less processor time than this since the last look is idle.
 const IDLE: Duration = Duration::from_millis(30);
-/// Counted from the last work. A shorter lull is no reason: the next query would only fault the pages in again,
-/// and a thousand workers that all collect after each one use a core between them. Threads that compute end, and
-/// queries are forgotten, later still, and what they held is free only then.
+/// Counted from the last work. After a shorter lull the next query would only fault the pages in again. Threads that
+/// compute end, and queries are forgotten, later still, and what they held is free only then.
 const COLLECTING_LOOKS: Range<u32> = 4..21;
 
 pub async fn return_memory() -> Infallible {
