@@ -90,3 +90,12 @@ how hot keys are dealt. Taking each entry for a coin with the coverage that 1,00
 up to 4.5% of the time. A case that looks short is now judged on 300 new runs. By the same sum, on a table of 200 runs
 at `9c0396e`, the test fails 1 time in 5,000. It still catches what it caught: an entry that covers 83% passes those
 300 runs 1 time in 40,000.
+
+## The table of 1,000 runs
+
+It took 33,000 core-seconds at `5490f42`, so about 17 minutes of 32 idle cores. Shuffled cases are the dearest, and
+profiles of three cases showed nothing cheap to remove.
+
+In it, `EXTRACT(EPOCH FROM paid_at - sent_at)` has no interval. The dialect had just put a kernel of its own around that
+difference, and **whatever `ends.rs` does not know is now unbounded**, which is safe and silent. A test of common functions
+caught it. At `859a3c3`, `make coverage CASES='Differences that are extreme where'` gives that column 97.3% or more.
