@@ -87,8 +87,8 @@ of its rows to be usable even at 120 million.
 
 `hard_cases_cover` judged some 700 entries on 30 runs each. Its seeds are fixed, but segment ids are not, and they decide
 how hot keys are dealt. Taking each entry for a coin with the coverage that 1,000 runs had measured, it would have failed
-up to 4.5% of the time. A case that looks short is now judged on 300 new runs. By the same sum, on a table of 200 runs
-at `9c0396e`, the test fails 1 time in 5,000. It still catches what it caught: an entry that covers 83% passes those
+up to 4.5% of the time. A case that looks short is now judged on 300 new runs. By the same sum, on the table of 1,000 runs
+at `5490f42`, the test fails 1 time in 2,500. It still catches what it caught: an entry that covers 83% passes those
 300 runs 1 time in 40,000.
 
 ## The table of 1,000 runs
