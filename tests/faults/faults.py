@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -42,6 +43,7 @@ class Faults:
     def __init__(self, cluster: Cluster, record: Recorder, dice: random.Random) -> None:
         self._cluster, self._record, self._dice = cluster, record, dice
         self._numbers = itertools.count()
+        self.last_ended = time.time()
 
     @contextmanager
     def strike(self, kind: str, nodes: list[str], consequence: str | None = None) -> Iterator[None]:
@@ -53,6 +55,7 @@ class Faults:
             yield
             record("fault_lifts")
         record("fault_ends")
+        self.last_ended = time.time()
 
     def photograph(self, nodes: list[str]) -> None:
         """Keeps each disk as it is now, for `roll_back`."""

@@ -28,7 +28,8 @@ def _rush(scene: Scene, rows: int, flags: str = ETCD) -> Iterator[tuple[Storm, A
     with storm.crowd.loading(), analysts.working(), chores.working():
         time.sleep(scene.hold)
         yield storm, analysts
-        swept = time.time() + FIRST_SWEEP
+        # In both scenarios, the last fault restarts every coordinator.
+        swept = storm.faults.last_ended + FIRST_SWEEP
     storm.finish(audits=1)
     if not scene.short:
         chores.look_for_dropped(after=HISTORY + REPAIR, not_before=swept)
