@@ -21,6 +21,19 @@ answer marked exact unless it says otherwise. The cases are in `tests/cluster/sq
 | `SIMILAR TO`, `-a ^ b` | Not anchored; the wrong precedence. | Mended |
 | `SELECT SUM(a) AS a .. ORDER BY SUM(a)` | An error. | Ordered by position |
 
+DuckDB's own logic tests then found these.
+
+| Query | What happened | Now |
+|---|---|---|
+| A subquery with `ORDER BY` and `OFFSET`, but no `LIMIT` | The sort was dropped, so other rows were skipped. | Given a LIMIT that no query reaches |
+| `x >= ALL (SELECT x FROM t)`, over `t` | Both `x` were the inner one. | The subquery gets an alias; refused if correlated |
+| `SELECT 1 .. GROUP BY ()` | A row for each row. | One group |
+| `GROUP BY GROUPING SETS (..), (a, b)` | The list was not taken for two keys. | Opened |
+| `SELECT *` over an inner `USING` or `NATURAL JOIN` | Columns in another order. | Written out; `NATURAL` is refused |
+| `OVER (w ORDER BY x)` | Ignored the clauses of `w`. | Refused |
+| `a POSITIONAL JOIN b` | An alias, and all pairs. | A JOIN with no condition is refused |
+| `ANY_VALUE(x ORDER BY y)` | Ignored the order. | Refused |
+
 **Mend or refuse.** The promise allows no answer, but never a wrong one. What analysts write every day was mended. What needs names
 to be resolved before DataFusion does it, or a new operator, is refused with advice. What is left is listed in
 [docs/sql.md](../docs/sql.md#differences-from-duckdb).

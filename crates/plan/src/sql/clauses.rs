@@ -12,6 +12,8 @@ use super::shorthand::fill;
 
 /// Each field of a tuple adds a level to an expression.
 const MOST_KEYS: usize = 16;
+/// More than any query has.
+const ALL_ROWS: usize = 1 << 48;
 
 /// `FETCH FIRST n ROWS ONLY`, `ORDER BY ALL`, and ordering by what is selected.
 pub fn of_query(query: &mut Query) {
@@ -47,6 +49,14 @@ pub fn of_query(query: &mut Query) {
     }
 }
 
+/// DataFusion drops a subquery's sort, even under an OFFSET, unless there is a LIMIT too.
+pub fn limit_offset(subquery: &mut Query) {
+    if let Some(LimitClause::LimitOffset { limit, offset: Some(_), .. }) = &mut subquery.limit_clause {
+        limit.take_if(|limit| matches!(limit, Expr::Value(it) if it.value == Value::Null));
+        limit.get_or_insert(number(ALL_ROWS));
+    }
+}
+
 fn one_column(item: &SelectItem) -> Option<&Expr> {
     match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
@@ -54,7 +64,7 @@ fn one_column(item: &SelectItem) -> Option<&Expr> {
     }
 }
 
-/// `*` over tables that are left-joined with USING, table by table, so that such a column is the left side's.
+/// `*` over tables that are joined with USING, table by table, so that such a column is the left side's.
 fn each_table(from: &[TableWithJoins]) -> Option<Vec<SelectItem>> {
     let all_but = |table: &TableFactor, merged: &[ObjectName]| {
         let name = match table {
@@ -70,17 +80,19 @@ fn each_table(from: &[TableWithJoins]) -> Option<Vec<SelectItem>> {
     let [TableWithJoins { relation, joins }] = from else { return None };
     let (mut items, mut is_needed) = (vec![all_but(relation, &[])?], false);
     for join in joins {
-        let (by, is_left) = match &join.join_operator {
-            JoinOperator::Left(by) | JoinOperator::LeftOuter(by) => (by, true),
-            JoinOperator::Join(by) | JoinOperator::Inner(by) => (by, false),
-            _ => return None,
+        let (JoinOperator::Left(by)
+        | JoinOperator::LeftOuter(by)
+        | JoinOperator::Join(by)
+        | JoinOperator::Inner(by)) = &join.join_operator
+        else {
+            return None;
         };
         let merged = match by {
             JoinConstraint::Using(columns) => &columns[..],
             JoinConstraint::Natural => return None,
             _ => &[],
         };
-        is_needed |= is_left && !merged.is_empty();
+        is_needed |= !merged.is_empty();
         items.push(all_but(&join.relation, merged)?);
     }
     is_needed.then_some(items)
@@ -103,9 +115,7 @@ pub fn of_select(select: &mut Select) {
             _ => {}
         }
     }
-    if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
-        keys.retain(|key| !matches!(key, Expr::Tuple(fields) if fields.is_empty()));
-    }
+    open_key_lists(select);
     // Only where NULL counts as false is IN the same as EXISTS.
     let mut required: Vec<&mut Expr> = select.selection.iter_mut().collect();
     while let Some(condition) = required.pop() {
@@ -118,6 +128,22 @@ pub fn of_select(select: &mut Select) {
                 }
             }
         }
+    }
+}
+
+/// `GROUP BY (a, b)` is `GROUP BY a, b`. And `GROUP BY ()` makes one group, even if nothing is aggregated.
+fn open_key_lists(select: &mut Select) {
+    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return };
+    if keys.is_empty() {
+        return;
+    }
+    let open = |key| if let Expr::Tuple(fields) = key { fields } else { vec![key] };
+    *keys = keys.drain(..).flat_map(open).collect();
+    if keys.is_empty() {
+        select.having = match &select.having {
+            Some(having) => fill("COUNT(*) >= 0 AND ($1)", &[having]),
+            None => fill("COUNT(*) >= 0", &[]),
+        };
     }
 }
 

@@ -144,6 +144,7 @@ impl VisitorMut for Prepare {
         clauses::regroup(expr);
         clauses::negate_base(expr);
         shorthand::label_cast(expr);
+        flow(unsupported::in_expr(expr))?;
         flow(shorthand::spell_out(expr))?;
         match expr {
             Expr::Tuple(fields) => {
@@ -190,6 +191,9 @@ impl VisitorMut for Prepare {
         self.nested_queries += 1;
         within(self.nested_queries, MOST_NESTED_QUERIES, "levels of subqueries")?;
         clauses::of_query(query);
+        if self.nested_queries > 1 {
+            clauses::limit_offset(query);
+        }
         let mut bodies = vec![&mut *query.body];
         while let Some(body) = bodies.pop() {
             match body {

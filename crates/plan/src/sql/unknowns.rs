@@ -46,6 +46,12 @@ fn is_plain_in(expr: &Expr) -> bool {
 
 fn value(expr: Expr) -> Result<Expr> {
     expr.transform_up(|part| {
+        // `x > ALL (..)` becomes an EXISTS, in which `x` would be taken for the subquery's column of that name.
+        if let Expr::SetComparison(mut compared) = part {
+            let rows = LogicalPlanBuilder::from(compared.subquery.subquery).alias("#compared")?;
+            compared.subquery.subquery = rows.build()?.into();
+            return Ok(Transformed::yes(Expr::SetComparison(compared)));
+        }
         let Expr::InSubquery(InSubquery { expr: sought, subquery, negated }) = part else {
             return Ok(Transformed::no(part));
         };

@@ -7,8 +7,9 @@ use datafusion::common::not_impl_err;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr as Expression, Filter, LogicalPlan, Projection};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, JoinConstraint, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
-    SetQuantifier, TableFactor, TableWithJoins, visit_expressions,
+    Expr, FunctionArgumentClause, FunctionArguments, Ident, JoinConstraint, JoinOperator, NamedWindowExpr,
+    Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, TableWithJoins, WindowSpec,
+    WindowType, visit_expressions,
 };
 
 /// Of one query, but not of those inside it.
@@ -25,8 +26,16 @@ pub fn in_query(query: &Query) -> Result<()> {
             SetExpr::SetOperation { left, right, .. } => bodies.extend([&**left, right]),
             SetExpr::Select(select) if select.from.iter().any(|from| merges_columns(from, select, query)) => {
                 let advice = "join with ON, and name the column as COALESCE(a.key, b.key)";
-                let message = format!("this outer join cannot merge the columns that it joins by; {advice}");
+                let message = format!("this join cannot merge the columns that it joins by; {advice}");
                 return Err(Error::user("unsupported", message));
+            }
+            SetExpr::Select(select) => {
+                select.from.iter().try_for_each(in_joins)?;
+                for window in &select.named_window {
+                    if let NamedWindowExpr::WindowSpec(window) = &window.1 {
+                        in_window(window)?;
+                    }
+                }
             }
             _ => {}
         }
@@ -34,9 +43,53 @@ pub fn in_query(query: &Query) -> Result<()> {
     Ok(())
 }
 
-/// It would read the whole table.
+/// It would list all pairs. That is also how it reads `a POSITIONAL JOIN b`, with an alias for `a`.
+fn in_joins(from: &TableWithJoins) -> Result<()> {
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    for join in &from.joins {
+        if let Join(by) | Inner(by) | Left(by) | LeftOuter(by) | Right(by) | RightOuter(by) | FullOuter(by) =
+            &join.join_operator
+            && *by == JoinConstraint::None
+        {
+            return Err(Error::user(
+                "unsupported",
+                "a JOIN needs ON or USING; for all pairs, write CROSS JOIN",
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// It would ignore the clauses of the window that this one builds on.
+fn in_window(window: &WindowSpec) -> Result<()> {
+    let Some(name) = &window.window_name else { return Ok(()) };
+    let message = format!("a window cannot build on another; write OVER {name}, or repeat its clauses");
+    Err(Error::user("unsupported", message))
+}
+
+/// Of one expression, but not of those inside it.
+pub fn in_expr(expr: &Expr) -> Result<()> {
+    let Expr::Function(call) = expr else { return Ok(()) };
+    // It would ignore the order.
+    if let FunctionArguments::List(list) = &call.args
+        && list.clauses.iter().any(|clause| matches!(clause, FunctionArgumentClause::OrderBy(_)))
+        && call.name.to_string().eq_ignore_ascii_case("any_value")
+    {
+        return Err(Error::user(
+            "unsupported",
+            "ANY_VALUE takes no ORDER BY; filter on ROW_NUMBER() instead",
+        ));
+    }
+    match &call.over {
+        Some(WindowType::WindowSpec(window)) => in_window(window),
+        _ => Ok(()),
+    }
+}
+
 pub fn in_table(table: &TableFactor) -> Result<()> {
     match table {
+        TableFactor::NestedJoin { table_with_joins, .. } => in_joins(table_with_joins),
+        // It would read the whole table.
         TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => Err(
             Error::user("unsupported", "TABLESAMPLE is not supported; ask about all rows, and stop early"),
         ),
@@ -59,6 +112,7 @@ fn is_no_join(expr: &Expression) -> bool {
     let (subquery, is_exists, is_value) = match expr {
         Expression::Exists(it) => (&it.subquery, true, false),
         Expression::InSubquery(it) => (&it.subquery, false, false),
+        Expression::SetComparison(it) => return !it.subquery.outer_ref_columns.is_empty(),
         Expression::ScalarSubquery(subquery) => (subquery, false, true),
         _ => return false,
     };
@@ -97,7 +151,10 @@ fn merges_columns(from: &TableWithJoins, select: &Select, query: &Query) -> bool
             }
             other => *other == JoinConstraint::Natural,
         },
-        JoinOperator::Left(by) | JoinOperator::LeftOuter(by) => {
+        JoinOperator::Left(by)
+        | JoinOperator::LeftOuter(by)
+        | JoinOperator::Join(by)
+        | JoinOperator::Inner(by) => {
             names_all && matches!(by, JoinConstraint::Using(_) | JoinConstraint::Natural)
         }
         _ => false,

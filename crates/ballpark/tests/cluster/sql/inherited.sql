@@ -59,3 +59,57 @@ SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_
 SELECT COUNT(*) FROM products p WHERE 0 IN (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100);
 SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_id = p.id + 100 HAVING COUNT(*) = 0);
 SELECT COUNT(*) FROM products p WHERE (SELECT COUNT(*) FROM lines WHERE product_id = p.id HAVING COUNT(*) < 570) IS NULL;
+
+-- exact
+SELECT COUNT(*), SUM(id) FROM products WHERE cost >= ALL (SELECT cost FROM products WHERE id BETWEEN 101 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost >= ALL (SELECT cost FROM products WHERE id BETWEEN 100 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost >= ALL (SELECT cost FROM products WHERE id < 0);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost < ALL (SELECT cost FROM products WHERE id BETWEEN 101 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost < ALL (SELECT cost FROM products WHERE id BETWEEN 100 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost < ALL (SELECT cost FROM products WHERE id < 0);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost = ALL (SELECT cost FROM products WHERE id BETWEEN 101 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost = ALL (SELECT cost FROM products WHERE id BETWEEN 100 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost = ALL (SELECT cost FROM products WHERE id < 0);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost > ANY (SELECT cost FROM products WHERE id BETWEEN 101 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost > ANY (SELECT cost FROM products WHERE id BETWEEN 100 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost > ANY (SELECT cost FROM products WHERE id < 0);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost <> ANY (SELECT cost FROM products WHERE id BETWEEN 101 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost <> ANY (SELECT cost FROM products WHERE id BETWEEN 100 AND 104);
+SELECT COUNT(*), SUM(id) FROM products WHERE cost <> ANY (SELECT cost FROM products WHERE id < 0);
+SELECT COUNT(*) FROM products WHERE NOT (cost >= ALL (SELECT cost FROM products WHERE id BETWEEN 100 AND 104));
+SELECT COUNT(*) FROM products WHERE (cost < ANY (SELECT cost FROM products WHERE id BETWEEN 100 AND 104)) IS NULL;
+SELECT SUM(id) FROM (SELECT id FROM orders ORDER BY fee, id OFFSET 39000);
+SELECT SUM(id) FROM (SELECT id FROM orders ORDER BY fee, id LIMIT NULL OFFSET 39000);
+SELECT SUM(id) FROM (SELECT id FROM orders ORDER BY fee, id LIMIT 70 OFFSET 30000);
+WITH late AS (SELECT id, product_id FROM lines ORDER BY price, id OFFSET 299000) SELECT SUM(late.id) FROM late JOIN products p ON p.id = product_id;
+SELECT id FROM orders ORDER BY score, id OFFSET 39990;
+SELECT * FROM (SELECT name, id FROM products) z JOIN (SELECT id, fee FROM orders) a USING (id) WHERE z.id < 9 ORDER BY id;
+SELECT mode, returned, quantity, COUNT(*) FROM lines GROUP BY GROUPING SETS (mode, returned, quantity), (mode, returned), (mode);
+SELECT mode, returned, COUNT(*) FROM lines GROUP BY ROLLUP (mode, returned), mode;
+SELECT 'all' FROM products GROUP BY ();
+SELECT 'all' FROM nothing GROUP BY ();
+
+-- online
+SELECT mode, returned, COUNT(*) FROM lines GROUP BY (mode, returned);
+
+-- error: correlated subquery
+SELECT COUNT(*) FROM products p WHERE 1 > ALL (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100);
+
+-- error: build on another
+SELECT RANK() OVER (w ORDER BY cost) FROM products WINDOW w AS (PARTITION BY kind);
+SELECT COUNT(*) OVER (w) FROM products WINDOW w AS (PARTITION BY kind);
+SELECT RANK() OVER v FROM products WINDOW w AS (PARTITION BY kind), v AS (w ORDER BY cost);
+
+-- error: needs ON or USING
+SELECT COUNT(*) FROM products POSITIONAL JOIN orders;
+SELECT COUNT(*) FROM (products JOIN orders);
+
+-- error
+SELECT COUNT(*) FROM products ASOF JOIN orders ON cost >= fee;
+SELECT COUNT(*) FROM products ASOF LEFT JOIN orders ON cost >= fee;
+
+-- error: cannot merge
+SELECT * FROM products NATURAL JOIN orders;
+
+-- error: takes no ORDER BY
+SELECT ANY_VALUE(name ORDER BY cost DESC) FROM products;
