@@ -34,6 +34,17 @@ DuckDB's own logic tests then found these.
 | `a POSITIONAL JOIN b` | An alias, and all pairs. | A JOIN with no condition is refused |
 | `ANY_VALUE(x ORDER BY y)` | Ignored the order. | Refused |
 
+DuckDB's logic tests then found these among the functions.
+
+| Query | What happened | Now |
+|---|---|---|
+| `strftime` with `%f`, `%g`, `%n` | The letters meant what they do in `chrono`. | Translated; unknown letters are refused |
+| `regexp_matches(x, '.*')` | Became `x IS NOT NULL`, so never NULL. | Mended |
+| `TRY_CAST('2004/02/29' AS DATE)` | NULL, since Arrow knows fewer spellings. | An error, if the text begins with a real date |
+| A join on floats | NaN did not match a NaN of the other sign. | Keys are made comparable |
+| `MEDIAN` of sums of integers | Lost its half. | DOUBLE |
+| Casts to lists, intervals as text, negative places in a text | Each its own way. | Refused, in `dialect/refusals.rs` |
+
 **Mend or refuse.** The promise allows no answer, but never a wrong one. What analysts write every day was mended. What needs names
 to be resolved before DataFusion does it, or a new operator, is refused with advice. What is left is listed in
 [docs/sql.md](../docs/sql.md#differences-from-duckdb).

@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, binary_expr, cast, lit, when,
 };
 
+use super::refusals::{self, text_of};
 use super::text::with_short_lists;
 use super::{Kernel, Lengthening, TIMESTAMP, digits, is_comparison};
 use crate::EXACT_SUM;
@@ -56,6 +57,7 @@ impl Adapter {
             let value = if is_flag { cast(value.clone(), DataType::Int64) } else { value.clone() };
             return Ok(cast(value, expr.get_type(&self.0)?));
         }
+        refusals::check(&expr, &self.0)?;
         self.compare_lengths(&mut expr);
         match &mut expr {
             Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. }) => {
@@ -64,6 +66,9 @@ impl Adapter {
             Expr::ScalarFunction(call) if let Some(bounded) = Lengthening::of(&call.func) => {
                 call.func = bounded.into()
             }
+            Expr::BinaryExpr(BinaryExpr {
+                op: Operator::RegexMatch | Operator::RegexIMatch, right, ..
+            }) => keep_nulls(right),
             Expr::BinaryExpr(binary) if !binary.op.is_logic_operator() => {
                 let kernel = match binary.op {
                     Operator::Plus => Some(Kernel::Add),
@@ -88,11 +93,15 @@ impl Adapter {
             Expr::AggregateFunction(call) if call.func.name() == "quantile_cont" => {
                 // Its last digit is rounded in one way for decimals of up to 18 digits, and in another beyond.
                 let value = &mut call.params.args[0];
+                self.prepare_to_interpolate(value);
                 if let (DataType::Decimal128(19.., scale), Some((digits @ ..=18, _))) =
                     (self.type_of(value), self.digits(value))
                 {
                     convert(value, &DataType::Decimal128(digits as u8, scale));
                 }
+            }
+            Expr::WindowFunction(call) if call.fun.name() == "quantile_cont" => {
+                self.prepare_to_interpolate(&mut call.params.args[0])
             }
             Expr::Between(between) => {
                 self.unify(vec![&mut between.expr, &mut between.low, &mut between.high])
@@ -121,6 +130,11 @@ impl Adapter {
             }
             Expr::Cast(Cast { expr: value, field }) => self.prepare_for_cast(value, field.data_type()),
             Expr::TryCast(TryCast { expr: value, field }) => {
+                if self.type_of(value).is_string()
+                    && let Some(kernel) = Kernel::reading(field.data_type())
+                {
+                    return Ok(kernel.of(vec![std::mem::take(value)]));
+                }
                 self.prepare_for_cast(value, field.data_type());
                 // DataFusion would take `TRY_CAST(x AS TINYINT) > 100` for `x > 100`.
                 return Ok(Kernel::Labelled.of(vec![expr, lit("or NULL")]));
@@ -147,6 +161,7 @@ impl Adapter {
                 ("round", [_, Expr::Literal(places @ ScalarValue::Int64(_), _)]) => {
                     *places = places.cast_to(&DataType::Int32)?
                 }
+                ("regexp_like", [_, pattern, ..]) => keep_nulls(pattern),
                 ("now", []) => convert(&mut expr, &TIMESTAMP),
                 ("date_part", [_, span]) if matches!(self.type_of(span), DataType::Duration(_)) => {
                     *span = Kernel::InDays.of(vec![std::mem::take(span)]);
@@ -181,6 +196,13 @@ impl Adapter {
             convert(value, &EXACT_SUM);
         } else if to.is_string() && matches!(from, DataType::Timestamp(..)) {
             *value = replace(cast(std::mem::take(value), to.clone()), lit("T"), lit(" "));
+        }
+    }
+
+    /// Between two sums of integers there are fractions, as between any two integers.
+    fn prepare_to_interpolate(&self, value: &mut Expr) {
+        if self.type_of(value) == EXACT_SUM {
+            convert(value, &DataType::Float64);
         }
     }
 
@@ -287,6 +309,13 @@ fn spelled_out(among: &InList) -> Expr {
     let any = disjunction(among.list.iter().map(|item| (*among.expr).clone().eq(item.clone())));
     let any = any.unwrap_or(lit(false));
     if among.negated { !any } else { any }
+}
+
+/// DataFusion takes a match with `.*` for IS NOT NULL, which is never NULL.
+fn keep_nulls(pattern: &mut Expr) {
+    if text_of(pattern) == Some(".*") {
+        *pattern = lit(".*?");
+    }
 }
 
 fn convert(expr: &mut Expr, to: &DataType) {

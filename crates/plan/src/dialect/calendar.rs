@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, ArrowPrimitiveType, AsArray, Date32Array, Int64Array, IntervalMonthDayNanoArray,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, Date32Array, Int64Array, IntervalMonthDayNanoArray,
     TimestampMicrosecondArray,
 };
 use arrow::compute::{cast, max, min, try_binary};
@@ -104,6 +104,39 @@ pub fn dates(times: &ArrayRef) -> ArrayRef {
     let dates: Date32Array =
         times.as_primitive::<TimestampMicrosecondType>().unary(|time| time.div_euclid(DAY) as i32);
     Arc::new(dates)
+}
+
+/// Texts as dates or timestamps, or NULL. DuckDB knows more spellings than Arrow, so a text that it might read is
+/// an error rather than a NULL.
+pub fn read(texts: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let times = cast(texts, to)?;
+    if times.null_count() == texts.null_count() {
+        return Ok(times);
+    }
+    let texts = cast(texts, &DataType::Utf8View)?;
+    let mut unread = texts.as_string_view().iter().enumerate().filter(|(at, _)| times.is_null(*at));
+    match unread.find_map(|(_, text)| text.filter(|text| may_be_time(text))) {
+        Some(text) => Err(Error::user(
+            "unsupported",
+            format!(
+                "'{text:.40}' may be a time, but its spelling is not supported; write 2024-02-29 or 2024-02-29 13:05:00"
+            ),
+        )),
+        None => Ok(times),
+    }
+}
+
+/// Whether it begins with a year, a month and a day of that month, or is a word for a time.
+fn may_be_time(text: &str) -> bool {
+    let text = text.trim().trim_start_matches('-');
+    let mut numbers = text.split(|it: char| !it.is_ascii_digit()).map(|digits| digits.parse::<u32>().ok());
+    match [(); 3].map(|()| numbers.next().flatten()) {
+        // The calendar repeats every 400 years.
+        [Some(year), Some(month), Some(day)] => {
+            NaiveDate::from_ymd_opt((year % 400) as i32, month, day).is_some()
+        }
+        _ => ["inf", "infinity", "epoch"].iter().any(|word| text.eq_ignore_ascii_case(word)),
+    }
 }
 
 /// Takes intervals and whole numbers.

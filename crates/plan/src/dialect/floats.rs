@@ -92,15 +92,15 @@ fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
     }
 }
 
-/// [`mend_floats`] all through a plan, and in every ORDER BY.
+/// [`mend_floats`] all through a plan, and in every ORDER BY and key of a join.
 pub fn mend_floats_in(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
         let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
-        let sorts = matches!(node, LogicalPlan::Sort(_));
+        let compares = matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Join(_));
         node.map_expressions(|expr| {
             let name = names.save(&expr);
             let expr = mend_floats(expr, &schema)?;
-            Ok(Transformed::yes(name.restore(if sorts { comparable(expr, &schema) } else { expr })))
+            Ok(Transformed::yes(name.restore(if compares { comparable(expr, &schema) } else { expr })))
         })
     })
     .data()

@@ -47,10 +47,13 @@ pub enum Kernel {
     Length,
     /// An interval in days and less, so that it sorts by its length, and its parts can be extracted.
     InDays,
+    /// `TRY_CAST` of a text.
+    TryDate,
+    TryTimestamp,
 }
 
 impl Kernel {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 18] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
@@ -67,7 +70,17 @@ impl Kernel {
         Self::Stretch,
         Self::Length,
         Self::InDays,
+        Self::TryDate,
+        Self::TryTimestamp,
     ];
+
+    /// The kernel that tries to read a text as this type.
+    pub fn reading(to: &DataType) -> Option<Self> {
+        match to {
+            DataType::Date32 => Some(Self::TryDate),
+            _ => (*to == TIMESTAMP).then_some(Self::TryTimestamp),
+        }
+    }
 
     pub fn of(self, args: Vec<Expr>) -> Expr {
         ScalarUDF::from(self).call(args)
@@ -137,6 +150,8 @@ impl ScalarUDFImpl for Kernel {
             Self::Stretch => "stretch",
             Self::Length => "length_of_interval",
             Self::InDays => "in_days",
+            Self::TryDate => "try_date",
+            Self::TryTimestamp => "try_timestamp",
         }
     }
 
@@ -162,10 +177,10 @@ impl ScalarUDFImpl for Kernel {
                 | Self::Stretch,
                 of,
             ) => of.clone(),
-            (Self::Truncate, _) => TIMESTAMP,
+            (Self::Truncate | Self::TryTimestamp, _) => TIMESTAMP,
             (Self::Length, _) => DataType::Int64,
             (Self::InDays, _) => DataType::Interval(IntervalUnit::MonthDayNano),
-            (Self::Date, _) => DataType::Date32,
+            (Self::Date | Self::TryDate, _) => DataType::Date32,
             (Self::Quotient, _) => {
                 if types.contains(&EXACT_SUM) {
                     EXACT_SUM
@@ -194,6 +209,9 @@ impl ScalarUDFImpl for Kernel {
             Self::Stretch => return Ok(calendar::stretched(&arrays()?)?.into()),
             Self::Length => return Ok(ColumnarValue::Array(Arc::new(calendar::lengths(&arrays()?[0])?))),
             Self::InDays => return Ok(calendar::in_days(&arrays()?[0])?.into()),
+            Self::TryDate | Self::TryTimestamp => {
+                return Ok(calendar::read(&arrays()?[0], call.return_type())?.into());
+            }
             Self::Round => return Ok(round(&arrays()?)?.into()),
             Self::Comparable => return Ok(floats::canonical(&arrays()?[0]).into()),
             Self::Date => return Ok(calendar::dates(&arrays()?[0]).into()),

@@ -19,6 +19,7 @@ mod calendar;
 mod floats;
 mod kernels;
 mod quantile;
+mod refusals;
 mod sliding;
 mod text;
 mod variance;

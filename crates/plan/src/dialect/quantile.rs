@@ -61,7 +61,7 @@ impl AggregateUDFImpl for Quantile {
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
         Ok(match (self, &types[0]) {
-            (Self::Continuous, of) if of.is_integer() => DataType::Float64,
+            (Self::Continuous, of) if of.is_integer() || *of == crate::EXACT_SUM => DataType::Float64,
             (Self::Continuous, DataType::Date32) => super::TIMESTAMP,
             (_, of @ (DataType::Decimal128(..) | DataType::Date32 | DataType::Timestamp(..))) => of.clone(),
             (_, of) if of.is_integer() || of.is_floating() => of.clone(),

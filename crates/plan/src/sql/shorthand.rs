@@ -10,9 +10,8 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
-const RENAMED: [(&str, &str); 8] = [
+const RENAMED: [(&str, &str); 7] = [
     ("variance", "var_samp"),
-    ("strftime", "to_char"),
     ("ceiling", "ceil"),
     ("count_if", "sum"),
     ("countif", "sum"),
@@ -68,17 +67,55 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
     let name = call.name.to_string().to_lowercase();
     if let Some((_, known)) = RENAMED.iter().find(|(theirs, _)| *theirs == name) {
         call.name = ObjectName::from(vec![Ident::new(*known)]);
-    } else if name == "to_char"
-        && let Some([time, Expr::Value(pattern)]) = arguments(call).as_deref()
-        && let Some(pattern) = pattern.value.clone().into_string().filter(|it| !it.contains('%'))
+    } else if ["strftime", "to_char", "date_format"].contains(&name.as_str())
+        && let Some([time, pattern]) = arguments(call).as_deref()
     {
-        let pattern = Expr::value(Value::SingleQuotedString(translated(&pattern)?).with_empty_span());
+        let pattern = match pattern {
+            Expr::Value(pattern) => pattern.value.clone().into_string(),
+            _ => None,
+        };
+        let pattern = match pattern {
+            Some(pattern) if name == "to_char" && !pattern.contains('%') => translated(&pattern)?,
+            Some(pattern) => in_chrono(&pattern)?,
+            None => {
+                return Err(Error::user(
+                    "unsupported",
+                    format!("{name} takes a time, and then a format in quotes"),
+                ));
+            }
+        };
+        let pattern = Expr::value(Value::SingleQuotedString(pattern).with_empty_span());
         *expr =
             fill("to_char($1, $2)", &[time, &pattern]).ok_or_else(|| Error::bug("a template is wrong"))?;
     } else if let Some(spelled) = arguments(call).and_then(|args| fill(&template(&name, &args)?, &args)) {
         *expr = spelled;
     }
     Ok(())
+}
+
+/// A format of DuckDB's `strftime`. DataFusion's is `chrono`'s, in which a few letters mean something else.
+fn in_chrono(pattern: &str) -> Result<String> {
+    let (mut ours, mut letters) = (String::new(), pattern.chars());
+    while let Some(next) = letters.next() {
+        ours.push(next);
+        if next != '%' {
+            continue;
+        }
+        match letters.next() {
+            Some('f') => ours += "6f",
+            Some('g') => ours += "3f",
+            Some('n') => ours += "9f",
+            Some('c') => ours += "Y-%m-%d %T",
+            Some('x') => ours += "Y-%m-%d",
+            Some('-') if letters.as_str().starts_with(|it| "dmyHIMSj".contains(it)) => ours.push('-'),
+            Some(same) if "aAwudbhBmyYGHIpMSjUWVXT%".contains(same) => ours.push(same),
+            other => {
+                let message = format!("%{} is not supported in a format", other.unwrap_or(' '));
+                return Err(Error::user("unsupported", message));
+            }
+        }
+    }
+    Ok(ours)
 }
 
 /// DataFusion's `to_char` would give PostgreSQL's patterns back as they are, and so put all rows in one group.

@@ -18,6 +18,15 @@ SELECT COUNT(*) FILTER (WHERE ROUND(price, 1) = 3.3), COUNT(*) FILTER (WHERE TRY
 -- Patterns.
 SELECT COUNT(*) FROM lines WHERE mode SIMILAR TO 'r.*d|ai';
 
+-- Formats and spellings of times.
+SELECT strftime(sold + INTERVAL '12345 microseconds', '%f %g %n|%c|%x|%X|%%f'), COUNT(*) FROM lines WHERE id < 9 GROUP BY 1;
+SELECT strftime(placed, '%a %A %w %u %d %-d %b %h %B %m %-m %y %-y %Y %G %H %-H %I %-I %p %M %-M %S %-S %j %-j %U %W %V %T %g'), COUNT(*) FROM orders GROUP BY 1;
+SELECT COUNT(TRY_CAST(mode AS DATE)), COUNT(TRY_CAST('1970-02-2' || quantity + 1 AS DATE)), COUNT(*) FILTER (WHERE TRY_CAST(sold::VARCHAR AS TIMESTAMP) = sold) FROM lines;
+SELECT COUNT(mode ~ '.*'), COUNT(regexp_matches(mode, '.*')), COUNT(*) FILTER (WHERE NOT regexp_matches(mode, '.*')) FROM lines;
+
+-- NaN joins with NaN, whatever their signs.
+SELECT COUNT(*) FROM (SELECT odd FROM readings WHERE sensor < 9) a JOIN (SELECT -odd AS odd FROM readings WHERE sensor < 9) b ON a.odd = b.odd;
+
 -- Names.
 SELECT mode, SUM(price) AS price FROM lines GROUP BY mode ORDER BY SUM(price) DESC LIMIT 2;
 SELECT COUNT(id), COUNT(cost) FROM (SELECT * FROM orders z LEFT JOIN products a USING (id));
@@ -34,6 +43,13 @@ SELECT COUNT(*) FROM products a WHERE cost NOT IN (SELECT cost FROM products b W
 SELECT COUNT(*) FROM products WHERE -1 NOT IN (SELECT customer FROM orders);
 SELECT COUNT(*) FROM products p WHERE (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100) = 0;
 
+-- The median of sums may be a fraction, and a NaN of either sign joins with the other.
+SELECT MEDIAN(total) FROM (SELECT SUM(id) AS total FROM products GROUP BY id);
+SELECT MAX(middle) FROM (SELECT MEDIAN(id::HUGEINT) OVER () AS middle FROM products);
+SELECT COUNT(*) FROM (SELECT odd FROM readings WHERE sensor < 9) a FULL JOIN (SELECT -odd AS odd FROM readings WHERE sensor < 9) b ON a.odd = b.odd;
+SELECT COUNT(*), MAX(a.odd::VARCHAR) IS NULL FROM (SELECT odd FROM readings WHERE sensor < 9) a JOIN (SELECT -odd AS odd FROM readings WHERE sensor < 9) b USING (odd);
+SELECT COUNT(*) FROM readings WHERE odd NOT IN (SELECT -odd FROM readings WHERE sensor < 9 AND odd IS NOT NULL);
+
 -- Ranks have a sign.
 SELECT MIN(gap), SUM(ABS(gap)) FROM (SELECT ROW_NUMBER() OVER (ORDER BY id) - RANK() OVER (ORDER BY fee, id) AS gap FROM orders);
 SELECT id, NTILE(4) OVER (ORDER BY id) - 3 FROM products QUALIFY DENSE_RANK() OVER (PARTITION BY kind ORDER BY id) = 2;
@@ -44,6 +60,24 @@ SELECT COUNT(*), COUNT(a.id), COUNT(b.id) FROM products a FULL JOIN orders b USI
 -- error: ALL is not supported
 SELECT customer FROM orders EXCEPT ALL SELECT id FROM products;
 SELECT customer FROM orders INTERSECT ALL SELECT id FROM products;
+
+-- error: a format
+SELECT strftime(sold, mode) FROM lines;
+SELECT strftime(sold, '%H %z') FROM lines;
+
+-- error: may be a time
+SELECT COUNT(TRY_CAST('1970/03/1' || quantity AS DATE)) FROM lines;
+SELECT TRY_CAST('1970-03-01 08:30' AS TIMESTAMP);
+
+-- error: not supported
+SELECT UNNEST('[air, sea]'::VARCHAR[]);
+SELECT MAX((sold - TIMESTAMP '1969-06-01')::VARCHAR) FROM lines;
+SELECT MAX(concat('after ', sold - TIMESTAMP '1969-06-01')) FROM lines;
+SELECT TRY_CAST('7' AS INTERVAL);
+SELECT MAX(split_part(mode, '', 2)) FROM lines;
+SELECT MAX(OVERLAY(mode PLACING 'x' FROM 2 FOR -1)) FROM lines;
+SELECT MAX(SUBSTR(mode, -2)) FROM lines;
+SELECT STRING_AGG(name, NULL) FROM products;
 
 -- error: COALESCE
 SELECT SUM(id) FROM products FULL JOIN orders USING (id);
