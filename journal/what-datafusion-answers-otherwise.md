@@ -50,5 +50,4 @@ to be resolved before DataFusion does it, or a new operator, is refused with adv
 [docs/sql.md](../docs/sql.md#differences-from-duckdb).
 
 **What this says of the rest.** Each of five batches found something new, the last one too. So more remains, most likely in
-windows, correlated subqueries and functions of time and text. The next step is to run DuckDB's own SQL logic tests against
-Ballpark, rather than more random queries of the same kind.
+windows, correlated subqueries and functions of time and text.

@@ -41,7 +41,7 @@ use datafusion::logical_expr::LogicalPlan;
 use crate::sql::Reference;
 use crate::{Finish, Input, OnlinePlan, Source};
 use chain::Chain;
-pub use flatten::Outline;
+pub use flatten::{Outline, constants};
 use measures::Sums;
 pub use scope::Scope;
 

@@ -1,4 +1,5 @@
-//! `x IN (SELECT ..)` where it matters whether it is false or NULL.
+//! The NULLs that subqueries make, and that DataFusion forgets: mainly `x IN (SELECT ..)`, where it matters whether
+//! it is false or NULL.
 //!
 //! DataFusion knows of the NULL only where an uncorrelated `NOT IN` is a whole condition of a WHERE. Anywhere else
 //! it asks just whether there is a partner, so `a OR x NOT IN (..)` would keep the rows for which SQL
@@ -6,11 +7,14 @@
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::functions::core::expr_fn::nullif;
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, binary_expr, lit, when,
 };
+
+use crate::online::constants;
 
 pub fn spell_out(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
@@ -51,6 +55,15 @@ fn value(expr: Expr) -> Result<Expr> {
             let rows = LogicalPlanBuilder::from(compared.subquery.subquery).alias("#compared")?;
             compared.subquery.subquery = rows.build()?.into();
             return Ok(Transformed::yes(Expr::SetComparison(compared)));
+        }
+        // A subquery with no row is NULL, even if it selects a count. DataFusion would drop a COALESCE around it.
+        if let Expr::ScalarSubquery(Subquery { subquery, .. }) = &part
+            && let column = subquery.schema().field(0)
+            && !column.is_nullable()
+            && constants(subquery).is_none()
+        {
+            let null = lit(ScalarValue::try_from(column.data_type())?);
+            return Ok(Transformed::yes(nullif(part, null)));
         }
         let Expr::InSubquery(InSubquery { expr: sought, subquery, negated }) = part else {
             return Ok(Transformed::no(part));

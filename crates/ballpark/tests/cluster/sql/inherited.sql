@@ -147,3 +147,10 @@ SELECT * FROM products NATURAL JOIN orders;
 
 -- error: takes no ORDER BY
 SELECT ANY_VALUE(name ORDER BY cost DESC) FROM products;
+
+-- exact
+SELECT COALESCE((SELECT COUNT(*) FROM products WHERE id < 0 GROUP BY kind), -1);
+SELECT (SELECT COUNT(*) FROM products HAVING COUNT(*) < 0) IS NULL;
+SELECT COUNT(*) FROM products WHERE id <> COALESCE((SELECT 1 FROM orders WHERE fee < -1000), 3);
+SELECT COALESCE(n, -1) FROM (SELECT (SELECT 1 FROM products WHERE id < 0) AS n);
+SELECT id, COALESCE((SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100 GROUP BY product_id), -1) FROM products p;
