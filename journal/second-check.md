@@ -54,3 +54,14 @@ single worker in each query instead of two; one compared key ranges instead of w
 memory limit had gone from 256 MiB to 1 GiB, which even the unsplit join passed. 05a0238 and 5caf78f restored them.
 
 The rule that voids a `cancels` trial in which a worker had no work was kept: such a trial says nothing of that worker.
+
+## Other runs of that time
+
+The whole suite passed at `ed6c344`, on one host and on seven machines. At 8146b08 and a load average near 280, one shuffled join in `workers`
+was still at 87% after its 60 s; that was put down to the load, and not traced. At db1c50d, `every_copy_slow`
+[covered 92%](fault-suite.md#one-hot-key-covers-92). There and at 42e1ce0, `cancels` failed because a worker had no work to stop.
+
+Fuzzing, by `make fuzz`. The file readers and a worker's port each had an hour with no crash, on builds from before the
+last fixes. A coordinator's node port had an hour at d42dbd0: 2.2 million damaged requests, and no crash. The SQL entry
+point had an hour on each of two seeds at d42dbd0, and of two more on a build of dd59fad from just before its rebase: 588,000
+queries, with no dead or bloated node, no silence and no internal error.
