@@ -66,7 +66,11 @@ every round indexed them all again. Cut by what is left after folding (`5d7c1ec`
 
 On the 256 cores, 200 analysts got 6.4 answers a second for eight minutes, and none failed. The headline's p99 was 4.0 s. But the
 mix's was 7.6 s, all of it `price_against_market`, and the runs to exact piled up to 208: they need some 170 cores, and were left 90.
-[The report](../docs/separate-machines.md) has every run.
+
+On 512 cores, with faults, the backlog stayed under 45 and the median was 0.7 s. I began that run a minute after the load, and the
+compaction of the tariffs fell inside it, in three steps. New segments make every worker fill its directories again, and the stall at that moment made the p99 8.8 s.
+It was not run again. **An index should outlive a compaction, which changes no row**, and should take an appended load without starting afresh.
+That is the next thing to build. [The report](../docs/separate-machines.md) has these runs, and the one at `8e22be8` has the earlier ones.
 
 ## Not built
 
@@ -84,5 +88,6 @@ node gave its memory back, so I blamed that, and a node now waits for 12 s of qu
 
 **That was at best a part of it**: bumps of up to 0.4 cores remained. A profile of all 300, from 1.8 to 6.8 s after a cancel, had no
 sample in any computing thread. It was all timers that wake a process to find nothing to do: those of HTTP/2 connections, and of the
-loops that tidy. So no query's work goes on, but a thousand idle processes are not free. The longer wait stays, since it spares the
+loops that tidy. So no query's work goes on, but a thousand idle processes are not free. On the 64 machines, 200 queries that were using some 90 cores were dropped at once, and from 2 to 3 s later no machine used over 0.08.
+The longer wait stays, since it spares the
 next query from faulting the pages in again.

@@ -21,7 +21,10 @@ answer marked exact unless it says otherwise. The cases are in `tests/cluster/sq
 | `SIMILAR TO`, `-a ^ b` | Not anchored; the wrong precedence. | Mended |
 | `SELECT SUM(a) AS a .. ORDER BY SUM(a)` | An error. | Ordered by position |
 
-DuckDB's own logic tests then found these.
+Then we tried DuckDB's own logic tests: about 10,000 SELECTs from 1,053 files, on their own tables, with a throw-away script. Recursive
+ones were in the end left out, after one stalled the run. Half were refused, mostly for DuckDB's own functions and types. At `4f06b18` about 380 gave
+another answer, and at `3d0079f` 250. Of those 250 we read only some: the joins, subqueries, windows and aggregates with no LIMIT. They depend on the order of
+rows, are listed as differences, or came from the script. These were the real faults:
 
 | Query | What happened | Now |
 |---|---|---|
@@ -32,9 +35,10 @@ DuckDB's own logic tests then found these.
 | `SELECT *` over an inner `USING` or `NATURAL JOIN` | Columns in another order. | Written out; `NATURAL` is refused |
 | `OVER (w ORDER BY x)` | Ignored the clauses of `w`. | Refused |
 | `a POSITIONAL JOIN b` | An alias, and all pairs. | A JOIN with no condition is refused |
+| `COALESCE((SELECT COUNT(*) .. GROUP BY k), 0)` | NULL, since a count is never NULL and so the COALESCE was dropped. | The subquery may be NULL |
 | `ANY_VALUE(x ORDER BY y)` | Ignored the order. | Refused |
 
-DuckDB's logic tests then found these among the functions.
+And among the functions:
 
 | Query | What happened | Now |
 |---|---|---|
@@ -49,5 +53,5 @@ DuckDB's logic tests then found these among the functions.
 to be resolved before DataFusion does it, or a new operator, is refused with advice. What is left is listed in
 [docs/sql.md](../docs/sql.md#differences-from-duckdb).
 
-**What this says of the rest.** Each of five batches found something new, the last one too. So more remains, most likely in
+**What this says of the rest.** Each of five batches found something new, and so did the logic tests. So more remains, most likely in
 windows, correlated subqueries and functions of time and text.
