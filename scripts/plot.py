@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md from the figures below, which `scripts/measure` printed."""
+"""Draws the plots of docs/performance.md from the figures below, which the commands stated there printed."""
 
 from pathlib import Path
 
@@ -32,25 +32,26 @@ bars(
     "200 analysts: p99 seconds to usable, whole mix",
     2,
     {
-        "calm": 0.782,
-        "crashes and pauses": 0.74,
-        "and a slow worker, seed 2": 1.040,
-        "seed 4": 1.071,
-        "seed 6": 1.032,
-        "before the work on the tail, seed 2": 2.513,
+        "under faults, 3,187 queries": 1.196,
+        "calm and short: run 1": 0.572,
+        "run 2": 0.685,
+        "run 3": 0.886,
+        "the baseline, calm and short: run 1": 11.230,
+        "its run 2": 15.157,
+        "its run 3": 15.382,
     },
 )
 bars(
     "cpu-to-exact.svg",
-    "CPU to exact, as a multiple of DuckDB's (run 1)",
+    "CPU to exact, as a multiple of DuckDB's (the worst of three runs)",
     1.5,
     {
-        "margin_per_lane": 9.219 / 52.045,
-        "revenue_by_month": 1.120 / 1.415,
-        "margin_share_by_region": 5.507 / 54.664,
-        "one_lane_spot_or_contract": 0.658 / 2.259,
-        "top_carriers": 1.935 / 0.950,
-        "price_against_market": 10.897 / 7.565,
-        "one_carriers_market": 0.681 / 1.621,
+        "margin_per_lane": 12.499 / 52.395,
+        "revenue_by_month": 1.504 / 1.827,
+        "margin_share_by_region": 5.768 / 51.130,
+        "one_lane_spot_or_contract": 0.686 / 2.288,
+        "top_carriers": 1.994 / 0.948,
+        "price_against_market": 8.193 / 6.950,
+        "one_carriers_market": 1.189 / 2.205,
     },
 )
