@@ -26,11 +26,11 @@ No load was lost, and no exact answer, backup or drop was wrong.
 |---|---|---|
 | 8e22be8 | 3 | While analysts kept a starved host full, queries that were running on to exact got no round for up to 59 s, and 36 missed their 60 s. Background work had no share of its own. 4669e0c reserves one. |
 | 8e22be8, on separate machines | A line a second | 4 streams of 8,500 were silent for 1.5 s while their coordinators served others. All fell within the minute in which a machine was being replaced, three of them in a cluster that it was no part of. Lost packets are the likely cause. It was not proved, nor reproduced on loopback. |
-| After 4669e0c | Disk space | A table dropped a minute before a coordinator restarted was on the disks a minute longer than the runbook said. A new leader of upkeep watches a file for a minute before it removes it, which is right. The runbook now says so. |
+| After 4669e0c | Disk space | A table dropped a minute before a coordinator restarted was still on the disks 131 s later, with 60 s of history. A new leader of upkeep watches a file for a minute before it removes it, which is right. The runbook now says so. |
 
 ## Where the suite was wrong
 
-Each replacement was reviewed by someone else.
+Each change to a rule was reviewed by someone else.
 
 - **An outage may hide nothing.** The one host that was left had fetched a whole table earlier, and rightly answered from
   it. The first guess, that repair had filled that host, was wrong: the fault before had lasted a second. Now a query that
@@ -38,7 +38,7 @@ Each replacement was reviewed by someone else.
   fails the run (2d5d9dd; the reviewer had it tightened in 716cfbb).
 - **Groups that tie for the last row shown** may differ after a resume, as may those of a new focus. Nothing promises
   otherwise. Every group that both updates show must still keep its bounds (716cfbb, 42569c6).
-- **Dropped rows** are now sought for every table, but not until 90 s after the last restart (42569c6).
+- **Dropped rows** are now sought for every table, but not until 90 s after the last restart (42569c6; the reviewer had it tightened in fc57329).
 - **The recorder made the cluster look late.** It compressed under its lock, and at a load average of 200 its clients fell
   5 s behind their streams, as `elapsed_ms` showed. 185 cancels seemed slow. Another process compresses now.
 
@@ -49,7 +49,21 @@ on a coordinator that had a part in it.
 and the same for everything else. Against the rule before that, it differs only where the median's interval is narrower
 than half a step. It was left as it is.
 
-## A false lead
+## The last two runs
 
-The `ruler` question covered 91.7% to 93.2% in four storms. But its analyst draws the same seeds in each. With 3,000 fresh
-seeds on the same rows, its first intervals covered 96.1%, and those at nine tenths read 94.8% of 1,000.
+The whole check passed at `4f06b18`: 183 faults, 6,105 loads and 28,631 queries, on one host and on separate machines. Three mends
+to the SQL dialect followed, so it was run again at `3d0079f`, on fewer cores of a busier host and on other machines. Five runs then
+missed a time limit. They were not repeated, since a check that is run until it passes shows nothing, and
+[the documents](../docs/promises.md#what-failed) list them. Whether the mends or the machines made the difference was not measured.
+
+Next time: `blackouts` starts the coordinators before the catalog, and waits 5 s for each node that cannot yet serve, which spends
+half of a query's 60 s before the cluster has a chance. And 4669e0c does not keep runs to exact in time under lasting overload. With
+three workers on one core for 100 s, 20 queries missed their 60 s at 8e22be8, and 12 at 4f06b18.
+
+## False leads
+
+The `ruler` question covered 91.7% to 93.2% in four storms. But its analyst draws the same seeds in each. With 12,000 fresh
+seeds on the same rows at 4f06b18, each column's first interval covered 96.8% to 97.4%, and its last 95.9% to 96.9%.
+
+The average of a focused small group was the lowest cell of several runs, at 92% to 94% of under a hundred. Over 4,000 calm runs
+at 4f06b18, its stopping interval covered 96.5%. Both were scripts of a few lines around the suite's client, and were not kept.
