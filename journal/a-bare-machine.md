@@ -43,3 +43,6 @@ And running the unit tests apart would have saved only 25 s.
 
 The new order (a9c244d, then on top of 813ff8e) passed in the same root. The host was as busy, and tests had been added, so that run does not
 say what was saved.
+
+At 3d0079f, from cold on 16 busy cores, `make demo` worked in 842 s. `make test` ran for 626 s and **failed**, before it reached the fault suite:
+one cluster test of 100 met [a race in loading](bugs-loading.md#a-parcel-whose-two-holders-were-both-lost). It lacked no tool.

@@ -86,3 +86,11 @@ Killing a process loses nothing that it wrote. `power.rs` runs a cluster under `
 not been synced at the acknowledgment. It found nothing, and failed for each of seven syncs taken out in turn: those of new files,
 of catalog records, and of five folders. Reading found one gap that it cannot reach: a worker killed between renaming a segment and syncing
 the folder would, once restarted, have promised the file unsynced. The folder is now synced at each start and before each promise.
+
+## A parcel whose two holders were both lost
+
+`a_worker_lost_with_its_disk_in_mid_load_costs_the_client_nothing` failed once, on a busy host: the client had to send its load a second
+time. Nothing was lost. It did not fail again in 36 runs, so **the cause comes from reading, and the mend is unproven**. A builder and one other
+home can confirm a parcel and then both be lost, while the third home is still fetching it. Two hosts were enough, so the spool was let go,
+and the parcel could not be built again. A parcel that is short of copies is now spread a second time while its rows are still at hand.
+The test is unchanged.

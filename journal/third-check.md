@@ -67,3 +67,9 @@ seeds on the same rows at 4f06b18, each column's first interval covered 96.8% to
 
 The average of a focused small group was the lowest cell of several runs, at 92% to 94% of under a hundred. Over 4,000 calm runs
 at 4f06b18, its stopping interval covered 96.5%. Both were scripts of a few lines around the suite's client, and were not kept.
+
+## Were the last mends to blame?
+
+Asked in turn on one host, three times each, `4f06b18` and `3d0079f` planned the headline in 3.8 to 5.2 ms and 3.8 to 5.0 ms, and ran it for
+about the same processor time. So the dialect's mends do not explain the missed limits. The host was overloaded by our own doing: a cold build and
+four other checks ran beside this one. The late first lines are a fault of the design, since a query's first line waits for its plan.

@@ -117,7 +117,11 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                     self.built.lock().extend(ids);
                     let parcel = Parcel { partition, segments, holders: vec![holder] };
                     self.note_litter(homes[0], &parcel);
-                    return self.spread(&snapshot, &parcel).await;
+                    let parcel = self.spread(&snapshot, &parcel).await?;
+                    // A home may have failed to fetch it because the two that have it were lost just then. That must
+                    // be found out now, while it can still be built again.
+                    let is_short = parcel.holders.len() < snapshot.copies as usize;
+                    return if is_short { self.spread(&snapshot, &parcel).await } else { Ok(parcel) };
                 }
                 Err(error) if error.is_transient() => failures.note(homes[0], error),
                 Err(error) => return Err(error),
