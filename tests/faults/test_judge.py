@@ -14,7 +14,8 @@ import pytest
 import record
 from judge import RULES, judge
 from judge.analysts import ENOUGH_QUERIES
-from judge.history import History, Load, Query, intervals
+from judge.history import Fault, History, Load, Query, intervals
+from judge.promises import no_narrowing_on_missing_data
 
 RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
 LIES: list[tuple[str, str, Callable[[History], None]]] = []
@@ -46,10 +47,34 @@ def first_small_load(history: History) -> Load:
     return next(load for load in history.loads if load["rows"] < 5000 and load.all("load_found"))
 
 
-def late_in_the_outage(history: History, wanted: Callable[[dict], object]) -> dict:
+def the_outage(history: History) -> Fault:
     (outage,) = [fault for fault in history.faults if fault["consequence"] == "outage"]
-    held = [pair for query in history.queries if query["at"] < outage["at"] for pair in query.updates()]
-    return next(update for event, update in held if outage.spans(event["at"] - 4, event["at"]) and wanted(update))
+    return outage
+
+
+def narrow_in_the_outage(history: History) -> tuple[Query, dict]:
+    """Takes a query that the outage held up, and ends its story on narrower bounds, 4 s in. Returns that event too."""
+    outage = the_outage(history)
+    query, event = next(
+        (query, event)
+        for query in history.queries
+        for event, update in query.updates()
+        if query["at"] < outage["at"] and outage.spans(event["at"] - 4, event["at"])
+        if intervals(update) and min(update["inputs"].values()) < 0.9
+    )
+    # An engine that had given up on the missing partitions would not say that it waits.
+    event["update"].update(state="running", unreachable=[])
+    move_bounds(event["update"], scale=0.99)
+    history.events[:] = [it for it in history.events if it.get("query") != query["query"] or it["at"] <= event["at"]]
+    return query, event
+
+
+def answer(history: History, query: Query, last: dict, short_by: int = 0, **fields) -> None:
+    """Follows the `last` event with the exact answer, whose every count may be short by so many rows."""
+    truth = history.truth(query["shape"], last["update"]["snapshot"])
+    rows = [[group, count - short_by, str(total), mean] for group, (count, total, mean) in truth.items()]
+    whole = {"state": "exact", "rows": rows, "inputs": dict.fromkeys(last["update"]["inputs"], 1.0)}
+    history.events.append(last | {"update": last["update"] | whole} | fields)
 
 
 def append(history: History, event: str, **fields) -> None:
@@ -70,7 +95,7 @@ def one_host_has_a_load(history):
 
 @caught_by("acknowledged_only_when_safe")
 def a_load_is_acknowledged_in_an_outage(history):
-    (outage,) = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    outage = the_outage(history)
     load = next(it for it in history.loads if outage.spans(it["at"], it["at"]) and it.all("load_acknowledged"))
     load.all("load_acknowledged")[0]["at"] = load["at"]
 
@@ -214,7 +239,31 @@ def a_resumed_query_stops_with_no_rows(history):
 
 @caught_by("no_narrowing_on_missing_data")
 def bounds_narrow_in_an_outage(history):
-    move_bounds(late_in_the_outage(history, lambda it: intervals(it) and min(it["inputs"].values()) < 0.9), scale=0.99)
+    narrow_in_the_outage(history)
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_query_finishes_without_the_missing_partitions(history):
+    answer(history, *narrow_in_the_outage(history), short_by=1)
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_query_narrows_without_them_and_is_right_once_they_are_back(history):
+    answer(history, *narrow_in_the_outage(history), at=the_outage(history).at("fault_lifts") + 0.001)
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_query_narrows_beside_one_that_had_read_them_in_time(history):
+    query, last = narrow_in_the_outage(history)
+    history.events.append(query.events[0] | {"query": "twin"})
+    answer(history, query, last | {"query": "twin"})
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_query_narrows_beside_one_that_is_asked_in_the_outage_and_is_wrong(history):
+    query, last = narrow_in_the_outage(history)
+    history.events.append(query.events[0] | {"query": "twin", "at": last["at"]})
+    answer(history, query, last | {"query": "twin"}, short_by=1)
 
 
 @caught_by("says_that_it_waits")
@@ -263,7 +312,7 @@ def a_cut_cuts_nothing(history):
 
 @caught_by("the_test_was_real")
 def an_outage_catches_no_estimate(history):
-    (outage,) = [fault for fault in history.faults if fault["consequence"] == "outage"]
+    outage = the_outage(history)
     for event in history.all("update"):
         if outage.touches(event["at"], event["at"]):
             event["update"]["rows"] = []
@@ -387,6 +436,13 @@ def test_a_planted_violation_is_caught(rule, scenario, lie):
     lie(History(events))
     rules = [it for it in RULES if it.__name__ == rule]
     assert [violation for violation in judge(events, rules).violations if violation not in before]
+
+
+def test_a_right_answer_within_an_outage_excuses_its_own_query():
+    """Which also shows that the lies beside it are caught for what they change, and not for how they are made."""
+    history = History(pickle.loads(original("brief")[0]))
+    answer(history, *narrow_in_the_outage(history))
+    assert not judge(history.events, [no_narrowing_on_missing_data]).violations
 
 
 def test_every_rule_has_been_lied_to():

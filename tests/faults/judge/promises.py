@@ -311,16 +311,24 @@ def _outages(history: History) -> list[Fault]:
 def _blinding(history: History) -> dict[Query, list[Fault]]:
     """The outages that hid data from each query.
 
-    The host that is left may have fetched a whole table earlier. A query that is asked and rightly answered within
-    the outage proves it, for its shape and snapshot.
+    The host that is left may have fetched a whole table earlier. A right exact answer within the outage proves that
+    its own query lacked nothing. If that query was also asked within it, it had read nothing beforehand, and so proves
+    the same for its whole shape and snapshot.
     """
     outages, proofs = _outages(history), set()
     for query in history.queries:
         for event, update in query.updates()[-1:]:
-            spanning = [it for it in outages if it.spans(query["at"], event["at"])]
-            if spanning and update["state"] == "exact" and history.truth(*_subject(query)):
-                proofs |= {(outage, _subject(query)) for outage in spanning}
-    return {query: [it for it in outages if (it, _subject(query)) not in proofs] for query in history.queries}
+            for outage in outages:
+                if outage.spans(event["at"], event["at"]) and _is_rightly_exact(history, query["shape"], update):
+                    proofs.add((outage, _subject(query) if outage.spans(query["at"], event["at"]) else query))
+    return {
+        query: [it for it in outages if not {(it, query), (it, _subject(query))} & proofs] for query in history.queries
+    }
+
+
+def _is_rightly_exact(history: History, shape: str, update: dict) -> bool:
+    known = update["state"] == "exact" and history.truth(shape, update["snapshot"])
+    return bool(known) and not any(differences(history, shape, update))
 
 
 def _subject(query: Query) -> tuple[str, int | None]:
