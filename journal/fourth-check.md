@@ -13,13 +13,17 @@ Had it narrowed without the paused hosts' rows? The record says no:
 - The host that was left had all the events: queries of them that were *asked* within the pause were rightly answered.
 - The quotes were another matter. Two queries of the same shape, asked 0.09 s into the pause, gathered half of them and then said
   `waiting` until it ended. Ours began some 0.15 s before the pause, and undisturbed ones had gathered and read their first round
-  in 0.07 to 0.18 s. So it had most likely gathered already. Only this step is inferred.
+  in 0.07 to 0.18 s. So it had most likely gathered already, although it showed no quotes as read until its first round
+  was in, at 0.73 s. Only this step is inferred.
 
 So the first guess, that the last host had everything, was wrong for the shape and right for the query. Excusing the shape would
-have stopped judging two queries that really were blind. Now a right exact answer within an outage excuses its own query, and no other.
-The older excuse is tightened: it took any answer marked exact as proof, and now the answer must be right. Four new lies are caught:
-finishing without the missing rows, being right only once they are back, and narrowing beside a lucky twin or a wrong one.
-The old rule missed the last.
+have stopped judging two queries that really were blind.
+
+**The first replacement, 50f00fd, was weaker**, as its reviewer showed. It let a right exact answer within the outage excuse all
+that its query had done. An engine that skipped the silent partitions, narrowed, and then found another copy would have passed.
+Now the query must also never wait or name an unreachable partition, and 85% of each update's intervals must hold the truth.
+`says_that_it_waits` does not take this excuse at all. The older excuse is tightened too: it took any answer marked exact as proof,
+and now the answer must be right. Eight new lies are planted, the reviewer's among them.
 
 The scenario was not run again for this: the same record now passes. A query that is as lucky, but stops before exact,
 proves nothing and is still accused.

@@ -15,7 +15,7 @@ import record
 from judge import RULES, judge
 from judge.analysts import ENOUGH_QUERIES
 from judge.history import Fault, History, Load, Query, intervals
-from judge.promises import no_narrowing_on_missing_data
+from judge.promises import no_narrowing_on_missing_data, says_that_it_waits
 
 RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
 LIES: list[tuple[str, str, Callable[[History], None]]] = []
@@ -75,6 +75,25 @@ def answer(history: History, query: Query, last: dict, short_by: int = 0, **fiel
     rows = [[group, count - short_by, str(total), mean] for group, (count, total, mean) in truth.items()]
     whole = {"state": "exact", "rows": rows, "inputs": dict.fromkeys(last["update"]["inputs"], 1.0)}
     history.events.append(last | {"update": last["update"] | whole} | fields)
+
+
+def lucky_query(history: History, pause: float = 0) -> list[dict]:
+    """Moves a query so that it begins before the outage, and ends in it. Returns its estimates, made true."""
+    whole = (it for it in history.queries if it["shape"] == "gathered" and len(it.events) == len(it.updates()) + 2 > 12)
+    query = next(it for it in whole if it.updates()[-1][1]["state"] == "exact")
+    holds, truth = the_outage(history).at("fault_holds"), history.truth("gathered", query.updates()[0][1]["snapshot"])
+    for number, event in enumerate(query.events):
+        event["at"] = holds - 0.1 if number < 3 else holds + 1 + pause + number / 100
+    for _, update in query.updates():
+        # No query of the outage has this snapshot, so none can speak for it.
+        update.update(snapshot=update["snapshot"] + 0.5, unreachable=[])
+        update["state"] = update["state"].replace("waiting", "running")
+        for group, *cells in update["rows"]:
+            for cell, value in zip(cells, truth[group]):
+                if isinstance(cell, dict) and cell["low"] is not None:
+                    half = (cell["high"] - cell["low"]) / 2
+                    cell.update(low=float(value) - half, high=float(value) + half)
+    return [update for _, update in query.updates() if intervals(update)]
 
 
 def append(history: History, event: str, **fields) -> None:
@@ -266,6 +285,26 @@ def a_query_narrows_beside_one_that_is_asked_in_the_outage_and_is_wrong(history)
     answer(history, query, last | {"query": "twin"}, short_by=1)
 
 
+@caught_by("no_narrowing_on_missing_data")
+def a_query_waits_and_then_narrows_and_is_right_in_the_outage(history):
+    answer(history, *narrow_in_the_outage(history))
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_narrows_while_it_names_unreachable_partitions(history):
+    lucky_query(history)[1]["unreachable"] = [3]
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_has_one_round_that_lacks_rows(history):
+    move_bounds(lucky_query(history)[1], shift=-1.3)
+
+
+@caught_by("says_that_it_waits")
+def a_lucky_query_stalls_and_does_not_say_so(history):
+    lucky_query(history, pause=2.5)
+
+
 @caught_by("says_that_it_waits")
 def an_outage_is_not_reported(history):
     for event in history.all("update"):
@@ -438,11 +477,11 @@ def test_a_planted_violation_is_caught(rule, scenario, lie):
     assert [violation for violation in judge(events, rules).violations if violation not in before]
 
 
-def test_a_right_answer_within_an_outage_excuses_its_own_query():
-    """Which also shows that the lies beside it are caught for what they change, and not for how they are made."""
+def test_a_query_that_lacked_nothing_may_narrow_in_an_outage():
+    """Which also shows that the lucky queries' lies are caught for what they change, and not for how they are made."""
     history = History(pickle.loads(original("brief")[0]))
-    answer(history, *narrow_in_the_outage(history))
-    assert not judge(history.events, [no_narrowing_on_missing_data]).violations
+    lucky_query(history)
+    assert not judge(history.events, [no_narrowing_on_missing_data, says_that_it_waits]).violations
 
 
 def test_every_rule_has_been_lied_to():

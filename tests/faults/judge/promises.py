@@ -14,6 +14,8 @@ BUSY_CORES = 0.3
 IN_FLIGHT_SECONDS = 1
 # By when a query must have said that it is waiting.
 NOTICE_SECONDS = 3
+# Of one update's intervals, which miss in bunches, so many hold the truth unless something is wrong.
+HONEST_SHARE = 0.85
 LARGE_GROUPS = 20
 # The table that each workload's census counts.
 COUNTED = ("events", "plays", "readings")
@@ -180,7 +182,7 @@ def no_narrowing_on_missing_data(history: History):
     """While a needed partition is unreachable, bounds never narrow."""
     blinding = _blinding(history)
     for query in history.queries:
-        outages = blinding[query]
+        outages = [it for it in blinding[query] if not _lacked_nothing(history, query, it)]
         for (_, before), (event, after) in pairwise(query.answers()):
             blind = _needs_much(before) and any(
                 it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"]) for it in outages
@@ -280,7 +282,8 @@ def the_test_was_real(history: History):
         if known and event["wanted"] != "exact only" and event["shape"].split("/")[0] not in estimated:
             yield event, f"{event['shape']} never stated an interval"
     for outage in _outages(history):
-        if not any(outage in outages and _is_held(query, outage) for query, outages in _blinding(history).items()):
+        held = (query for query, outages in _blinding(history).items() if outage in outages and _is_held(query, outage))
+        if all(_lacked_nothing(history, query, outage) for query in held):
             yield outage.events[0], "the outage held up no interval"
     for event in history.all("packets_lost"):
         if not event["packets"]:
@@ -311,19 +314,35 @@ def _outages(history: History) -> list[Fault]:
 def _blinding(history: History) -> dict[Query, list[Fault]]:
     """The outages that hid data from each query.
 
-    The host that is left may have fetched a whole table earlier. A right exact answer within the outage proves that
-    its own query lacked nothing. If that query was also asked within it, it had read nothing beforehand, and so proves
-    the same for its whole shape and snapshot.
+    The host that is left may have fetched a whole table earlier. A query that is asked and rightly answered within
+    the outage proves it, for its shape and snapshot.
     """
     outages, proofs = _outages(history), set()
     for query in history.queries:
         for event, update in query.updates()[-1:]:
-            for outage in outages:
-                if outage.spans(event["at"], event["at"]) and _is_rightly_exact(history, query["shape"], update):
-                    proofs.add((outage, _subject(query) if outage.spans(query["at"], event["at"]) else query))
-    return {
-        query: [it for it in outages if not {(it, query), (it, _subject(query))} & proofs] for query in history.queries
-    }
+            spanning = [it for it in outages if it.spans(query["at"], event["at"])]
+            if spanning and _is_rightly_exact(history, query["shape"], update):
+                proofs |= {(outage, _subject(query)) for outage in spanning}
+    return {query: [it for it in outages if (it, _subject(query)) not in proofs] for query in history.queries}
+
+
+def _lacked_nothing(history: History, query: Query, outage: Fault) -> bool:
+    """A query that began before the outage may already have read what it hid.
+
+    Then it is rightly answered within the outage, never misses a partition, and has honest bounds all the way.
+    """
+    updates = [update for event, update in query.updates() if outage.spans(event["at"], event["at"])]
+    return (
+        any(_is_rightly_exact(history, query["shape"], update) for update in updates)
+        and not any(update["state"] == "waiting" or update["unreachable"] for update in updates)
+        and all(_is_honest(history, query["shape"], update) for update in updates)
+    )
+
+
+def _is_honest(history: History, shape: str, update: dict) -> bool:
+    truth = history.truth(shape, update["snapshot"])
+    held = [it in truth and low <= truth[it][column] <= high for (it, column), (low, high) in intervals(update).items()]
+    return sum(held) >= HONEST_SHARE * len(held)
 
 
 def _is_rightly_exact(history: History, shape: str, update: dict) -> bool:
