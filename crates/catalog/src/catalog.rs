@@ -2,8 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use ballpark_error::{Error, Result};
@@ -14,14 +13,14 @@ use crate::history::{Entry, History, Lasting, encode};
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
 use crate::log::{Log, Tail};
-use crate::{Change, EtcdAccess, Receipt, Snapshot, rules};
+use crate::{Change, EtcdAccess, Excerpt, Receipt, Snapshot, rules};
 
 /// How long a commit keeps trying to learn whether an unanswered append went in.
 const SETTLE_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub enum Backend {
-    /// A folder. It is a single copy, shared only by the coordinators of one machine.
+    /// A folder, shared only by the coordinators of one machine.
     Embedded(PathBuf),
     Etcd(EtcdAccess),
 }
@@ -40,9 +39,9 @@ pub struct Catalog {
     known: Mutex<Arc<Snapshot>>,
     /// This coordinator's commits take turns, so that they race only with other coordinators'.
     turn: tokio::sync::Mutex<()>,
-    /// Set for good if the log is ever found shorter than it was. Whatever it grows into after that does
-    /// not follow from the history held here.
-    diverged: AtomicBool,
+    /// Set for good if the log is ever found to have lost entries. Whatever it grows into after that does
+    /// not follow from them.
+    renounced: OnceLock<Error>,
 }
 
 impl Catalog {
@@ -76,7 +75,7 @@ impl Catalog {
             history,
             known: Mutex::default(),
             turn: tokio::sync::Mutex::default(),
-            diverged: false.into(),
+            renounced: OnceLock::new(),
         }
     }
 
@@ -87,12 +86,12 @@ impl Catalog {
             let after = self.known().version;
             let tail = self.log.read(after).await?;
             if tail.end < after {
-                self.diverged.store(true, Ordering::Relaxed);
+                let message = "the catalog has lost changes that this coordinator saw; restart every \
+                               coordinator, and it will catch up from the workers";
+                self.renounce(Error::transient("catalog_rolled_back", message));
             }
-            if self.diverged.load(Ordering::Relaxed) {
-                let message = "the catalog has lost changes that this coordinator saw; put back its \
-                               newest data if you can, and then restart every coordinator";
-                return Err(Error::transient("catalog_rolled_back", message));
+            if let Some(error) = self.renounced.get() {
+                return Err(error.clone());
             }
             let snapshot = self.absorb(&tail)?;
             if snapshot.version >= *end.get_or_insert(tail.end) {
@@ -105,6 +104,38 @@ impl Catalog {
                 ));
             }
         }
+    }
+
+    /// From now on, every read and commit fails with this error.
+    pub fn renounce(&self, error: Error) {
+        self.renounced.get_or_init(|| error);
+    }
+
+    /// What follows version `after`, for a [`Mirror`](crate::Mirror).
+    pub async fn excerpt(&self, after: u64) -> Result<Excerpt> {
+        let tail = self.log.read(after).await?;
+        if tail.end != self.known().version || self.renounced.get().is_some() {
+            self.latest().await?;
+        }
+        Ok(Excerpt { lineage: self.history.lock().lasting.lineage.clone(), tail })
+    }
+
+    /// Adds to the log what a mirror's excerpt has beyond its end, and says how many versions that was. Fails
+    /// with `catalog_forked` if the mirror is of another history.
+    pub async fn catch_up(&self, excerpt: &Excerpt) -> Result<u64> {
+        if excerpt.end() <= self.known().version {
+            return excerpt.must_follow(&self.history.lock().lasting.lineage, excerpt.end()).map(|()| 0);
+        }
+        let _turn = self.turn.lock().await;
+        let end = self.latest().await?.version;
+        excerpt.must_follow(&self.history.lock().lasting.lineage, end)?;
+        excerpt.add_to(self.log.as_ref(), end, end).await?;
+        Ok(self.latest().await?.version.min(excerpt.end()).saturating_sub(end))
+    }
+
+    /// The first version that can still be read.
+    pub fn oldest(&self) -> u64 {
+        self.history.lock().oldest()
     }
 
     fn absorb(&self, tail: &Tail) -> Result<Arc<Snapshot>> {
@@ -199,7 +230,7 @@ impl Catalog {
         self.history.lock().lasting.cluster
     }
 
-    /// A key that all coordinators share and nobody else has.
+    /// A key that all coordinators share, and no client has.
     pub fn secret(&self) -> [u8; 32] {
         self.history.lock().lasting.secret
     }

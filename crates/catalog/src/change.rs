@@ -145,7 +145,12 @@ impl Snapshot {
         let segments = self.stored(segments);
         let new = || Arc::new(Table::new(self.version, definition.clone()));
         let table = self.tables.entry(definition.name.clone()).or_insert_with(new);
-        Arc::make_mut(table).segments.extend(segments);
+        let table = Arc::make_mut(table);
+        if let Some(first) = segments.first() {
+            table.last_loads.rotate_right(1);
+            table.last_loads[0] = first.info.id.as_u128() as u64;
+        }
+        table.segments.extend(segments);
     }
 
     fn replace(&mut self, table_id: u64, removed: &[SegmentId], added: &[Placed]) {

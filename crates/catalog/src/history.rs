@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::log::Tail;
+use crate::mirror::Lineage;
 use crate::{Change, Snapshot};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const KEEP_EVERY: u64 = 64;
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +42,7 @@ pub struct Receipt {
 pub(crate) struct Lasting {
     pub cluster: u128,
     pub secret: [u8; 32],
+    pub lineage: Lineage,
     /// By table id and the hash of the load's id.
     receipts: BTreeMap<(u64, u128), Receipt>,
 }
@@ -64,7 +66,7 @@ impl History {
         &self.latest
     }
 
-    fn oldest(&self) -> u64 {
+    pub fn oldest(&self) -> u64 {
         self.latest.version - self.entries.len() as u64
     }
 
@@ -95,6 +97,9 @@ impl History {
     fn push(&mut self, entry: Entry) {
         Arc::make_mut(&mut self.latest).apply(&entry.change);
         let Snapshot { version, tables, .. } = self.latest.as_ref();
+        if matches!(entry.change, Change::Found { .. } | Change::Coordinator { .. }) {
+            self.lasting.lineage.0.push((*version, entry.nonce));
+        }
         match &entry.change {
             Change::Found { cluster, secret, .. } => {
                 (self.lasting.cluster, self.lasting.secret) = (*cluster, *secret)
@@ -144,6 +149,7 @@ impl History {
         let snapshot = self.at(self.oldest() + aged).filter(|_| aged > 0)?;
         let mut lasting = self.lasting.clone();
         lasting.receipts.retain(|_, receipt| receipt.version <= snapshot.version);
+        lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
         Some((snapshot, lasting))
     }
 
@@ -160,14 +166,17 @@ pub(crate) fn encode(value: &impl Serialize) -> Result<Vec<u8>> {
     Ok([&FORMAT.to_le_bytes()[..], &xxh3_64(&body).to_le_bytes(), &body].concat())
 }
 
-fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
+pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
+    postcard::from_bytes(verified(record)?).map_err(Error::bug)
+}
+
+/// The record's value, still encoded.
+pub(crate) fn verified(record: &[u8]) -> Result<&[u8]> {
     let corrupt = || Error::transient("corrupt_catalog", "a record of the catalog is damaged");
     let (format, rest) = record.split_first_chunk().ok_or_else(corrupt)?;
     let (checksum, body) = rest.split_first_chunk().ok_or_else(corrupt)?;
     match u32::from_le_bytes(*format) {
-        FORMAT if xxh3_64(body) == u64::from_le_bytes(*checksum) => {
-            postcard::from_bytes(body).map_err(Error::bug)
-        }
+        FORMAT if xxh3_64(body) == u64::from_le_bytes(*checksum) => Ok(body),
         FORMAT => Err(corrupt()),
         other => Err(Error::user(
             "format_mismatch",

@@ -9,12 +9,13 @@
 //! - `change`: what can happen, and `rules`: when it may.
 //! - `snapshot`, `placement`: what is true at one version.
 //! - `history`: the versions that can still be read, and their encoding.
-//! - `log`: the two places where the log can live.
+//! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
 
 mod catalog;
 mod change;
 mod history;
 mod log;
+mod mirror;
 mod placement;
 mod rules;
 mod snapshot;
@@ -26,4 +27,5 @@ pub use change::{Change, Definition, Holder, HolderChange, Placed};
 pub use history::Receipt;
 pub use log::etcd::EtcdAccess;
 pub use log::{Log, Tail};
+pub use mirror::{Excerpt, Mirror, Reach};
 pub use snapshot::{Snapshot, Stored, Table, Worker};

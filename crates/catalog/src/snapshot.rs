@@ -37,6 +37,9 @@ pub struct Table {
     pub shard_key: Option<usize>,
     pub time_column: Option<usize>,
     pub segments: Vec<Arc<Stored>>,
+    /// A random mark of each of its last loads, newest first, and then zeros. A mark stands for all the rows up to
+    /// that load. Unlike a version or a count, it never comes to mean other rows after a rollback of the catalog.
+    pub last_loads: [u64; 32],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,7 +112,7 @@ impl Table {
     }
 
     pub fn new(id: u64, Definition { name, schema, shard_key, time_column }: Definition) -> Self {
-        Self { id, name, schema, shard_key, time_column, segments: Vec::new() }
+        Self { id, name, schema, shard_key, time_column, segments: Vec::new(), last_loads: [0; 32] }
     }
 
     pub fn definition(&self) -> Definition {

@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::{exact, load, membership, query, upkeep};
+use crate::{exact, load, membership, query, upkeep, witness};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
@@ -29,6 +29,8 @@ pub struct CoordinatorOptions {
     pub history: Duration,
     /// Whether to acknowledge loads while all the workers that have joined are on one host.
     pub allow_one_host: bool,
+    /// Whether to serve without waiting for the workers, and to give up what they have of another history.
+    pub trust_catalog: bool,
     pub upkeep: upkeep::UpkeepOptions,
     /// The bytes that all queries' totals may take. By default, an eighth of the machine.
     pub query_memory: Option<usize>,
@@ -48,6 +50,9 @@ pub struct Coordinator {
     pub(crate) history: Duration,
     pub(crate) allow_one_host: bool,
     pub(crate) arrivals: membership::Arrivals,
+    pub(crate) witnesses: witness::Witnesses,
+    /// Cancelled once the catalog has caught up with the workers.
+    catching_up: CancellationToken,
     pub(crate) loads: load::Loads,
     pub(crate) upkeep: upkeep::Upkeep,
     pub(crate) queries: query::Queries,
@@ -55,7 +60,7 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Opens the catalog, and tells the other coordinators where this one is.
+    /// Opens the catalog. No client may be served before [`Self::until_caught_up`] returns.
     pub async fn open(options: &CoordinatorOptions, credentials: &Credentials) -> Result<Arc<Self>> {
         let CoordinatorOptions {
             name,
@@ -65,12 +70,12 @@ impl Coordinator {
             settings,
             history,
             allow_one_host,
+            trust_catalog,
             upkeep,
             query_memory,
             exact_limits,
         } = options;
-        let catalog = Catalog::open(backend, *settings).await?;
-        catalog.commit(Change::Coordinator { name: name.clone(), address: address.clone() }).await?;
+        let catalog = patiently(|| Catalog::open(backend, *settings)).await?;
         let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
             name: name.clone(),
@@ -82,6 +87,8 @@ impl Coordinator {
             history: *history,
             allow_one_host: *allow_one_host,
             arrivals: membership::Arrivals::default(),
+            witnesses: witness::Witnesses::new(*trust_catalog),
+            catching_up: CancellationToken::new(),
             loads: load::Loads::default(),
             upkeep: upkeep::Upkeep::new(*upkeep),
             exact: exact::Lanes::new(dir, *exact_limits),
@@ -103,6 +110,25 @@ impl Coordinator {
         router = query::coordinator_routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
+            failed = self.work() => failed,
+        }
+    }
+
+    pub async fn until_caught_up(&self) {
+        self.catching_up.cancelled().await
+    }
+
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.catching_up.is_cancelled()
+    }
+
+    async fn work(&self) -> Result<()> {
+        self.catch_up().await?;
+        let here = Change::Coordinator { name: self.name.clone(), address: self.address.clone() };
+        patiently(|| self.catalog.commit(here.clone())).await?;
+        self.catching_up.cancel();
+        tokio::select! {
+            () = self.ask_latecomers() => Ok(()),
             () = self.follow_catalog() => Ok(()),
             () = self.bound_history() => Ok(()),
             () = self.repeat_cancels() => Ok(()),
@@ -142,6 +168,19 @@ impl Coordinator {
             if let Err(error) = self.catalog.forget_older_than(self.history).await {
                 tracing::warn!(%error, "could not checkpoint the catalog");
             }
+        }
+    }
+}
+
+/// Nodes may start in any order, so a catalog that is not there yet is no reason to give up.
+pub(crate) async fn patiently<T, A: Future<Output = Result<T>>>(attempt: impl Fn() -> A) -> Result<T> {
+    loop {
+        match attempt().await {
+            Err(error) if ["catalog_unavailable", "outcome_unknown"].contains(&error.code.as_str()) => {
+                tracing::warn!(%error, "waiting for the catalog");
+                sleep(Duration::from_millis(200)).await;
+            }
+            outcome => return outcome,
         }
     }
 }

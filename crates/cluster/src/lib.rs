@@ -11,6 +11,7 @@ mod query;
 mod scatter;
 mod task;
 mod upkeep;
+mod witness;
 mod worker;
 
 pub use caller::{Caller, Role};

@@ -11,7 +11,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::{Change, Worker};
+use ballpark_catalog::{Change, Snapshot, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_storage::replace_file;
 use ballpark_transport::{Request, Router};
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Coordinator, WorkerNode};
 
 const CLUSTER_FILE: &str = "cluster-id";
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Join {
@@ -42,6 +42,15 @@ pub(crate) struct Arrivals {
     committing: tokio::sync::Mutex<()>,
 }
 
+impl Arrivals {
+    /// The snapshot's workers and those that wait to join, each at its newest address.
+    pub fn and_known(&self, snapshot: &Snapshot) -> impl Iterator<Item = Worker> + use<> {
+        let mut workers = snapshot.workers.as_ref().clone();
+        workers.extend(self.waiting.lock().iter().map(|worker| (worker.name.clone(), worker.clone())));
+        workers.into_values()
+    }
+}
+
 pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     let coordinator = coordinator.clone();
     router.call(move |join: Join| coordinator.clone().admit(join))
@@ -56,8 +65,9 @@ impl Coordinator {
                 format!("{} has another cluster's data; {advice}", worker.name),
             ));
         }
-        let asked_at = self.catalog.known().version;
         self.arrivals.waiting.lock().push(worker.clone());
+        self.until_caught_up().await;
+        let asked_at = self.catalog.known().version;
         let _turn = self.arrivals.committing.lock().await;
         let is_in = |known: &Worker| {
             known.joined > asked_at && (&known.disk, &known.address) == (&worker.disk, &worker.address)
@@ -113,7 +123,7 @@ impl WorkerNode {
         Err(Error::user("bad_settings", "a worker needs the address of a coordinator"))
     }
 
-    fn remembered_cluster(&self) -> Result<Option<u128>> {
+    pub(crate) fn remembered_cluster(&self) -> Result<Option<u128>> {
         match fs::read(self.dir.join(CLUSTER_FILE)) {
             Ok(text) => Ok(uuid::Uuid::try_parse_ascii(&text).ok().map(|id| id.as_u128())),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),

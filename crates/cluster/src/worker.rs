@@ -1,11 +1,12 @@
 //! A worker: a folder of segments, and the handlers that build, copy and read them.
 //!
-//! It knows nothing of the catalog or of the other workers. Each request names the segments it is
+//! It never consults the catalog, though it may keep a mirror of it. Each request names the segments it is
 //! about and where else they can be had, so an old disk can make a worker slow but never wrong.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use ballpark_catalog::Mirror;
 use ballpark_error::Result;
 use ballpark_storage::{Cache, Store};
 use ballpark_transport::{Credentials, Peers, Router};
@@ -13,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::pool::Pool;
-use crate::{copies, exact, load, query, task};
+use crate::{copies, exact, load, query, task, witness};
 
 const CACHE_BYTES: u64 = 4 << 30;
 
@@ -42,6 +43,7 @@ pub struct WorkerNode {
     pub(crate) dir: PathBuf,
     pub(crate) store: Store,
     pub(crate) cache: Cache,
+    pub(crate) mirror: Mirror,
     pub(crate) peers: Peers,
     pub(crate) copies: copies::Copies,
     pub(crate) builds: load::Builds,
@@ -67,6 +69,7 @@ impl WorkerNode {
         Ok(Arc::new(Self {
             store: Store::open(&dir)?,
             cache: Cache::open(cache_dir, CACHE_BYTES)?,
+            mirror: Mirror::new(dir.join("catalog")),
             tasks: task::Tasks::new(&peers, pool, &dir, shuffle_memory),
             peers,
             copies: copies::Copies::default(),
@@ -89,6 +92,7 @@ impl WorkerNode {
         let mut router = Router::new();
         router = copies::routes(router, self);
         router = load::worker_routes(router, self);
+        router = witness::routes(router, self);
         router = task::routes(router, self);
         router = query::worker_routes(router, &self.peers);
         router = exact::routes(router, self);

@@ -23,7 +23,15 @@ fn snapshot() -> Snapshot {
     };
     let segments = vec![Arc::new(Stored { info, holders: Vec::new() })];
     let schema = Arc::new(Schema::new(fields.to_vec()));
-    let table = Table { id: 1, name: "t".into(), schema, shard_key: None, time_column: None, segments };
+    let table = Table {
+        id: 1,
+        name: "t".into(),
+        schema,
+        shard_key: None,
+        time_column: None,
+        segments,
+        last_loads: [0; 32],
+    };
     Snapshot { tables: [("t".into(), Arc::new(table))].into(), ..Snapshot::default() }
 }
 

@@ -75,7 +75,7 @@ impl Node {
         format!("127.0.0.1:{}", self.port)
     }
 
-    fn client_address(&self) -> String {
+    pub fn client_address(&self) -> String {
         format!("127.0.0.1:{}", self.port + 1)
     }
 }

@@ -7,7 +7,9 @@ mod manifest;
 mod ports;
 mod process;
 
+use std::collections::HashSet;
 use std::fs::{self, File};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -21,8 +23,11 @@ use ports::Claims;
 
 /// For a whole cluster to serve, on a busy machine.
 const UP_WITHIN: Duration = Duration::from_secs(120);
-/// For one node to serve. It may be waiting for others, which whoever called us has yet to start.
+/// For one node to serve. It may be waiting for others that are paused or cut off.
 const START_WITHIN: Duration = Duration::from_secs(5);
+/// For one that is waiting for stopped nodes, to fail if it is going to. Whoever called us has yet to start
+/// those, so to wait until it serves would only hold them up.
+const FAIL_WITHIN: Duration = Duration::from_millis(200);
 /// For a process that was just killed to let go of its files.
 const DEATH_TAKES: Duration = Duration::from_secs(5);
 
@@ -106,13 +111,18 @@ impl ClusterCommand {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Up(up) => up.run().await,
-            Self::Start(OneNode { folder, name }) => match start(&folder.dir, &name, START_WITHIN).await {
-                Err(error) if error.code == "not_ready" => {
-                    eprintln!("{error}");
-                    Ok(())
+            Self::Start(OneNode { folder, name }) => {
+                let cluster = Manifest::read(&folder.dir)?;
+                let within =
+                    if lacks_others(&cluster, cluster.find(&name)?) { FAIL_WITHIN } else { START_WITHIN };
+                match start(&folder.dir, &name, within).await {
+                    Err(error) if error.code == "not_ready" => {
+                        eprintln!("{error}");
+                        Ok(())
+                    }
+                    started => started,
                 }
-                started => started,
-            },
+            }
             Self::Stop(OneNode { folder, name }) => {
                 let cluster = Manifest::read(&folder.dir)?;
                 process::drain(&cluster, &cluster.nodes[cluster.find(&name)?]).await
@@ -193,8 +203,30 @@ fn report(cluster: &Manifest) {
         eprintln!("Each row is kept on one host only: a lost disk loses data.");
     }
     if cluster.with_role(Role::Catalog).count() == 0 {
-        eprintln!("The embedded catalog is a single copy, for one machine. `--catalog etcd` keeps three.");
+        eprintln!(
+            "The embedded catalog is for one machine. `--catalog etcd` serves without any one of three."
+        );
     }
+}
+
+/// Whether the node, once started, may have to wait for others that are stopped.
+fn lacks_others(cluster: &Manifest, node: usize) -> bool {
+    let node = &cluster.nodes[node];
+    let is_stopped = |other: &&Node| other.name != node.name && !process::is_running(cluster, other);
+    let stopped = |role| cluster.with_role(role).filter(is_stopped);
+    if node.role == Role::Catalog {
+        return stopped(Role::Catalog).count() > 0;
+    }
+    let hosts: HashSet<_> = stopped(Role::Worker).map(|worker| &worker.host).collect();
+    let (members, coordinators) = (stopped(Role::Catalog).count(), stopped(Role::Coordinator).count());
+    // A coordinator listens for clients only once it has heard from the workers.
+    let listens = |other: &Node| TcpStream::connect(other.client_address()).is_ok();
+    let lacks_workers =
+        hosts.len() > 1 || stopped(Role::Worker).count() == cluster.with_role(Role::Worker).count();
+    members > 1
+        || coordinators == cluster.with_role(Role::Coordinator).count()
+        || lacks_workers
+            && (node.role == Role::Coordinator || !cluster.with_role(Role::Coordinator).any(listens))
 }
 
 async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {

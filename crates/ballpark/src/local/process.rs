@@ -68,13 +68,17 @@ pub async fn ready(cluster: &Manifest, node: &Node, mut child: Child) -> Result<
     {
         return Ok(());
     }
-    Err(Error::user("node_failed", format!("{} did not start. {}", node.name, last_words(cluster, node))))
+    let (name, status) = (&node.name, child.wait().await?);
+    Err(Error::user("node_failed", format!("{name} did not start ({status}). {}", last_words(cluster, node))))
 }
 
 pub fn last_words(cluster: &Manifest, node: &Node) -> String {
     let path = log_path(cluster, node);
     let log = fs::read(&path).unwrap_or_default();
-    format!("{} ends: {}", path.display(), String::from_utf8_lossy(&log).lines().last().unwrap_or_default())
+    let log = String::from_utf8_lossy(&log);
+    // A thread may log once more after the error that ends the process.
+    let complaint = log.lines().rev().take(5).find(|line| line.starts_with("error"));
+    format!("{} ends: {}", path.display(), complaint.or(log.lines().last()).unwrap_or_default())
 }
 
 /// Whether all of the nodes have ended within that time.

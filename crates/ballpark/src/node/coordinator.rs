@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_catalog::{Backend, Settings};
@@ -40,7 +39,7 @@ pub struct CoordinatorCommand {
     /// The HOST:PORT of every member of an etcd catalog, with commas
     #[arg(long, env = "BALLPARK_ETCD", value_delimiter = ',', conflicts_with = "catalog_dir")]
     etcd: Vec<String>,
-    /// The embedded catalog: a single copy, for one machine [default without --etcd: in the data folder]
+    /// The embedded catalog, for one machine [default without --etcd: in the data folder]
     #[arg(long, env = "BALLPARK_CATALOG_DIR")]
     catalog_dir: Option<PathBuf>,
     /// A power of two, about twice the workers that you expect. Only a new cluster reads it
@@ -52,6 +51,9 @@ pub struct CoordinatorCommand {
     /// Acknowledge loads while only one host has joined, and so with one copy. The embedded catalog implies it
     #[arg(long, env = "BALLPARK_ALLOW_ONE_HOST")]
     allow_one_host: bool,
+    /// Serve without waiting for the workers. If the catalog is older than it was, loads may be lost
+    #[arg(long, env = "BALLPARK_TRUST_CATALOG")]
+    trust_catalog: bool,
     /// For how long a replaced snapshot can still be read and resumed, and so keeps its files
     #[arg(long, env = "BALLPARK_HISTORY_SECONDS", default_value_t = 900, value_parser = 1..=30 * 86_400)]
     history_seconds: i64,
@@ -83,14 +85,17 @@ impl CoordinatorCommand {
             tracing::warn!("tokens and rows will cross the network in the clear; add --tls-certificate");
         }
         let (nodes, address) = self.addresses.bind(7701)?;
-        let coordinator = open_patiently(&self.options(address)?, &credentials).await?;
-        let clients = listen(self.clients)?;
-        announce_ready();
+        let coordinator = Coordinator::open(&self.options(address)?, &credentials).await?;
 
         // Clients are drained first: their queries need the rest of the node to the end.
         let (shutdown, drained) = (CancellationToken::new(), CancellationToken::new());
         let serving_clients = async {
             let _then = drained.drop_guard_ref();
+            if shutdown.run_until_cancelled(coordinator.until_caught_up()).await.is_none() {
+                return Ok(());
+            }
+            let clients = listen(self.clients)?;
+            announce_ready();
             // SIGTERM waits for queries and loads to end. Ctrl-C does not.
             tokio::select! {
                 served = ballpark_server::serve(clients, coordinator.clone(), tokens, tls, shutdown.clone()) => served,
@@ -104,7 +109,7 @@ impl CoordinatorCommand {
     fn options(&self, address: String) -> Result<CoordinatorOptions> {
         let backend = if self.etcd.is_empty() {
             let dir = self.catalog_dir.clone().unwrap_or(self.node.data_dir.join("catalog"));
-            tracing::warn!(dir = %dir.display(), "the embedded catalog is a single copy, for one machine");
+            tracing::warn!(dir = %dir.display(), "the embedded catalog serves only while this machine does");
             Backend::Embedded(dir)
         } else {
             Backend::Etcd(catalog_access(&self.node.credentials, self.etcd.clone())?)
@@ -118,24 +123,12 @@ impl CoordinatorCommand {
             settings: Settings { partitions: self.partitions, copies: self.copies },
             history: Duration::from_secs(self.history_seconds.unsigned_abs()),
             allow_one_host: self.allow_one_host || self.etcd.is_empty(),
+            trust_catalog: self.trust_catalog,
             query_memory: self.query_memory.map(|mebibytes| (mebibytes as usize) << 20),
             upkeep: UpkeepOptions {
                 away_after: Duration::from_secs(self.away_seconds.into()),
                 bytes_per_second: self.repair_rate.unsigned_abs() << 20,
             },
         })
-    }
-}
-
-/// Nodes may start in any order, so a catalog that is not there yet is no reason to give up.
-async fn open_patiently(options: &CoordinatorOptions, credentials: &Credentials) -> Result<Arc<Coordinator>> {
-    loop {
-        match Coordinator::open(options, credentials).await {
-            Err(error) if ["catalog_unavailable", "outcome_unknown"].contains(&error.code.as_str()) => {
-                tracing::warn!(%error, "waiting for the catalog");
-                tokio::time::sleep(Duration::from_millis(200)).await;
-            }
-            opened => return opened,
-        }
     }
 }

@@ -2,19 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use ballpark::node::{answers_with_quorum, catalog_access};
 use ballpark_catalog::{Backend, Catalog, Change, EtcdAccess, Settings};
 use ballpark_referee::Oracle;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
+use crate::files::copy;
 use crate::harness::Harness;
 
 const FLAGS: &str = "--workers 2 --coordinators 2 --catalog etcd";
@@ -42,11 +41,6 @@ fn identities(harness: &Harness) -> Result<BTreeSet<u64>> {
         let listed = access.client(&access.members[0]).await?.member_list().await?;
         Ok(listed.members().iter().map(|member| member.id()).collect())
     })
-}
-
-fn copy(from: &Path, to: &Path) -> Result<()> {
-    ensure!(Command::new("cp").arg("-R").args([from, to]).status()?.success());
-    Ok(())
 }
 
 /// Leaves every member stopped, with the second of two loads only on the disk of `catalog-2`: `catalog-0`
@@ -123,12 +117,15 @@ fn a_rolled_back_member_cannot_vote_a_load_away() -> Result<()> {
     harness.check(COUNT)
 }
 
-/// What plain etcd does with the same disks, and so the proof that the test above can fail.
+/// What plain etcd does with the same disks, when no worker has a mirror, and so the proof that the test above can fail.
 #[test]
 fn disks_that_an_operator_trusts_do_lose_the_load() -> Result<()> {
     let harness = Harness::start(FLAGS)?;
     lose_a_load_from_two_disks(&harness)?;
     harness.cluster.down()?;
+    for worker in ["worker-0", "worker-1"] {
+        fs::remove_dir_all(harness.cluster.node(worker)?.data_dir.join("catalog"))?;
+    }
     let mut manifest = manifest(&harness)?;
     manifest["nodes"][0]["flags"] = json!(["--trust-disk"]);
     manifest["nodes"][1]["flags"] = json!(["--trust-disk"]);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -49,6 +50,11 @@ pub fn hosts(harness: &Harness, except: &[&str]) -> Result<BTreeMap<String, BTre
 pub fn each_is_on(copies: usize, harness: &Harness, except: &[&str]) -> Result<bool> {
     let hosts = hosts(harness, except)?;
     Ok(!hosts.is_empty() && hosts.values().all(|hosts| hosts.len() == copies))
+}
+
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
+    ensure!(Command::new("cp").arg("-R").args([from, to]).status()?.success());
+    Ok(())
 }
 
 /// Flips bits all through the file but for its ends, in place, so that a worker that has it open sees them.

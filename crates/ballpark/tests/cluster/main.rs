@@ -15,6 +15,7 @@ mod node_protocol;
 mod operating;
 mod power;
 mod random;
+mod rollback;
 mod rounds;
 mod seek;
 mod shuffle;

@@ -1,4 +1,4 @@
-//! The log as a folder of files: nothing to install, a single copy, and for one machine only.
+//! The log as a folder of files: nothing to install, and for one machine only.
 //!
 //! ```text
 //! entries/41  entries/42 ..   checkpoints/40
@@ -69,8 +69,9 @@ impl Embedded {
     ) -> Result<T> {
         let log = self.clone();
         let outcome = tokio::task::spawn_blocking(move || work(&log)).await.map_err(Error::bug)?;
-        outcome.map_err(|error| {
-            Error::transient("catalog_unavailable", format!("the embedded catalog failed: {error}"))
+        outcome.map_err(|error| match error.kind() {
+            ErrorKind::StorageFull => error.into(),
+            _ => Error::transient("catalog_unavailable", format!("the embedded catalog failed: {error}")),
         })
     }
 }

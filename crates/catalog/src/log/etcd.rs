@@ -224,7 +224,9 @@ impl Log for Etcd {
         let remove_before = |folder, version| {
             TxnOp::delete(key(folder, 0), Some(DeleteOptions::new().with_range(key(folder, version))))
         };
+        let is_beyond_end = Compare::value(END, CompareOp::Less, digits(version));
         let writes = [
+            TxnOp::txn(Txn::new().when([is_beyond_end]).and_then([TxnOp::put(END, digits(version), None)])),
             TxnOp::put(CHECKPOINT, self.pack(CHECKPOINT_CHUNKS, version, record).await?, None),
             TxnOp::put(OLDEST, digits(version), None),
             remove_before(ENTRIES, version + 1),

@@ -6,6 +6,7 @@ pub mod etcd;
 
 use async_trait::async_trait;
 use ballpark_error::Result;
+use serde::{Deserialize, Serialize};
 
 /// The most entries that one read returns.
 const PAGE: usize = 256;
@@ -20,9 +21,11 @@ pub trait Log: Send + Sync {
     async fn append(&self, version: u64, record: &[u8]) -> Result<()>;
 
     /// Puts the record in place of the entries up to `version`, unless a later checkpoint is there.
+    /// A log that ended before `version` then ends at it.
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()>;
 }
 
+#[derive(Default, Serialize, Deserialize)]
 pub struct Tail {
     /// The checkpoint's version, or 0.
     pub oldest: u64,

@@ -28,6 +28,9 @@ pub(crate) trait Fleet: Sync {
 
     fn commit(&self, change: Change) -> impl Future<Output = Result<Arc<Snapshot>>> + Send;
 
+    /// Succeeds once no rollback of the catalog can undo this version.
+    fn make_final(&self, version: u64) -> impl Future<Output = Result<()>> + Send;
+
     fn now(&self) -> Instant;
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send;
@@ -52,6 +55,14 @@ impl Fleet for Coordinator {
 
     async fn commit(&self, change: Change) -> Result<Arc<Snapshot>> {
         self.catalog.commit(change).await
+    }
+
+    async fn make_final(&self, version: u64) -> Result<()> {
+        match self.witness(version).await {
+            // Only removing files will make room.
+            Err(error) if error.code == "disk_full" => Ok(()),
+            outcome => outcome,
+        }
     }
 
     fn now(&self) -> Instant {

@@ -5,6 +5,7 @@
 //!            `route` rows by partition   `build` segments, once       fetch the finished bytes
 //!            into a `spool` on its disk
 //!                          └─ `delivery`: retry each step elsewhere, confirm the copies, commit
+//!                          └─ `witness`: the entry is synced on two hosts too
 //! ```
 //!
 //! The rows stay in the spool until their segments are on enough hosts. So a worker holds nothing of a load
@@ -99,6 +100,7 @@ impl Coordinator {
         let snapshot = self.catalog.latest().await?;
         let load_id = request.load_id.clone().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
         if let Some(Receipt { rows, version }) = self.catalog.receipt(&request.table, &load_id) {
+            self.witness_load(version).await?;
             return Ok(Loaded { rows, snapshot: version, repeated: true });
         }
         if snapshot.copies > 1 && snapshot.hosts_needed() < 2 && !self.allow_one_host {
@@ -124,7 +126,8 @@ impl Coordinator {
                 Ok(())
             };
             tokio::try_join!(self.route(batches, &table, snapshot.partitions, full), building)?;
-            delivery.commit_load(existing.map(|table| table.id), &load_id).await
+            let loaded = delivery.commit_load(existing.map(|table| table.id), &load_id).await?;
+            self.witness_load(loaded.snapshot).await.map(|()| loaded)
         }
         .await;
         delivery.clear_away().await;

@@ -65,14 +65,14 @@ impl Coordinator {
             Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists } if !analyze => {
                 caller.require(Role::Loader, "create tables")?;
                 let table = Definition { name: name.clone(), schema, shard_key, time_column };
-                match self.catalog.commit(Change::CreateTable(table)).await {
+                match self.define(Change::CreateTable(table)).await {
                     Err(error) if if_not_exists && error.code == "table_exists" => format!("{name} exists"),
                     created => created.map(|_| format!("created {name}"))?,
                 }
             }
             Statement::DropTable { name, if_exists } if !analyze => {
                 caller.require(Role::Admin, "drop tables")?;
-                match self.catalog.commit(Change::DropTable { name: name.clone() }).await {
+                match self.define(Change::DropTable { name: name.clone() }).await {
                     Err(error) if if_exists && error.code == "unknown_table" => format!("there is no {name}"),
                     dropped => dropped.map(|_| format!("dropped {name}"))?,
                 }
@@ -80,6 +80,13 @@ impl Coordinator {
             _ => return Err(Error::user("unsupported", "EXPLAIN ANALYZE takes a SELECT")),
         };
         Ok(Query::Answered(lines("result", [outcome])))
+    }
+
+    async fn define(&self, change: Change) -> Result<()> {
+        let version = self.catalog.commit(change).await?.version;
+        // No row depends on it yet, so it need not wait for workers that are down.
+        let _ = self.witness(version).await;
+        Ok(())
     }
 }
 

@@ -21,7 +21,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_error::Result;
+use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
@@ -110,6 +110,9 @@ impl Request for AskInUse {
 pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     router
         .call(with(coordinator, |coordinator, AskLeader| async move {
+            if !coordinator.has_caught_up() {
+                return Err(Error::transient("catalog_unavailable", "it is waiting for the workers"));
+            }
             coordinator.catalog.latest().await?;
             Ok(coordinator.upkeep.status.lock().clone())
         }))
@@ -170,10 +173,19 @@ impl Coordinator {
                 Some(UpkeepStatus { leader: self.name.clone(), ..repairs.status.clone() });
             steward.repair(repairs).await
         };
+        let sweep = || async {
+            let is_certain = self.witnesses.are_certain(&self.catalog.known());
+            if is_certain { steward.sweep(grace, self.in_use()).await } else { Ok(()) }
+        };
+        let mirror = || async {
+            let snapshot = self.catalog.known();
+            if snapshot.workers.is_empty() { Ok(()) } else { self.witness(snapshot.version).await }
+        };
         tokio::join!(
+            repeat("mirroring", TICK, mirror),
             repeat("repair", TICK, repair),
             repeat("compaction", TICK, || steward.compact()),
-            repeat("sweeping", (grace / 4).max(TICK), || steward.sweep(grace, self.in_use())),
+            repeat("sweeping", (grace / 4).max(TICK), sweep),
         );
     }
 

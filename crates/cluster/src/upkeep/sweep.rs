@@ -6,7 +6,8 @@
 //! So the order is:
 //!
 //! 1. take the worker's inventory;
-//! 2. commit a *fence*, after which the catalog refuses any change that was begun before it;
+//! 2. commit a *fence*, after which the catalog refuses any change that was begun before it, and have it
+//!    witnessed, so that a rolled-back catalog catches up at least that far;
 //! 3. tell the worker to remove what the fenced snapshot does not list, *unless it has been asked to keep it
 //!    since the inventory*.
 //!
@@ -70,6 +71,7 @@ impl<F: Fleet> Steward<'_, F> {
         }
 
         let fenced = self.fleet.commit(Change::Sweep { horizon: latest.version + 1 }).await?;
+        self.fleet.make_final(fenced.version).await?;
         self.acquit(&mut suspects, &fenced, &in_use);
         let removals: Vec<_> = suspects.into_iter().map(|guilty| self.remove(guilty, &fenced)).collect();
         stream::iter(removals).buffer_unordered(REMOVALS_AT_ONCE).collect::<()>().await;

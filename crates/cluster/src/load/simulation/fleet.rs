@@ -134,6 +134,11 @@ impl Fleet for Simulated<'_> {
         outcome
     }
 
+    /// This catalog is never rolled back.
+    async fn make_final(&self, _: u64) -> Result<()> {
+        Ok(())
+    }
+
     fn now(&self) -> Instant {
         self.began + STEP * self.world.lock().step as u32
     }
