@@ -45,7 +45,7 @@ struct NodeFlags {
 
 #[derive(clap::Args)]
 struct MemoryFlags {
-    /// MiB that queries must keep this node within. Every other budget is a share of it [default: the machine's]
+    /// MiB that queries and loads must keep this node within. Every other budget is a share of it [default: the machine's]
     #[arg(long, env = "BALLPARK_MEMORY")]
     memory: Option<u32>,
     /// MiB that an exact-only query may hold here before it spills [default: 512 a thread, up to an eighth of

@@ -1,7 +1,9 @@
-//! Queries that would take all the memory there is. Each may be answered or refused, but costs no node.
+//! Queries and loads that would take all the memory there is. A query may be answered or refused, but costs no node.
 
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use ballpark_referee::Oracle;
@@ -84,7 +86,39 @@ fn a_large_spill_is_merged_within_memory() -> Result<()> {
     let harness = small_cluster(&[])?;
     let wide = (0..200).map(|n| format!("lpad(name, 4000, '{n}')")).join(", ");
     let sql = |columns| format!("SELECT COUNT(*) FROM (SELECT DISTINCT {columns} FROM t WHERE id < 1500) s");
-    harness.client().answer(&sql(&*wide))?.must_answer(&sql("name"), &harness.duckdb)?;
+    let folders: Vec<_> =
+        harness.cluster.nodes()?.iter().map(|node| node.data_dir.join("exact-spill")).collect();
+    let (client, mut spilled) = (harness.client(), 0);
+    let answer = thread::scope(|scope| {
+        let asking = scope.spawn(|| client.answer(&sql(&*wide)));
+        while !asking.is_finished() {
+            spilled = spilled.max(folders.iter().map(|folder| bytes_under(folder)).sum());
+            thread::sleep(Duration::from_millis(20));
+        }
+        asking.join().expect("the client panicked")
+    });
+    answer?.must_answer(&sql("name"), &harness.duckdb)?;
+    ensure!(spilled >> 20 > MEBIBYTES / 4, "only {spilled} bytes were spilled");
+    withstands(&harness, vec!["SELECT 1".into()])
+}
+
+/// Files may go while they are counted.
+fn bytes_under(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
+}
+
+/// A gigabyte of rows, all for one builder.
+#[test]
+fn a_large_load_keeps_within_memory() -> Result<()> {
+    let flag = format!("--memory={MEBIBYTES}");
+    let harness = Harness::start(&format!(
+        "--workers 2 --partitions 1 --worker-flag={flag} --coordinator-flag={flag}"
+    ))?;
+    let rows = "SELECT i AS id, i % 5 AS k, repeat('x', 500) || i % 1000 AS name FROM range(2000000) r(i)";
+    harness.load("t", rows, "--shard-key id")?;
     withstands(&harness, vec!["SELECT 1".into()])
 }
 
@@ -132,7 +166,7 @@ fn groups_that_outgrow_the_coordinator_still_give_a_small_answer() -> Result<()>
 }
 
 fn peak_mebibytes(pid: impl std::fmt::Display) -> Result<u64> {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("a node is dead")?;
     Ok(peak.trim_end_matches("kB").trim().parse::<u64>()? >> 10)
 }

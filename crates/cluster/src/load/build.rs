@@ -1,7 +1,8 @@
 //! A worker's part in a load or a compaction: turning one partition's rows into segments, and keeping them.
 //!
-//! A build has all its rows in memory, so builds take turns for a fixed budget of it. The largest needs the
-//! whole budget, and makes up for running alone by using several threads.
+//! A build has all its rows in memory, so builds take turns for a budget of it. The largest needs the
+//! whole budget, and makes up for running alone by using several threads. A worker with too little memory for
+//! that builds it in parts, which only makes the segments smaller.
 
 use std::sync::Arc;
 
@@ -19,7 +20,8 @@ use super::spool::SpooledRows;
 use crate::copies::{Remove, blocking, with};
 use crate::{Located, WorkerNode};
 
-const BUDGET_MIB: u32 = 2048;
+/// Or a third of the node's memory, if that is less.
+const MOST_BUDGET_MIB: u32 = 2048;
 /// Each holds a copy of one band of the rows.
 const MOST_THREADS: usize = 4;
 const OPENS_AT_ONCE: usize = 4;
@@ -52,7 +54,23 @@ impl Build {
                 (*rows, rows.saturating_mul(16 * self.schema.fields().len() as u64))
             }
         };
-        (decoded_bytes >> 20) * 3 / 2 + (rows >> 20) * 32
+        (decoded_bytes >> 20) * 3 / 2 + ((rows * 32) >> 20)
+    }
+
+    fn parts(&self, budget_mib: u32) -> Vec<Self> {
+        let parts = self.memory_mib().min(MOST_BUDGET_MIB.into()).div_ceil(budget_mib.into()).max(1) as usize;
+        let sources: Vec<_> = match &self.source {
+            Source::Spool(spooled) => spooled.parts(parts).map(Source::Spool).collect(),
+            Source::Segments { segments, rows } => {
+                // They come in order of size, so they are dealt.
+                let parts = parts.min(segments.len());
+                let dealt = |first| segments.iter().skip(first).step_by(parts).cloned().collect();
+                (0..parts)
+                    .map(|first| Source::Segments { segments: dealt(first), rows: rows / parts as u64 })
+                    .collect()
+            }
+        };
+        sources.into_iter().map(|source| Self { source, ..self.clone() }).collect()
     }
 }
 
@@ -69,14 +87,16 @@ impl Request for Build {
 
 pub(crate) struct Builds {
     budget: Arc<Semaphore>,
+    budget_mib: u32,
     /// What even the smallest build is charged, so that no more run at once than there are threads.
     least_mib: u32,
 }
 
 impl Builds {
     pub fn new(threads: usize) -> Self {
-        let least_mib = BUDGET_MIB / threads.clamp(1, 64) as u32;
-        Self { budget: Arc::new(Semaphore::new(BUDGET_MIB as usize)), least_mib }
+        let budget_mib = ((ballpark_memory::total() / 3) >> 20).clamp(64, MOST_BUDGET_MIB as usize) as u32;
+        let least_mib = budget_mib / threads.clamp(1, 64) as u32;
+        Self { budget: Arc::new(Semaphore::new(budget_mib as usize)), budget_mib, least_mib }
     }
 }
 
@@ -86,7 +106,22 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
 
 impl WorkerNode {
     async fn build(self: &Arc<Self>, order: Build) -> Result<Built> {
-        let charge = order.memory_mib().clamp(self.builds.least_mib.into(), BUDGET_MIB.into()) as u32;
+        let mut segments: Vec<SegmentInfo> = Vec::new();
+        for mut part in order.parts(self.builds.budget_mib) {
+            part.earlier.extend(segments.iter().map(|info| Located { id: info.id, holders: Vec::new() }));
+            if let Err(error) = self.build_part(part, &mut segments).await {
+                let segments = segments.iter().map(|info| info.id).collect();
+                self.remove(Remove { segments, unless_kept_since: None }).await?;
+                return Err(error);
+            }
+        }
+        Ok(Built { segments, holder: self.holder() })
+    }
+
+    /// Adds to `segments` all that it may have written, even if it fails.
+    async fn build_part(self: &Arc<Self>, order: Build, segments: &mut Vec<SegmentInfo>) -> Result<()> {
+        let charge =
+            order.memory_mib().clamp(self.builds.least_mib.into(), self.builds.budget_mib.into()) as u32;
         let memory = self.builds.budget.clone().acquire_many_owned(charge).await;
         let threads = MOST_THREADS.min((charge / self.builds.least_mib) as usize);
 
@@ -108,14 +143,9 @@ impl WorkerNode {
         }
         let (files, _memory) = built?;
 
-        let segments: Vec<_> = files.iter().map(|(info, _)| info.clone()).collect();
+        segments.extend(files.iter().map(|(info, _)| info.clone()));
         let writes = stream::iter(files).map(|(info, bytes)| self.keep_new(info.id, bytes));
-        if let Err(error) = writes.buffer_unordered(OPENS_AT_ONCE).try_collect::<()>().await {
-            let segments = segments.iter().map(|info| info.id).collect();
-            self.remove(Remove { segments, unless_kept_since: None }).await?;
-            return Err(error);
-        }
-        Ok(Built { segments, holder: self.holder() })
+        writes.buffer_unordered(OPENS_AT_ONCE).try_collect().await
     }
 
     /// New rows are not refused for want of old ones. At worst a key's heat is noticed by a later build.

@@ -40,10 +40,12 @@ pub(crate) use self::spool::routes as coordinator_routes;
 use crate::Coordinator;
 
 /// Each holds about one block of rows in memory, besides those that are being routed.
-const LOADS_AT_ONCE: usize = 32;
+const MOST_LOADS_AT_ONCE: usize = 32;
 const LOADS_WAITING: usize = 1024;
 /// Each holds three copies of a block. Without a limit, a slow disk would fill every core with them.
 const MOST_ROUTING_CORES: usize = 8;
+/// Those two take half of this much memory. A coordinator with less has fewer of each.
+const AMPLE_MIB: usize = 7 << 10;
 
 pub struct LoadRequest {
     pub table: String,
@@ -74,10 +76,12 @@ pub(crate) struct Loads {
 impl Default for Loads {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let share_of = |most: usize| (most * (ballpark_memory::total() >> 20) / AMPLE_MIB).clamp(1, most);
+        let at_once = share_of(MOST_LOADS_AT_ONCE);
         Self {
-            admitted: Semaphore::new(LOADS_AT_ONCE + LOADS_WAITING),
-            running: Semaphore::new(LOADS_AT_ONCE),
-            cores: Arc::new(Semaphore::new(cores.min(MOST_ROUTING_CORES))),
+            admitted: Semaphore::new(at_once + LOADS_WAITING),
+            running: Semaphore::new(at_once),
+            cores: Arc::new(Semaphore::new(cores.min(share_of(MOST_ROUTING_CORES)))),
             spools: Spools::default(),
             uncommitted: Uncommitted::default(),
         }

@@ -59,6 +59,7 @@ struct Extent {
     offset: u64,
     length: usize,
     checksum: u32,
+    rows: u64,
 }
 
 /// The pieces of one partition.
@@ -93,7 +94,7 @@ impl Spool {
                 let offset = contents.length;
                 contents.length += length as u64;
                 let share = contents.shares.entry(piece.partition).or_default();
-                share.extents.push(Extent { offset, length, checksum });
+                share.extents.push(Extent { offset, length, checksum, rows: piece.rows });
                 share.rows += piece.rows;
                 share.decoded_bytes += piece.decoded_bytes;
                 offset
@@ -180,6 +181,16 @@ impl SpooledRows {
 
     pub fn decoded_bytes(&self) -> u64 {
         self.share.decoded_bytes
+    }
+
+    /// The same rows in about so many parts, as far as there are pieces.
+    pub fn parts(&self, parts: usize) -> impl Iterator<Item = Self> {
+        self.share.extents.chunks(self.share.extents.len().div_ceil(parts).max(1)).map(|extents| {
+            let rows = extents.iter().map(|extent| extent.rows).sum();
+            let decoded_bytes = self.share.decoded_bytes.div_ceil(self.share.rows.max(1)) * rows;
+            let share = Share { extents: extents.into(), rows, decoded_bytes };
+            Self { address: self.address.clone(), spool: self.spool, share }
+        })
     }
 
     pub async fn read(&self, peers: &Peers) -> Result<Vec<RecordBatch>> {
