@@ -95,3 +95,10 @@ time. Nothing was lost. Run twelve at a time, it stalled for over a minute in 3 
 A builder and one other home can confirm a parcel and then both be lost, while the third home is still fetching it. Two hosts were enough, so the
 spool was let go, and the parcel could not be built again. A parcel that is short of copies is now spread a second time while its rows are still at
 hand (`37fa00a`). The unchanged test then passed 207 runs of 207 in the same way, each within 14 s.
+
+## Loads ignored `--memory`
+
+Their budgets were constants. With `--memory 1024`, a gigabyte of rows in one partition took its builder to 1,337 MiB
+(`a_large_load_keeps_within_memory`). The budgets are now shares of the node's memory, and the same load peaks at 485 MiB. The coordinator
+does not know the workers' memory, so a builder that is sent too much builds it in parts by itself. Loads are budgeted, not watched as
+queries are: nothing refuses one on a node that queries have already filled.

@@ -31,6 +31,11 @@ sweep. **What remains:** if the catalog is rolled back *and* every worker that w
 missed it is up, queries lack that load until one of the others returns. Then the coordinators stop with `catalog_forked`, every file
 is still there, and an operator chooses a history. Nothing merges the two.
 
+The first version served the moment that all hosts but one had answered. Two of its own tests then failed on a busy machine, having
+passed twice. In one, a witness whose mirror was damaged answered first with nothing, and that counted. In the other, a worker that
+was a moment late missed the first load. Now a witness without a mirror does not count, and a coordinator waits a second for the last host.
+If a witness's disk is rolled back *with* the catalog and the other witness is down or later than that, the fork above still happens.
+
 A fork is told by the *lineage*: the nonces of the entries with which coordinators started, which outlive checkpoints. Comparing
 the entries alone would be blind to a worker that had been away for longer than history is kept.
 

@@ -4,12 +4,12 @@
 //! the log. No load is acknowledged, and no file swept, before the entry for it is synced on as many hosts as
 //! a segment must be. So a coordinator that starts asks the workers first, and adds what the catalog lacks.
 //!
-//! Any two hosts may have been the witnesses, so it is *certain* once all hosts but one have answered. With
-//! more down it cannot be, though every partition may have a copy in reach. It then waits until a home of the
-//! first partition has answered and no more workers are arriving, and serves. But it sweeps nothing, and goes
-//! on asking. If a latecomer shows that the catalog had been rolled back, it stops answering.
+//! Some workers may be down, and `hearing` says when to stop waiting for them. The coordinator goes on asking
+//! while it serves. If a latecomer shows that the catalog had been rolled back after all, it stops answering.
 
-use std::collections::{HashMap, HashSet};
+mod hearing;
+
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use self::hearing::Hearing;
 use crate::coordinator::patiently;
 use crate::copies::with;
 use crate::{Coordinator, WorkerNode};
@@ -30,8 +31,7 @@ const PARTITION: u32 = 0;
 const ASKED_AT_ONCE: usize = 128;
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const ASK_LATECOMERS_EVERY: Duration = Duration::from_millis(500);
-/// Workers that start one after another come less than this apart.
-const ARRIVALS_END_AFTER: Duration = Duration::from_secs(3);
+const WARN_AFTER: Duration = Duration::from_secs(3);
 /// How long a load that has been committed waits for witnesses to come back.
 const WITNESS_WITHIN: Duration = Duration::from_secs(20);
 
@@ -91,12 +91,11 @@ impl<T> ToWorker<T> {
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
-    /// The operator vouches for the catalog, against any worker.
-    is_trusted: bool,
-    /// The workers whose mirrors the catalog has caught up with, since this coordinator started.
-    heard: Mutex<HashSet<String>>,
+    hearing: Mutex<Hearing>,
     /// By the worker's name and start.
     reaches: Mutex<HashMap<(String, u64), Reach>>,
+    /// The operator vouches for the catalog, against any worker.
+    is_trusted: bool,
 }
 
 impl Witnesses {
@@ -104,23 +103,8 @@ impl Witnesses {
         Self { is_trusted, ..Self::default() }
     }
 
-    fn unheard<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
-        let heard = self.heard.lock();
-        snapshot.workers.values().filter(|worker| !heard.contains(&worker.name)).collect()
-    }
-
-    /// Whether the catalog must have every entry that was ever witnessed.
     pub fn are_certain(&self, snapshot: &Snapshot) -> bool {
-        let hosts: HashSet<_> = self.unheard(snapshot).iter().map(|worker| &worker.host).collect();
-        self.is_trusted || hosts.len() < snapshot.hosts_needed()
-    }
-
-    /// Whether it has, unless more has gone wrong than a rollback and the workers that are down.
-    fn are_confident(&self, snapshot: &Snapshot) -> bool {
-        let unheard = self.unheard(snapshot);
-        let home_was_heard =
-            snapshot.homes_among(PARTITION, |_| true).iter().any(|home| !unheard.contains(home));
-        home_was_heard || (unheard.len() == 1 && snapshot.workers.len() > 1)
+        self.is_trusted || self.hearing.lock().is_certain(snapshot)
     }
 }
 
@@ -131,31 +115,26 @@ impl Coordinator {
         loop {
             self.ask_unheard().await?;
             let snapshot = patiently(|| self.catalog.latest()).await?;
-            let now_heard = self.witnesses.heard.lock().len();
-            if self.witnesses.are_certain(&snapshot) {
-                return Ok(());
+            let hearing = self.witnesses.hearing.lock().clone();
+            if hearing.len() > heard {
+                (heard, last_arrival) = (hearing.len(), Instant::now());
             }
-            if now_heard > heard {
-                (heard, last_arrival) = (now_heard, Instant::now());
-            } else if last_arrival.elapsed() > ARRIVALS_END_AFTER {
-                let unheard = self.witnesses.unheard(&snapshot).len();
-                if self.witnesses.are_confident(&snapshot) {
-                    tracing::warn!(
-                        unheard,
-                        "serving, but sweeping nothing until all hosts but one have answered"
-                    );
+            match hearing.patience(&snapshot) {
+                _ if self.witnesses.is_trusted => return Ok(()),
+                Some(patience) if last_arrival.elapsed() >= patience => {
+                    if !hearing.is_certain(&snapshot) {
+                        tracing::warn!("serving, but sweeping nothing until more workers have answered");
+                    }
                     return Ok(());
                 }
-                if !std::mem::replace(&mut has_warned, true) {
+                None if last_arrival.elapsed() > WARN_AFTER && !has_warned => {
                     let homes = snapshot.homes_among(PARTITION, |_| true);
                     let witnesses: Vec<_> = homes.iter().map(|home| &home.name).collect();
-                    tracing::warn!(
-                        ?witnesses,
-                        "waiting for a witness of the catalog; if all are lost, add --trust-catalog"
-                    );
+                    tracing::warn!(?witnesses, "waiting for a witness; if all are lost, add --trust-catalog");
+                    has_warned = true;
                 }
+                _ => sleep(ASK_EVERY).await,
             }
-            sleep(ASK_EVERY).await;
         }
     }
 
@@ -170,7 +149,7 @@ impl Coordinator {
     /// Fails only if the catalog has forked.
     async fn ask_unheard(&self) -> Result<()> {
         let workers = self.arrivals.and_known(&self.catalog.known());
-        let unheard = workers.filter(|worker| !self.witnesses.heard.lock().contains(&worker.name));
+        let unheard = workers.filter(|worker| !self.witnesses.hearing.lock().has_heard(worker));
         let asking: Vec<_> = unheard.map(|worker| self.hear(worker)).collect();
         let outcomes: Vec<_> = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect().await;
         outcomes
@@ -194,7 +173,7 @@ impl Coordinator {
                 Err(error) => self.overrule(&worker, error).await?,
             }
             if excerpt.end() <= self.catalog.known().version {
-                self.witnesses.heard.lock().insert(worker.name);
+                self.witnesses.hearing.lock().note(&worker, excerpt.end() > 0);
                 return Ok(());
             }
         }
