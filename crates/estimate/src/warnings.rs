@@ -10,8 +10,7 @@
 //! A stranger's part shrinks as 1/n and the rest as 1/√n, so a large group hardly notices it.
 
 const STRANGERS: f64 = 2.0;
-/// Some strangers would cost every group too much, and are likely to have been noticed in one group or another.
-/// All groups together get this many of those, by their shares.
+/// Of the strangers that the sample of all groups is watched for, all groups together get this many, by their shares.
 const POOLED_STRANGERS: f64 = 6.0;
 /// A key is a hub with this many times the usual number of partners.
 const HUB: f64 = 10.0;
@@ -31,6 +30,8 @@ pub struct Warnings {
     /// undercounted.
     pub key_rows: f64,
     pub fan_out: f64,
+    /// The most rows that any hot key has in one slice.
+    pub dealt_rows: f64,
     /// The rows of all groups that were watched for values which only an expression makes.
     pub pooled_rows: f64,
 }
@@ -51,16 +52,16 @@ pub struct Values {
     pub count: usize,
     /// Out of stored values that are ordinary for their table. Like all of these, infinite if nothing bounds it.
     pub usual: Ends,
-    /// Out of all that are not read in full. The terms of a difference are still high together and low together.
-    pub far: Ends,
-    /// That, or a difference of one ordinary value that is high and another that is low.
+    /// Out of all that are not read in full, were the terms of a difference high together and low together.
+    pub in_step: Ends,
+    /// Out of all that are not read in full, in any combination.
     pub sampled: Ends,
     /// If the expression can make extremes out of those, the fewest inputs whose rows it needs for that. With two,
     /// a row's other partners are not affected.
     pub curved_in: Option<u32>,
     /// Out of usual ones of the driver and any at all of the other inputs, and then the other way round.
     pub joined: [Ends; 2],
-    /// The deviation within the most unsteady hot key. Zero if none varies far more than its table.
+    /// The deviation within the most unsteady hot key, were that the only term of a difference to vary.
     pub hot_deviation: f64,
 }
 
@@ -131,8 +132,8 @@ impl Exposure<'_> {
 
     /// To any value that its table holds, and whatever the expression makes of that.
     fn to_values(&self) -> f64 {
-        let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { it.far }));
-        let of_any = self.reach(|it| Some(it.far));
+        let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { it.sampled }));
+        let of_any = self.reach(|it| Some(it.sampled));
         STRANGERS * f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any).powi(2)
     }
 
@@ -140,18 +141,34 @@ impl Exposure<'_> {
     fn to_curves(&self) -> f64 {
         // An interval is stated just when the sample lacks the largest of these, so they are likely to be in what
         // is left, however little that is. They must not shrink with it as the rest of the variance does.
-        let of_one_input = self.reach(|it| (it.curved_in == Some(1)).then_some(it.sampled))
-            / (1.0 - self.seen.fraction).max(f64::EPSILON).sqrt();
-        let of_any = self.reach(|it| it.curved_in.map(|_| it.sampled));
-        self.pooled() * f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any).powi(2)
+        let row = self.reach(|it| (it.curved_in == Some(1)).then_some(it.sampled));
+        let share = STRANGERS.min(POOLED_STRANGERS * self.seen.rows / self.warnings.pooled_rows);
+        share * (self.key() * row).powi(2) / (1.0 - self.seen.fraction).max(f64::EPSILON)
     }
 
     /// Only its own partition's few pairs measure a hot key, and they may happen to agree. So here a stranger is
     /// one more of those pairs.
     fn to_a_hot_key(&self) -> f64 {
-        let deviations =
-            self.used().filter_map(|(_, it, slope)| Some(slope.abs() * it.values?.hot_deviation));
-        STRANGERS * self.seen.hot_rows * self.warnings.fan_out * deviations.fold(0.0, f64::max).powi(2)
+        let Warnings { fan_out, dealt_rows, .. } = self.warnings;
+        let rows = self.seen.hot_rows.min(2.0 * dealt_rows * fan_out);
+        let deviations = self.used().map(|(measure, _, slope)| slope.abs() * self.hot_deviation(measure));
+        if rows > 0.0 { STRANGERS * rows * fan_out * deviations.fold(0.0, f64::max).powi(2) } else { 0.0 }
+    }
+
+    /// How much a hot key's rows may vary in a measure. A load's figure is not enough, since a filter or a CASE can
+    /// make the steadiest key vary. But nothing deviates by more than half its range.
+    fn hot_deviation(&self, measure: usize) -> f64 {
+        let Some(Values { count, in_step: (low, high), hot_deviation, .. }) =
+            self.warnings.measures[measure].values
+        else {
+            // The count of a mean goes with its sum. Any other is 0 or 1 for each row.
+            let is_of_a_mean = self.used().any(|(_, it, _)| it.values.is_some_and(|it| it.count == measure));
+            return if is_of_a_mean { 0.0 } else { 0.5 };
+        };
+        // A row with no value leaves a mean as it is, but is a zero to a sum.
+        let has_zeros = count != 0 && self.gradient[count] == 0.0;
+        let range = if has_zeros { high.max(0.0) - low.min(0.0) } else { high - low };
+        hot_deviation.max(range / 2.0)
     }
 
     fn to_heavy(&self, &HeavyKeys { side, fan_out, is_unmet, .. }: &HeavyKeys) -> f64 {
@@ -160,7 +177,7 @@ impl Exposure<'_> {
         if is_unmet {
             // They may never be joined at all, so it is no use waiting for them.
             let row = usual_row + self.reach(|it| Some(it.joined[side]));
-            self.pooled() * (self.key() * fan_out * row).powi(2)
+            STRANGERS * (self.key() * fan_out * row).powi(2)
         } else if (HUB * self.warnings.fan_out..f64::INFINITY).contains(&(fan_out * self.seen.row_weight)) {
             // The rows that join a hub are a small sample of their own, and may lack any value at all.
             // By bad luck a group may have none of them, and then it lacks their very number.
@@ -194,10 +211,5 @@ impl Exposure<'_> {
 
     fn key_with_one_partner(&self) -> f64 {
         self.key().min(self.warnings.key_rows * self.seen.row_weight)
-    }
-
-    /// The group's share of [`POOLED_STRANGERS`].
-    fn pooled(&self) -> f64 {
-        STRANGERS.min(POOLED_STRANGERS * self.seen.rows / self.warnings.pooled_rows)
     }
 }

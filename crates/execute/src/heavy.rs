@@ -7,6 +7,7 @@
 //! A key matters by its weight *and* by how often it is joined, which the index cannot know. So it is the
 //! sample's matches that are weighed, and their kurtosis says how many a group needs. Until the very heaviest
 //! keys have been met a few times they say nothing of those, and intervals allow for the worst that they could do.
+//! Rows that are read in full do not count: that extreme rows join a key does not show that no ordinary one does.
 
 use std::ops::AddAssign;
 
@@ -22,9 +23,6 @@ const HEAVY: f64 = 100.0;
 /// Keys are among the heaviest if they are no more than this many times lighter.
 const OUTCLASSED: f64 = 16.0;
 const ENOUGH_SIGHTINGS: u64 = 5;
-/// Rows that join a heavy key are often extreme themselves, and so read in full. That is taken to be so if the
-/// sample has met none, where at the rate of those rows it would have met this many.
-const NO_COINCIDENCE: u64 = 50;
 const CLASSES: usize = 64;
 
 #[derive(Debug)]
@@ -61,19 +59,18 @@ impl Heavy {
         let mut sightings =
             Sightings { weight: self.greatest, fan_out: self.fan_out, ..Sightings::default() };
         for (class, &times) in met.iter().enumerate().filter(|(_, times)| **times > 0) {
-            sightings.add(weight_of(class), times, found.are_certain);
+            sightings.add(weight_of(class), times);
         }
         sightings
     }
 }
 
-/// The keys that some rows of the other side found.
+/// The keys that some sampled rows of the other side found.
 #[derive(Clone, Copy)]
 pub struct Found<'a> {
     pub ids: &'a [u32],
     /// Whether a row that found none goes on too.
     pub is_outer: bool,
-    pub are_certain: bool,
 }
 
 impl Found<'_> {
@@ -95,10 +92,9 @@ pub struct Sightings {
     /// Of the heaviest key. Zero while none is known to be heavy.
     weight: f64,
     fan_out: f64,
-    /// By sampled rows, then by rows that are read in full.
-    heaviest: [u64; 2],
-    matches: [u64; 2],
-    /// Of the sampled matches.
+    /// How many matches were with the heaviest keys.
+    heaviest: u64,
+    /// Of all the matches.
     tail: Tail,
 }
 
@@ -106,29 +102,24 @@ impl Sightings {
     /// In an index with no heavy key. They count, since another part of the same side may have one.
     pub fn of_usual_keys(found: Found) -> Self {
         let mut sightings = Self::default();
-        sightings.add(1.0, found.counted().count() as u64, found.are_certain);
+        sightings.add(1.0, found.counted().count() as u64);
         sightings
     }
 
-    fn add(&mut self, weight: f64, times: u64, are_certain: bool) {
-        let by = usize::from(are_certain);
-        self.matches[by] += times;
-        self.heaviest[by] += if is_near(weight, self.weight) { times } else { 0 };
-        if !are_certain && times > 0 {
+    fn add(&mut self, weight: f64, times: u64) {
+        self.heaviest += if is_near(weight, self.weight) { times } else { 0 };
+        if times > 0 {
             self.tail.add(times as f64, times as f64, weight.sqrt());
         }
     }
 
     /// `None` if there are none. `side` is the one that was sampled.
     pub fn heavy_keys(&self, side: usize) -> Option<HeavyKeys> {
-        let ([sampled, certain], matches) = (self.heaviest, self.matches.map(|matches| matches.max(1)));
-        let are_set_aside = sampled == 0 && certain * matches[0] >= NO_COINCIDENCE * matches[1];
-        let is_unmet = sampled < ENOUGH_SIGHTINGS && !are_set_aside;
         (self.weight > 0.0).then(|| HeavyKeys {
             side,
             rate: self.tail.carriers_per_row().unwrap_or(1.0),
             fan_out: self.fan_out,
-            is_unmet,
+            is_unmet: self.heaviest < ENOUGH_SIGHTINGS,
         })
     }
 }
@@ -137,11 +128,10 @@ impl Sightings {
 impl AddAssign for Sightings {
     fn add_assign(&mut self, other: Self) {
         let weight = self.weight.max(other.weight);
-        let counted = |of: &Self| if is_near(of.weight, weight) { of.heaviest } else { [0; 2] };
-        let add = |a: [u64; 2], b: [u64; 2]| [a[0] + b[0], a[1] + b[1]];
-        let (heaviest, matches) = (add(counted(self), counted(&other)), add(self.matches, other.matches));
+        let counted = |of: &Self| if is_near(of.weight, weight) { of.heaviest } else { 0 };
+        let heaviest = counted(self) + counted(&other);
         self.tail += other.tail;
-        *self = Self { weight, fan_out: self.fan_out.max(other.fan_out), heaviest, matches, tail: self.tail };
+        *self = Self { weight, fan_out: self.fan_out.max(other.fan_out), heaviest, tail: self.tail };
     }
 }
 
@@ -155,7 +145,7 @@ mod tests {
     }
 
     fn sampled(ids: &[u32]) -> Found<'_> {
-        Found { ids, is_outer: false, are_certain: false }
+        Found { ids, is_outer: false }
     }
 
     fn verdict(sightings: Sightings) -> (f64, bool) {
@@ -171,15 +161,5 @@ mod tests {
         assert_eq!(verdict(heavy.sight(sampled(&ids))), (500.0, true));
         ids[..5].fill(0);
         assert_eq!(verdict(heavy.sight(sampled(&ids))), (100.0, false));
-    }
-
-    #[test]
-    fn keys_that_only_certain_rows_join_are_no_danger() {
-        let heavy = fees([5000.0, 1.0]).unwrap();
-        let mut sightings = heavy.sight(Found { are_certain: true, ..sampled(&[0, 1, ABSENT]) });
-        sightings += heavy.sight(sampled(&[1; 20]));
-        assert_eq!(verdict(sightings), (1.0, true));
-        sightings += Sightings::of_usual_keys(sampled(&[1; 80]));
-        assert_eq!(verdict(sightings), (1.0, false));
     }
 }

@@ -5,8 +5,8 @@
 //!
 //! - A **hot key** is *dealt*: its rows are spread evenly over all the partition's slices, and each slice
 //!   reads its few partners too.
-//! - **Extreme values**, and keys with so many partners that they weigh as much, are *certain*: they belong
-//!   to no slice, and are read in full before any.
+//! - **Extreme values**, keys with so many partners that they weigh as much, and a few keys that are nearly hot
+//!   are *certain*: they belong to no slice, and are read in full before any.
 //!
 //! Nothing is moved on disk for this. Each segment's footer names its own hot keys and extreme rows, and the
 //! cut is a pure function of the partition's segments, so every copy makes the same one, and it is right
@@ -19,9 +19,7 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_plan::Step;
-use ballpark_storage::{
-    MOST_PIECE_ROWS, Position, Rows, Segment, hot_keys, partition_of, positions_of_partition,
-};
+use ballpark_storage::{LargeKeys, MOST_PIECE_ROWS, Position, Rows, Segment, positions_of_partition};
 
 use crate::Segments;
 use crate::chosen::{Choice, Chosen};
@@ -43,6 +41,8 @@ pub struct Slice {
     /// Absent if it is read for all of the driver's rows.
     pub chosen: Option<Chosen>,
     pub is_certain: bool,
+    /// Its share of the largest key that is dealt, in rows as they are once joined to their aligned partners.
+    pub dealt: u64,
 }
 
 impl Slice {
@@ -99,6 +99,8 @@ impl Slice {
 pub struct Cut {
     positions: RangeInclusive<Position>,
     grain: u32,
+    /// Each slice's [`Slice::dealt`].
+    dealt: u64,
     driver: Vec<Share>,
     partners: Vec<Share>,
 }
@@ -133,19 +135,26 @@ impl Cut {
         let mut cut = Self {
             positions: positions_of_partition(partition, partitions),
             grain,
+            dealt: 0,
             driver: shares(&inputs[0]).collect(),
             partners: inputs[1..].iter().flat_map(shares).collect(),
         };
-        let is_here = |key: &Position| partition_of(*key, partitions) == partition;
-        let hot_in = |shares: &[Share]| -> BTreeSet<Position> {
-            let inputs = shares.chunk_by(|a, b| a.input == b.input);
-            inputs.flat_map(|shares| hot_keys(shares.iter().map(|it| &*it.segment))).filter(is_here).collect()
+        let large_in = |shares: &[Share]| {
+            LargeKeys::of(&Vec::from_iter(shares.iter().map(|it| &*it.segment)), &cut.positions)
         };
+        let LargeKeys { hot, mut warm } = large_in(&cut.driver)?;
         let long = cut.driver.iter().flat_map(|share| share.segment.long_keys());
-        let (hot, long): (_, BTreeSet<_>) = (hot_in(&cut.driver), long.copied().filter(is_here).collect());
+        let long: BTreeSet<_> = long.copied().filter(|key| cut.positions.contains(key)).collect();
 
         // Heavy keys are those on which one row of the driver can outweigh a great many others.
-        let mut heavy = hot_in(&cut.partners);
+        let mut heavy = BTreeSet::new();
+        for shares in cut.partners.chunk_by(|a, b| a.input == b.input) {
+            let large = large_in(shares)?;
+            heavy.extend(large.hot);
+            warm.extend(large.warm);
+        }
+        // Warm keys are too small to be dealt evenly, so they are read in full as heavy ones are.
+        heavy.extend(warm.difference(&hot));
         for share in &cut.partners {
             heavy.extend(share.extremes(summed, &cut.positions)?.into_iter().map(|(_, key)| key));
         }
@@ -185,6 +194,9 @@ impl Cut {
         let reaches_every_slice = per_slice >= 4 * u64::from(MOST_PIECE_ROWS);
         let deal =
             !whole_keys && count(partners) <= per_slice.max(FEW_PARTNERS) && (!heavy || reaches_every_slice);
+        if deal {
+            self.dealt = self.dealt.max(per_slice * count(partners).max(1));
+        }
         if deal || hot || heavy {
             for (share, rows) in self.driver.iter_mut().chain(&mut self.partners).zip(rows) {
                 if !rows.is_empty() {
@@ -213,7 +225,7 @@ impl Cut {
         let width = (u64::from(self.positions.end() - self.positions.start()) + 1) / u64::from(self.grain);
         let first = u64::from(*self.positions.start()) + width * u64::from(index);
         let positions = first as Position..=(first + width - 1) as Position;
-        let mut slice = Slice { home: Some(positions.clone()), ..Slice::default() };
+        let mut slice = Slice { home: Some(positions.clone()), dealt: self.dealt, ..Slice::default() };
         for Share { input, segment, dealt, certain, aside } in &self.driver {
             let first = slice.rows.len();
             let mut cover = |rows| slice.cover(*input, segment, rows);

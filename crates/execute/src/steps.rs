@@ -81,9 +81,11 @@ impl<'a> Runner<'a> {
 
     pub fn run(&self, step: &Step, slice: &Slice, sink: Sink) -> Result<()> {
         self.push(step, Wanted { origins: true, ..Wanted::all_of(slice) }, sink)?;
+        let mut counts = self.counts.borrow_mut();
         for (input, rows) in slice.done()? {
-            self.counts.borrow_mut()[input].covered += rows;
+            counts[input].covered += rows;
         }
+        counts[step.driver()] += Counts { dealt: slice.dealt, ..Counts::default() };
         Ok(())
     }
 
@@ -186,8 +188,8 @@ impl<'a> Runner<'a> {
     }
 
     fn sight(&self, join: &Join, (lookup, index): (usize, &Index), ids: &[u32], slice: &Slice) {
-        if matches!(join.kind, JoinKind::Inner | JoinKind::Left) {
-            let found = Found { ids, is_outer: join.kind == JoinKind::Left, are_certain: slice.is_certain };
+        if matches!(join.kind, JoinKind::Inner | JoinKind::Left) && !slice.is_certain {
+            let found = Found { ids, is_outer: join.kind == JoinKind::Left };
             self.counts.borrow_mut()[self.recipe.lookups[lookup].rows.driver()].sightings +=
                 index.sight(&self.weights[lookup], found);
         }

@@ -63,6 +63,7 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         large_keys,
         key_rows: key_sizes(sampled).rows_per_unit().unwrap_or(1.0),
         fan_out,
+        dealt_rows: counts[sampled].dealt as f64,
         pooled_rows: if other.is_none() { joined } else { 0.0 },
     }
 }

@@ -85,7 +85,7 @@ pub struct Bulk {
     pub sampled: Ends,
     /// The least size of any but zero.
     pub nearest_zero: f64,
-    /// The greatest deviation within a hot key, if it is far above that of the other rows. Otherwise zero.
+    /// The greatest deviation within a hot key. Zero if there is none.
     pub hot_deviation: f64,
 }
 

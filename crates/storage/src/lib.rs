@@ -21,7 +21,7 @@ mod schema;
 mod segment;
 mod store;
 
-pub use build::{Layout, MOST_PIECE_ROWS, build_segments, hot_keys};
+pub use build::{LargeKeys, Layout, MOST_PIECE_ROWS, build_segments};
 pub use cache::Cache;
 pub use file::{FileReader, Progress, read_file};
 pub use folder::{create_synced_folder, replace_file, sync_folder};

@@ -258,17 +258,10 @@ impl<'a> Encounter<'a> {
     }
 }
 
-/// What the rows of a frame, which found the keys with these ids, show of an index's heavy keys.
+/// What the sampled rows of a frame, which found the keys with these ids, show of an index's heavy keys.
 fn sight(index: &Index, weights: &Weights, (frame, ids): (&Frame, &[u32]), is_outer: bool) -> Sightings {
-    let (mut by_certainty, mut sightings) =
-        ([Vec::with_capacity(ids.len()), Vec::new()], Sightings::default());
-    for (&id, &mark) in ids.iter().zip(&frame.origins) {
-        by_certainty[usize::from(Mark(mark) == Mark::CERTAIN)].push(id);
-    }
-    for (ids, are_certain) in by_certainty.iter().zip([false, true]) {
-        sightings += index.sight(weights, Found { ids, is_outer, are_certain });
-    }
-    sightings
+    let sampled = ids.iter().zip(&frame.origins).filter(|&(_, &mark)| Mark(mark) != Mark::CERTAIN);
+    index.sight(weights, Found { ids: &Vec::from_iter(sampled.map(|(&id, _)| id)), is_outer })
 }
 
 impl Border {

@@ -33,6 +33,8 @@ pub struct Counts {
     /// Given to the filters. Partners are read only where the driver has rows, and for a hot key, often.
     pub read: u64,
     pub passed: u64,
+    /// The greatest [`Slice::dealt`](crate::slices::Slice::dealt).
+    pub(crate) dealt: u64,
     /// Of its heavy keys, by the sampled rows of the other side of its join.
     pub(crate) sightings: Sightings,
 }
@@ -42,6 +44,7 @@ impl AddAssign for Counts {
         self.covered += other.covered;
         self.read += other.read;
         self.passed += other.passed;
+        self.dealt = self.dealt.max(other.dealt);
         self.sightings += other.sightings;
     }
 }

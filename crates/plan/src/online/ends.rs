@@ -4,9 +4,8 @@
 //! a value that is ordinary for its table can be extreme for a group. The query's text and the columns'
 //! statistics show both beforehand.
 //!
-//! Mostly the terms of a difference are taken to be high together and low together: a revenue of 300 to 6,500 less
-//! a cost of 250 to 5,400 is usually 50 to 1,100. That a rare row may pair one's low with the other's high, for
-//! -5,100 to 6,250, is counted among the extremes that an expression makes.
+//! Mostly the terms of a difference are high together and low together: a revenue of 300 to 6,500 less a cost of
+//! 250 to 5,400 is usually 50 to 1,100. But a rare row may pair one's low with the other's high, for -5,100 to 6,250.
 //!
 //! What cannot be bounded is infinite, and a sum of it has no interval until it is exact.
 
@@ -45,8 +44,9 @@ impl Summed<'_> {
             let ends = map(reckoner.ends(self.value), |end| (end - self.squared_about.unwrap_or(0.0)) * unit);
             if self.squared_about.is_some() { (0.0, size(ends).powi(2)) } else { ends }
         };
-        let far = either(ends(usual), ends(Reckoner { far: Inputs::MAX, ..usual }));
-        let sampled = either(far, ends(Reckoner { apart: true, ..usual }));
+        let far = Reckoner { far: Inputs::MAX, ..usual };
+        let in_step = either(ends(usual), ends(far));
+        let sampled = either(in_step, ends(Reckoner { apart: true, ..far }));
         let mut curves = curves(self.value, scope);
         if self.squared_about.is_some() || self.is_filtered {
             curves.push(scope.inputs_of(self.value));
@@ -54,7 +54,7 @@ impl Summed<'_> {
         Values {
             count,
             usual: ends(usual),
-            far,
+            in_step,
             sampled,
             curved_in: curves.iter().map(|inputs| inputs.count_ones()).min(),
             joined: [!(1 << driver), 1 << driver]

@@ -34,8 +34,6 @@ const GREATEST_CAP: usize = 512;
 const DWARFED: u64 = 16;
 /// So many far rows of one hot key are in every sample.
 const EVENLY_DEALT: usize = 256;
-/// A hot key is unsteady with this many times the deviation of the other rows.
-const UNSTEADY: f64 = 2.0;
 /// Stands for anything larger, and for NaN, so that fourth powers stay finite.
 const VAST: f64 = 1e60;
 
@@ -131,17 +129,14 @@ fn bulk(values: &Float64Array, sampled: &BooleanBuffer, usual: Ends, hot_deviati
     (low <= high).then_some(Bulk { usual, sampled, nearest_zero, hot_deviation })
 }
 
-/// The deviation of one hot key's rows, if they are many and vary far more than the others. Otherwise zero.
+/// The deviation of one hot key's rows.
 fn unsteadiness(values: &Float64Array, rows: &Range<usize>, sampled: &BooleanBuffer, usual: Scale) -> f64 {
-    if rows.len() <= EVENLY_DEALT {
-        return 0.0;
-    }
     let numbers = rows.clone().filter(|&row| sampled.value(row)).map(|row| values.value(row) - usual.centre);
     let add_up =
         |[count, sum, squares]: [f64; 3], number| [count + 1.0, sum + number, squares + number * number];
     let [count, sum, squares] = numbers.fold([0.0; 3], add_up);
-    let deviation = (squares / count - (sum / count).powi(2)).sqrt();
-    if deviation > UNSTEADY * usual.deviation { deviation.min(VAST) } else { 0.0 }
+    let variance = squares / count - (sum / count).powi(2);
+    if variance > 0.0 { variance.sqrt().min(VAST) } else { 0.0 }
 }
 
 /// A key's rows are sampled together, so it counts once, by their mean. Its size is left out: no key that is

@@ -5,7 +5,10 @@
 //! the load that tips it over is the one that names it.
 //!
 //! Loads that run at once do not see each other, and a key may be hot only in all of them together. So each
-//! segment also counts its *warm* keys, and whoever reads the segments adds those up.
+//! segment also counts its largest other keys, and whoever reads the segments adds those up.
+//!
+//! That also finds the *warm* keys, which are a few times the usual size. Where they are common, a sample is told
+//! to wait for them. Where they are rare it would wait for ever, but then they are few enough to be set aside.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -30,6 +33,8 @@ pub const MOST_PIECE_ROWS: u32 = 16;
 const PIECES_FOR_ALL: u64 = 1024;
 const WARM_TIMES_MEDIAN: u64 = 3;
 const MOST_WARM: usize = 128;
+/// Warm keys are set aside only up to one row in this many.
+const ROWS_PER_WARM_ROW: u64 = 256;
 const HOT_TIMES_MEDIAN: u64 = 20;
 const LEAST_HOT_ROWS: u64 = 32;
 const LEAST_LONG_ROWS: u64 = 256;
@@ -53,13 +58,38 @@ pub(crate) struct WarmKeys {
     hot_rows: u64,
 }
 
-/// The keys that are hot in one of these segments of a table, or in all of them together.
-pub fn hot_keys<'a>(segments: impl Iterator<Item = &'a Segment> + Clone) -> BTreeSet<Position> {
-    let warm = segments.clone().map(Segment::warm_keys);
-    let hot_rows = warm.clone().map(|warm| warm.hot_rows).max().unwrap_or(0);
-    let warm = add_up(warm.flat_map(|warm| &warm.rows).map(|&(key, rows)| (key, rows.into())).collect());
-    let together = warm.into_iter().filter(|&(_, rows)| rows > hot_rows).map(|(key, _)| key);
-    segments.flat_map(Segment::hot_keys).copied().chain(together).collect()
+/// The keys of one partition that are far larger than usual, in some segments of a table taken together.
+pub struct LargeKeys {
+    pub hot: BTreeSet<Position>,
+    /// The largest of the others, as many as are cheap to read.
+    pub warm: BTreeSet<Position>,
+}
+
+impl LargeKeys {
+    pub fn of(segments: &[&Segment], positions: &RangeInclusive<Position>) -> Result<Self> {
+        let lists = segments.iter().map(|segment| segment.warm_keys());
+        let hot_rows = lists.clone().map(|list| list.hot_rows).max().unwrap_or(0);
+        let listed = lists.flat_map(|list| &list.rows).filter(|(key, _)| positions.contains(key));
+        let mut counts = add_up(listed.map(|&(key, rows)| (key, rows.into())).collect());
+
+        let named = segments.iter().flat_map(|it| it.hot_keys()).filter(|key| positions.contains(key));
+        let together = counts.iter().filter(|&&(_, rows)| rows > hot_rows).map(|(key, _)| key);
+        let hot: BTreeSet<_> = named.chain(together).copied().collect();
+
+        let warm_rows = hot_rows * WARM_TIMES_MEDIAN / HOT_TIMES_MEDIAN;
+        counts.retain(|(key, rows)| *rows > warm_rows && !hot.contains(key));
+        counts.sort_by_key(|&(_, rows)| Reverse(rows));
+        let rows_here = |segment: &&Segment| match segment.info() {
+            info if info.partition.is_some() => Ok(info.rows),
+            _ => segment.rows_at(positions.clone()).map(|rows| rows.len() as u64),
+        };
+        let mut room = segments.iter().map(rows_here).sum::<Result<u64>>()? / ROWS_PER_WARM_ROW;
+        let affordable = counts.into_iter().take(MOST_WARM).map_while(|(key, rows)| {
+            room = room.checked_sub(rows)?;
+            Some(key)
+        });
+        Ok(Self { hot, warm: affordable.collect() })
+    }
 }
 
 impl FanOut {
@@ -81,7 +111,7 @@ impl FanOut {
 
         let hot = LEAST_HOT_ROWS.max(HOT_TIMES_MEDIAN * median);
         let over = |limit| counts.iter().filter(|(_, rows)| *rows > limit).map(|(at, _)| *at).collect();
-        let is_warm = |&(_, rows): &(Position, u64)| WARM_TIMES_MEDIAN * median < rows && rows <= hot;
+        let is_warm = |&(_, rows): &(Position, u64)| median < rows && rows <= hot;
         let mut warm: Vec<_> = counts.iter().copied().filter(is_warm).collect();
         warm.sort_by_key(|&(_, rows)| Reverse(rows));
         let mut warm: Vec<_> = warm.into_iter().take(MOST_WARM).map(|(key, _)| key).collect();

@@ -27,7 +27,7 @@ use crate::{Position, Segment, SegmentId, SegmentInfo, positions_of_partition};
 use extremes::Extremes;
 use fan_out::FanOut;
 pub(crate) use fan_out::WarmKeys;
-pub use fan_out::{MOST_PIECE_ROWS, hot_keys};
+pub use fan_out::{LargeKeys, MOST_PIECE_ROWS};
 use load::Load;
 use order::Band;
 

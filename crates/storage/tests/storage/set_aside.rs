@@ -62,8 +62,19 @@ fn a_key_that_grows_over_many_loads_becomes_hot() {
 fn a_key_is_hot_over_loads_that_did_not_see_each_other() {
     let load = |load: i64| table(vec![integers(ordinary(load * 1000, 5).chain(repeat_n(-1, 20)))]);
     let segments: Vec<_> = (0..6).flat_map(|at| build(&load(at), KEYED, &[])).collect();
-    let hot_in = |loads: usize| Vec::from_iter(hot_keys(segments[..loads].iter().map(Arc::as_ref)));
+    let hot_in = |loads: usize| Vec::from_iter(large_keys(&segments[..loads]).hot);
     assert_eq!((hot_in(5), hot_in(6)), (vec![], vec![position(-1)]));
+}
+
+fn large_keys(segments: &[Arc<Segment>]) -> LargeKeys {
+    LargeKeys::of(&Vec::from_iter(segments.iter().map(Arc::as_ref)), &(0..=u32::MAX)).unwrap()
+}
+
+#[test]
+fn only_the_largest_warm_keys_are_set_aside_and_only_a_few_rows_of_them() {
+    let warm = (5..=30).flat_map(|rows| repeat_n(-rows, rows as usize));
+    let segments = build(&table(vec![integers((0..16_000).chain(warm))]), KEYED, &[]);
+    assert_eq!(large_keys(&segments).warm, [position(-30), position(-29)].into());
 }
 
 #[test]

@@ -69,6 +69,12 @@ SELECT AVG(bell / (closed - opened)) AS floats, AVG(bell / (ended - began)) AS i
 -- Extremes that an expression makes in only one of 100 groups; focus g 30
 SELECT g, AVG(CASE WHEN is_fined THEN 1000 * bell ELSE bell END) AS "rare CASE", AVG(bell / hours) AS quotient FROM sly GROUP BY g
 
+-- A difference that is extreme in only one of 100 groups; focus g 30
+SELECT g, AVG(revenue - cost) AS margin, AVG(billed - fare) AS "beyond the 99th percentile" FROM sly GROUP BY g
+
+-- A difference of two tables that is extreme in only one of 100 groups: aligned; focus g 30
+SELECT s.g, AVG(s.revenue - c.cost) AS margin FROM sly s JOIN sly c ON c.id = s.id GROUP BY s.g
+
 -- Skewed values under a FILTER that keeps 1 in 100
 SELECT AVG(wild) FILTER (WHERE u < 0.01) AS mean, SUM(pareto15) FILTER (WHERE u < 0.01) AS total FROM skewed
 
@@ -78,12 +84,22 @@ SELECT d.g, COUNT(*) AS count, AVG(b.delay) AS mean FROM deals d JOIN bursts b O
 -- Keys just short of hot, and unlike the rest
 SELECT g, COUNT(*) AS count, AVG(failed) AS share, AVG(delay) AS mean FROM bursts GROUP BY g
 
+-- A key just short of hot in each of a few groups; cluster --partitions 2
+SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM lumpy WHERE g IS NOT NULL GROUP BY g
+
 -- Groups that are mostly one hot key
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean, AVG(rate) AS "mean, fixed for the key", AVG(unsteady) AS "mean, unsteady in the key"
 FROM whales GROUP BY g
 
 -- A hot key that is a fifth of its group, and varies far more than the rest
 SELECT g, AVG(amount) AS mean FROM restless GROUP BY g
+
+-- A hot key that varies far more than the rest of its group, but less than its table does
+SELECT g, AVG(amount) AS mean, AVG(revenue - cost) AS margin, COUNT(*) FILTER (WHERE status = 'on time') / COUNT(*) AS share,
+  SUM(amount) FILTER (WHERE status = 'on time') / COUNT(*) AS "total per row" FROM restless_apart GROUP BY g
+
+-- A steady hot key that is unlike the rest of its group, under a filter
+SELECT g, AVG(rate) AS mean FROM restless_apart WHERE u < 0.3 GROUP BY g
 
 -- Percentiles of groups that are mostly one hot key
 SELECT g, MEDIAN(amount) AS median, QUANTILE_CONT(amount, 0.9) AS "90th", QUANTILE_CONT(rate, 0.2) AS "20th, fixed for the key",
@@ -128,6 +144,9 @@ SELECT g, SUM(amount) AS total, AVG(amount) AS mean FROM drifting GROUP BY g
 
 -- A key that grows hot over 20 loads
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM growing GROUP BY g
+
+-- Keys with 3 rows in each of 16 large loads that ran at once; cluster --partitions 2
+SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM raced WHERE g IS NOT NULL GROUP BY g
 
 -- Hot NULL keys: aligned
 SELECT n.g, SUM(n.amount) AS total, AVG(o.cost) AS "mean of partners" FROM nameless n LEFT JOIN orders o ON o.id = n.id GROUP BY n.g
@@ -186,6 +205,12 @@ SELECT s.stars, SUM(t.odd_fee) AS total, AVG(t.odd_fee) AS mean FROM skewed s JO
 
 -- An extreme value in a lookup, met more often: cached
 SELECT SUM(t.odd_fee) AS total FROM skewed s JOIN tariffs t ON t.tariff = s.tariff % 2000
+
+-- An extreme partner of 40 extreme rows and 4 ordinary ones: cached
+SELECT AVG(c.revenue - t.odd_fee) AS margin FROM chartered c JOIN tariffs t ON t.tariff = c.tariff
+
+-- An extreme partner whose 4 ordinary rows are in only one of 100 groups: cached; focus g 0
+SELECT c.g, AVG(c.revenue - t.odd_fee) AS margin FROM chartered c JOIN tariffs t ON t.tariff = c.tariff GROUP BY c.g
 
 -- Pareto values in a lookup: cached
 SELECT s.g, AVG(t.pareto_fee) AS mean FROM skewed s JOIN tariffs t ON t.tariff = s.tariff GROUP BY s.g

@@ -58,7 +58,8 @@ SELECT i AS id, g, uniform(i, 1) AS u, 100 + 20 * normal(i, 2) AS bell,
   1000 * uniform(i, 9) AS opened, opened + IF(uniform(i, 10) < 0.00002, 1e-6, 20 + 20 * uniform(i, 11)) AS closed,
   pick(i, 12, 100000000) AS began, began + IF(uniform(i, 13) < 0.00002, 1, 20000000 + pick(i, 14, 20000000)) AS ended,
   g = 30 AND uniform(i, 15) < 0.002 AS is_fined, IF(g = 30 AND uniform(i, 16) < 0.002, 0.01, 20 + 20 * uniform(i, 17)) AS hours,
-  (1000 + 4000 * uniform(i, 18))::INTEGER AS cost, IF(g = 30 AND uniform(i, 19) < 0.002, 1000, cost + 200 + 5 * normal(i, 20))::INTEGER AS revenue
+  (1000 + 4000 * uniform(i, 18))::INTEGER AS cost, IF(g = 30 AND uniform(i, 19) < 0.002, 1000, cost + 200 + 5 * normal(i, 20))::INTEGER AS revenue,
+  IF(uniform(i, 21) < 0.005, 190, 100 + 10 * normal(i, 22)) AS fare, IF(g = 30 AND uniform(i, 23) < 0.005, 190, fare + 1) + normal(i, 24) / 10 AS billed
 FROM (SELECT i, pick(i, 0, 100) AS g FROM range(320000) r(i))
 
 -- restless --shard-key id
@@ -66,17 +67,32 @@ SELECT id, g, pick(i, 2, 1000) AS lane, lane // 2 AS region, 100 + IF(id < 0, 30
 FROM (SELECT i, pick(i, 0, 2) AS g, IF(uniform(i, 1) < 0.2, -1 - g, i) AS id FROM range(1000000) r(i))
 
 -- restless_apart --shard-key id
-SELECT id, g, 1000 * g + 100 + IF(id < 0, 30, 1) * normal(i, 3) AS amount
+SELECT id, g, 1000 * g + 100 + IF(id < 0, 30, 1) * normal(i, 3) AS amount,
+  IF(uniform(i, 4) < IF(id < 0, 0.5, 0.005), 'late', 'on time') AS status, uniform(i, 5) AS u, IF(id < 0, 200, 100) + normal(i, 6) AS rate,
+  100 + IF(id < 0, 0, 40) * normal(i, 7) AS cost, cost + 10 + IF(id < 0, 30, 1) * normal(i, 8) AS revenue
 FROM (SELECT i, pick(i, 0, 2) AS g, IF(uniform(i, 1) < 0.2, -1 - g, i) AS id FROM range(1000000) r(i))
 
 -- chartered --shard-key id
-SELECT i AS id, IF(i % 8000 = 0, 1e7, 100 + 20 * normal(i, 1)) AS revenue, IF(i % 8000 = 0 OR i % 100000 = 1, 77, 100 + pick(i, 2, 19000)) AS tariff
+SELECT i AS id, IF(i % 8000 = 0, 1e7, 100 + 20 * normal(i, 1)) AS revenue, IF(i % 8000 = 0 OR i % 100000 = 1, 77, 100 + pick(i, 2, 19000)) AS tariff,
+  (i - 1) % 100 AS g
 FROM range(320000) r(i)
 
 -- raced --shard-key id --time-column day, loads at once: 16
 SELECT IF(i < 120, -1 - i % 40, $load * 1000000 + i) AS id, DATE '2026-01-01' AS day, IF(i < 8120, i % 40, NULL) AS g,
   IF(i < 120, 1, uniform($load * 1000000 + i, 1)) AS amount
 FROM range(450000) r(i)
+
+-- raced_thinly --shard-key id --time-column day, loads at once: 30
+SELECT IF(i < 40, -1 - i, $load * 1000000 + i) AS id, DATE '2026-01-01' AS day, IF(i < 840, i % 40, NULL) AS g,
+  IF(i < 40, 1, uniform($load * 1000000 + i, 1)) AS amount
+FROM range(450000) r(i)
+
+-- lumpy --shard-key id
+SELECT IF(i < 1280, -1 - i % 40, i) AS id, IF(i < 41280, i % 40, NULL) AS g, IF(i < 1280, 1, uniform(i, 1)) AS amount FROM range(1000000) r(i)
+
+-- lumpier --shard-key id
+SELECT IF(i < 32000, -1 - i % 1000, i) AS id, IF(i < 32000 AND i % 1000 < 40 OR i < 72000 AND i >= 32000, i % 40, NULL) AS g,
+  IF(i < 32000, 1, uniform(i, 1)) AS amount FROM range(4000000) r(i)
 
 -- bursts --shard-key id
 SELECT id, zipf(id, 0, 40) AS g, (uniform(id, 1) < IF(is_burst, 1, 0.3))::INTEGER AS failed, uniform(id, 2) + is_burst::INTEGER / 2 AS delay
