@@ -9,6 +9,7 @@ mod cancel;
 mod metrics;
 mod online;
 mod pacing;
+mod planner;
 mod publisher;
 mod registry;
 mod resume;
@@ -33,6 +34,7 @@ use tracing::Instrument;
 use self::cancel::Undelivered;
 pub(crate) use self::cancel::{coordinator_routes, worker_routes};
 use self::metrics::Metrics;
+use self::planner::Planner;
 use self::publisher::Publisher;
 use self::registry::Registry;
 use self::resume::Bookmark;
@@ -46,6 +48,7 @@ use crate::{Caller, Coordinator};
 
 /// What the queries of one coordinator share.
 pub(crate) struct Queries {
+    planner: Planner,
     dispatcher: Dispatcher,
     registry: Arc<Registry>,
     throttle: throttle::Throttle,
@@ -59,6 +62,7 @@ impl Queries {
         // Half the cores, so that merging can never starve the threads that answer clients.
         let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2).max(2);
         Self {
+            planner: Planner::new(threads),
             dispatcher: Dispatcher::new(
                 peers,
                 Crew::with_reserve(),
@@ -89,10 +93,7 @@ impl Coordinator {
     pub async fn plan(&self, sql: &str) -> Result<Statement> {
         let _admitted = self.queries.registry.admit()?;
         let (snapshot, sql) = (self.catalog.latest().await?, sql.to_owned());
-        self.queries
-            .dispatcher
-            .pool
-            .run(urgent_from_now(), move || ballpark_plan::plan(&sql, &snapshot))
+        self.queries.planner.plan(urgent_from_now(), move || ballpark_plan::plan(&sql, &snapshot))
             .await
     }
 
@@ -120,7 +121,7 @@ impl Coordinator {
         };
         let (avoided, sql, planned_on) = (request.avoided_sources(), request.sql.clone(), snapshot.clone());
         let plan = move || ballpark_plan::plan_avoiding(&avoided, &sql, &planned_on);
-        let statement = self.queries.dispatcher.pool.run(urgent, plan);
+        let statement = self.queries.planner.plan(urgent, plan);
         let query = self.prepare(statement.await?, caller).await?;
         let helm = steer::Helm::of(&query);
         helm.turn(request.focus.clone())?;

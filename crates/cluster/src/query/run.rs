@@ -82,6 +82,7 @@ impl Run {
         reading: &Reading,
         analyze: bool,
     ) -> Result<Ending> {
+        self.coordinator.queries.planner.give_way(self.urgent).await?;
         loop {
             tokio::select! {
                 ending = self.read(reading, analyze) => return ending,
@@ -119,7 +120,7 @@ impl Run {
         let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
         let plan =
             move || ballpark_plan::plan_exactly(&sql, &snapshot, "it has outgrown the memory for them");
-        let plan = self.coordinator.queries.dispatcher.pool.run(Priority::Background, plan).await?;
+        let plan = self.coordinator.queries.planner.plan(Priority::Background, plan).await?;
         self.publisher.notice(format!("This query has no more estimates, because {}.", plan.reason));
         self.publisher.publish();
         self.exactly(&plan, false).await
