@@ -1,7 +1,7 @@
 """What it costs many workers to get a table that all of them look up: `bench_lookup.py ROWS CLUSTER_FLAGS...`.
 
 The table comes in 16 loads, as from that many machines. One join is timed to its exact answer: first with no worker
-having fetched anything, then warm, then after every node has been stopped and started.
+having fetched anything, then warm, after a small load, after a compaction, and after every node has been stopped and started.
 """
 
 import sys
@@ -11,6 +11,10 @@ from local_cluster import LocalCluster
 
 JOIN = "SELECT SUM(o.v * p.fee) FROM orders o JOIN prices p ON p.id = o.price"
 LOADS = 16
+
+
+def prices(first: int, end: int) -> str:
+    return f"SELECT i AS id, (hash(i) % 5000)::INTEGER AS fee, hash(i, 1) % 9999 AS zone FROM range({first}, {end}) r(i)"
 
 
 def settled_segments(cluster: LocalCluster) -> int:
@@ -32,14 +36,18 @@ if __name__ == "__main__":
     rows = int(float(sys.argv[1]))
     with LocalCluster(" ".join(sys.argv[2:])) as cluster:
         for part in range(LOADS):
-            keys = f"range({rows * part // LOADS}, {rows * (part + 1) // LOADS}) r(i)"
-            prices = f"SELECT i AS id, (hash(i) % 5000)::INTEGER AS fee, hash(i, 1) % 9999 AS zone FROM {keys}"
-            cluster.load("prices", prices, "--shard-key id")
+            cluster.load("prices", prices(rows * part // LOADS, rows * (part + 1) // LOADS), "--shard-key id")
         orders = f"SELECT i AS id, i % 9 AS v, (hash(i) % {rows})::BIGINT AS price FROM range({2 * rows}) r(i)"
         cluster.load("orders", orders, "--shard-key id")
         print(f"{settled_segments(cluster)} segments")
         ask(cluster, "first")
         ask(cluster, "warm")
+        for part in range(4):
+            cluster.load("prices", prices(rows + 1000 * part, rows + 1000 * (part + 1)))
+            if part == 0:
+                ask(cluster, "after a small load")
+        print(f"{settled_segments(cluster)} segments")
+        ask(cluster, "after a compaction")
         cluster.manage("down")
         cluster.manage("up")
         ask(cluster, "after a restart")

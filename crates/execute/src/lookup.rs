@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use ballpark_error::Result;
-use ballpark_plan::{Scalar, Source, Stop};
+use ballpark_plan::{Edition, Recipe, Scalar, Source, Stop};
 use ballpark_storage::{Position, positions_of_partition};
 use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3;
@@ -46,6 +46,12 @@ impl Prepared {
     }
 }
 
+/// `None` if some of the table's segments have been ruled out.
+pub(crate) fn whole_edition(recipe: &Recipe, input: usize, segments: &Segments) -> Option<Edition> {
+    let rows: u64 = segments[input].iter().map(|segment| segment.info().rows).sum();
+    Some(recipe.inputs[input].edition).filter(|edition| edition.rows == rows)
+}
+
 impl Program {
     /// Equal for two lookups, of any queries, only if their indexes are the same.
     pub fn lookup_key(&self, lookup: usize, segments: &Segments) -> u128 {
@@ -56,7 +62,11 @@ impl Program {
             .ok()
             .hash(&mut hash);
         for input in of.rows.aligned_inputs() {
-            segments[input].iter().map(|segment| segment.info().id).collect::<Vec<_>>().hash(&mut hash);
+            // An index of a whole table outlives a compaction. A witness is drawn from the segments' footers.
+            match whole_edition(self.recipe(), input, segments).filter(|_| of.source == Source::Cached) {
+                Some(edition) => edition.hash(&mut hash),
+                None => segments[input].iter().map(|it| it.info().id).collect::<Vec<_>>().hash(&mut hash),
+            }
         }
         if of.source == Source::Sought {
             self.summed.hash(&mut hash);
@@ -69,8 +79,14 @@ impl Program {
     }
 
     /// Indexes a side whose segments the worker keeps: all of a small one, or the witness of one that is
-    /// sought. The lookups that it probes are already set.
-    pub fn prepare_cached(&self, lookup: usize, segments: &Segments, stop: Stop) -> Result<Arc<Prepared>> {
+    /// sought. The lookups that it probes are already set. `kept` are others, of which it may inherit a directory.
+    pub fn prepare_cached(
+        &self,
+        lookup: usize,
+        segments: &Segments,
+        kept: &[Arc<Prepared>],
+        stop: Stop,
+    ) -> Result<Arc<Prepared>> {
         let (of, runner) = (&self.recipe().lookups[lookup], self.runner(segments, stop));
         let slice = match of.source {
             Source::Sought => seek::witness(of, &self.summed, segments)?,
@@ -83,6 +99,9 @@ impl Program {
             }
             _ => None,
         };
+        if let Some(directory) = &directory {
+            directory.inherit(kept.iter().filter_map(|prepared| prepared.directory.as_ref()))?;
+        }
         Ok(Arc::new(Prepared { directory, ..Prepared::of(Index::new(columns, rows, &of.keys)?) }))
     }
 

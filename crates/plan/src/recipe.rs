@@ -42,8 +42,22 @@ pub struct Input {
     /// The name under which updates report its fraction. Unique within the query.
     pub alias: String,
     pub table: String,
+    pub edition: Edition,
     /// The type of each of the table's columns.
     pub types: Vec<DataType>,
+}
+
+/// Which rows a table holds, however they are cut into segments. Rows are only ever added, so their number says it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Edition {
+    pub table_id: u64,
+    pub rows: u64,
+}
+
+impl Edition {
+    pub fn includes(self, other: Self) -> bool {
+        self.table_id == other.table_id && self.rows >= other.rows
+    }
 }
 
 /// A tree of steps over numbered columns. The path of `input` and `left` children leads to the driver.

@@ -1,9 +1,11 @@
 //! Lookups that decode only part of a table still find every partner: those that seek the right side by key,
 //! and those that sift the left by the keys that were gathered.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use ballpark_referee::Oracle;
 use serde_json::{Value, json};
 
+use crate::files::eventually;
 use crate::harness::Harness;
 
 const SEEKING: [&str; 3] = ["cached_lookups", "gathered_lookups", "shuffled_joins"];
@@ -76,6 +78,57 @@ fn a_sought_table_yields_every_partner() -> Result<()> {
         check(&harness, &sql, &SEEKING, "sought")?;
     }
     Ok(())
+}
+
+/// Workers hand an index or a directory on from one edition of a table to the next.
+#[test]
+fn a_lookup_has_the_rows_of_its_own_snapshot() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    harness.load("orders", ORDERS, "--shard-key k")?;
+    let [sql, ..] = each_kind("accounts", "a.id = o.account - 1000");
+    let other = "SELECT SUM(a.u) FROM orders o JOIN accounts a ON a.id = o.account - 1000";
+    let load = |keys: &str, w: &str| {
+        let accounts = format!("SELECT i AS id, ({w})::INTEGER AS w, i % 5 AS u FROM range({keys}) r(i)");
+        harness.load("accounts", &accounts, "--shard-key id")
+    };
+    let check_both = || check(&harness, &sql, &SEEKING, "sought").and(check(&harness, &sql, &[], "cached"));
+    let segments = || {
+        let status: Value = serde_json::from_str(&harness.client().get("/v1/status")?)?;
+        anyhow::Ok(
+            status["tables"][0]["segments"].as_u64().filter(|_| status["tables"][0]["name"] == "accounts"),
+        )
+    };
+
+    load("0, 400000, 2", "NULLIF(i % 9, 4)")?;
+    let ask = |request: Value| harness.client().query(request);
+    let mut updates = ask(json!({"sql": other}))?;
+    let (token, at_first) = (updates.next().context("no update")??.resume, updates.finish()?.table.rows);
+    check_both()?;
+    // Keys below, above and between the others, with values of their own. Four small loads are merged.
+    let large = segments()?.context("no accounts")?;
+    for (keys, w) in
+        [("-900, 0", "50"), ("400001, 400900", "i % 70"), ("1, 999, 2", "NULL"), ("1001, 1999, 2", "8")]
+    {
+        load(keys, w)?;
+        check_both()?;
+    }
+    eventually("they were merged", || Ok(segments()? < Some(large + 4)))?;
+    check_both()?;
+
+    // A directory of a later snapshot is no use to an earlier one.
+    check(&harness, other, &SEEKING, "sought")?;
+    assert_eq!(
+        ask(json!({"sql": other, "without": SEEKING, "resume": token}))?.finish()?.table.rows,
+        at_first
+    );
+
+    // A key that repeats, and then another table with as many rows as the first had.
+    load("6, 7", "3")?;
+    check_both()?;
+    harness.client().answer("DROP TABLE accounts")?;
+    harness.duckdb.execute("DROP TABLE accounts")?;
+    load("1, 400001, 2", "i % 11")?;
+    check_both()
 }
 
 #[test]

@@ -21,7 +21,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
 use super::{bulk, duplicates, errors, unknowns, unsupported};
-use crate::{ExactPlan, Input, Source, Statement, dialect, online};
+use crate::{Edition, ExactPlan, Input, Source, Statement, dialect, online};
 
 /// One use of a table in a query.
 #[derive(Debug)]
@@ -143,7 +143,13 @@ fn number_inputs(plan: LogicalPlan) -> Planned<(LogicalPlan, Vec<Input>)> {
                     (1..).map(|n| if n == 1 { wanted.clone() } else { format!("{wanted}_{n}") });
                 let alias = candidates.find(|name| inputs.iter().all(|input| input.alias != *name));
                 let types = table.schema.fields().iter().map(|field| field.data_type().clone()).collect();
-                inputs.push(Input { alias: alias.unwrap_or(wanted), table: table.name.clone(), types });
+                let edition = Edition { table_id: table.id, rows: table.rows() };
+                inputs.push(Input {
+                    alias: alias.unwrap_or(wanted),
+                    table: table.name.clone(),
+                    edition,
+                    types,
+                });
                 scan.source = Arc::new(Reference { input: inputs.len() - 1, table });
                 return Ok(Transformed::yes(LogicalPlan::TableScan(scan)));
             }
