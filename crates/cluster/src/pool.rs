@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ballpark_error::{Error, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -38,6 +38,10 @@ pub enum Priority {
 impl Priority {
     /// For a job that others wait on.
     pub const FIRST: Self = Self::Urgent { since: 0 };
+
+    pub fn urgent_from_now() -> Self {
+        Self::Urgent { since: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64 }
+    }
 }
 
 pub struct Pool {

@@ -22,7 +22,7 @@ mod update;
 mod waiting;
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use ballpark_error::Result;
 use ballpark_plan::Statement;
@@ -93,7 +93,9 @@ impl Coordinator {
     pub async fn plan(&self, sql: &str) -> Result<Statement> {
         let _admitted = self.queries.registry.admit()?;
         let (snapshot, sql) = (self.catalog.latest().await?, sql.to_owned());
-        self.queries.planner.plan(urgent_from_now(), move || ballpark_plan::plan(&sql, &snapshot))
+        self.queries
+            .planner
+            .plan(Priority::urgent_from_now(), move || ballpark_plan::plan(&sql, &snapshot))
             .await
     }
 
@@ -105,7 +107,7 @@ impl Coordinator {
         caller: &Caller,
         has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<BoxStream<'static, Update>> {
-        let (began, urgent) = (Instant::now(), urgent_from_now());
+        let (began, urgent) = (Instant::now(), Priority::urgent_from_now());
         request.check()?;
         let admitted = self.queries.registry.admit().inspect_err(|_| self.queries.metrics.refused())?;
 
@@ -139,8 +141,4 @@ impl Coordinator {
         let task = tokio::spawn(run.finish(query, feed.cancellation(), has_client).instrument(span));
         Ok(feed.into_stream((listed, AbortOnDropHandle::new(task))))
     }
-}
-
-fn urgent_from_now() -> Priority {
-    Priority::Urgent { since: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64 }
 }

@@ -67,6 +67,8 @@ pub(super) struct Online<'a> {
     /// Bytes of replies for each pair, in the last round.
     bulk: u64,
     pub priority: Priority,
+    /// What is left of the processor time that its last turn was worth.
+    credit: Duration,
     /// Taken out while it is at work.
     ripple: Option<Ripple>,
 }
@@ -95,6 +97,7 @@ impl<'a> Online<'a> {
             cost: GUESSED_COST,
             bulk: 0,
             priority: run.urgent,
+            credit: Duration::ZERO,
             rows,
             run,
             plan,
@@ -104,7 +107,7 @@ impl<'a> Online<'a> {
 
     pub async fn converge(mut self) -> Result<Ending> {
         let ending = self.rounds().await?;
-        let counts = self.harvest.read(self.priority, |totals, _| Ok(totals.counts().to_vec())).await?;
+        let counts = self.harvest.read(self.rank(), |totals, _| Ok(totals.counts().to_vec())).await?;
         self.analysis.inputs(self.plan, &self.read, &counts);
         Ok(ending)
     }
@@ -242,8 +245,10 @@ impl<'a> Online<'a> {
             (self.cost, self.bulk) = (cost, received / pairs.len() as u64);
         }
         self.done = to;
+        self.credit =
+            self.credit.checked_sub(effort.cpu).filter(|&left| left > effort.cpu).unwrap_or_default();
 
-        let counts = self.harvest.read(self.priority, |totals, _| Ok(totals.counts().to_vec())).await?;
+        let counts = self.harvest.read(self.rank(), |totals, _| Ok(totals.counts().to_vec())).await?;
         let recipe = &self.plan.recipe;
         let (shuffled, whole): (Vec<_>, _) =
             recipe.lookups.iter().partition(|of| of.source == Source::Shuffled);
@@ -268,12 +273,26 @@ impl<'a> Online<'a> {
         Ok(harvest.effort() - before)
     }
 
+    /// A starved stage's turn is worth a round of full size. A query whose rounds are smaller, as under `max_step`,
+    /// spends the rest on its next ones. It would otherwise have to starve again for each.
+    pub fn note_turn(&mut self) {
+        self.credit = self.full_round(self.sampling);
+    }
+
+    /// The priority of its next piece of work.
+    pub fn rank(&self) -> Priority {
+        match self.priority {
+            Priority::Background if !self.credit.is_zero() => Priority::urgent_from_now(),
+            priority => priority,
+        }
+    }
+
     pub fn describe(&self, job: Job, cost_per_row: f64) -> Arc<Stage> {
         Arc::new(Stage {
             query_id: self.run.publisher.bookmark().query_id.clone(),
             run: self.id,
             recipe: Arc::new(self.plan.recipe.clone()),
-            priority: self.priority,
+            priority: self.rank(),
             job,
             cost_per_row,
         })
@@ -292,7 +311,7 @@ impl<'a> Online<'a> {
                 let answer = move |totals: &Totals, stop: Stop| {
                     totals.answer(&plan, (sampling, &extent), &asked, stop)
                 };
-                self.harvest.read(self.priority, answer).await?
+                self.harvest.read(self.rank(), answer).await?
             }
         };
         contenders.retain(|_| self.run.request.uses(Technique::Focus) && self.done.ahead.len() < MOST_AHEAD);
@@ -325,8 +344,12 @@ impl<'a> Online<'a> {
     /// The most pairs that one stage can read and still be short, if reading all takes so many seconds.
     pub fn affordable_of(&self, seconds: f64, sampling: Sampling) -> u32 {
         let pair = seconds / f64::from(sampling.pairs());
-        let budget = (LONGEST_ROUND * self.threads() as u32).min(LONGEST_TASK * sampling.partitions);
-        (budget.as_secs_f64() / pair) as u32
+        (self.full_round(sampling).as_secs_f64() / pair) as u32
+    }
+
+    /// The most processor time that a stage should take.
+    fn full_round(&self, sampling: Sampling) -> Duration {
+        (LONGEST_ROUND * self.threads() as u32).min(LONGEST_TASK * sampling.partitions)
     }
 
     /// Of the whole cluster. Under a merge tree, most workers are known only from the catalog.

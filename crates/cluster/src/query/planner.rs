@@ -56,8 +56,10 @@ mod tests {
         assert!((&mut busy).now_or_never().is_none());
 
         let (_never, blocked) = mpsc::channel::<()>();
-        let mut near = planner.plan(Priority::Urgent { since: 900_000 }, move || Ok(log.send("near"))).boxed();
-        let mut late = planner.plan(Priority::Urgent { since: 1_100_000 }, move || Ok(blocked.recv())).boxed();
+        let mut near =
+            planner.plan(Priority::Urgent { since: 900_000 }, move || Ok(log.send("near"))).boxed();
+        let mut late =
+            planner.plan(Priority::Urgent { since: 1_100_000 }, move || Ok(blocked.recv())).boxed();
         let mut first = planner.give_way(Priority::Urgent { since: 1 }).boxed();
         assert!((&mut near).now_or_never().is_none() && (&mut late).now_or_never().is_none());
         assert!((&mut first).now_or_never().is_none());

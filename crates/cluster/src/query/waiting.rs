@@ -50,7 +50,12 @@ impl Online<'_> {
                 }
             };
             match progress {
-                None => return Ok(()),
+                None => {
+                    if fanout.priority() != stage.priority {
+                        self.note_turn();
+                    }
+                    return Ok(());
+                }
                 Some(Progress::Harvested(partitions)) => {
                     due.retain(|partition| !partitions.contains(partition));
                     self.note_gathered(&stage.job, &partitions);

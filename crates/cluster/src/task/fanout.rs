@@ -101,6 +101,11 @@ impl Fanout {
         Self { scatter: Scatter::new(&crew, assignment), missing: Vec::new() }
     }
 
+    /// Its stage's, until that has starved and taken a turn.
+    pub fn priority(&self) -> Priority {
+        self.scatter.work.priority()
+    }
+
     /// The same segments, with other holders.
     pub fn relocate(&mut self, layout: Layout) {
         self.scatter.work.layout = layout;

@@ -48,7 +48,7 @@ impl Ripple {
                     Met::Missing(range) if attempt > 0 => self.owners.pass_on(range),
                     Met::Missing(_) => {}
                     Met::Stranded => {
-                        query.report_unreachable(&self.sending(self.consignments.len() as u32 - 1));
+                        query.report_unreachable(&self.sending(&[self.consignments.len() as u32 - 1]));
                         if coordinator.catalog.known().workers != known.workers {
                             self.owners = Owners::new(owning_workers(query), ranges as usize, 0);
                             break;
@@ -75,7 +75,7 @@ impl Ripple {
                 .map(|&at| (self.receipts[at].partition, self.receipts[at].sender.clone()))
                 .collect();
             let apart = Harvest::new(&query.run.coordinator.queries.dispatcher, &query.plan.recipe)?;
-            let stage = query.describe(self.sending(number), self.cost_of(query, number));
+            let stage = query.describe(self.sending(&[number]), self.cost_of(query, &[number]));
             query.fan_out(stage, &apart, |layout| layout.again(&avoided)).await?;
             for receipt in apart.take_findings().receipts {
                 let same = lost.iter().find(|&&at| self.receipts[at].partition == receipt.partition);

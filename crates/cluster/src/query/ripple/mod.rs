@@ -22,12 +22,12 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use uuid::Uuid;
 
-use self::ranges::{owning_workers, survey};
+use self::ranges::{may_flood, owning_workers, survey};
 use self::sifting::{Outlook, Sifting};
 use super::online::Online;
 use super::update::Technique;
 use crate::pool::Priority;
-use crate::task::shuffle::{Duty, Errand, Meeting, Owners, Receipt, Sending};
+use crate::task::shuffle::{Duty, Errand, Findings, Meeting, Owners, Receipt, Sending};
 use crate::task::{Effort, Job};
 
 /// Sampling both sides makes a round several times dearer. So the right side is finished as soon as what is
@@ -81,7 +81,8 @@ impl Ripple {
         let workers = owning_workers(query);
         let senders = query.run.snapshot.workers.len().clamp(1, partitions as usize);
         let ranges = ranges::how_many(rows[Left], lookup.expected_rows, senders, workers.len());
-        let surveys = survey(query, rows).await?;
+        let sides = [(&join.left, &join.left_keys), (&lookup.rows, &lookup.keys)];
+        let surveys = if may_flood(sides) { survey(query, rows).await? } else { Default::default() };
 
         let summaries = query.run.request.uses(Technique::KeySummaries);
         let drops_unmatched = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
@@ -125,14 +126,22 @@ impl Ripple {
             right_end = self.sampling[Right].pairs();
         }
         let sampled = [to.pairs < self.sampling[Left].pairs(), right_end < self.sampling[Right].pairs()];
+        let mut due = Vec::new();
         while self.pairs_done[Right] < right_end {
+            self.send(query, std::mem::take(&mut due)).await?;
             let from = self.pairs_done[Right];
             let most = query.affordable_of(query.cost * self.rows[Right] as f64, self.sampling[Right]).max(1);
             self.pairs_done[Right] = right_end.min(from.saturating_add(most));
-            self.send(query, Right, [from, self.pairs_done[Right]].map(Extent::even), sampled[Right]).await?;
+            due.push(self.consign(
+                query,
+                Right,
+                [from, self.pairs_done[Right]].map(Extent::even),
+                sampled[Right],
+            ));
         }
-        let with_right = query.harvest.effort();
-        self.send(query, Left, [query.done.clone(), to.clone()], sampled[Left]).await?;
+        // Every stage waits for its slowest task, so the last of the right side goes with the left.
+        due.push(self.consign(query, Left, [query.done.clone(), to.clone()], sampled[Left]));
+        self.send(query, due).await?;
 
         let has_deferred = self.sifting.has_deferred();
         let sift = self.sifting.decide(self.outlook(query, to));
@@ -149,8 +158,8 @@ impl Ripple {
         let effort = query.harvest.effort();
         self.sifting.learn(effort.traffic.sifted);
         query.analysis.shuffled(&self.routing, effort.traffic, &self.owners);
-        let indexing = effort.traffic.indexing - with_right.traffic.indexing;
-        Ok((effort - before, (effort - with_right).cpu.saturating_sub(indexing)))
+        let right_cpu = effort.traffic.right_cpu - before.traffic.right_cpu;
+        Ok((effort - before, (effort - before).cpu.saturating_sub(right_cpu)))
     }
 
     pub async fn answer(&mut self, query: &Online<'_>, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
@@ -159,7 +168,7 @@ impl Ripple {
         let answer = move |totals: &Totals, stop: Stop| {
             totals.answer_rectangle(&plan, (sampling, &extent, fractions[Right]), &asked, stop)
         };
-        let (answer, contenders, blame) = query.harvest.read(query.priority, answer).await?;
+        let (answer, contenders, blame) = query.harvest.read(query.rank(), answer).await?;
         if let Some(Blame { left_share, partners }) = blame.filter(|_| !self.is_whole(Right)) {
             self.is_dense = partners >= DENSE;
             // A side's variance is σ²(1/f − 1) and its cost is f · rows, so the best f goes as σ / √rows.
@@ -231,37 +240,48 @@ impl Ripple {
         }
     }
 
-    async fn send(
-        &mut self,
-        query: &mut Online<'_>,
-        side: Side,
-        [from, to]: [Extent; 2],
-        is_sample: bool,
-    ) -> Result<()> {
+    /// Returns the new consignment's number.
+    fn consign(&mut self, query: &Online<'_>, side: Side, [from, to]: [Extent; 2], is_sample: bool) -> u32 {
         let (sampling, routing) = (self.sampling[side], self.routing.clone());
-        let (number, packing) =
-            (self.consignments.len() as u32, query.run.request.uses(Technique::ParcelPacking));
+        let packing = query.run.request.uses(Technique::ParcelPacking);
         self.consignments.push(Consignment { side, sampling, from, to, routing, is_sample, packing });
-        query.stage(self.sending(number), self.cost_of(query, number)).await?;
-        let findings = query.harvest.take_findings();
-        self.receipts.extend(findings.receipts.into_iter().sorted_by_key(|receipt| receipt.partition));
-        self.sifting.keys[side].merge(findings.keys);
+        self.consignments.len() as u32 - 1
+    }
+
+    async fn send(&mut self, query: &mut Online<'_>, consignments: Vec<u32>) -> Result<()> {
+        if consignments.is_empty() {
+            return Ok(());
+        }
+        query.stage(self.sending(&consignments), self.cost_of(query, &consignments)).await?;
+        let Findings { receipts, keys, .. } = query.harvest.take_findings();
+        self.receipts.extend(receipts.into_iter().sorted_by_key(|it| (it.consignment, it.partition)));
+        self.sifting.keys.iter_mut().zip(keys).for_each(|(ours, theirs)| ours.merge(theirs));
         Ok(())
     }
 
-    /// The job of making the parcels of one consignment.
-    fn sending(&self, number: u32) -> Job {
+    /// The job of making the parcels of some consignments.
+    fn sending(&self, consignments: &[u32]) -> Job {
         let left = self.receipts.iter().filter(|receipt| receipt.side == Left);
-        let keep_left_from = left.map(|receipt| receipt.consignment).min().unwrap_or(number);
-        let consignment = self.consignments[number as usize].clone();
-        let sift = self.sifting.sifts_left() && consignment.side == Left;
-        self.job(Duty::Send(Sending { number, consignment, keep_left_from, sift }))
+        let kept = left.map(|receipt| receipt.consignment).chain(consignments.iter().copied());
+        let keep_left_from = kept.min().unwrap_or(0);
+        let sending = |&number: &u32| {
+            let consignment = self.consignments[number as usize].clone();
+            let sift = self.sifting.sifts_left() && consignment.side == Left;
+            Sending { number, consignment, keep_left_from, sift }
+        };
+        self.job(Duty::Send(consignments.iter().map(sending).collect()))
     }
 
-    /// Its seconds for each row that a partition holds.
-    fn cost_of(&self, query: &Online<'_>, consignment: u32) -> f64 {
-        let Consignment { sampling, from, to, .. } = &self.consignments[consignment as usize];
-        query.cost * from.span(to).len() as f64 / f64::from(sampling.pairs())
+    /// Their seconds for each row that a partition holds of their sides.
+    fn cost_of(&self, query: &Online<'_>, consignments: &[u32]) -> f64 {
+        let (mut read, mut held) = (0.0, 0.0);
+        for &number in consignments {
+            let Consignment { side, sampling, from, to, .. } = &self.consignments[number as usize];
+            let rows = self.rows[*side].max(1) as f64;
+            read += rows * from.span(to).len() as f64 / f64::from(sampling.pairs());
+            held += rows;
+        }
+        query.cost * read / held
     }
 
     fn job(&self, duty: Duty) -> Job {

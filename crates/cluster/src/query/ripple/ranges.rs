@@ -5,6 +5,7 @@ use ballpark_error::Result;
 use ballpark_estimate::Sampling;
 use ballpark_execute::shuffle::{Routing, Survey};
 use ballpark_plan::Side::Left;
+use ballpark_plan::{Reach, Scalar, Step};
 use itertools::Itertools;
 
 use crate::query::online::Online;
@@ -30,6 +31,16 @@ pub fn how_many(left_rows: u64, right_rows: u64, senders: usize, workers: usize)
     let (owners, cheap) = (workers.clamp(1, USUAL_OWNERS) as u64, CHEAP_PULLS / senders as u64);
     let for_left = (left_rows / LEFT_ROWS_PER_RANGE).min(LEFT_RANGES_PER_OWNER * owners);
     Routing::ranges_for(right_rows, cheap).max(for_left.min(cheap)).next_multiple_of(owners) as u32
+}
+
+/// Whether a key could be hot, given each side's steps and join keys. None can if both sides are folded, and one of
+/// them by the join keys alone: it then has a row for each slice at most, and the other a row for each of its groups too.
+pub fn may_flood(sides: [(&Step, &Vec<Scalar>); 2]) -> bool {
+    let spare_keys = sides.map(|(step, joined_on)| match step {
+        Step::Fold { keys, reach: Reach::Hashed, .. } => Some(keys.len().saturating_sub(joined_on.len())),
+        _ => None,
+    });
+    !matches!(spare_keys, [Some(0), Some(_)] | [Some(_), Some(0)])
 }
 
 /// Looks for hot keys in a small sample of each side, of finer slices than the join's.

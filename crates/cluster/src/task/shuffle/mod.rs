@@ -59,7 +59,8 @@ pub struct Errand {
 pub enum Duty {
     /// Look for hot keys in the first pair of each side.
     Survey([Sampling; 2]),
-    Send(Sending),
+    /// At most one consignment of each side.
+    Send(Vec<Sending>),
     /// The one job that reads no partition.
     Meet(Meeting),
 }
@@ -111,8 +112,8 @@ pub struct Meeting {
 pub struct Findings {
     pub surveys: [Survey; 2],
     pub receipts: Vec<Receipt>,
-    /// Of the rows that were sent.
-    pub keys: KeySample,
+    /// For each side, of the rows that were sent.
+    pub keys: [KeySample; 2],
     pub counts: Vec<Vec<Counts>>,
     /// The receipts whose parcels an owner could not get.
     pub missing: Vec<usize>,
@@ -127,8 +128,8 @@ pub struct Traffic {
     pub spilled_bytes: u64,
     /// In the round in which each was new.
     pub joined_rows: u64,
-    /// The CPU that went on the right side's rows at their owners.
-    pub indexing: Duration,
+    /// What went on sending and indexing the right side's rows.
+    pub right_cpu: Duration,
 }
 
 impl Errand {
@@ -137,7 +138,7 @@ impl Errand {
         let Some((join, right)) = recipe.shuffled() else { return Vec::new() };
         let is_read = |side: Side| match &self.duty {
             Duty::Survey(_) => true,
-            Duty::Send(sending) => sending.consignment.side == side,
+            Duty::Send(sendings) => sendings.iter().any(|sending| sending.consignment.side == side),
             Duty::Meet(_) => false,
         };
         let sides = [(Side::Left, &join.left), (Side::Right, &right.rows)].into_iter();
@@ -155,7 +156,8 @@ impl Findings {
     pub(super) fn merge(&mut self, other: Self) {
         self.surveys.iter_mut().zip(other.surveys).for_each(|(ours, theirs)| ours.merge(theirs));
         self.receipts.extend(other.receipts);
-        self.keys.merge(other.keys);
+        self.keys.iter_mut().zip(other.keys).for_each(|(ours, theirs)| ours.merge(theirs));
+        self.counts.extend(other.counts);
         self.missing.extend(other.missing);
         self.verdicts.merge(other.verdicts);
     }
@@ -175,7 +177,7 @@ impl AddAssign for Traffic {
         sifted.for_each(|(ours, theirs)| *ours += theirs);
         self.spilled_bytes += other.spilled_bytes;
         self.joined_rows += other.joined_rows;
-        self.indexing += other.indexing;
+        self.right_cpu += other.right_cpu;
     }
 }
 
@@ -207,7 +209,7 @@ impl Workplace {
         ended.iter().for_each(|run| self.node.tasks.forget(run));
         let (partial, findings) = match duty {
             Duty::Survey(samplings) => (None, self.survey(samplings, partitions).await?),
-            Duty::Send(sending) => (None, self.send(sending, partitions).await?),
+            Duty::Send(sendings) => (None, self.send(sendings, partitions).await?),
             Duty::Meet(meeting) => self.meet(meeting).await?,
         };
         Ok((Output::Shuffled(partial, Box::new(findings)), Effort { tasks: 1, ..*self.effort.lock() }))

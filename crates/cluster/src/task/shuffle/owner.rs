@@ -74,7 +74,7 @@ impl Workplace {
         let mut kept = (meeting.sampled == [true, false] && !meeting.sift[Right]).then(Vec::new);
         let (mut portions, mut began) = (encounter.partners(), thread_time()?);
         while let Some(partners) = portions.next().transpose()? {
-            self.note(Traffic { indexing: thread_time()? - began, ..Traffic::default() });
+            self.note(Traffic { right_cpu: thread_time()? - began, ..Traffic::default() });
             encounter.meet(&partners)?;
             kept = kept.and_then(|mut kept| {
                 let claim = self.room().claim(partners.bytes())?;

@@ -16,6 +16,7 @@ use super::{Findings, Receipt, Sending, Traffic, Workplace};
 use crate::WorkerNode;
 use crate::pool::Priority;
 use crate::task::Effort;
+use crate::task::worker::thread_time;
 
 /// Asks for the next page of the parcels with some labels. They are of one side, and if a summary is to sift them,
 /// of one range.
@@ -79,42 +80,52 @@ impl Workplace {
         self.compute(Shuffle::SENDING_BYTES, survey).await
     }
 
-    pub(super) async fn send(
-        &self,
-        Sending { number, consignment, keep_left_from, sift }: Sending,
-        partitions: Vec<u32>,
-    ) -> Result<Findings> {
-        self.shelf.clear_left_before(keep_left_from);
+    pub(super) async fn send(&self, sendings: Vec<Sending>, partitions: Vec<u32>) -> Result<Findings> {
+        sendings.iter().for_each(|sending| self.shelf.clear_left_before(sending.keep_left_from));
         let send = move |place: &Self, shuffle: Shuffle| {
-            let (side, ranges) = (consignment.side, consignment.routing.ranges());
-            let summary = |range| place.shelf.summary(Topic { range, left_round: None }).filter(|_| sift);
-            let summaries: Vec<_> = (0..=ranges).map(summary).collect();
-            let (mut sent, mut receipts) = (Sent::default(), Vec::new());
-            for partition in partitions {
-                let mut stocks = vec![Vec::new(); summaries.len()];
-                shuffle.send(&consignment, partition, &summaries, &mut sent, &mut |mut parcels| {
-                    let spilled_bytes = place.room().keep(&mut parcels)?;
-                    place.note(Traffic { spilled_bytes, ..Traffic::default() });
-                    parcels.into_iter().for_each(|(range, parcel)| stocks[range].push(parcel));
-                    Ok(())
-                })?;
-                let receipt = Receipt {
-                    side,
-                    consignment: number,
-                    partition,
-                    sender: place.node.address.as_str().into(),
-                    rows: stocks.iter().flatten().map(|parcel| parcel.rows() as u64).sum(),
-                    bytes: stocks.iter().flatten().map(|parcel| parcel.bytes.len() as u64).sum(),
-                };
-                for (range, parcels) in (0..).zip(stocks) {
-                    place.shelf.put(receipt.label(range), parcels, summaries[range as usize].is_some());
+            let mut findings = Findings::default();
+            for sending in &sendings {
+                let began = thread_time()?;
+                findings.merge(place.shelve(shuffle, sending, &partitions)?);
+                if sending.consignment.side == Side::Right {
+                    place.note(Traffic { right_cpu: thread_time()? - began, ..Traffic::default() });
                 }
-                receipts.push(receipt);
             }
-            place.note(Traffic::sifted(side, sent.sifted));
-            Ok(Findings { receipts, keys: sent.keys, counts: sent.counts, ..Findings::default() })
+            Ok(findings)
         };
         self.compute(Shuffle::SENDING_BYTES, send).await
+    }
+
+    fn shelve(&self, shuffle: Shuffle, sending: &Sending, partitions: &[u32]) -> Result<Findings> {
+        let Sending { number, consignment, sift, .. } = sending;
+        let (side, ranges) = (consignment.side, consignment.routing.ranges());
+        let summary = |range| self.shelf.summary(Topic { range, left_round: None }).filter(|_| *sift);
+        let summaries: Vec<_> = (0..=ranges).map(summary).collect();
+        let (mut sent, mut findings) = (Sent::default(), Findings::default());
+        for &partition in partitions {
+            let mut stocks = vec![Vec::new(); summaries.len()];
+            shuffle.send(consignment, partition, &summaries, &mut sent, &mut |mut parcels| {
+                let spilled_bytes = self.room().keep(&mut parcels)?;
+                self.note(Traffic { spilled_bytes, ..Traffic::default() });
+                parcels.into_iter().for_each(|(range, parcel)| stocks[range].push(parcel));
+                Ok(())
+            })?;
+            let receipt = Receipt {
+                side,
+                consignment: *number,
+                partition,
+                sender: self.node.address.as_str().into(),
+                rows: stocks.iter().flatten().map(|parcel| parcel.rows() as u64).sum(),
+                bytes: stocks.iter().flatten().map(|parcel| parcel.bytes.len() as u64).sum(),
+            };
+            for (range, parcels) in (0..).zip(stocks) {
+                self.shelf.put(receipt.label(range), parcels, summaries[range as usize].is_some());
+            }
+            findings.receipts.push(receipt);
+        }
+        self.note(Traffic::sifted(side, sent.sifted));
+        (findings.keys[side], findings.counts) = (sent.keys, sent.counts);
+        Ok(findings)
     }
 
     pub(super) async fn page(&self, pull: &Pull) -> Result<Option<Page>> {
