@@ -108,7 +108,8 @@ impl Directory {
     /// Takes over the rows of whichever of `others` is full, and has the most of its own and no more.
     pub fn inherit<'a>(&self, others: impl Iterator<Item = &'a Self>) -> Result<()> {
         let is_earlier = |other: &Self| {
-            self.edition.includes(other.edition) && (&other.key, &other.columns) == (&self.key, &self.columns)
+            self.edition.includes(&other.edition)
+                && (&other.key, &other.columns) == (&self.key, &self.columns)
         };
         let full = others.filter(|other| is_earlier(other)).filter_map(|it| Some((it, it.filled.get()?)));
         match full.max_by_key(|(earlier, _)| earlier.edition.rows) {

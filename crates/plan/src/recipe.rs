@@ -47,16 +47,18 @@ pub struct Input {
     pub types: Vec<DataType>,
 }
 
-/// Which rows a table holds, however they are cut into segments. Rows are only ever added, so their number says it.
+/// Which rows a table holds, however they are cut into segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Edition {
-    pub table_id: u64,
+    /// As in [`ballpark_catalog::Table::last_loads`].
+    pub last_loads: [u64; 32],
     pub rows: u64,
 }
 
 impl Edition {
-    pub fn includes(self, other: Self) -> bool {
-        self.table_id == other.table_id && self.rows >= other.rows
+    /// Rows are only ever added. It says no of an edition that is too many loads back to tell.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.last_loads.contains(&other.last_loads[0])
     }
 }
 

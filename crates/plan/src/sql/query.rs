@@ -143,7 +143,7 @@ fn number_inputs(plan: LogicalPlan) -> Planned<(LogicalPlan, Vec<Input>)> {
                     (1..).map(|n| if n == 1 { wanted.clone() } else { format!("{wanted}_{n}") });
                 let alias = candidates.find(|name| inputs.iter().all(|input| input.alias != *name));
                 let types = table.schema.fields().iter().map(|field| field.data_type().clone()).collect();
-                let edition = Edition { table_id: table.id, rows: table.rows() };
+                let edition = Edition { last_loads: table.last_loads, rows: table.rows() };
                 inputs.push(Input {
                     alias: alias.unwrap_or(wanted),
                     table: table.name.clone(),
