@@ -27,3 +27,23 @@ and now the answer must be right. Eight new lies are planted, the reviewer's amo
 
 The scenario was not run again for this: the same record now passes. A query that is as lucky, but stops before exact,
 proves nothing and is still accused.
+
+## Where the time went in the two failures of `reaches_exact`
+
+Both are from the records of `3d0079f`, at a load average of 130 to 190. Neither test was changed.
+
+| Run | Seen from outside |
+|---|---|
+| `blackouts` | `cluster start` waited 5.2 s for each of five nodes that could not serve until later ones were started: 26 s of the 60. Once the last catalog member had started, coordinators were ready in 1.4 s. Then 57 queries resumed together. A shuffle took 9 s to replay 63%, and a second pass for percentiles took over 13 s. |
+| `embedded` | While analysts were asking, a query in the background got one round in 2 to 6 s, where it had had several a second. The reserve gave it a round at each turn, and with `max_step` 0.01 a round was 0.6% of the table. Replaying a fifth of the table after a resume took 14 s, and reading it had taken 5. |
+
+## A catalog that goes back in time
+
+0865f35 promises that a catalog which is rolled back whole catches up from the workers. `old_catalog` and `old_etcd` test that under load,
+and needed no new rule. Both passed on their first run against it. At 37fa00a, `old_catalog` had 308 wrong exact answers within a minute.
+A longer run of its draft also lost the forgotten load's files to the sweep.
+
+- **The first draft passed at 37fa00a**, which is how we knew that it tested nothing. It rolled back the coordinator's disk, and a local
+  cluster keeps its embedded catalog elsewhere. For the same reason, `embedded` has never filled the catalog's disk.
+- **The second put the true folder back** after each fault. It passed, but that folder could hold an entry that no mirror had got, and the
+  suite would then have made a fork of its own. Now only the emptied catalog is put back.

@@ -91,6 +91,11 @@ class Cluster:
                     found[Path(folder, file)] = Path(folder, file).stat()
         return found
 
+    def mirrored(self, worker: str) -> int:
+        """The highest number among the files of a worker's mirror of the catalog."""
+        paths = (path for path in self.files(worker) if path.is_relative_to(self.disk(worker) / "catalog"))
+        return max((int(path.name) for path in paths if path.name.isdigit()), default=0)
+
     def hosts_with(self, stamp: str, since: float) -> list[str]:
         """The hosts where a worker has the stamp in a file written since then."""
 

@@ -63,6 +63,12 @@ class Faults:
             for node in nodes:
                 shell("cp", "-a", "--sparse=always", self._cluster.disk(node), self._photograph(node))
 
+    def photograph_catalog(self, coordinators: list[str]) -> None:
+        """The same for `old_catalog`. A local cluster's embedded catalog is on no node's disk."""
+        shutil.rmtree(self._photograph("catalog"), ignore_errors=True)
+        with self._pause(coordinators):
+            shutil.copytree(self._cluster.folder / "catalog", self._photograph("catalog"))
+
     def _photograph(self, node: str) -> Path:
         return self._cluster.folder / f"old-{node}"
 
@@ -142,6 +148,35 @@ class Faults:
             for node in nodes:
                 shell("cp", "-a", f"{self._photograph(node)}/.", self._cluster.disk(node))
         yield
+
+    def _old_catalog(self, coordinators: list[str]):
+        return self._replacing_catalog(coordinators, lambda: self._photograph("catalog"))
+
+    def _lost_catalog(self, coordinators: list[str]):
+        def newest_mirror() -> Path:
+            workers = filter(self._cluster.is_running, self._cluster.names("worker"))
+            return self._cluster.disk(max(workers, key=self._cluster.mirrored)) / "catalog"
+
+        return self._replacing_catalog(coordinators, newest_mirror)
+
+    @contextmanager
+    def _replacing_catalog(self, coordinators: list[str], source: Callable[[], Path]):
+        with self._kill(coordinators):
+            shutil.rmtree(self._cluster.folder / "catalog")
+            shutil.copytree(source(), self._cluster.folder / "catalog")
+        yield
+
+    @contextmanager
+    def _empty_catalog(self, coordinators: list[str]):
+        """In the end the true folder is put back."""
+        folder, kept = self._cluster.folder / "catalog", self._cluster.folder / "true-catalog"
+        with self._kill(coordinators):
+            folder.rename(kept)
+            folder.mkdir()
+        yield
+        with self._kill(coordinators):
+            shutil.rmtree(folder)
+            kept.rename(folder)
 
     def _empty(self, nodes: list[str]) -> None:
         for node in nodes:

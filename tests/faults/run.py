@@ -20,6 +20,7 @@ from functools import partial
 from pathlib import Path
 
 import cancels
+import old_catalog
 import pile_ups
 import record
 import rush
@@ -35,6 +36,8 @@ ROOT = Path(__file__).parents[2]
 SCENARIOS = {
     "rush": rush.one_machine_after_another,
     "embedded": rush.embedded,
+    "old_catalog": old_catalog.embedded,
+    "old_etcd": old_catalog.etcd,
     "workers": partial(storm.one_at_a_time, role="worker"),
     "coordinators": partial(storm.one_at_a_time, role="coordinator"),
     "catalog": partial(storm.one_at_a_time, role="catalog"),
