@@ -21,9 +21,12 @@ have stopped judging two queries that really were blind.
 
 **The first replacement, 50f00fd, was weaker**, as its reviewer showed. It let a right exact answer within the outage excuse all
 that its query had done. An engine that skipped the silent partitions, narrowed, and then found another copy would have passed.
-Now the query must also never wait or name an unreachable partition, and 85% of each update's intervals must hold the truth.
-`says_that_it_waits` does not take this excuse at all. The older excuse is tightened too: it took any answer marked exact as proof,
-and now the answer must be right. Eight new lies are planted, the reviewer's among them.
+So was the second, 20698fe, by less. Now the query must also never wait or name an unreachable partition, advance in every
+unfinished input whenever it narrows, and lose no group. In each update, 85% of the intervals must hold the truth, and no column
+may lean by four standard errors, which for 20 groups is 0.45 half-widths. (A flat 0.5 was tried first. It accused the real
+record, for the "mean" of one interval, and would have accused 21 of its 65 calm queries.) A smaller bias, in a query that then ends right within the outage, is all that the old rule would
+have accused and this one does not. `says_that_it_waits` does not take this excuse at all. The older excuse is tightened too: it took
+any answer marked exact as proof, and now the answer must be right. Eleven new lies are planted, the reviewer's among them.
 
 The scenario was not run again for this: the same record now passes. A query that is as lucky, but stops before exact,
 proves nothing and is still accused.

@@ -300,6 +300,22 @@ def a_lucky_query_has_one_round_that_lacks_rows(history):
     move_bounds(lucky_query(history)[1], shift=-1.3)
 
 
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_has_one_round_that_leans(history):
+    move_bounds(lucky_query(history)[-1], shift=-0.9)
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_narrows_on_half_of_its_lookup(history):
+    for update in lucky_query(history):
+        update["inputs"]["q"] = 0.5
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_narrows_and_loses_groups(history):
+    lucky_query(history)[-1]["groups"] = 10
+
+
 @caught_by("says_that_it_waits")
 def a_lucky_query_stalls_and_does_not_say_so(history):
     lucky_query(history, pause=2.5)

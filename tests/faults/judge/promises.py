@@ -1,7 +1,7 @@
 """The promises that one counterexample breaks. Those that hold on average are in coverage.py."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from itertools import pairwise
 
 from .history import Fault, History, Query, close, estimate, half_width, intervals, number
@@ -16,6 +16,8 @@ IN_FLIGHT_SECONDS = 1
 NOTICE_SECONDS = 3
 # Of one update's intervals, which miss in bunches, so many hold the truth unless something is wrong.
 HONEST_SHARE = 0.85
+# And the mean error of a column's n intervals is within this many half-widths over the root of n: four standard errors.
+HONEST_LEAN = 2
 LARGE_GROUPS = 20
 # The table that each workload's census counts.
 COUNTED = ("events", "plays", "readings")
@@ -329,20 +331,33 @@ def _blinding(history: History) -> dict[Query, list[Fault]]:
 def _lacked_nothing(history: History, query: Query, outage: Fault) -> bool:
     """A query that began before the outage may already have read what it hid.
 
-    Then it is rightly answered within the outage, never misses a partition, and has honest bounds all the way.
+    Then it is rightly answered within the outage, and shows no sign on the way of having skipped a partition.
     """
     updates = [update for event, update in query.updates() if outage.spans(event["at"], event["at"])]
     return (
         any(_is_rightly_exact(history, query["shape"], update) for update in updates)
         and not any(update["state"] == "waiting" or update["unreachable"] for update in updates)
         and all(_is_honest(history, query["shape"], update) for update in updates)
+        and all(_reads_on(before, after) for before, after in pairwise(updates) if _narrower(before, after))
     )
 
 
+def _reads_on(before: dict, after: dict) -> bool:
+    """In every input that is unfinished, and without losing a group."""
+    advances = (after["inputs"][name] > then or then == 1 for name, then in before["inputs"].items())
+    return all(advances) and after["groups"] >= before["groups"]
+
+
 def _is_honest(history: History, shape: str, update: dict) -> bool:
-    truth = history.truth(shape, update["snapshot"])
-    held = [it in truth and low <= truth[it][column] <= high for (it, column), (low, high) in intervals(update).items()]
-    return sum(held) >= HONEST_SHARE * len(held)
+    """Its intervals hold the truth, and do not lean to one side of it."""
+    truth, errors = history.truth(shape, update["snapshot"]), defaultdict(list)
+    for (group, column), (low, high) in intervals(update).items():
+        if group not in truth:
+            return False
+        errors[column].append((low + high - 2 * float(truth[group][column])) / (high - low or 1e-9))
+    held = [abs(error) <= 1 for column in errors.values() for error in column]
+    leans = any(abs(sum(column)) > HONEST_LEAN * math.sqrt(len(column)) for column in errors.values())
+    return sum(held) >= HONEST_SHARE * len(held) and not leans
 
 
 def _is_rightly_exact(history: History, shape: str, update: dict) -> bool:
