@@ -125,25 +125,27 @@ fn a_damaged_mirror_is_made_again_and_can_stand_in_for_a_lost_catalog() -> Resul
     harness.check(TOTALS)
 }
 
-/// The one worker that is up missed the load, so nothing can tell the coordinator of it until another returns.
+/// The workers that are up have no mirror, so nothing can tell the coordinator of the load until another returns.
 #[test]
 fn a_rollback_that_no_running_worker_knows_of_removes_nothing_and_is_found_out() -> Result<()> {
-    let harness = Harness::start(&format!("--workers 3 {SHORT_HISTORY}"))?;
+    let harness = Harness::start(&format!("--workers 4 --copies 4 {SHORT_HISTORY}"))?;
     harness.load("t", &rows(0..1000), LAYOUT)?;
     let old = OldDisks::take(&harness)?;
     harness.load("t", &rows(1000..2000), "")?;
     harness.cluster.down()?;
     old.put_back()?;
-    fs::remove_dir_all(mirror(&harness, "worker-0")?)?;
+    for worker in ["worker-0", "worker-1"] {
+        fs::remove_dir_all(mirror(&harness, worker)?)?;
+    }
     let files = hosts(&harness, &[])?;
 
-    start(&harness, &["coordinator-0", "worker-0"])?;
+    start(&harness, &["coordinator-0", "worker-0", "worker-1"])?;
     eventually("the coordinator serves", || Ok(harness.client().get("/readyz").is_ok()))?;
     // Long enough for several sweeps.
     sleep(Duration::from_secs(8));
     assert_eq!(hosts(&harness, &[])?, files);
     // It may be refused, since the coordinator stops.
-    let _ = harness.cluster.start("worker-1");
+    let _ = harness.cluster.start("worker-2");
     eventually("the coordinator refuses", || {
         Ok(harness
             .client()
@@ -152,7 +154,7 @@ fn a_rollback_that_no_running_worker_knows_of_removes_nothing_and_is_found_out()
     })?;
 
     harness.cluster.down()?;
-    OldDisks(vec![(mirror(&harness, "worker-1")?, harness.cluster.dir().join("catalog"))]).put_back()?;
+    OldDisks(vec![(mirror(&harness, "worker-2")?, harness.cluster.dir().join("catalog"))]).put_back()?;
     trust_the_catalog(&harness)?;
     harness.cluster.up_again()?;
     harness.check(TOTALS)?;
