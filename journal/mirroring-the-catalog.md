@@ -53,3 +53,8 @@ old and new in turn, with all nodes on one busy ext4 disk, the crates built at a
 | etcd | 299 ms | 389 ms |
 
 It does not grow with the load's rows. The witnesses also learn the key that signs resume tokens, since it is in the log.
+
+## Whether the tests can fail
+
+Two bugs were planted. Acknowledging a load without waiting for its witnesses was caught at once. Sweeping while in doubt was not:
+that test had one host up, too few to witness a sweep in any case. It now has two up and two down, and sees the files go.
