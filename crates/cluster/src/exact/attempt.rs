@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::AsArray;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options, concat_batches};
+use arrow::datatypes::Decimal128Type;
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
 use ballpark_memory::{OUT_OF_MEMORY, shown_bytes};
@@ -202,7 +204,11 @@ fn as_promised(rows: &RecordBatch, schema: SchemaRef) -> Result<RecordBatch> {
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
     let columns = rows.columns().iter().zip(schema.fields());
     let columns = columns.map(|(column, field)| cast_with_options(column, field.data_type(), &strictly));
-    let columns = columns.collect::<Result<_, _>>()?;
+    let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
+    // Arrow's sums may reach a 39th digit, which would be cut off as they are written.
+    for decimals in columns.iter().filter_map(|column| column.as_primitive_opt::<Decimal128Type>()) {
+        decimals.validate_decimal_precision(38)?;
+    }
     let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
     Ok(RecordBatch::try_new_with_options(schema, columns, &options)?)
 }

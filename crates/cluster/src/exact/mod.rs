@@ -21,6 +21,7 @@ mod attempt;
 mod budget;
 mod host;
 mod interrupt;
+mod opaque;
 mod pieces;
 mod read;
 mod sandbox;

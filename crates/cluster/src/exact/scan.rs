@@ -23,6 +23,7 @@ use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConve
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::opaque::OpaqueExec;
 use super::pieces::{Piece, Pieces};
 use super::read::{Read, Reader};
 
@@ -177,6 +178,7 @@ impl DisplayAs for ScanExec {
     }
 }
 
+/// Of our two steps, only the scan has no input, and only it has anything to write.
 #[derive(Debug)]
 pub struct ScanCodec;
 
@@ -184,10 +186,13 @@ impl PhysicalExtensionCodec for ScanCodec {
     fn try_decode(
         &self,
         bytes: &[u8],
-        _: &[Arc<dyn ExecutionPlan>],
+        inputs: &[Arc<dyn ExecutionPlan>],
         _: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
+        if let [input] = inputs {
+            return Ok(OpaqueExec::over(input.clone()));
+        }
         postcard::from_bytes::<Scan>(bytes).map_err(Error::bug)?.into_plan()
     }
 
@@ -197,6 +202,9 @@ impl PhysicalExtensionCodec for ScanCodec {
         bytes: &mut Vec<u8>,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
+        if node.is::<OpaqueExec>() {
+            return Ok(());
+        }
         let node = node.downcast_ref::<ScanExec>().ok_or_else(|| internal_datafusion_err!("not a scan"))?;
         postcard::to_io(&node.scan, bytes).map_err(Error::bug)?;
         Ok(())

@@ -26,6 +26,7 @@ use uuid::Uuid;
 
 use super::SMALL_ROWS;
 use super::interrupt::{Stoppable, YieldAfterJoins, while_open};
+use super::opaque::physical_rules;
 use super::pieces::deal;
 use super::read::Reader;
 use super::sandbox::Sandbox;
@@ -89,6 +90,9 @@ impl Setting {
         optimizer.enable_join_dynamic_filter_pushdown = false;
         optimizer.enable_topk_dynamic_filter_pushdown = false;
         optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+        // These push a LIMIT too far: through one window into another that looks ahead, and through a DISTINCT.
+        optimizer.enable_window_limits = false;
+        optimizer.enable_topk_aggregation = false;
         Ok(Self { config, environment: sandbox.environment.clone() })
     }
 
@@ -102,6 +106,7 @@ impl Setting {
             .with_default_features()
             .with_scalar_functions(scalars)
             .with_aggregate_functions(aggregates)
+            .with_physical_optimizer_rules(physical_rules())
             .with_physical_optimizer_rule(Arc::new(YieldAfterJoins))
             .with_runtime_env(self.environment.clone())
             .with_config(config)

@@ -2,20 +2,20 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::functions::math::expr_fn::round;
+use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue};
 use datafusion::functions::string::expr_fn::replace;
-use datafusion::logical_expr::expr::InList;
+use datafusion::logical_expr::expr::{InList, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
 use datafusion::logical_expr::utils::{disjunction, merge_schema};
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, binary_expr, cast, lit, when,
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, WindowFrame, WindowFrameBound,
+    binary_expr, cast, lit, when,
 };
 
+use super::casts::{convert, ignore_offset, unify_union};
 use super::refusals::{self, text_of};
 use super::text::with_short_lists;
-use super::{Kernel, Lengthening, TIMESTAMP, digits, is_comparison};
+use super::{Kernel, Lengthening, TIMESTAMP, digits};
 use crate::EXACT_SUM;
 
 /// DataFusion would compute these of a FLOAT to only seven digits.
@@ -25,27 +25,55 @@ const OF_DOUBLES: [&str; 22] = [
 ];
 
 pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
-    plan.transform_up_with_subqueries(|node| {
-        let adapter = Adapter(merge_schema(&node.inputs()));
+    adapt_steps(plan).data().and_then(with_short_lists)
+}
+
+/// From the leaves up, since a type may change on the way.
+fn adapt_steps(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    plan.transform_up(|node| {
+        if let LogicalPlan::Union(union) = node {
+            return unify_union(union).map(Transformed::yes);
+        }
+        let adapter = Adapter::over(&node.inputs());
         let names = NamePreserver::new(&node);
-        node.map_expressions(|expr| {
+        let node = node.map_subqueries(|subquery| adapt_steps(adapter.retype_references(subquery)?))?.data;
+        let node = node.map_expressions(|expr| {
             let name = names.save(&expr);
             let adapted = expr.transform_up(|expr| adapter.adapt(expr).map(Transformed::yes))?;
             Ok(adapted.update_data(|expr| name.restore(expr)))
-        })?
-        .map_data(LogicalPlan::recompute_schema)
+        })?;
+        let mut node = node.data.recompute_schema()?;
+        refusals::check_step(&node, &adapter.0)?;
+        adapter.compare_lengths_in(&mut node)?;
+        if let LogicalPlan::Join(join) = &mut node {
+            join.on.iter_mut().for_each(|(left, right)| adapter.unify(vec![left, right]));
+        }
+        Ok(Transformed::yes(node))
     })
-    .data()
-    .and_then(with_short_lists)
 }
 
 /// For the expressions of one step, whose columns these are.
-struct Adapter(DFSchema);
+pub(super) struct Adapter(DFSchema);
 
 impl Adapter {
+    pub fn over(inputs: &[&LogicalPlan]) -> Self {
+        Self(merge_schema(inputs))
+    }
+
     /// A mistake of typing is left for DataFusion, which reports it better.
-    fn type_of(&self, expr: &Expr) -> DataType {
+    pub fn type_of(&self, expr: &Expr) -> DataType {
         expr.get_type(&self.0).unwrap_or(DataType::Null)
+    }
+
+    /// A subquery has its own note of the type of each outer column that it names.
+    fn retype_references(&self, subquery: LogicalPlan) -> Result<LogicalPlan> {
+        let retype = |part| match part {
+            Expr::OuterReferenceColumn(_, column) if let Ok(field) = self.0.field_from_column(&column) => {
+                Ok(Transformed::yes(Expr::OuterReferenceColumn(field.clone(), column)))
+            }
+            other => Ok(Transformed::no(other)),
+        };
+        subquery.transform_up(|step| step.map_expressions(|expr| expr.transform_up(retype))).data()
     }
 
     fn adapt(&self, mut expr: Expr) -> Result<Expr> {
@@ -58,12 +86,29 @@ impl Adapter {
             return Ok(cast(value, expr.get_type(&self.0)?));
         }
         refusals::check(&expr, &self.0)?;
-        self.compare_lengths(&mut expr);
+        if let Some((kernel @ (Kernel::Divide | Kernel::Quotient), [left, right])) = Kernel::called_by(&expr)
+        {
+            let of = kernel.type_of_division(&[self.type_of(left), self.type_of(right)]);
+            if of.is_floating() {
+                return Ok(cast(left.clone(), of.clone()) / cast(right.clone(), of));
+            }
+        }
+        self.compare_lengths(&mut expr)?;
         match &mut expr {
-            Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. }) => {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
+                self.write(left);
+                self.write(right);
                 return Ok(Kernel::Short.of(vec![expr]));
             }
             Expr::ScalarFunction(call) if let Some(bounded) = Lengthening::of(&call.func) => {
+                match (call.func.name(), call.args.as_mut_slice()) {
+                    ("concat" | "concat_ws", parts) => parts.iter_mut().for_each(|part| self.write(part)),
+                    // DataFusion takes `$1` for a group, as it does `\1`.
+                    ("regexp_replace", [_, _, by, ..]) if text_of(by).is_none_or(|it| it.contains('$')) => {
+                        *by = replace(std::mem::take(by), lit("$"), lit("$$"))
+                    }
+                    _ => {}
+                }
                 call.func = bounded.into()
             }
             Expr::BinaryExpr(BinaryExpr {
@@ -80,10 +125,6 @@ impl Adapter {
                     kernel.and_then(|kernel| self.checked(kernel, &binary.left, &binary.right))
                 {
                     return Ok(checked);
-                }
-                if self.is_span(&binary.left) && self.is_span(&binary.right) {
-                    self.count_days(&mut binary.left, &binary.right);
-                    self.count_days(&mut binary.right, &binary.left);
                 }
                 self.unify(vec![&mut binary.left, &mut binary.right]);
             }
@@ -103,6 +144,10 @@ impl Adapter {
             Expr::WindowFunction(call) if call.fun.name() == "quantile_cont" => {
                 self.prepare_to_interpolate(&mut call.params.args[0])
             }
+            Expr::AggregateFunction(call) if call.func.name() == "string_agg" && !call.params.distinct => {
+                call.params.args.iter_mut().for_each(|part| self.write(part))
+            }
+            Expr::WindowFunction(call) => self.count_days(&mut call.params),
             Expr::Between(between) => {
                 self.unify(vec![&mut between.expr, &mut between.low, &mut between.high])
             }
@@ -133,9 +178,10 @@ impl Adapter {
                 if self.type_of(value).is_string()
                     && let Some(kernel) = Kernel::reading(field.data_type())
                 {
+                    ignore_offset(value);
                     return Ok(kernel.of(vec![std::mem::take(value)]));
                 }
-                self.prepare_for_cast(value, field.data_type());
+                self.prepare_to_try(value, field.data_type());
                 // DataFusion would take `TRY_CAST(x AS TINYINT) > 100` for `x > 100`.
                 return Ok(Kernel::Labelled.of(vec![expr, lit("or NULL")]));
             }
@@ -148,9 +194,6 @@ impl Adapter {
                 )
             }
             Expr::ScalarFunction(call) => match (call.func.name(), call.args.as_mut_slice()) {
-                ("greatest" | "least", spans) if spans.iter().any(|it| self.is_span(it)) => {
-                    spans.iter_mut().for_each(|span| *span = Kernel::InDays.of(vec![std::mem::take(span)]))
-                }
                 ("coalesce" | "nullif" | "nvl" | "greatest" | "least", args) => {
                     self.unify(args.iter_mut().collect())
                 }
@@ -161,10 +204,28 @@ impl Adapter {
                 ("round", [_, Expr::Literal(places @ ScalarValue::Int64(_), _)]) => {
                     *places = places.cast_to(&DataType::Int32)?
                 }
+                ("text_for_instant", [time]) if !self.type_of(time).is_string() => return Ok(time.clone()),
                 ("regexp_like", [_, pattern, ..]) => keep_nulls(pattern),
                 ("now", []) => convert(&mut expr, &TIMESTAMP),
+                // DataFusion keeps the places, as zeros.
+                ("ceil" | "trunc", [value]) if self.type_of(value).is_decimal() => {
+                    convert(&mut expr, &EXACT_SUM)
+                }
+                ("to_timestamp", [seconds]) if self.type_of(seconds).is_floating() => {
+                    let microseconds = cast(std::mem::take(seconds), DataType::Float64) * lit(1e6);
+                    return Ok(cast(
+                        cast(Kernel::Nearest.of(vec![microseconds]), DataType::Int64),
+                        TIMESTAMP,
+                    ));
+                }
+                ("date_part", [part, span])
+                    if self.is_interval(span)
+                        && text_of(part).is_some_and(|it| it.eq_ignore_ascii_case("epoch")) =>
+                {
+                    return Ok(Kernel::Seconds.of(vec![std::mem::take(span)]));
+                }
                 ("date_part", [_, span]) if matches!(self.type_of(span), DataType::Duration(_)) => {
-                    *span = Kernel::InDays.of(vec![std::mem::take(span)]);
+                    Kernel::InDays.apply(span);
                     return Ok(self.widened(expr));
                 }
                 ("date_part" | "character_length" | "strpos", _) => return Ok(self.widened(expr)),
@@ -181,24 +242,6 @@ impl Adapter {
         Ok(expr)
     }
 
-    fn prepare_for_cast(&self, value: &mut Expr, to: &DataType) {
-        let from = self.type_of(value);
-        // DataFusion takes `CAST(price AS INTEGER) = 3` for `price = 3`, which is right once it is rounded.
-        if let (Some((_, places)), Some((_, kept))) = (digits(&from), digits(to))
-            && kept < places
-            && value.any_column_refs()
-        {
-            *value = round(vec![std::mem::take(value), lit(kept)]);
-        }
-        if to.is_integer() && from.is_floating() {
-            *value = Kernel::Nearest.of(vec![std::mem::take(value)]);
-        } else if to.is_integer() && from.is_decimal() {
-            convert(value, &EXACT_SUM);
-        } else if to.is_string() && matches!(from, DataType::Timestamp(..)) {
-            *value = replace(cast(std::mem::take(value), to.clone()), lit("T"), lit(" "));
-        }
-    }
-
     /// Between two sums of integers there are fractions, as between any two integers.
     fn prepare_to_interpolate(&self, value: &mut Expr) {
         if self.type_of(value) == EXACT_SUM {
@@ -206,29 +249,17 @@ impl Adapter {
         }
     }
 
-    fn is_span(&self, expr: &Expr) -> bool {
-        matches!(self.type_of(expr), DataType::Interval(_) | DataType::Duration(_))
-    }
-
-    /// The time between two timestamps must have its days before an interval is added to it.
-    fn count_days(&self, span: &mut Expr, other: &Expr) {
-        if let (DataType::Duration(_), DataType::Interval(_)) = (self.type_of(span), self.type_of(other)) {
-            *span = Kernel::InDays.of(vec![std::mem::take(span)]);
-        }
-    }
-
-    /// Arrow compares intervals by their months, then their days, then the rest. So 100 hours are less than a day.
-    fn compare_lengths(&self, expr: &mut Expr) {
-        let operands: Vec<&mut Expr> = match expr {
-            Expr::BinaryExpr(binary) if is_comparison(binary.op) => vec![&mut binary.left, &mut binary.right],
-            Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
-            Expr::InList(among) => among.list.iter_mut().chain([&mut *among.expr]).collect(),
-            _ => return,
-        };
-        if operands.iter().any(|operand| self.is_span(operand)) {
-            operands
-                .into_iter()
-                .for_each(|operand| *operand = Kernel::Length.of(vec![std::mem::take(operand)]));
+    /// In a RANGE over dates, DataFusion would take a bare number for months.
+    fn count_days(&self, window: &mut WindowFunctionParams) {
+        let WindowFrame { start_bound, end_bound, .. } = &mut window.window_frame;
+        for bound in [start_bound, end_bound] {
+            if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound
+                && let ScalarValue::Utf8(Some(offset)) = offset
+                && offset.parse::<u32>().is_ok()
+                && window.order_by.iter().any(|by| self.type_of(&by.expr) == DataType::Date32)
+            {
+                *offset += " days";
+            }
         }
     }
 
@@ -271,36 +302,6 @@ impl Adapter {
         let operand = |expr: &Expr| expr.clone().cast_to(common, &self.0).ok();
         Some(kernel.of(vec![operand(left)?, operand(right)?]))
     }
-
-    /// Until DataFusion coerces a CASE it takes the first branch's type for the whole, and what is built on
-    /// that type would drop the cents of `CASE WHEN free THEN 0 ELSE price END`.
-    fn unify_branches(&self, mut branches: Vec<&mut Expr>) {
-        self.unify(branches.iter_mut().map(|branch| &mut **branch).collect());
-        let types: Vec<_> = branches.iter().map(|branch| self.type_of(branch)).collect();
-        let Some(common) = get_coerce_type_for_case_expression(&types, None) else { return };
-        for (branch, _) in branches.into_iter().zip(types).filter(|(_, of)| *of != common) {
-            convert(branch, &common);
-        }
-    }
-
-    /// Among operands that must share a type, decimals yield to floats and dates to timestamps.
-    fn unify(&self, operands: Vec<&mut Expr>) {
-        let types: Vec<_> = operands.iter().map(|operand| self.type_of(operand)).collect();
-        let Some(common) =
-            [DataType::Float64, DataType::Float32, TIMESTAMP].into_iter().find(|of| types.contains(of))
-        else {
-            return;
-        };
-        for (operand, of) in operands.into_iter().zip(types) {
-            let yields = match common {
-                DataType::Timestamp(..) => of == DataType::Date32,
-                _ => of.is_numeric() && of != common,
-            };
-            if yields {
-                convert(operand, &common);
-            }
-        }
-    }
 }
 
 /// DataFusion merges two lists about one value as if they were sets of known values, and the value were never
@@ -316,8 +317,4 @@ fn keep_nulls(pattern: &mut Expr) {
     if text_of(pattern) == Some(".*") {
         *pattern = lit(".*?");
     }
-}
-
-fn convert(expr: &mut Expr, to: &DataType) {
-    *expr = cast(std::mem::take(expr), to.clone());
 }

@@ -12,8 +12,8 @@ use arrow::array::{
 };
 use arrow::compute::{cast, max, min, try_binary};
 use arrow::datatypes::{
-    DataType, DurationMicrosecondType, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    TimestampMicrosecondType,
+    DataType, DurationMicrosecondType, Float64Type, Int64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, TimestampMicrosecondType,
 };
 use arrow::error::ArrowError;
 use ballpark_error::{Error, Result};
@@ -179,5 +179,22 @@ pub fn lengths(spans: &ArrayRef) -> Result<Int64Array> {
 /// Intervals of the same lengths, as whole days and less than a day.
 pub fn in_days(spans: &ArrayRef) -> Result<ArrayRef> {
     let split = |length: i64| IntervalMonthDayNano::new(0, (length / DAY) as i32, length % DAY * 1000);
-    Ok(Arc::new(lengths(spans)?.unary::<_, IntervalMonthDayNanoType>(split)))
+    let split = lengths(spans)?.unary::<_, IntervalMonthDayNanoType>(split);
+    if spans.as_primitive_opt().is_some_and(|spans| *spans != split) {
+        let message = "intervals with months, or with over 24 hours, cannot be ranked here; write them in days, \
+                       or take EXTRACT(epoch FROM ..) of them";
+        return Err(Error::user("unsupported", message));
+    }
+    Ok(Arc::new(split))
+}
+
+/// Here each twelve months are a year of 365.25 days.
+pub fn seconds(spans: &ArrayRef) -> Result<ArrayRef> {
+    let seconds = |span: IntervalMonthDayNano| {
+        let days =
+            365.25 * f64::from(span.months / 12) + f64::from(span.months % 12 * 30) + f64::from(span.days);
+        days * 86_400.0 + span.nanoseconds as f64 / 1e9
+    };
+    let spans = cast(spans, &IntervalMonthDayNanoType::DATA_TYPE)?;
+    Ok(Arc::new(spans.as_primitive::<IntervalMonthDayNanoType>().unary::<_, Float64Type>(seconds)))
 }

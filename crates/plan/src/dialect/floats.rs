@@ -9,7 +9,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, AsArray};
-use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type};
+use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Float32Type, Float64Type};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{ExprSchema, Result, internal_err};
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
@@ -27,7 +27,17 @@ use super::{Kernel, Quantile, Variance, WindowSum, is_comparison};
 
 /// `expr`, fit to be compared or sorted by.
 pub fn comparable(expr: Expr, schema: &dyn ExprSchema) -> Expr {
-    if is_float(&expr, schema) { Kernel::Comparable.of(vec![expr]) } else { expr }
+    match expr {
+        // Arrow may give the neighbouring double, which matters only where it is compared.
+        Expr::Cast(cast)
+            if *cast.field.data_type() == DataType::Float64
+                && matches!(cast.expr.get_type(schema), Ok(DataType::Decimal128(16.., 1..))) =>
+        {
+            Kernel::Double.of(vec![*cast.expr])
+        }
+        _ if is_float(&expr, schema) => Kernel::Comparable.of(vec![expr]),
+        _ => expr,
+    }
 }
 
 fn is_float(expr: &Expr, schema: &dyn ExprSchema) -> bool {
@@ -104,6 +114,19 @@ pub fn mend_floats_in(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     })
     .data()
+}
+
+/// A division rounds correctly only if doubles hold both of its operands.
+pub(super) fn doubles(decimals: &ArrayRef) -> ArrayRef {
+    let decimals = decimals.as_primitive::<Decimal128Type>();
+    let scale = decimals.scale();
+    let unit = 10f64.powi(scale.into());
+    Arc::new(decimals.unary::<_, Float64Type>(|digits| {
+        match digits.unsigned_abs() <= 1 << 53 && scale <= 22 {
+            true => digits as f64 / unit,
+            false => format!("{digits}e-{scale}").parse().unwrap_or(f64::NAN),
+        }
+    }))
 }
 
 /// The same floats, with neither a negative zero nor a negative NaN.

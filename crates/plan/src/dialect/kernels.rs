@@ -7,7 +7,7 @@ use arrow::compute::kernels::numeric;
 use arrow::compute::{binary, cast};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, IntervalUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{ExprSchema, Result, plan_err};
+use datafusion::common::{ExprSchema, Result, internal_err, plan_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility,
@@ -22,7 +22,8 @@ pub enum Kernel {
     Add,
     Subtract,
     Multiply,
-    /// `//` on whole numbers.
+    /// `/` and `//`, until the operands' types are sure. Only `//` on whole numbers stays a kernel.
+    Divide,
     Quotient,
     /// A value in the type of its SUM.
     Summand,
@@ -39,24 +40,30 @@ pub enum Kernel {
     Date,
     /// A float with one zero and one NaN. Only `floats` puts it in.
     Comparable,
+    /// A long decimal as the nearest double.
+    Double,
     /// Its argument, unless that is a longer text than a query may make.
     Short,
     /// An interval times a whole number.
     Stretch,
     /// An interval's microseconds, by which it compares.
     Length,
-    /// An interval in days and less, so that it sorts by its length, and its parts can be extracted.
+    /// A duration in days and less, so that it sorts by its length, and its parts can be extracted. An interval must
+    /// already be so.
     InDays,
+    /// An interval's `epoch`.
+    Seconds,
     /// `TRY_CAST` of a text.
     TryDate,
     TryTimestamp,
 }
 
 impl Kernel {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 21] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
+        Self::Divide,
         Self::Quotient,
         Self::Summand,
         Self::Mean,
@@ -66,10 +73,12 @@ impl Kernel {
         Self::Truncate,
         Self::Date,
         Self::Comparable,
+        Self::Double,
         Self::Short,
         Self::Stretch,
         Self::Length,
         Self::InDays,
+        Self::Seconds,
         Self::TryDate,
         Self::TryTimestamp,
     ];
@@ -84,6 +93,21 @@ impl Kernel {
 
     pub fn of(self, args: Vec<Expr>) -> Expr {
         ScalarUDF::from(self).call(args)
+    }
+
+    pub fn apply(self, value: &mut Expr) {
+        *value = self.of(vec![std::mem::take(value)]);
+    }
+
+    /// Of [`Self::Divide`] or [`Self::Quotient`].
+    pub fn type_of_division(self, types: &[DataType]) -> DataType {
+        let is_whole = self == Self::Quotient && types.iter().all(|of| of.is_integer() || *of == EXACT_SUM);
+        match [EXACT_SUM, DataType::Float32, DataType::Float64].map(|of| types.contains(&of)) {
+            [true, ..] if is_whole => EXACT_SUM,
+            _ if is_whole => DataType::Int64,
+            [_, true, false] => DataType::Float32,
+            _ => DataType::Float64,
+        }
     }
 
     /// The kernel that `expr` calls, and its arguments.
@@ -137,6 +161,9 @@ impl ScalarUDFImpl for Kernel {
             Self::Add => "checked_add",
             Self::Subtract => "checked_subtract",
             Self::Multiply => "checked_multiply",
+            Self::Divide => "divide",
+            Self::Double => "double_of",
+            Self::Seconds => "seconds_of",
             Self::Quotient => "quotient",
             Self::Summand => "summand",
             Self::Mean => "mean_of",
@@ -181,14 +208,8 @@ impl ScalarUDFImpl for Kernel {
             (Self::Length, _) => DataType::Int64,
             (Self::InDays, _) => DataType::Interval(IntervalUnit::MonthDayNano),
             (Self::Date | Self::TryDate, _) => DataType::Date32,
-            (Self::Quotient, _) => {
-                if types.contains(&EXACT_SUM) {
-                    EXACT_SUM
-                } else {
-                    DataType::Int64
-                }
-            }
-            (Self::Mean | Self::Nearest, _) => DataType::Float64,
+            (Self::Divide | Self::Quotient, _) => self.type_of_division(types),
+            (Self::Mean | Self::Nearest | Self::Double | Self::Seconds, _) => DataType::Float64,
             (Self::Summand, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
             (Self::Summand, of) if of.is_floating() => DataType::Float64,
             (Self::Summand, of) if of.is_integer() || of.is_null() || *of == DataType::Boolean => EXACT_SUM,
@@ -204,6 +225,9 @@ impl ScalarUDFImpl for Kernel {
             Self::Subtract => numeric::sub,
             Self::Multiply => numeric::mul,
             Self::Quotient => return Ok(quotient(&arrays()?, call.return_type())?.into()),
+            Self::Divide => return internal_err!("a division was not adapted"),
+            Self::Double => return Ok(floats::doubles(&arrays()?[0]).into()),
+            Self::Seconds => return Ok(calendar::seconds(&arrays()?[0])?.into()),
             Self::Labelled => return Ok(call.args[0].clone()),
             Self::Short => return text::short(call.args[0].clone()),
             Self::Stretch => return Ok(calendar::stretched(&arrays()?)?.into()),

@@ -16,11 +16,14 @@
 
 mod adapt;
 mod calendar;
+mod casts;
 mod floats;
 mod kernels;
 mod quantile;
 mod refusals;
 mod sliding;
+mod spans;
+mod spelling;
 mod text;
 mod variance;
 
@@ -36,7 +39,7 @@ use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
 };
 use datafusion::logical_expr::{
-    AggregateUDF, Expr, ExprSchemable, Operator, ScalarUDF, WindowFunctionDefinition, binary_expr, cast, lit,
+    AggregateUDF, Expr, ExprSchemable, Operator, ScalarUDF, WindowFunctionDefinition, cast, lit,
 };
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
@@ -46,6 +49,7 @@ pub use floats::{Extreme, comparable, mend_floats, mend_floats_in};
 pub use kernels::{Kernel, arithmetic, quicken};
 pub use quantile::Quantile;
 use sliding::WindowSum;
+pub use spelling::{Spelling, check_interval};
 use text::Lengthening;
 pub use text::{lists_text, row_bytes, within_limit};
 use variance::Variance;
@@ -71,7 +75,12 @@ fn is_comparison(op: Operator) -> bool {
 
 /// Ballpark's own functions, which a session must know to decode or run a plan.
 pub fn scalar_functions() -> Vec<ScalarUDF> {
-    Kernel::ALL.map(ScalarUDF::from).into_iter().chain(Lengthening::all()).collect()
+    itertools::chain!(
+        Kernel::ALL.map(ScalarUDF::from),
+        Spelling::ALL.map(ScalarUDF::from),
+        Lengthening::all()
+    )
+    .collect()
 }
 
 /// As [`scalar_functions`].
@@ -112,17 +121,12 @@ impl ExprPlanner for Dialect {
         };
         let types = [left, right];
         let numbers = types.iter().all(|of| of.is_numeric() || of.is_null());
-        let whole = types.iter().all(|of| of.is_integer() || *of == crate::EXACT_SUM);
-        let single = types.contains(&DataType::Float32) && !types.contains(&DataType::Float64);
-        let float = if single { DataType::Float32 } else { DataType::Float64 };
         let RawBinaryExpr { op, left, right } = raw;
         Ok(match (&op, &types) {
-            (DuckIntegerDivide, _) if whole => PlannerResult::Planned(Kernel::Quotient.of(vec![left, right])),
-            (Divide | DuckIntegerDivide, _) if numbers => PlannerResult::Planned(binary_expr(
-                cast(left, float.clone()),
-                Operator::Divide,
-                cast(right, float),
-            )),
+            (Divide, _) if numbers => PlannerResult::Planned(Kernel::Divide.of(vec![left, right])),
+            (DuckIntegerDivide, _) if numbers => {
+                PlannerResult::Planned(Kernel::Quotient.of(vec![left, right]))
+            }
             (PGExp, _) => {
                 PlannerResult::Planned(power(cast(left, DataType::Float64), cast(right, DataType::Float64)))
             }

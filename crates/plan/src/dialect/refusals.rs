@@ -1,12 +1,31 @@
 //! Calls and casts that DataFusion would answer otherwise than DuckDB, and that are too rare to mend.
 
 use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast};
+use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, not_impl_err};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast};
+
+use super::spelling::without_offset;
+use super::{Kernel, digits};
 
 /// Of one expression, but not of those inside it.
 pub fn check(expr: &Expr, schema: &DFSchema) -> Result<()> {
     reason(expr, schema).map_or(Ok(()), |reason| not_impl_err!("{reason}"))
+}
+
+/// EXCEPT and INTERSECT are joins, which would compare a text with a number as numbers, and give the left side's type.
+pub fn check_step(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
+    let LogicalPlan::Join(join) = step else { return Ok(()) };
+    let kind = |key: &Expr| {
+        key.get_type(schema)
+            .ok()
+            .filter(|of| !of.is_null())
+            .map(|of| (of.is_string(), of == DataType::Float32))
+    };
+    let differ = |(a, b): &(Expr, Expr)| kind(a).zip(kind(b)).is_some_and(|(a, b)| a != b);
+    if join.null_equality == NullEquality::NullEqualsNull && join.on.iter().any(differ) {
+        return not_impl_err!("the two sides of this EXCEPT or INTERSECT differ in type; cast one of them");
+    }
+    Ok(())
 }
 
 fn reason(expr: &Expr, schema: &DFSchema) -> Option<&'static str> {
@@ -15,12 +34,32 @@ fn reason(expr: &Expr, schema: &DFSchema) -> Option<&'static str> {
     let is_span = |expr: &Expr| matches!(type_of(expr), DataType::Interval(_) | DataType::Duration(_));
     let is_negative = |expr: &Expr| matches!(expr.as_literal(), Some(ScalarValue::Int64(Some(..0))));
     let is_count = |expr: &Expr| matches!(expr.as_literal(), Some(ScalarValue::Int64(Some(0..))));
+    let places = |expr: &Expr| Some(digits(&type_of(expr))?.1);
+    // Whether its offset counts depends on whether the other was a TIMESTAMPTZ, which is no longer known.
+    let has_offset = |expr: &Expr| text_of(expr).is_some_and(|text| without_offset(text).ok() != Some(text));
+    let is_zoned = |time: &Expr, other: &Expr| {
+        has_offset(time) && matches!(type_of(other), DataType::Timestamp(..) | DataType::Date32)
+    };
+    const ZONED: &str = "write a time that has an offset as TIMESTAMPTZ '..'";
     Some(match expr {
+        Expr::BinaryExpr(it)
+            if it.op != Operator::StringConcat
+                && (is_zoned(&it.left, &it.right) || is_zoned(&it.right, &it.left)) =>
+        {
+            ZONED
+        }
+        Expr::Between(it) if is_zoned(&it.low, &it.expr) || is_zoned(&it.high, &it.expr) => ZONED,
+        Expr::InList(it) if it.list.iter().any(|item| is_zoned(item, &it.expr)) => ZONED,
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
             let tries_text = matches!(expr, Expr::TryCast(_)) && type_of(value).is_string();
             match field.data_type() {
                 to if to.is_nested() => "lists are not supported",
                 to if to.is_string() && is_span(value) => SPAN_AS_TEXT,
+                to if to.is_numeric() && type_of(value).is_temporal()
+                    || to.is_temporal() && type_of(value).is_numeric() =>
+                {
+                    "a time and a number cannot be cast to each other; use EXTRACT(epoch FROM ..) or to_timestamp"
+                }
                 DataType::Interval(_) | DataType::Time64(_) if tries_text => {
                     "TRY_CAST of a text to an interval or a time of day is not supported; use CAST"
                 }
@@ -32,8 +71,43 @@ fn reason(expr: &Expr, schema: &DFSchema) -> Option<&'static str> {
         {
             SPAN_AS_TEXT
         }
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Operator::BitwiseShiftLeft | Operator::BitwiseShiftRight,
+            ..
+        }) if type_of(left).is_decimal() => "only integers of up to 64 bits can be shifted",
+        _ if let Some((Kernel::Stretch, [_, times])) = Kernel::called_by(expr)
+            && !type_of(times).is_integer() =>
+        {
+            "an interval can be multiplied only by a whole number"
+        }
+        Expr::WindowFunction(call) => match (call.fun.name(), call.params.args.as_slice()) {
+            ("lag" | "lead", [_, offset, ..]) if offset.as_literal().is_some_and(ScalarValue::is_null) => {
+                "an offset cannot be NULL"
+            }
+            ("lag" | "lead", [value, _, default])
+                if places(value).is_some_and(|kept| {
+                    places(default).map_or(type_of(default).is_floating(), |it| it > kept)
+                }) =>
+            {
+                "this default has more places than the value; cast the value"
+            }
+            ("nth_value", [_, place]) if is_negative(place) => "NTH_VALUE counts from 1",
+            _ => return None,
+        },
         Expr::ScalarFunction(call) => match (call.name(), call.args.as_slice()) {
             ("concat" | "concat_ws", parts) if parts.iter().any(is_span) => SPAN_AS_TEXT,
+            ("date_part", [part, span]) if is_span(span) && text_of(part).is_some_and(is_under_a_second) => {
+                "an interval has no parts under a second; take EXTRACT(epoch FROM ..) of it"
+            }
+            ("trunc", [value, _]) if type_of(value) == DataType::Float32 => {
+                "cast a FLOAT to DOUBLE before it is cut to so many places"
+            }
+            ("nullif", [text, other])
+                if type_of(text).is_string() && text_of(text).is_none() && type_of(other).is_numeric() =>
+            {
+                "NULLIF cannot compare a text with a number; put the number in quotes"
+            }
             ("split_part", [_, separator, _]) if text_of(separator) == Some("") => {
                 "an empty separator is not supported; use SUBSTR"
             }
@@ -53,6 +127,10 @@ fn reason(expr: &Expr, schema: &DFSchema) -> Option<&'static str> {
         }
         _ => return None,
     })
+}
+
+fn is_under_a_second(part: &str) -> bool {
+    ["millis", "micro", "nano", "ms", "us"].iter().any(|unit| part.to_lowercase().starts_with(unit))
 }
 
 pub fn text_of(expr: &Expr) -> Option<&str> {

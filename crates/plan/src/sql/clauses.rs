@@ -1,13 +1,12 @@
 //! Clauses that analysts and their tools write, spelled out in what DataFusion plans, and plans well.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, JoinConstraint, JoinOperator, LimitClause, ObjectName, OrderByExpr,
-    OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, UnaryOperator, Value,
+    BinaryOperator, Expr, GroupByExpr, JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query, Select,
+    SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
 };
-use datafusion::sql::sqlparser::dialect::DuckDbDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 use itertools::Itertools;
 
+use super::parse::is_constant;
 use super::shorthand::fill;
 
 /// Each field of a tuple adds a level to an expression.
@@ -64,50 +63,8 @@ fn one_column(item: &SelectItem) -> Option<&Expr> {
     }
 }
 
-/// `*` over tables that are joined with USING, table by table, so that such a column is the left side's.
-fn each_table(from: &[TableWithJoins]) -> Option<Vec<SelectItem>> {
-    let all_but = |table: &TableFactor, merged: &[ObjectName]| {
-        let name = match table {
-            TableFactor::Table { alias: Some(alias), .. }
-            | TableFactor::Derived { alias: Some(alias), .. } => alias.name.to_string(),
-            TableFactor::Table { name, .. } => name.to_string(),
-            _ => return None,
-        };
-        let but =
-            if merged.is_empty() { String::new() } else { format!("EXCLUDE ({})", merged.iter().join(", ")) };
-        Parser::new(&DuckDbDialect {}).try_with_sql(&format!("{name}.* {but}")).ok()?.parse_select_item().ok()
-    };
-    let [TableWithJoins { relation, joins }] = from else { return None };
-    let (mut items, mut is_needed) = (vec![all_but(relation, &[])?], false);
-    for join in joins {
-        let (JoinOperator::Left(by)
-        | JoinOperator::LeftOuter(by)
-        | JoinOperator::Join(by)
-        | JoinOperator::Inner(by)) = &join.join_operator
-        else {
-            return None;
-        };
-        let merged = match by {
-            JoinConstraint::Using(columns) => &columns[..],
-            JoinConstraint::Natural => return None,
-            _ => &[],
-        };
-        is_needed |= !merged.is_empty();
-        items.push(all_but(&join.relation, merged)?);
-    }
-    is_needed.then_some(items)
-}
-
-/// `*`, `SEMI JOIN`, `ANTI JOIN`, `GROUP BY ()`, and `(a, b) IN (SELECT ..)`.
+/// `SEMI JOIN`, `ANTI JOIN`, `GROUP BY ()`, and `(a, b) IN (SELECT ..)`.
 pub fn of_select(select: &mut Select) {
-    if let Some(at) = select
-        .projection
-        .iter()
-        .position(|item| matches!(item, SelectItem::Wildcard(_)) && item.to_string() == "*")
-        && let Some(items) = each_table(&select.from)
-    {
-        select.projection.splice(at..=at, items);
-    }
     for join in select.from.iter_mut().flat_map(|table| &mut table.joins) {
         match &join.join_operator {
             JoinOperator::Semi(on) => join.join_operator = JoinOperator::LeftSemi(on.clone()),
@@ -165,9 +122,9 @@ fn as_exists(condition: &Expr) -> Option<Expr> {
     Some(exists)
 }
 
-/// `= ANY`, `<> ALL`, and the equality of tuples, which then make joins as `IN` and `AND` do.
+/// `= ANY`, `<> ALL`, and the equality of tuples, which then make joins as `IN` and `AND` do. And the order of tuples.
 pub fn of_comparison(expr: &Expr) -> Option<Expr> {
-    use BinaryOperator::{And, Eq, NotEq};
+    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq};
     match expr {
         Expr::AnyOp { left, compare_op: Eq, right, .. } => among(left, right, false),
         Expr::AllOp { left, compare_op: NotEq, right } => among(left, right, true),
@@ -181,8 +138,25 @@ pub fn of_comparison(expr: &Expr) -> Option<Expr> {
                 .filter(|_| left.len() == right.len() && left.len() <= MOST_KEYS)
                 .map(|all| Expr::Nested(all.into()))
         }
+        Expr::BinaryOp { left, op: op @ (Lt | LtEq), right } => precedes(left, right, *op == LtEq),
+        Expr::BinaryOp { left, op: op @ (Gt | GtEq), right } => precedes(right, left, *op == GtEq),
         _ => None,
     }
+}
+
+/// As in DuckDB, a NULL in a tuple comes last. Each field is repeated, so only names and constants are taken.
+fn precedes(first: &Expr, second: &Expr, if_equal: bool) -> Option<Expr> {
+    let (Expr::Tuple(first), Expr::Tuple(second)) = (first, second) else { return None };
+    let fields: Vec<_> = first.iter().interleave(second).collect();
+    let is_plain = |field: &&Expr| {
+        is_constant(field) || matches!(field, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+    };
+    if first.len() != second.len() || first.len() > MOST_KEYS || !fields.iter().all(is_plain) {
+        return None;
+    }
+    let branch =
+        |(a, b)| format!("WHEN (${a} IS DISTINCT FROM ${b}) THEN COALESCE(${a} < ${b}, ${b} IS NULL)");
+    fill(&format!("CASE {} ELSE {if_equal} END", (1..=fields.len()).tuples().map(branch).join(" ")), &fields)
 }
 
 /// The parser takes all that follows `IS DISTINCT FROM` for its operand, and so reads `NOT a IS DISTINCT FROM b AND

@@ -12,18 +12,18 @@ use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::error::Result as Planned;
 use datafusion::execution::SessionStateDefaults;
-use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, TypePlanner};
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use datafusion::optimizer::{Analyzer, Optimizer};
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
 use super::Reference;
-use super::null_keys::NullKeys;
-use crate::dialect::{self, Dialect, Kernel};
+use super::rules::{self, KeylessTables};
+use crate::dialect::{self, Dialect, Kernel, Spelling};
 
 pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
-    let schema = Names { snapshot: None }.planner().build_schema(columns.to_vec())?;
+    let schema = Names::new(None).planner().build_schema(columns.to_vec())?;
     Ok(schema.fields().iter().map(|field| field.data_type().clone()).collect())
 }
 
@@ -39,35 +39,25 @@ pub struct Library {
     pub online_rules: Optimizer,
 }
 
-const ONLINE_RULES: [&str; 4] = [
-    "rewrite_set_comparison",
-    "simplify_expressions",
-    "decorrelate_predicate_subquery",
-    "eliminate_outer_join",
-];
-
 pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     let mut options = ConfigOptions::default();
     options.sql_parser.parse_float_as_decimal = true;
     options.sql_parser.collect_spans = true;
     options.sql_parser.default_null_ordering = "nulls_last".into();
+    // See `order`.
+    options.sql_parser.enable_subquery_sort_elimination = false;
 
     let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Dialect)];
     planners.extend(SessionStateDefaults::default_expr_planners());
     let mut scalars = SessionStateDefaults::default_scalar_functions();
     scalars.retain(|function| !["struct", "named_struct"].contains(&function.name()));
-    scalars.push(Arc::new(Kernel::Labelled.into()));
+    scalars.extend([Kernel::Labelled.into(), Spelling::ForInstant.into()].map(Arc::new));
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     // These would be estimates marked exact.
     aggregates.retain(|function| !function.name().starts_with("approx_"));
     // Lists are not supported, and this one would have no bound.
     aggregates.retain(|function| function.name() != "array_agg");
     aggregates.extend(dialect::aggregate_functions().into_iter().map(Arc::new));
-    let mut online_rules = Optimizer::new();
-    online_rules.rules.retain(|rule| ONLINE_RULES.contains(&rule.name()));
-    let mut all_rules = Optimizer::new();
-    let finds_keys = all_rules.rules.iter().position(|rule| rule.name() == "extract_equijoin_predicate");
-    all_rules.rules.insert(finds_keys.expect("DataFusion has this rule"), Arc::new(NullKeys));
     Library {
         options: Arc::new(options),
         planners,
@@ -75,8 +65,8 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         aggregates: by_name(aggregates, |f| (f.name(), f.aliases())),
         windows: by_name(SessionStateDefaults::default_window_functions(), |f| (f.name(), f.aliases())),
         analyzer: Analyzer::new(),
-        all_rules,
-        online_rules,
+        all_rules: rules::all(),
+        online_rules: rules::online(),
     }
 });
 
@@ -91,10 +81,15 @@ fn by_name<F>(functions: Vec<Arc<F>>, names: fn(&F) -> (&str, &[String])) -> Has
 }
 
 pub struct Names<'a> {
-    pub snapshot: Option<&'a Snapshot>,
+    snapshot: Option<&'a Snapshot>,
+    tables: [Arc<dyn RelationPlanner>; 1],
 }
 
-impl Names<'_> {
+impl<'a> Names<'a> {
+    pub fn new(snapshot: Option<&'a Snapshot>) -> Self {
+        Self { snapshot, tables: [Arc::new(KeylessTables::default())] }
+    }
+
     pub fn planner(&self) -> SqlToRel<'_, Self> {
         SqlToRel::new(self)
     }
@@ -116,6 +111,10 @@ impl ContextProvider for Names<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         &LIBRARY.planners
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        &self.tables
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {

@@ -5,16 +5,21 @@
 
 mod bulk;
 mod clauses;
+mod correlated;
 mod definitions;
 mod duplicates;
 mod errors;
 mod library;
 pub(crate) mod null_keys;
+mod order;
 mod parse;
 mod query;
+mod rules;
 mod shorthand;
+mod times;
 mod unknowns;
 mod unsupported;
+mod using;
 
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};

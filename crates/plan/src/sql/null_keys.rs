@@ -4,7 +4,7 @@
 //! setting to all of them, or to none. So it is never shown one.
 
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{ExprSchema, Result, ScalarValue};
+use datafusion::common::{ExprSchema, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction_owned};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, lit, when};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
@@ -39,8 +39,12 @@ impl OptimizerRule for NullKeys {
             }
             _ => vec![condition],
         };
-        join.filter =
-            conjunction(join.filter.into_iter().flat_map(split_conjunction_owned).flat_map(spelled));
+        // A key may since have been simplified to a constant. Reordering the joins would lose it.
+        let is_plain = join.null_equality == NullEquality::NullEqualsNothing && !join.null_aware;
+        let constant =
+            join.on.extract_if(.., |(a, b)| is_plain && !(a.any_column_refs() && b.any_column_refs()));
+        let conditions = join.filter.into_iter().flat_map(split_conjunction_owned).flat_map(spelled);
+        join.filter = conjunction(conditions.chain(constant.map(|(a, b)| a.eq(b))));
         Ok(Transformed::yes(LogicalPlan::Join(join)))
     }
 }

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
-use super::{clauses, errors, shorthand, unsupported};
+use super::{clauses, errors, shorthand, times, unsupported, using};
 use crate::dialect::within_limit;
 
 /// Words and operators. Values and commas are not counted, so IN lists may be long.
@@ -132,6 +132,7 @@ impl VisitorMut for Prepare {
         if let Some(spelled) = clauses::of_comparison(expr) {
             *expr = spelled;
         }
+        flow(times::spell_out(expr))?;
         self.depth += 1;
         self.doublings += usize::from(doubles(expr));
         within(self.doublings, MOST_DOUBLINGS, "levels of COALESCE, BETWEEN or IN, one inside another")?;
@@ -206,6 +207,7 @@ impl VisitorMut for Prepare {
                     within(self.selects, MOST_SELECTS, "SELECTs")?;
                     if let SetExpr::Select(select) = other {
                         name_columns(select);
+                        using::open_wildcard(select);
                         clauses::of_select(select);
                     }
                 }
@@ -216,6 +218,12 @@ impl VisitorMut for Prepare {
 
     fn pre_visit_table_factor(&mut self, table: &mut ast::TableFactor) -> ControlFlow<Error> {
         flow(unsupported::in_table(table))
+    }
+
+    /// Only now is its WHERE known to be shallow enough to walk.
+    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
+        using::qualify_merged(select);
+        flow(unsupported::in_select(select))
     }
 
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
@@ -234,7 +242,7 @@ fn doubles(expr: &Expr) -> bool {
     }
 }
 
-fn is_constant(expr: &Expr) -> bool {
+pub fn is_constant(expr: &Expr) -> bool {
     match expr {
         Expr::UnaryOp { expr, .. } | Expr::Cast { expr, .. } => is_constant(expr),
         other => matches!(other, Expr::Value(_) | Expr::TypedString(_)),

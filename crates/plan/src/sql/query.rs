@@ -20,7 +20,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
-use super::{bulk, duplicates, errors, unknowns, unsupported};
+use super::{bulk, correlated, duplicates, errors, order, unknowns};
 use crate::{Edition, ExactPlan, Input, Source, Statement, dialect, online};
 
 /// One use of a table in a query.
@@ -102,13 +102,13 @@ impl<'a> Typed<'a> {
 }
 
 fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
-    let names = Names { snapshot: Some(snapshot) };
+    let names = Names::new(Some(snapshot));
     let plan = names.planner().sql_statement_to_plan(ast::Statement::Query(query))?;
     if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
         return plan_err!("a query cannot write; to add rows, use `ballpark load`");
     }
     bulk::check(&plan)?;
-    plan.apply_with_subqueries(unsupported::in_plan)?;
+    let plan = correlated::admit(order::settle(plan)?)?;
     let plan = unknowns::spell_out(plan)?;
     // That has copied subqueries.
     bulk::check(&plan)?;
@@ -123,7 +123,11 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
-    LIBRARY.analyzer.execute_and_check(dialect::adapt(plan)?, &LIBRARY.options, |_, _| ())
+    correlated::name_keys(LIBRARY.analyzer.execute_and_check(
+        dialect::adapt(plan)?,
+        &LIBRARY.options,
+        |_, _| (),
+    )?)
 }
 
 /// Gives each scan an input of its own, under an alias that is unique in the query.

@@ -45,7 +45,12 @@ fn condition(expr: Expr, is_required: bool) -> Result<Expr> {
 
 /// Whether it seeks a column among rows that are the same for all.
 fn is_plain_in(expr: &Expr) -> bool {
-    matches!(expr, Expr::InSubquery(among) if among.subquery.outer_ref_columns.is_empty() && among.expr.any_column_refs())
+    let Expr::InSubquery(among) = expr else { return false };
+    // With these in it, what is sought might be simplified to a constant.
+    let may_vanish = |part: &Expr| Ok(matches!(part, Expr::Case(_) | Expr::Literal(ScalarValue::Null, _)));
+    among.subquery.outer_ref_columns.is_empty()
+        && among.expr.any_column_refs()
+        && matches!(among.expr.exists(may_vanish), Ok(false))
 }
 
 fn value(expr: Expr) -> Result<Expr> {
@@ -68,13 +73,19 @@ fn value(expr: Expr) -> Result<Expr> {
         let Expr::InSubquery(InSubquery { expr: sought, subquery, negated }) = part else {
             return Ok(Transformed::no(part));
         };
-        let column = subquery.subquery.schema().columns().swap_remove(0);
-        let nulls =
-            LogicalPlanBuilder::from(subquery.subquery.clone()).filter(Expr::Column(column).is_null())?;
+        let column = Expr::Column(subquery.subquery.schema().columns().swap_remove(0));
         let exists = |rows| Expr::Exists(Exists::new(Subquery { subquery: rows, ..subquery.clone() }, false));
-        let is_unknown =
-            exists(nulls.build()?.into()).or(sought.clone().is_null().and(exists(subquery.subquery.clone())));
-        let is_found = Expr::InSubquery(InSubquery::new(sought, subquery, false));
+        let any = |condition| {
+            let rows = LogicalPlanBuilder::from(subquery.subquery.clone()).filter(condition)?;
+            rows.build().map(|rows| exists(rows.into()))
+        };
+        let is_unknown = any(column.clone().is_null())?
+            .or(sought.clone().is_null().and(exists(subquery.subquery.clone())));
+        // A constant makes no key of a join, and DataFusion would apply the rule of NULLs to another key.
+        let is_found = match sought.any_column_refs() {
+            true => Expr::InSubquery(InSubquery::new(sought, subquery, false)),
+            false => any(column.eq(*sought))?,
+        };
         let spelled = when(is_found, lit(!negated))
             .when(is_unknown, lit(ScalarValue::Boolean(None)))
             .otherwise(lit(negated));

@@ -3,13 +3,10 @@
 use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
-use datafusion::common::not_impl_err;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr as Expression, Filter, LogicalPlan, Projection};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArgumentClause, FunctionArguments, Ident, JoinConstraint, JoinOperator, NamedWindowExpr,
-    Query, Select, SelectItem, SetExpr, SetOperator, SetQuantifier, TableFactor, TableWithJoins, WindowSpec,
-    WindowType, visit_expressions,
+    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    Ident, JoinConstraint, JoinOperator, NamedWindowExpr, Query, Select, SelectItem, SetExpr, SetOperator,
+    SetQuantifier, TableFactor, TableWithJoins, WindowSpec, WindowType, visit_expressions,
 };
 
 /// Of one query, but not of those inside it.
@@ -69,6 +66,17 @@ fn in_window(window: &WindowSpec) -> Result<()> {
 
 /// Of one expression, but not of those inside it.
 pub fn in_expr(expr: &Expr) -> Result<()> {
+    use BinaryOperator::{Gt, GtEq, Lt, LtEq};
+    // It would take a NULL for less than any value.
+    if let Expr::BinaryOp { left: value, op: Lt | LtEq | Gt | GtEq, .. } | Expr::Between { expr: value, .. } =
+        expr
+        && matches!(**value, Expr::Tuple(_))
+    {
+        return Err(Error::user(
+            "unsupported",
+            "only tuples of columns and constants have an order, and no BETWEEN",
+        ));
+    }
     let Expr::Function(call) = expr else { return Ok(()) };
     // It would ignore the order.
     if let FunctionArguments::List(list) = &call.args
@@ -86,6 +94,40 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
     }
 }
 
+pub fn in_select(select: &Select) -> Result<()> {
+    use JoinOperator::{CrossJoin, Inner, Join};
+    // It would count the rows that have no partner too.
+    let is_of_table =
+        |arg: &FunctionArg| matches!(arg, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
+    let counts_table = |expr: &Expr| match expr {
+        Expr::Function(Function { args: FunctionArguments::List(list), .. })
+            if list.args.iter().any(is_of_table) =>
+        {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    let mut joins = select.from.iter().flat_map(|from| &from.joins);
+    if joins.any(|join| !matches!(join.join_operator, Join(_) | Inner(_) | CrossJoin(_)))
+        && visit_expressions(select, counts_table).is_break()
+    {
+        return Err(Error::user(
+            "unsupported",
+            "over an outer join, count the key, as in COUNT(b.id), and not b.*",
+        ));
+    }
+    // It would not fold the name, and so replace nothing.
+    for item in &select.projection {
+        if let SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) = item
+            && let Some(replaced) = &options.opt_replace
+            && replaced.items.iter().any(|it| it.column_name.value.contains(char::is_uppercase))
+        {
+            return Err(Error::user("unsupported", "write the names in REPLACE in lower case"));
+        }
+    }
+    Ok(())
+}
+
 pub fn in_table(table: &TableFactor) -> Result<()> {
     match table {
         TableFactor::NestedJoin { table_with_joins, .. } => in_joins(table_with_joins),
@@ -95,43 +137,6 @@ pub fn in_table(table: &TableFactor) -> Result<()> {
         ),
         _ => Ok(()),
     }
-}
-
-pub fn in_plan(node: &LogicalPlan) -> datafusion::common::Result<TreeNodeRecursion> {
-    node.apply_expressions(|expr| match expr.exists(|part| Ok(is_no_join(part)))? {
-        true => not_impl_err!(
-            "this correlated subquery is not supported; compare its value instead, as in (SELECT COUNT(*) ..) > 5"
-        ),
-        false => Ok(TreeNodeRecursion::Continue),
-    })
-}
-
-/// A correlated subquery becomes a join, which has no row where nothing matches. But an aggregate with no GROUP BY
-/// has one, with a count of zero. And a join knows nothing of an OFFSET.
-fn is_no_join(expr: &Expression) -> bool {
-    let (subquery, is_exists, is_value) = match expr {
-        Expression::Exists(it) => (&it.subquery, true, false),
-        Expression::InSubquery(it) => (&it.subquery, false, false),
-        Expression::SetComparison(it) => return !it.subquery.outer_ref_columns.is_empty(),
-        Expression::ScalarSubquery(subquery) => (subquery, false, true),
-        _ => return false,
-    };
-    let (mut top, mut has_having) = (subquery.subquery.as_ref(), false);
-    while let LogicalPlan::Projection(Projection { input, .. }) | LogicalPlan::Filter(Filter { input, .. }) =
-        top
-    {
-        has_having |= matches!(top, LogicalPlan::Filter(_));
-        top = input;
-    }
-    let is_count = |expr: &Expression| matches!(expr.clone().unalias(), Expression::AggregateFunction(call) if call.func.name() == "count");
-    let is_misread = match top {
-        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => {
-            is_exists && !has_having || it.aggr_expr.iter().any(is_count) && (has_having || !is_value)
-        }
-        LogicalPlan::Limit(it) => it.skip.is_some(),
-        _ => false,
-    };
-    is_misread && !subquery.outer_ref_columns.is_empty()
 }
 
 /// The bare name of a USING column is taken for the left side's, even where only the right side has a row. And `*`

@@ -157,7 +157,8 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
             Some(decimal.as_str())
         }
         Type::DATE => Some("DATE"),
-        Type::TIMESTAMP | Type::TIMESTAMPTZ => Some("TIMESTAMP"),
+        Type::TIMESTAMP => Some("TIMESTAMP"),
+        Type::TIMESTAMPTZ => Some("TIMESTAMPTZ"),
         _ => None,
     };
     Ok(text::literal(value, sql_type))

@@ -90,7 +90,6 @@ SELECT COUNT(*) FROM orders TABLESAMPLE BERNOULLI (10);
 -- error: correlated subquery
 SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100);
 SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_id = p.id LIMIT 1 OFFSET 570);
-SELECT COUNT(*) FROM products p WHERE 0 IN (SELECT COUNT(*) FROM lines WHERE product_id = p.id + 100);
 SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT 1 FROM lines WHERE product_id = p.id + 100 HAVING COUNT(*) = 0);
 SELECT COUNT(*) FROM products p WHERE (SELECT COUNT(*) FROM lines WHERE product_id = p.id HAVING COUNT(*) < 570) IS NULL;
 

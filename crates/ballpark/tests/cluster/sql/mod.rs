@@ -11,7 +11,7 @@ use ballpark_referee::Oracle;
 
 use crate::harness::Harness;
 
-const FILES: [&str; 10] = [
+const FILES: [&str; 12] = [
     include_str!("aggregates.sql"),
     include_str!("floats.sql"),
     include_str!("found.sql"),
@@ -20,8 +20,10 @@ const FILES: [&str; 10] = [
     include_str!("joins.sql"),
     include_str!("mistakes.sql"),
     include_str!("numbers.sql"),
+    include_str!("optimiser.sql"),
     include_str!("percentiles.sql"),
     include_str!("ranges.sql"),
+    include_str!("types.sql"),
 ];
 
 fn start() -> Result<Harness> {

@@ -1,0 +1,141 @@
+//! From one type to another: the casts that a query writes, and those that operands or a UNION need.
+
+use arrow::datatypes::DataType;
+use datafusion::common::{Result, plan_err};
+use datafusion::functions::math::expr_fn::round;
+use datafusion::logical_expr::binary::type_union_coercion;
+use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Union, cast, lit, try_cast};
+
+use super::adapt::Adapter;
+use super::refusals::text_of;
+use super::spelling::without_offset;
+use super::{Kernel, Spelling, TIMESTAMP, digits};
+use crate::EXACT_SUM;
+
+impl Adapter {
+    pub fn prepare_for_cast(&self, value: &mut Expr, to: &DataType) {
+        let from = self.type_of(value);
+        // DataFusion takes `CAST(price AS INTEGER) = 3` for `price = 3`, which is right once it is rounded.
+        if let (Some((_, places)), Some((_, kept))) = (digits(&from), digits(to))
+            && kept < places
+            && value.any_column_refs()
+        {
+            *value = round(vec![std::mem::take(value), lit(kept)]);
+        }
+        match to {
+            _ if to.is_integer() && from.is_floating() => Kernel::Nearest.apply(value),
+            _ if to.is_integer() && from.is_decimal() => convert(value, &EXACT_SUM),
+            _ if to.is_string() => self.write(value),
+            DataType::Date32 | DataType::Timestamp(..) if from.is_string() => ignore_offset(value),
+            DataType::Interval(_) if from.is_string() => respell(value, Spelling::ForInterval),
+            DataType::Interval(_) if matches!(from, DataType::Duration(_)) => Kernel::InDays.apply(value),
+            _ => {}
+        }
+    }
+
+    /// A cast fails on a spelling that Arrow does not know, but a TRY_CAST would take it for no number.
+    pub fn prepare_to_try(&self, value: &mut Expr, to: &DataType) {
+        if self.type_of(value).is_string() && to.is_numeric() {
+            respell(value, Spelling::ForNumber);
+            if to.is_integer() {
+                *value = try_cast(std::mem::take(value), EXACT_SUM);
+            }
+        }
+        self.prepare_for_cast(value, to);
+    }
+
+    /// Readies a value to be taken as text.
+    pub fn write(&self, value: &mut Expr) {
+        if let Some(spelling) = Spelling::writing(&self.type_of(value)) {
+            respell(value, spelling);
+        }
+    }
+
+    /// Until DataFusion coerces a CASE it takes the first branch's type for the whole, and what is built on
+    /// that type would drop the cents of `CASE WHEN free THEN 0 ELSE price END`.
+    pub fn unify_branches(&self, mut branches: Vec<&mut Expr>) {
+        self.unify(branches.iter_mut().map(|branch| &mut **branch).collect());
+        let types: Vec<_> = branches.iter().map(|branch| self.type_of(branch)).collect();
+        // What is in quotes has the type of the others, if they have one.
+        let typed =
+            branches.iter().zip(&types).filter(|(branch, of)| text_of(branch).is_none() && !of.is_null());
+        let typed: Vec<_> = typed.map(|(_, of)| of.clone()).collect();
+        let deciding = if typed.is_empty() { &types } else { &typed };
+        let Some(common) = get_coerce_type_for_case_expression(deciding, None) else { return };
+        for (branch, _) in branches.into_iter().zip(types).filter(|(_, of)| *of != common) {
+            self.prepare_for_cast(branch, &common);
+            convert(branch, &common);
+        }
+    }
+
+    /// Among operands that must share a type, decimals yield to floats, dates to timestamps, and the time between
+    /// two timestamps to an interval.
+    pub fn unify(&self, operands: Vec<&mut Expr>) {
+        let types: Vec<_> = operands.iter().map(|operand| self.type_of(operand)).collect();
+        let has_interval = types.iter().any(|of| matches!(of, DataType::Interval(_)));
+        for (operand, of) in operands.into_iter().zip(&types) {
+            match of {
+                DataType::Duration(_) if has_interval => Kernel::InDays.apply(operand),
+                DataType::Decimal128(16.., 1..)
+                    if types.contains(&DataType::Float64) && !operand.any_column_refs() =>
+                {
+                    Kernel::Double.apply(operand)
+                }
+                _ if let Some(stronger) = stronger(of, &types) => convert(operand, &stronger),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// The type among its neighbours' that one yields to.
+fn stronger(of: &DataType, neighbours: &[DataType]) -> Option<DataType> {
+    let candidates: &[_] = match of {
+        DataType::Date32 => &[TIMESTAMP],
+        _ if of.is_numeric() => &[DataType::Float64, DataType::Float32],
+        _ => &[],
+    };
+    candidates.iter().find(|it| neighbours.contains(it)).filter(|it| *it != of).cloned()
+}
+
+/// As with a CASE, DataFusion takes the first branch's types for the whole until it coerces them.
+pub fn unify_union(union: Union) -> Result<LogicalPlan> {
+    let common = |at: usize| {
+        let types: Vec<_> = union.inputs.iter().map(|it| it.schema().field(at).data_type().clone()).collect();
+        let mut yielded = types.iter().map(|of| stronger(of, &types).unwrap_or(of.clone()));
+        match yielded.try_fold(DataType::Null, |a, b| type_union_coercion(&a, &b)) {
+            Some(common) => Ok(common),
+            None => plan_err!("column {} of a UNION has the types {types:?}; cast it to one", at + 1),
+        }
+    };
+    let types = (0..union.schema.fields().len()).map(common).collect::<Result<Vec<_>>>()?;
+    let inputs = union.inputs.into_iter().map(|input| {
+        if input.schema().fields().iter().map(|field| field.data_type()).eq(&types) {
+            return Ok(input);
+        }
+        let adapter = Adapter::over(&[&input]);
+        let columns = input.schema().iter().zip(&types).map(|((table, field), to)| {
+            let mut column = Expr::from((table, field));
+            adapter.prepare_for_cast(&mut column, to);
+            cast(column, to.clone()).alias_qualified(table.cloned(), field.name())
+        });
+        Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), input)?).into())
+    });
+    Union::try_new_with_loose_types(inputs.collect::<Result<_>>()?).map(LogicalPlan::Union)
+}
+
+pub fn ignore_offset(text: &mut Expr) {
+    // Nearly every query has a constant that needs nothing.
+    if text_of(text).is_none_or(|it| without_offset(it).ok() != Some(it)) {
+        respell(text, Spelling::ForTime);
+    }
+}
+
+fn respell(value: &mut Expr, spelling: Spelling) {
+    *value = spelling.of(std::mem::take(value));
+}
+
+pub fn convert(expr: &mut Expr, to: &DataType) {
+    *expr = cast(std::mem::take(expr), to.clone());
+}

@@ -1,0 +1,164 @@
+//! Values to text and back, where Arrow's spelling is not DuckDB's.
+
+use std::borrow::Cow;
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{AsArray, StringViewArray};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
+use ballpark_error::{Error, Result};
+use datafusion::error::Result as Planned;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use itertools::Itertools;
+
+use super::TIMESTAMP;
+
+/// Each gives a text. Those that take one ready it for Arrow's cast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Spelling {
+    OfFloat,
+    OfTime,
+    /// A time without its offset, which a TIMESTAMP ignores. Arrow would turn it to UTC.
+    ForTime,
+    /// The same in UTC, for a TIMESTAMPTZ.
+    ForInstant,
+    /// A number in plain digits.
+    ForNumber,
+    /// An interval, unless Arrow would misread it.
+    ForInterval,
+}
+
+impl Spelling {
+    pub const ALL: [Self; 6] =
+        [Self::OfFloat, Self::OfTime, Self::ForTime, Self::ForInstant, Self::ForNumber, Self::ForInterval];
+
+    pub fn writing(of: &DataType) -> Option<Self> {
+        match of {
+            DataType::Timestamp(..) | DataType::Time64(_) | DataType::Date32 => Some(Self::OfTime),
+            _ => of.is_floating().then_some(Self::OfFloat),
+        }
+    }
+
+    pub fn of(self, value: Expr) -> Expr {
+        ScalarUDF::from(self).call(vec![value])
+    }
+
+    fn respell(self, text: &str) -> Result<Cow<'_, str>> {
+        Ok(match self {
+            Self::OfFloat => float(text).into(),
+            Self::OfTime if text.starts_with(['-', '+']) || text.starts_with("0000") => {
+                return Err(unsupported(text, "only the years from 1 to 9999 can be written as text"));
+            }
+            Self::OfTime if text.contains('.') => text.trim_end_matches('0').replace('T', " ").into(),
+            Self::OfTime => text.replace('T', " ").into(),
+            Self::ForTime => without_offset(text)?.into(),
+            Self::ForInstant => text.into(),
+            Self::ForNumber => plain_digits(text),
+            Self::ForInterval => check_interval(text).map(|()| text)?.into(),
+        })
+    }
+}
+
+fn unsupported(text: &str, advice: &str) -> Error {
+    Error::user("unsupported", format!("'{text:.40}' is not supported; {advice}"))
+}
+
+/// Takes the shortest digits that tell it from its neighbours.
+fn float(digits: &str) -> String {
+    let value: f64 = digits.parse().unwrap_or(f64::NAN);
+    match format!("{value:?}").split_once('e') {
+        Some((digits, power)) => format!("{digits}e{:+03}", power.parse::<i32>().unwrap_or(0)),
+        None => format!("{value:?}").to_lowercase(),
+    }
+}
+
+pub fn without_offset(text: &str) -> Result<&str> {
+    let Some(clock) = text.find(':') else { return Ok(text) };
+    let zone = text[clock..].trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
+    let offset = zone.trim().strip_prefix(['+', '-']);
+    if ["", "Z", "z", "UTC"].contains(&zone.trim())
+        || offset.is_some_and(|it| it.trim_matches(['0', ':']).is_empty())
+    {
+        Ok(text)
+    } else if offset.is_some_and(|it| it.chars().all(|it| it.is_ascii_digit() || it == ':')) {
+        Ok(&text[..text.len() - zone.len()])
+    } else {
+        Err(unsupported(text, "write a time as 2024-02-29 13:05:00, and one with a zone as a TIMESTAMPTZ"))
+    }
+}
+
+/// `1_000`, `1e3` and `0x3e8` are all 1000.
+fn plain_digits(text: &str) -> Cow<'_, str> {
+    let text = text.trim();
+    let whole = |prefix, radix| u64::from_str_radix(text.strip_prefix(prefix)?, radix).ok();
+    if let Some(number) = whole("0x", 16).or(whole("0b", 2)) {
+        return number.to_string().into();
+    }
+    let is_digit = |it: char| it.is_ascii_digit();
+    let parts_digits =
+        text.split('_').tuple_windows().all(|(a, b)| a.ends_with(is_digit) && b.starts_with(is_digit));
+    let text: Cow<str> =
+        if parts_digits && text.contains('_') { text.replace('_', "").into() } else { text.into() };
+    match text.contains(['e', 'E']).then(|| text.parse::<f64>()) {
+        Some(Ok(number)) if number.is_finite() => number.to_string().into(),
+        _ => text,
+    }
+}
+
+/// Arrow takes a number with no unit for months, and rounds the months in a fraction of a year otherwise.
+pub fn check_interval(text: &str) -> Result<()> {
+    let lower = text.to_lowercase();
+    let misrounded = |(at, _): (usize, &str)| {
+        let (digits, unit) =
+            lower[at + 1..].split_at(lower[at + 1..].find(|it: char| !it.is_ascii_digit()).unwrap_or(0));
+        let is_quarters = ["", "25", "5", "75"].contains(&digits.trim_end_matches('0'));
+        !is_quarters && ["y", "dec", "c"].iter().any(|long| unit.trim_start().starts_with(long))
+    };
+    if lower.match_indices('.').any(misrounded) {
+        return Err(unsupported(text, "write a fraction of a year in months"));
+    }
+    match text.split_whitespace().last() {
+        Some(last) if last.parse::<f64>().is_ok() => {
+            Err(unsupported(text, "give each number of an interval its unit"))
+        }
+        _ => Ok(()),
+    }
+}
+
+impl ScalarUDFImpl for Spelling {
+    fn name(&self) -> &str {
+        match self {
+            Self::OfFloat => "text_of_float",
+            Self::OfTime => "text_of_time",
+            Self::ForTime => "text_for_time",
+            Self::ForInstant => "text_for_instant",
+            Self::ForNumber => "text_for_number",
+            Self::ForInterval => "text_for_interval",
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        static ANY: LazyLock<Signature> = LazyLock::new(|| Signature::any(1, Volatility::Immutable));
+        &ANY
+    }
+
+    fn is_strict(&self) -> bool {
+        true
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Planned<DataType> {
+        Ok(DataType::Utf8View)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Planned<ColumnarValue> {
+        let values = match self {
+            Self::ForInstant => call.args[0].cast_to(&TIMESTAMP, None)?.to_array(call.number_rows)?,
+            _ => call.args[0].to_array(call.number_rows)?,
+        };
+        let texts = cast(&values, &DataType::Utf8View)?;
+        let respelled = texts.as_string_view().iter().map(|text| text.map(|it| self.respell(it)).transpose());
+        Ok(ColumnarValue::Array(Arc::new(respelled.collect::<Result<StringViewArray>>()?)))
+    }
+}

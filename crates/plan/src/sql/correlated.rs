@@ -1,0 +1,207 @@
+//! Correlated subqueries.
+//!
+//! DataFusion makes one a join, by lifting the conditions that name the outer row out of it. It lifts them through
+//! anything, though a window, a ROLLUP or an outer join then sees other rows. So the steps that they may pass are
+//! listed here, and any other is refused.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, Result, not_impl_err};
+use datafusion::logical_expr::expr::InSubquery;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{
+    Aggregate, BinaryExpr, Distinct, Expr, Filter, JoinType, LogicalPlan, Operator, Projection, Subquery,
+};
+use itertools::Itertools;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Use {
+    Exists,
+    In,
+    Value,
+}
+
+/// Refuses those that are no join, after rewriting a few so that they are.
+pub fn admit(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| {
+        if node.inputs().into_iter().any(is_lateral) {
+            return not_impl_err!("LATERAL is not supported; write a join, or a subquery in the select list");
+        }
+        let names = NamePreserver::new(&node);
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_up(admitted)?.update_data(|expr| name.restore(expr)))
+        })?
+        .transform_data(lift_out_of_join)
+    })
+    .data()
+}
+
+fn is_lateral(table: &LogicalPlan) -> bool {
+    match table {
+        LogicalPlan::SubqueryAlias(alias) => is_lateral(&alias.input),
+        other => matches!(other, LogicalPlan::Subquery(_)),
+    }
+}
+
+fn is_correlated(plan: &LogicalPlan) -> bool {
+    !plan.all_out_ref_exprs().is_empty()
+}
+
+/// An inner join's conditions on the outer row, as a filter above it.
+fn lift_out_of_join(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match node {
+        LogicalPlan::Join(mut join)
+            if join.join_type == JoinType::Inner
+                && join.filter.as_ref().is_some_and(Expr::contains_outer) =>
+        {
+            let conditions = join.filter.take().into_iter().flat_map(split_conjunction_owned);
+            let (outer, inner): (Vec<_>, Vec<_>) = conditions.partition(Expr::contains_outer);
+            join.filter = conjunction(inner);
+            let filter =
+                Filter::try_new(conjunction(outer).unwrap_or_default(), LogicalPlan::Join(join).into());
+            Ok(Transformed::yes(LogicalPlan::Filter(filter?)))
+        }
+        other => Ok(Transformed::no(other)),
+    }
+}
+
+fn admitted(expr: Expr) -> Result<Transformed<Expr>> {
+    let (subquery, used) = match &expr {
+        Expr::Exists(it) => (&it.subquery, Some(Use::Exists)),
+        Expr::InSubquery(it) => (&it.subquery, Some(Use::In)),
+        Expr::ScalarSubquery(subquery) => (subquery, Some(Use::Value)),
+        Expr::SetComparison(it) => (&it.subquery, None),
+        _ => return Ok(Transformed::no(expr)),
+    };
+    if !is_correlated(&subquery.subquery) || used.is_some_and(|used| is_join(&subquery.subquery, used)) {
+        return Ok(Transformed::no(expr));
+    }
+    match expr {
+        Expr::InSubquery(InSubquery { expr, subquery, negated }) if has_one_row(&subquery.subquery) => {
+            let value = admitted(Expr::ScalarSubquery(subquery))?.data;
+            Ok(Transformed::yes(if negated { expr.not_eq(value) } else { (*expr).eq(value) }))
+        }
+        _ => not_impl_err!(
+            "this correlated subquery is not supported; join to it, or compare its value instead, as in \
+             (SELECT COUNT(*) ..) > 5"
+        ),
+    }
+}
+
+fn has_one_row(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(projection) => has_one_row(&projection.input),
+        other => matches!(other, LogicalPlan::Aggregate(it) if it.group_expr.is_empty()),
+    }
+}
+
+fn is_join(mut step: &LogicalPlan, used: Use) -> bool {
+    let mut having = None;
+    while is_correlated(step) {
+        let may_pass = match step {
+            LogicalPlan::Projection(_) | LogicalPlan::Distinct(Distinct::All(_)) => true,
+            LogicalPlan::Filter(filter) => {
+                having = Some(&filter.predicate);
+                true
+            }
+            LogicalPlan::Limit(limit) => used == Use::Exists && limit.skip.is_none(),
+            LogicalPlan::Aggregate(total) if total.group_expr.is_empty() => match having {
+                None => used == Use::Value,
+                Some(having) => drops_empty(having, total),
+            },
+            LogicalPlan::Aggregate(it) => {
+                !it.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_)))
+            }
+            _ => false,
+        };
+        if !may_pass {
+            return false;
+        }
+        step = step.inputs()[0];
+    }
+    true
+}
+
+/// A join has no row where nothing matches. An aggregate with no GROUP BY has one, unless its HAVING compares a NULL.
+fn drops_empty(having: &Expr, total: &Aggregate) -> bool {
+    let is_count = |expr: &Expr| matches!(expr.clone().unalias(), Expr::AggregateFunction(call) if call.func.name().ends_with("count"));
+    let compares_column = |condition: &&Expr| {
+        matches!(condition, Expr::BinaryExpr(BinaryExpr { left, op, right })
+            if op.returns_null_on_null() && [left, right].iter().any(|side| side.try_as_col().is_some()))
+    };
+    !total.aggr_expr.iter().any(is_count) && split_conjunction(having).iter().any(compares_column)
+}
+
+/// Computes, under names of their own, the keys that DataFusion would get wrong as it lifts them. It finds a key by
+/// its bare name, and so may take another table's column. And for `CAST(time AS DATE) = day` it would group by `time`.
+/// The casts must have been written out.
+pub fn name_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| match node {
+        LogicalPlan::Subquery(it) if needs_names(&it.subquery)? => {
+            let mut count = 0;
+            let named = Arc::unwrap_or_clone(it.subquery).transform_up(|step| match step {
+                LogicalPlan::Filter(filter) if filter.predicate.contains_outer() => {
+                    with_named_keys(filter, &mut count).map(Transformed::yes)
+                }
+                other => Ok(Transformed::no(other)),
+            });
+            Ok(Transformed::yes(LogicalPlan::Subquery(Subquery { subquery: named.data()?.into(), ..it })))
+        }
+        other => Ok(Transformed::no(other)),
+    })
+    .data()
+}
+
+fn needs_names(subquery: &LogicalPlan) -> Result<bool> {
+    let (mut keys, mut is_grouped) = (Vec::new(), false);
+    subquery.apply(|step| {
+        if let LogicalPlan::Filter(filter) = step {
+            keys.extend(keys_of(&filter.predicate).into_iter().map(|key| (key, is_grouped)));
+        }
+        is_grouped |= matches!(step, LogicalPlan::Aggregate(_));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let columns = keys.iter().flat_map(|(key, _)| key.column_refs()).cloned().collect_vec();
+    let selected = subquery.schema().columns();
+    let has_namesake =
+        |key: &Column| columns.iter().chain(&selected).any(|other| other.name == key.name && other != key);
+    Ok(columns.iter().any(has_namesake)
+        || keys.iter().any(|(key, is_grouped)| *is_grouped && key.try_as_col().is_none()))
+}
+
+/// What the conditions on the outer row take from the inner one: a whole side of an equality, or else columns.
+fn keys_of(predicate: &Expr) -> Vec<Expr> {
+    let keys = |condition: &Expr| {
+        if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition
+            && let Ok(side) = [left, right].into_iter().filter(|side| side.any_column_refs()).exactly_one()
+            && !side.contains_outer()
+        {
+            return vec![(**side).clone()];
+        }
+        condition.column_refs().into_iter().cloned().sorted().map(Expr::Column).collect()
+    };
+    split_conjunction(predicate)
+        .into_iter()
+        .filter(|it| it.contains_outer())
+        .flat_map(keys)
+        .unique()
+        .collect()
+}
+
+fn with_named_keys(filter: Filter, count: &mut usize) -> Result<LogicalPlan> {
+    let (keys, first) = (keys_of(&filter.predicate), *count);
+    *count += keys.len();
+    let name = |at: usize| format!("#key {}", first + at);
+    let named = |part: Expr| match keys.iter().position(|key| *key == part) {
+        Some(at) => Ok(Transformed::yes(Expr::Column(Column::new_unqualified(name(at))))),
+        None => Ok(Transformed::no(part)),
+    };
+    let predicate = filter.predicate.transform_down(named).data()?;
+    let columns = filter.input.schema().columns().into_iter().map(Expr::Column);
+    let columns = columns.chain(keys.iter().enumerate().map(|(at, key)| key.clone().alias(name(at))));
+    let input = LogicalPlan::Projection(Projection::try_new(columns.collect(), filter.input)?);
+    Filter::try_new(predicate, input.into()).map(LogicalPlan::Filter)
+}

@@ -1,0 +1,83 @@
+//! What an ORDER BY means.
+//!
+//! SQL promises nothing of a subquery's order, and DataFusion drops it. But DuckDB and PostgreSQL both keep it, and
+//! analysts count on that in `SELECT * FROM ranked LIMIT 10`. So it is kept where rows only pass on their way to the
+//! answer or to a LIMIT, refused where a list or a window would depend on it, and dropped elsewhere.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, Result, not_impl_err};
+use datafusion::logical_expr::{Expr, LogicalPlan, Sort, WindowFunctionDefinition};
+
+/// What becomes of the order in which a step gives its rows.
+#[derive(Clone, Copy, PartialEq)]
+enum Order {
+    Seen,
+    Unseen,
+    ReliedOn,
+}
+
+pub fn settle(plan: LogicalPlan) -> Result<LogicalPlan> {
+    sorted(plan, Order::Seen).data()
+}
+
+fn sorted(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
+    let below = match &plan {
+        LogicalPlan::Sort(sort) if order == Order::Unseen => {
+            return sorted(Arc::unwrap_or_clone(sort.input.clone()), order)
+                .map(|it| Transformed::yes(it.data));
+        }
+        LogicalPlan::Sort(_) if order == Order::ReliedOn => {
+            return not_impl_err!(
+                "a subquery's order does not reach an aggregate or a window; write it there, as in \
+                 STRING_AGG(x, ',' ORDER BY y) or OVER (ORDER BY y)"
+            );
+        }
+        LogicalPlan::Sort(sort) if let Some(name) = hidden_column(sort) => {
+            return not_impl_err!("in this ORDER BY, {name} is both a column and an alias; rename the alias");
+        }
+        LogicalPlan::Limit(_) if order == Order::Unseen => Order::Seen,
+        LogicalPlan::Limit(_)
+        | LogicalPlan::Projection(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::SubqueryAlias(_) => order,
+        LogicalPlan::Aggregate(it) if it.aggr_expr.iter().any(takes_rows_as_they_come) => Order::ReliedOn,
+        LogicalPlan::Window(it) if it.window_expr.iter().any(takes_rows_as_they_come) => Order::ReliedOn,
+        _ => Order::Unseen,
+    };
+    plan.map_subqueries(|subquery| sorted(subquery, Order::Unseen))?
+        .transform_sibling(|plan| plan.map_children(|input| sorted(input, below)))
+}
+
+fn takes_rows_as_they_come(expr: &Expr) -> bool {
+    match expr {
+        Expr::Alias(alias) => takes_rows_as_they_come(&alias.expr),
+        Expr::AggregateFunction(call) => {
+            call.params.order_by.is_empty()
+                && ["string_agg", "first_value", "last_value", "nth_value"].contains(&call.func.name())
+        }
+        Expr::WindowFunction(call) => {
+            let frame = &call.params.window_frame;
+            let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+            call.params.order_by.is_empty()
+                && (!is_whole || matches!(call.fun, WindowFunctionDefinition::WindowUDF(_)))
+        }
+        _ => false,
+    }
+}
+
+/// In `SELECT -a AS a .. ORDER BY a + b`, the last `a` is the column. DataFusion would take the alias.
+fn hidden_column(sort: &Sort) -> Option<&str> {
+    let LogicalPlan::Projection(selected) = sort.input.as_ref() else { return None };
+    let hides = |name: &Column| {
+        selected.input.schema().has_column_with_unqualified_name(&name.name)
+            && selected.expr.iter().any(|item| {
+                matches!(item, Expr::Alias(alias) if alias.name == name.name
+                    && alias.expr.try_as_col().is_none_or(|column| column.name != name.name))
+            })
+    };
+    let computed = sort.expr.iter().filter(|by| by.expr.try_as_col().is_none());
+    let mut names = computed.flat_map(|by| by.expr.column_refs());
+    names.find(|name| name.relation.is_none() && hides(name)).map(|name| name.name.as_str())
+}

@@ -1,0 +1,102 @@
+//! Zones, precisions and intervals, as they are written. A plan no longer shows them.
+
+use ballpark_error::{Error, Result};
+use datafusion::sql::sqlparser::ast::{
+    CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator,
+};
+
+use super::shorthand::fill;
+use crate::dialect::check_interval;
+
+/// Of one expression, before those inside it.
+pub fn spell_out(expr: &mut Expr) -> Result<()> {
+    let spelled = match &mut *expr {
+        Expr::AtTimeZone { timestamp, time_zone } => match unnested(timestamp) {
+            Expr::AtTimeZone { timestamp, time_zone: first } if is_utc(first) => {
+                in_zone(timestamp, time_zone)
+            }
+            time if is_instant(time) => in_zone(time, time_zone),
+            _ if is_utc(time_zone) && !matches!(unnested(timestamp), Expr::AtTimeZone { .. }) => {
+                fill("CAST($1 AS TIMESTAMP)", &[timestamp])
+            }
+            _ => {
+                return refuse(
+                    "timestamps are in UTC; for local time, write AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Oslo'",
+                );
+            }
+        },
+        Expr::Cast { data_type: DataType::Timestamp(Some(..6), _), .. }
+        | Expr::TypedString(TypedString { data_type: DataType::Timestamp(Some(..6), _), .. }) => {
+            return refuse("a timestamp has microseconds; to drop them, use date_trunc");
+        }
+        Expr::TypedString(TypedString { data_type, value, .. }) if has_zone(data_type) => {
+            fill("CAST(text_for_instant($1) AS TIMESTAMP)", &[&Expr::Value(value.clone())])
+        }
+        Expr::Cast { kind: CastKind::TryCast | CastKind::SafeCast, data_type, .. } if has_zone(data_type) => {
+            return refuse("TRY_CAST to TIMESTAMPTZ is not supported; use CAST");
+        }
+        Expr::Cast { expr: value, data_type, .. } if has_zone(data_type) => {
+            fill("CAST(text_for_instant($1) AS TIMESTAMP)", &[value])
+        }
+        // DataFusion would put the sign before the text, where it turns only the first part.
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr: span } if matches!(**span, Expr::Interval(_)) => {
+            fill("-($1)", &[span])
+        }
+        Expr::Interval(Interval { value, leading_field, .. }) => {
+            let Expr::Value(value) = &**value else { return Ok(()) };
+            let text = value.value.clone().into_string().unwrap_or_else(|| value.to_string());
+            return match (leading_field, text.trim().parse::<f64>()) {
+                (Some(unit), Ok(number))
+                    if number.fract() != 0.0 && !unit.to_string().starts_with("SECOND") =>
+                {
+                    refuse("a fraction needs its unit inside the quotes, as in INTERVAL '1.5 hours'")
+                }
+                (None, Err(_)) => check_interval(&text),
+                _ => Ok(()),
+            };
+        }
+        _ => None,
+    };
+    if let Some(spelled) = spelled {
+        *expr = spelled;
+    }
+    Ok(())
+}
+
+fn in_zone(time: &Expr, zone: &Expr) -> Option<Expr> {
+    let zone = text_of(zone)?.replace('\'', "");
+    let in_utc = "arrow_cast($1, 'Timestamp(Microsecond, Some(\"UTC\"))')";
+    fill(&format!("to_local_time(arrow_cast({in_utc}, 'Timestamp(Microsecond, Some(\"{zone}\"))'))"), &[time])
+}
+
+fn is_instant(time: &Expr) -> bool {
+    match time {
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+            has_zone(data_type)
+        }
+        Expr::Function(call) => {
+            ["now", "current_timestamp"].contains(&call.name.to_string().to_lowercase().as_str())
+        }
+        _ => false,
+    }
+}
+
+fn has_zone(of: &DataType) -> bool {
+    matches!(of, DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone))
+}
+
+fn is_utc(zone: &Expr) -> bool {
+    text_of(zone).is_some_and(|name| name.eq_ignore_ascii_case("utc"))
+}
+
+fn text_of(expr: &Expr) -> Option<String> {
+    if let Expr::Value(value) = expr { value.value.clone().into_string() } else { None }
+}
+
+fn unnested(expr: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = expr { unnested(inner) } else { expr }
+}
+
+fn refuse(message: &str) -> Result<()> {
+    Err(Error::user("unsupported", message))
+}
