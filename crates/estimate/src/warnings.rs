@@ -26,6 +26,9 @@ pub struct Warnings {
     pub heavy: Vec<HeavyKeys>,
     /// How common the keys are whose numbers of rows carry the variance.
     pub large_keys: Option<f64>,
+    /// Where too many keys are nearly hot for all to be set aside, how many times the usual size they
+    /// may be. Otherwise zero.
+    pub warm_size: f64,
     /// The rows of a usual key, and the partners of a usual row. A large group cannot tell, since its keys are
     /// undercounted.
     pub key_rows: f64,
@@ -109,7 +112,8 @@ impl Warnings {
     pub(crate) fn unseen(&self, gradient: &[f64], total: &dyn Fn(usize) -> f64, seen: Seen) -> Unseen {
         let exposure = Exposure { warnings: self, gradient, total, seen };
         let of_joins = self.heavy.iter().map(|keys| exposure.to_heavy(keys));
-        let strangers = [exposure.to_values(), exposure.to_curves(), exposure.to_a_hot_key()];
+        let strangers =
+            [exposure.to_values(), exposure.to_curves(), exposure.to_a_warm_key(), exposure.to_a_hot_key()];
         Unseen { carriers: exposure.carriers(), strangers: of_joins.chain(strangers).fold(0.0, f64::max) }
     }
 }
@@ -135,6 +139,13 @@ impl Exposure<'_> {
         let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { it.sampled }));
         let of_any = self.reach(|it| Some(it.sampled));
         STRANGERS * f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any).powi(2)
+    }
+
+    /// To a key that is nearly hot, all of whose rows lie at one end of the usual values.
+    fn to_a_warm_key(&self) -> f64 {
+        let row = self.reach(|it| Some(it.usual));
+        let size = self.warnings.warm_size;
+        if size > 0.0 { STRANGERS * (size * self.key() * row).powi(2) } else { 0.0 }
     }
 
     /// To the extremes that the sample of all groups is watched for.

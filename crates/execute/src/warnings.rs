@@ -37,6 +37,9 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         Side::Left => recipe.rows.aligned_inputs(),
         Side::Right => on_the_right.clone(),
     };
+    let times_usual =
+        |&input: &usize| Some(counts[input].warm_left as f64 / key_sizes(input).rows_per_unit()?);
+    let warm_size = keyed.iter().filter_map(times_usual).fold(0.0, f64::max);
     let large_keys =
         keyed.into_iter().filter_map(|input| key_sizes(input).carriers_per_unit()).reduce(f64::min);
 
@@ -61,6 +64,7 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         measures: recipe.measures.iter().enumerate().map(of_measure).collect(),
         heavy,
         large_keys,
+        warm_size,
         key_rows: key_sizes(sampled).rows_per_unit().unwrap_or(1.0),
         fan_out,
         dealt_rows: counts[sampled].dealt as f64,

@@ -35,6 +35,8 @@ pub struct Counts {
     pub passed: u64,
     /// The greatest [`Slice::dealt`](crate::slices::Slice::dealt).
     pub(crate) dealt: u64,
+    /// The rows of the largest warm key that is left to sampling.
+    pub(crate) warm_left: u64,
     /// Of its heavy keys, by the sampled rows of the other side of its join.
     pub(crate) sightings: Sightings,
 }
@@ -45,6 +47,7 @@ impl AddAssign for Counts {
         self.read += other.read;
         self.passed += other.passed;
         self.dealt = self.dealt.max(other.dealt);
+        self.warm_left = self.warm_left.max(other.warm_left);
         self.sightings += other.sightings;
     }
 }

@@ -7,8 +7,8 @@
 //! Loads that run at once do not see each other, and a key may be hot only in all of them together. So each
 //! segment also counts its largest other keys, and whoever reads the segments adds those up.
 //!
-//! That also finds the *warm* keys, which are a few times the usual size. Where they are common, a sample is told
-//! to wait for them. Where they are rare it would wait for ever, but then they are few enough to be set aside.
+//! That also finds the *warm* keys, which are a few times the usual size. Where they are rare they are set
+//! aside. Where they are too many for that, intervals allow for the largest that is left.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -63,6 +63,8 @@ pub struct LargeKeys {
     pub hot: BTreeSet<Position>,
     /// The largest of the others, as many as are cheap to read.
     pub warm: BTreeSet<Position>,
+    /// If there was no room for all that are warm, the most rows of any that is left to sampling. Otherwise zero.
+    pub rows_left: u64,
 }
 
 impl LargeKeys {
@@ -84,11 +86,14 @@ impl LargeKeys {
             _ => segment.rows_at(positions.clone()).map(|rows| rows.len() as u64),
         };
         let mut room = segments.iter().map(rows_here).sum::<Result<u64>>()? / ROWS_PER_WARM_ROW;
-        let affordable = counts.into_iter().take(MOST_WARM).map_while(|(key, rows)| {
+        let affordable = counts.iter().take(MOST_WARM).map_while(|&(key, rows)| {
             room = room.checked_sub(rows)?;
             Some(key)
         });
-        Ok(Self { hot, warm: affordable.collect() })
+        let warm: BTreeSet<_> = affordable.collect();
+        // Beyond the end of a full list there may be more like its last.
+        let rows_left = counts.get(warm.len().min(MOST_WARM - 1)).map_or(0, |&(_, rows)| rows);
+        Ok(Self { hot, warm, rows_left })
     }
 }
 

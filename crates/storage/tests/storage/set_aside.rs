@@ -74,7 +74,8 @@ fn large_keys(segments: &[Arc<Segment>]) -> LargeKeys {
 fn only_the_largest_warm_keys_are_set_aside_and_only_a_few_rows_of_them() {
     let warm = (5..=30).flat_map(|rows| repeat_n(-rows, rows as usize));
     let segments = build(&table(vec![integers((0..16_000).chain(warm))]), KEYED, &[]);
-    assert_eq!(large_keys(&segments).warm, [position(-30), position(-29)].into());
+    let LargeKeys { warm, rows_left, .. } = large_keys(&segments);
+    assert_eq!((warm, rows_left), ([position(-30), position(-29)].into(), 28));
 }
 
 #[test]

@@ -87,6 +87,9 @@ SELECT g, COUNT(*) AS count, AVG(failed) AS share, AVG(delay) AS mean FROM burst
 -- A key just short of hot in each of a few groups; cluster --partitions 2
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM lumpy WHERE g IS NOT NULL GROUP BY g
 
+-- A key just short of hot in each of a few groups, in a table with too many such keys to set aside; cluster --partitions 2
+SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM lumpier WHERE g IS NOT NULL GROUP BY g
+
 -- Groups that are mostly one hot key
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean, AVG(rate) AS "mean, fixed for the key", AVG(unsteady) AS "mean, unsteady in the key"
 FROM whales GROUP BY g
