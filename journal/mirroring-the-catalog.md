@@ -39,7 +39,8 @@ If a witness's disk is rolled back *with* the catalog and the other witness is d
 A fork is told by the *lineage*: the nonces of the entries with which coordinators started, which outlive checkpoints. Comparing
 the entries alone would be blind to a worker that had been away for longer than history is kept.
 
-A catalog that is *empty* does not catch up. It knows no worker to ask, and founds another cluster, which the workers refuse. The
+A catalog that is *empty* does not catch up. It knows no worker to ask, and founds another cluster, which the workers refuse. It
+used to answer that there was no such table; a catalog with no worker and no table now refuses queries. The
 operator copies a mirror into its place. That gives an embedded catalog; nothing fills an empty etcd from a mirror.
 
 ## The cost

@@ -70,7 +70,26 @@ mix's was 7.6 s, all of it `price_against_market`, and the runs to exact piled u
 On 512 cores, with faults, the backlog stayed under 45 and the median was 0.7 s. I began that run a minute after the load, and the
 compaction of the tariffs fell inside it, in three steps. New segments make every worker fill its directories again, and the stall at that moment made the p99 8.8 s.
 It was not run again. **An index should outlive a compaction, which changes no row**, and should take an appended load without starting afresh.
-That is the next thing to build. [The report](../docs/separate-machines.md) has these runs, and the one at `8e22be8` has the earlier ones.
+[That came next](editions.md). [The report](../docs/separate-machines.md) has these runs, and the one at `8e22be8` has the earlier ones.
+
+## Fewer barriers in a shuffle
+
+`price_against_market` waited for up to seven stages before it was usable: a survey, and then twice the right side, the left and the meeting. One task
+now sends both sides, and there is no survey where both are folded, one of them by the join key alone, since no key can then be hot (`f98ffd5`).
+On the model, with one machine of the eight 10x slower, one run each:
+
+| | Tasks | Alone, median of 14 | Among 200 analysts for 75 s: median of 22 | The longest | The headline's median |
+|---|---|---|---|---|---|
+| Before | 253 | 0.66 s | 9.4 s | 37 s | 1.9 s |
+| After | 190 | 0.55 s | 8.3 s | 19 s | 2.5 s |
+
+That is less than I had hoped for. Under that load the 28 cores were too few for either build, so the last three columns are mostly queueing.
+
+## What a turn is worth
+
+A turn was one stage, however small. Under `max_step` a round may be a hundredth of the usual, and the independent check saw such queries get one round
+every 2 to 6 s. A turn is now worth a full round's processor time, and a query spends what is left of that on its next rounds (`f98ffd5`). Beside six
+busy analysts on two cores, one such query took 11 s where it had taken 16, in one run each; but that load was too light to starve it as the check's did.
 
 ## Not built
 
@@ -78,7 +97,6 @@ That is the next thing to build. [The report](../docs/separate-machines.md) has 
   two fractions for each group.
 - **Splitting a hot key into strata of its own.** Lanes that are mostly one key make every partition read 20 pairs. On paper that is
   twice the rows that the other lanes need, and no more.
-- **Fewer barriers in a shuffle.** `price_against_market` has seven before it is usable. Its two sides could be sent at once.
 
 ## The cancel that seemed to leave work behind
 

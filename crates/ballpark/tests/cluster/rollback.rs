@@ -182,3 +182,19 @@ fn a_coordinator_serves_nobody_until_a_worker_has_answered_or_it_is_told_to() ->
     harness.cluster.start("coordinator-0")?;
     eventually("it serves alone", || Ok(harness.client().answer("SHOW TABLES").is_ok()))
 }
+
+#[test]
+fn an_emptied_catalog_does_not_say_that_there_are_no_tables() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    harness.load("t", &rows(0..1000), LAYOUT)?;
+    crash(&harness, &["coordinator-0"])?;
+    let folder = harness.cluster.dir().join("catalog");
+    fs::remove_dir_all(&folder)?;
+    start(&harness, &["coordinator-0"])?;
+    assert_eq!(harness.client().refusal("SHOW TABLES")?.code, "no_workers");
+
+    crash(&harness, &["coordinator-0"])?;
+    OldDisks(vec![(mirror(&harness, "worker-0")?, folder)]).put_back()?;
+    start(&harness, &["coordinator-0"])?;
+    answers(&harness)
+}

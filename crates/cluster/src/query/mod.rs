@@ -24,7 +24,8 @@ mod waiting;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ballpark_error::Result;
+use ballpark_catalog::Snapshot;
+use ballpark_error::{Error, Result};
 use ballpark_plan::Statement;
 use ballpark_transport::Peers;
 use futures::stream::BoxStream;
@@ -92,7 +93,7 @@ impl Coordinator {
     /// Plans a statement without running it. It is admitted, and waits its turn, like any query.
     pub async fn plan(&self, sql: &str) -> Result<Statement> {
         let _admitted = self.queries.registry.admit()?;
-        let (snapshot, sql) = (self.catalog.latest().await?, sql.to_owned());
+        let (snapshot, sql) = (self.newest_snapshot().await?, sql.to_owned());
         self.queries
             .planner
             .plan(Priority::urgent_from_now(), move || ballpark_plan::plan(&sql, &snapshot))
@@ -117,7 +118,7 @@ impl Coordinator {
                 (self.catalog.at(bookmark.snapshot).await?, bookmark)
             }
             None => {
-                let snapshot = self.catalog.latest().await?;
+                let snapshot = self.newest_snapshot().await?;
                 (snapshot.clone(), Bookmark::new(&request, caller, snapshot.version))
             }
         };
@@ -140,5 +141,18 @@ impl Coordinator {
         let listed = admitted.list(run.publisher.owner(), &run.request.sql, &feed, helm);
         let task = tokio::spawn(run.finish(query, feed.cancellation(), has_client).instrument(span));
         Ok(feed.into_stream((listed, AbortOnDropHandle::new(task))))
+    }
+
+    /// A catalog that has lost its disk looks just like a new one, until a worker joins it or refuses to.
+    async fn newest_snapshot(&self) -> Result<Arc<Snapshot>> {
+        let snapshot = self.catalog.latest().await?;
+        if snapshot.workers.is_empty() && snapshot.tables.is_empty() {
+            let advice = "start one, or if this cluster had data, put its catalog back as the runbook says";
+            return Err(Error::transient(
+                "no_workers",
+                format!("no worker has joined this catalog; {advice}"),
+            ));
+        }
+        Ok(snapshot)
     }
 }
