@@ -1,10 +1,10 @@
 //! What a coordinator asks of workers for a query, and what they answer.
 //!
-//! A *stage* is one pass over all partitions: a round, the gathering of a lookup, or the sending of a shuffled join's
-//! rows. A *task* is a stage narrowed to some partitions.
-//! A task says everything that is needed to do it, so any worker can, and a worker
-//! that has forgotten the query loses only time. Two things that may be large are left out: the rows of gathered
-//! lookups, and a long list of a lookup's segments. A worker that lacks either says so, and is supplied once.
+//! A *stage* is one pass over all partitions: a round, the gathering of a lookup, or the sending of a shuffled
+//! join's rows. A *task* is a stage narrowed to some partitions. It says everything that is needed to do it, so any
+//! worker can, and a worker that has forgotten the query loses only time. Two things that may be large are left out:
+//! the rows of gathered lookups, and a long list of a lookup's segments. A worker that lacks either says so, and is
+//! supplied once.
 
 mod fanout;
 mod harvest;
