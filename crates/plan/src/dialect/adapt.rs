@@ -85,6 +85,12 @@ impl Adapter {
             let value = if is_flag { cast(value.clone(), DataType::Int64) } else { value.clone() };
             return Ok(cast(value, expr.get_type(&self.0)?));
         }
+        // A window loses its FILTER on the way to a worker. Every aggregate skips a NULL just as well.
+        if let Expr::WindowFunction(call) = &mut expr
+            && let (Some(filter), Some(value)) = (call.params.filter.take(), call.params.args.first_mut())
+        {
+            *value = when(*filter, std::mem::take(value)).end()?;
+        }
         refusals::check(&expr, &self.0)?;
         if let Some((kernel @ (Kernel::Divide | Kernel::Quotient), [left, right])) = Kernel::called_by(&expr)
         {
@@ -194,9 +200,7 @@ impl Adapter {
                 )
             }
             Expr::ScalarFunction(call) => match (call.func.name(), call.args.as_mut_slice()) {
-                ("coalesce" | "nullif" | "nvl" | "greatest" | "least", args) => {
-                    self.unify(args.iter_mut().collect())
-                }
+                ("coalesce" | "nullif" | "greatest" | "least", args) => self.unify(args.iter_mut().collect()),
                 ("round", [value, _]) if self.type_of(value).is_floating() => {
                     return Ok(Kernel::Round.of(std::mem::take(&mut call.args)));
                 }
@@ -207,9 +211,11 @@ impl Adapter {
                 ("text_for_instant", [time]) if !self.type_of(time).is_string() => return Ok(time.clone()),
                 ("regexp_like", [_, pattern, ..]) => keep_nulls(pattern),
                 ("now", []) => convert(&mut expr, &TIMESTAMP),
-                // DataFusion keeps the places, as zeros.
-                ("ceil" | "trunc", [value]) if self.type_of(value).is_decimal() => {
-                    convert(&mut expr, &EXACT_SUM)
+                // DataFusion keeps the places, as zeros. With 38 digits it would pass for a HUGEINT.
+                ("ceil" | "floor" | "trunc", [value])
+                    if let DataType::Decimal128(digits, 1..) = self.type_of(value) =>
+                {
+                    convert(&mut expr, &DataType::Decimal128(digits.min(37), 0))
                 }
                 ("to_timestamp", [seconds]) if self.type_of(seconds).is_floating() => {
                     let microseconds = cast(std::mem::take(seconds), DataType::Float64) * lit(1e6);

@@ -26,6 +26,12 @@ impl Adapter {
         match to {
             _ if to.is_integer() && from.is_floating() => Kernel::Nearest.apply(value),
             _ if to.is_integer() && from.is_decimal() => convert(value, &EXACT_SUM),
+            // A column is left for `floats`, so that the planner still sees its cast.
+            DataType::Float64
+                if matches!(from, DataType::Decimal128(16.., 1..)) && !value.any_column_refs() =>
+            {
+                Kernel::Double.apply(value)
+            }
             _ if to.is_string() => self.write(value),
             DataType::Date32 | DataType::Timestamp(..) if from.is_string() => ignore_offset(value),
             DataType::Interval(_) if from.is_string() => respell(value, Spelling::ForInterval),
@@ -77,12 +83,10 @@ impl Adapter {
         for (operand, of) in operands.into_iter().zip(&types) {
             match of {
                 DataType::Duration(_) if has_interval => Kernel::InDays.apply(operand),
-                DataType::Decimal128(16.., 1..)
-                    if types.contains(&DataType::Float64) && !operand.any_column_refs() =>
-                {
-                    Kernel::Double.apply(operand)
+                _ if let Some(stronger) = stronger(of, &types) => {
+                    self.prepare_for_cast(operand, &stronger);
+                    convert(operand, &stronger)
                 }
-                _ if let Some(stronger) = stronger(of, &types) => convert(operand, &stronger),
                 _ => {}
             }
         }

@@ -160,7 +160,7 @@ impl Reckoner<'_> {
     fn called(self, function: &str, arguments: &[Expr]) -> Ends {
         let first = || self.ends(&arguments[0]);
         match (function, arguments) {
-            ("coalesce" | "nvl", _) => self.each(arguments, either),
+            ("coalesce", _) => self.each(arguments, either),
             ("greatest", _) => self.each(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
             ("least", _) => self.each(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
             ("nullif" | "round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", _) => first(),
@@ -266,7 +266,7 @@ impl Reckoner<'_> {
             (Expr::ScalarFunction(call), _) => match call.name() {
                 "nullif" | "abs" | "labelled" => self.nearest_zero(&call.args[0]),
                 "sqrt" => self.nearest_zero(&call.args[0]).sqrt(),
-                "coalesce" | "nvl" | "greatest" | "least" => least(call.args.iter().collect()),
+                "coalesce" | "greatest" | "least" => least(call.args.iter().collect()),
                 _ => 0.0,
             },
             _ => 0.0,

@@ -10,12 +10,14 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
-const RENAMED: [(&str, &str); 7] = [
+const RENAMED: [(&str, &str); 9] = [
     ("variance", "var_samp"),
     ("ceiling", "ceil"),
     ("count_if", "sum"),
     ("countif", "sum"),
     ("mean", "avg"),
+    ("ifnull", "coalesce"),
+    ("nvl", "coalesce"),
     ("len", "length"),
     ("regexp_matches", "regexp_like"),
 ];

@@ -47,7 +47,14 @@ fn condition(expr: Expr, is_required: bool) -> Result<Expr> {
 fn is_plain_in(expr: &Expr) -> bool {
     let Expr::InSubquery(among) = expr else { return false };
     // With these in it, what is sought might be simplified to a constant.
-    let may_vanish = |part: &Expr| Ok(matches!(part, Expr::Case(_) | Expr::Literal(ScalarValue::Null, _)));
+    let may_vanish = |part: &Expr| {
+        Ok(match part {
+            Expr::ScalarFunction(call) => {
+                call.name() == "coalesce" && !call.args.iter().take(1).any(Expr::any_column_refs)
+            }
+            other => matches!(other, Expr::Case(_) | Expr::Literal(ScalarValue::Null, _)),
+        })
+    };
     among.subquery.outer_ref_columns.is_empty()
         && among.expr.any_column_refs()
         && matches!(among.expr.exists(may_vanish), Ok(false))

@@ -1,4 +1,4 @@
--- What DataFusion's optimiser, left to itself, gets wrong. A LIMIT makes a wrong order a wrong set of rows.
+-- What DataFusion's optimiser, left to itself, gets wrong.
 
 -- A filter that names no column, over a grand total.
 -- exact
@@ -13,7 +13,7 @@ SELECT kind, COUNT(*) FROM (SELECT k.kind, p.id FROM (SELECT kind FROM products 
 
 -- A rank is not unique, and a constant is not constant beside NULLs.
 SELECT RANK() OVER (ORDER BY COUNT(*)), id FROM products GROUP BY id ORDER BY 1, 2 DESC LIMIT 5;
-SELECT p.id, d.flag FROM products p LEFT JOIN (SELECT DISTINCT id, 1 AS flag FROM products WHERE id > 490) d ON d.id = p.id ORDER BY 2, 1;
+SELECT o.id, d.flag FROM orders o LEFT JOIN (SELECT id, 1 AS flag FROM products) d ON o.customer = d.id WHERE o.id < 50 ORDER BY 2, 1;
 SELECT flag, kind, COUNT(*) FROM (SELECT 1 AS flag, kind FROM products) GROUP BY CUBE (flag, kind) ORDER BY 1 NULLS FIRST, 3, 2 LIMIT 4;
 SELECT * FROM (SELECT id, COUNT(cost) AS n FROM products GROUP BY id ORDER BY n LIMIT 900) ORDER BY n, id DESC;
 
@@ -21,8 +21,11 @@ SELECT * FROM (SELECT id, COUNT(cost) AS n FROM products GROUP BY id ORDER BY n 
 SELECT id, SUM(v) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND 2 FOLLOWING) FROM (SELECT id, SUM(id) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING) AS v FROM products) ORDER BY id LIMIT 3;
 SELECT DISTINCT MAX(customer // 100) AS m FROM orders GROUP BY id ORDER BY m DESC LIMIT 3;
 
+-- A window on several workers.
+SELECT id, SUM(price) FILTER (WHERE returned) OVER (PARTITION BY order_id), COUNT(*) FILTER (WHERE quantity > 4) OVER (PARTITION BY mode ORDER BY id) FROM lines WHERE id % 1000 < 3 QUALIFY RANK() OVER (PARTITION BY quantity ORDER BY id) > 1;
+
 -- Columns of one name.
-SELECT o.id, m.id FROM payments m RIGHT JOIN orders o ON m.order_id = o.id WHERE COALESCE(m.id, o.id) BETWEEN CASE m.id WHEN o.id THEN 1 ELSE o.id END AND 3000;
+SELECT a.id, b.id FROM orders a FULL JOIN orders b ON a.id = b.id + 7 WHERE COALESCE(a.customer, b.customer) BETWEEN CASE a.customer WHEN b.customer THEN 1 ELSE b.customer END AND 30 AND b.id > 0;
 SELECT id FROM products p WHERE EXISTS (SELECT o.id FROM orders o JOIN payments m ON m.order_id = o.id WHERE m.id = p.id);
 -- online
 SELECT COUNT(*) FROM products p WHERE EXISTS (SELECT o.id FROM orders o JOIN payments m ON m.order_id = o.id WHERE m.id = p.id);
@@ -32,6 +35,7 @@ SELECT COUNT(*) FROM lines JOIN orders USING (mode, id) WHERE mode = 'air' AND i
 -- exact
 SELECT a.id, b.id FROM products a JOIN products b ON COALESCE(a.cost, 0) IS NOT DISTINCT FROM b.cost WHERE a.id < 9;
 SELECT id FROM products WHERE CASE WHEN 3 < 3 THEN id END NOT IN (SELECT customer FROM orders);
+SELECT id FROM products WHERE COALESCE(-1, id) NOT IN (SELECT customer FROM orders);
 SELECT id FROM products p WHERE 1 NOT IN (SELECT COALESCE(q.id, 0) FROM products q WHERE q.kind = p.kind);
 
 -- Correlated subqueries.

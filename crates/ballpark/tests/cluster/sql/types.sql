@@ -7,6 +7,7 @@ SELECT SUM(v) FROM (SELECT NULL AS v UNION ALL SELECT fee FROM orders UNION ALL 
 SELECT MIN(v) * 1e25 FROM (SELECT cost AS v FROM products WHERE cost > 0 UNION ALL SELECT 1e-25);
 -- online
 SELECT SUM(CASE WHEN returned THEN 0 ELSE price END // 2), MAX(CASE WHEN returned THEN product_id ELSE '9' END) FROM lines;
+SELECT SUM(ceil(price) // 2), MEDIAN(floor(price)), SUM(IFNULL(price, 0) * 0.001), COUNT(*) FILTER (WHERE IFNULL(sold, TIMESTAMP '1970-01-01') < '1970-01-01 12:00:00') FROM lines;
 -- error: differ in type
 SELECT id FROM products EXCEPT SELECT '0' || id FROM products;
 
