@@ -13,6 +13,9 @@ Each was found by comparing with DuckDB. The cases in `crates/ballpark/tests/clu
 | A key named twice in GROUP BY | It has only one column in DataFusion's schema. | Keys are made unique. |
 | `a LEFT JOIN b … JOIN c ON c.k = b.k` could cross `a` with all of `c` | `c` could reach `a` only by way of `b`, which was attached later. | Such a left join becomes inner. |
 
+Wrong exact answers from DataFusion's optimiser, from unions and from correlated subqueries are in
+[what-the-optimiser-gets-wrong.md](what-the-optimiser-gets-wrong.md).
+
 ## Found by fuzzing
 
 `tests/fuzz_sql.py` hung a coordinator's thread 21 times in its first 13,000 queries, each time with forty nested

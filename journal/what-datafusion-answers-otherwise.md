@@ -54,4 +54,4 @@ to be resolved before DataFusion does it, or a new operator, is refused with adv
 [docs/sql.md](../docs/sql.md#differences-from-duckdb).
 
 **What this says of the rest.** Each of five batches found something new, and so did the logic tests. So more remains, most likely in
-windows, correlated subqueries and functions of time and text.
+windows, correlated subqueries and functions of time and text. [The next search](what-the-optimiser-gets-wrong.md) found it there, and in the optimiser.
