@@ -56,7 +56,7 @@ The mix does not notice the four. A quotient of each row, over many groups, read
 
 ## What was left, and why
 
-These were judged on paper.
+These were judged on paper, and mostly wrongly: [all four were later closed](closing-the-blind-spots.md).
 
 | Case | What would close it | Why not |
 |---|---|---|

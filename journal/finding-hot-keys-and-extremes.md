@@ -49,3 +49,6 @@ waits until it can expect five of the keys that carry it: 96% at the first inter
 
 The pieces of a hot key were such keys too: 16 rows or more, among keys of two. "A key that grows hot over 20 loads"
 covered 94.5% early on in 1,000 runs. Pieces now follow the median key, up to 16 rows, and it covers 99.6% in 300.
+
+Since `e1e220c` the list takes any key above the median, and the largest warm keys are read in full
+([closing-the-blind-spots.md](closing-the-blind-spots.md)).

@@ -53,3 +53,6 @@ covered 88% at the stop. The errors were all on the low side, by 1 to 2% of the 
 joined the hub had the usual tail, and when the sample did hold a large one, Satterthwaite's rule found under 8
 degrees of freedom and withheld the interval. *So only the samples that lacked it spoke.* That rule now only
 widens, a hub's rows get strangers of their own, and the same query covers 97.7% (`4dec341`, 60 runs each).
+
+Since `e1e220c` no heavy key is taken to be set aside, and every group allows for one that is unmet
+([closing-the-blind-spots.md](closing-the-blind-spots.md)).
