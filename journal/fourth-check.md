@@ -19,17 +19,26 @@ Had it narrowed without the paused hosts' rows? The record says no:
 So the first guess, that the last host had everything, was wrong for the shape and right for the query. Excusing the shape would
 have stopped judging two queries that really were blind.
 
-**The first replacement, 50f00fd, was weaker**, as its reviewer showed. It let a right exact answer within the outage excuse all
-that its query had done. An engine that skipped the silent partitions, narrowed, and then found another copy would have passed.
-So was the second, 20698fe, by less. Now the query must also never wait or name an unreachable partition, advance in every
-unfinished input whenever it narrows, and lose no group. In each update, 85% of the intervals must hold the truth, and no column
-may lean by four standard errors, which for 20 groups is 0.45 half-widths. (A flat 0.5 was tried first. It accused the real
-record, for the "mean" of one interval, and would have accused 21 of its 65 calm queries.) A smaller bias, in a query that then ends right within the outage, is all that the old rule would
-have accused and this one does not. `says_that_it_waits` does not take this excuse at all. The older excuse is tightened too: it took
-any answer marked exact as proof, and now the answer must be right. Eleven new lies are planted, the reviewer's among them.
+### Three excuses that were too weak, and a proof
 
-The scenario was not run again for this: the same record now passes. A query that is as lucky, but stops before exact,
-proves nothing and is still accused.
+50f00fd, 20698fe and a51981d excused such a query by how honest its updates looked: a right exact end, no word of waiting, inputs that
+advance, 85% of the intervals on the truth, no lean of four standard errors. Review found each weaker than the rule it replaced.
+This file said that only a small bias could pass the last. That was false: so could vanished rows, an input that crept forward by
+a millionth, and a few groups that were far off.
+
+So the old rule is back, and looks excuse nothing. Once the cluster has healed, the suite resumes from each such update's own token,
+and records the first update that has rows. A narrowing is excused only if its query was asked before the outage, ended rightly exact within it,
+and **the replay is that very update**: state, snapshot, unreachable partitions, fractions, groups and cells. `says_that_it_waits` takes no such excuse.
+One thing is kept from 50f00fd: an answer that is marked exact but is wrong no longer excuses its shape.
+
+- **Tried on a real cluster**, with one paused host passed off as an outage, so that queries outran it. All 199 replays of the census and of
+  aligned, cached, gathered and exact-only joins matched. Three queries that were accused without their replays were cleared with them.
+- **Doubles must agree to 1e-9, but bounds to 1e-6**, as in `fractions_are_true`. We tried 1e-9 for bounds too, and calm queries' replays missed it, at about 2e-9.
+- **Two kinds of estimate cannot be reproduced**, and so can still be accused falsely. A resumed shuffle first shows rows one round past its token,
+  and `max_rows` picks differently among tied groups. A lucky query that stops before exact is accused too.
+- The proof trusts that a token says how far to read, and not what to skip.
+
+The record that raised the alarm has no replays, and still fails.
 
 ## Where the time went in the two failures of `reaches_exact`
 

@@ -61,6 +61,17 @@ class Client:
         request = {"sql": sql} if sql else {"sql": self.questions[shape].sql(), **self.questions[shape].options}
         return Query(self, next(self._queries), shape, request | options, coordinators)
 
+    def replay(self, request: dict, token: str) -> None:
+        """Resumes from a token, only to see the first update that has rows."""
+        body, deadline = json.dumps(request | {"resume": token}), time.monotonic() + PATIENCE
+        try:
+            with closing(self.send(self.coordinators[0], "POST", "/v1/query", body, self.token, 10)) as connection:
+                with connection.getresponse() as response:
+                    updates = itertools.takewhile(lambda _: time.monotonic() < deadline, map(json.loads, response))
+                    self.record("replayed", token=token, update=next((it for it in updates if it.get("rows")), None))
+        except BROKEN as error:
+            self.record("replayed", token=token, update=None, error=repr(error))
+
     def load(self, batch: Batch, coordinators: list[str], manner: str = "plain") -> None:
         """Sends a load until it is acknowledged. A torn one is cut short, and must never be seen."""
         described = {name: getattr(batch, name) for name in ("table", "rows", "stamp", "parts")}

@@ -10,7 +10,8 @@ import os
 import subprocess
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 Event = dict
@@ -36,6 +37,16 @@ class Recorder:
             self._gzip.stdin.write(json.dumps(line, default=str) + "\n")
             for listener in self.listeners:
                 listener(line)
+
+    @contextmanager
+    def listening(self, listener: Callable[[Event], None]) -> Iterator[None]:
+        with self._lock:
+            self.listeners.append(listener)
+        try:
+            yield
+        finally:
+            with self._lock:
+                self.listeners.remove(listener)
 
     def close(self) -> None:
         with self._lock:

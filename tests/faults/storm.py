@@ -10,13 +10,14 @@ import random
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 
 from client import Client
 from cluster import wait_for
 from crowd import Crowd, Workload
 from data import Data
 from faults import KINDS, Faults
+from replays import Replays
 from scene import Scene
 
 # Two workers share host-0. Short memories let files be swept and copies be moved within one run.
@@ -40,6 +41,7 @@ class Storm:
         self.faults = Faults(self.cluster, self.record, random.Random(f"{scene.seed}/damage"))
         self.coordinators = self.client.coordinators
         self.retired: list[str] = []
+        self.replays = Replays(self.client)
         self.crowd = Crowd(self.client, self.data, scene.seed, think)
         self.crowd.arrive()
         self.faults.photograph(self.cluster.names())
@@ -93,13 +95,15 @@ class Storm:
 
             caught = ask_all(max_step=0.1, max_rows=20)
             wait_for(lambda: any(query.last and query.last["seq"] > 4 for query, _ in caught), 10, every=0.002)
-            with self.faults.strike(kind, nodes, consequence):
+            watching = self.replays.watching if consequence == "outage" else nullcontext
+            with self.faults.strike(kind, nodes, consequence), watching():
                 load = pool.submit(self.client.load, self.data.small_load(), self.coordinators)
                 caught += ask_all()
                 time.sleep(self.hold + 1)
         for outcome in [load] + [outcome for _, outcome in caught]:
             outcome.result()
         self.settle()
+        self.replays.play()
 
     def retire(self, leaving: str, meanwhile_do: Callable[[], None]) -> None:
         """Its copies must move as fast as lost ones. It may stay listed until its snapshots are history."""

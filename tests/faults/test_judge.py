@@ -3,6 +3,7 @@
 The records are those that `run.py --short` leaves. BALLPARK_RECORDS names another folder of them.
 """
 
+import copy
 import functools
 import os
 import pickle
@@ -78,22 +79,23 @@ def answer(history: History, query: Query, last: dict, short_by: int = 0, **fiel
 
 
 def lucky_query(history: History, pause: float = 0) -> list[dict]:
-    """Moves a query so that it begins before the outage, and ends in it. Returns its estimates, made true."""
+    """Moves a query so that it begins before the outage, and ends in it. Replays agree. Returns its estimates."""
     whole = (it for it in history.queries if it["shape"] == "gathered" and len(it.events) == len(it.updates()) + 2 > 12)
     query = next(it for it in whole if it.updates()[-1][1]["state"] == "exact")
-    holds, truth = the_outage(history).at("fault_holds"), history.truth("gathered", query.updates()[0][1]["snapshot"])
+    holds = the_outage(history).at("fault_holds")
     for number, event in enumerate(query.events):
         event["at"] = holds - 0.1 if number < 3 else holds + 1 + pause + number / 100
     for _, update in query.updates():
         # No query of the outage has this snapshot, so none can speak for it.
         update.update(snapshot=update["snapshot"] + 0.5, unreachable=[])
         update["state"] = update["state"].replace("waiting", "running")
-        for group, *cells in update["rows"]:
-            for cell, value in zip(cells, truth[group]):
-                if isinstance(cell, dict) and cell["low"] is not None:
-                    half = (cell["high"] - cell["low"]) / 2
-                    cell.update(low=float(value) - half, high=float(value) + half)
+        if update["rows"]:
+            append(history, "replayed", token=update["resume"], update=copy.deepcopy(update))
     return [update for _, update in query.updates() if intervals(update)]
+
+
+def replays_of(history: History, update: dict) -> list[dict]:
+    return [event for event in history.all("replayed") if event["token"] == update["resume"]]
 
 
 def append(history: History, event: str, **fields) -> None:
@@ -296,24 +298,50 @@ def a_lucky_query_narrows_while_it_names_unreachable_partitions(history):
 
 
 @caught_by("no_narrowing_on_missing_data")
-def a_lucky_query_has_one_round_that_lacks_rows(history):
-    move_bounds(lucky_query(history)[1], shift=-1.3)
+def a_lucky_query_has_one_round_that_was_never_replayed(history):
+    for event in replays_of(history, lucky_query(history)[1]):
+        history.events.remove(event)
 
 
 @caught_by("no_narrowing_on_missing_data")
-def a_lucky_query_has_one_round_that_leans(history):
-    move_bounds(lucky_query(history)[-1], shift=-0.9)
+def a_lucky_query_has_one_round_whose_replay_fails(history):
+    for event in replays_of(history, lucky_query(history)[1]):
+        event["update"] = None
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_has_one_round_that_leans_slightly(history):
+    move_bounds(lucky_query(history)[1], shift=-0.01)
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_has_one_estimate_that_lacks_a_row(history):
+    lucky_query(history)[1]["rows"][-1][1]["value"] -= 1
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_has_one_round_whose_last_row_vanishes(history):
+    lucky_query(history)[1]["rows"].pop()
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_is_replayed_alike_but_ends_wrong(history):
+    token = lucky_query(history)[0]["resume"]
+    query = next(it for it in history.queries if any(update["resume"] == token for _, update in it.updates()))
+    exact = query.updates()[-1][1]
+    for update in [exact] + [event["update"] for event in replays_of(history, exact)]:
+        update["rows"][0][1] -= 1
 
 
 @caught_by("no_narrowing_on_missing_data")
 def a_lucky_query_narrows_on_half_of_its_lookup(history):
-    for update in lucky_query(history):
-        update["inputs"]["q"] = 0.5
+    for number, update in enumerate(lucky_query(history)):
+        update["inputs"]["q"] = 0.5 + number / 1e6
 
 
 @caught_by("no_narrowing_on_missing_data")
 def a_lucky_query_narrows_and_loses_groups(history):
-    lucky_query(history)[-1]["groups"] = 10
+    lucky_query(history)[1]["groups"] -= 1
 
 
 @caught_by("says_that_it_waits")

@@ -1,8 +1,8 @@
 """The promises that one counterexample breaks. Those that hold on average are in coverage.py."""
 
 import math
-from collections import Counter, defaultdict
-from itertools import pairwise
+from collections import Counter
+from itertools import chain, pairwise
 
 from .history import Fault, History, Query, close, estimate, half_width, intervals, number
 
@@ -14,10 +14,8 @@ BUSY_CORES = 0.3
 IN_FLIGHT_SECONDS = 1
 # By when a query must have said that it is waiting.
 NOTICE_SECONDS = 3
-# Of one update's intervals, which miss in bunches, so many hold the truth unless something is wrong.
-HONEST_SHARE = 0.85
-# And the mean error of a column's n intervals is within this many half-widths over the root of n: four standard errors.
-HONEST_LEAN = 2
+# What a replay must repeat of an update, besides its rows.
+REPRODUCED = ("state", "snapshot", "unreachable", "inputs", "groups")
 LARGE_GROUPS = 20
 # The table that each workload's census counts.
 COUNTED = ("events", "plays", "readings")
@@ -183,11 +181,14 @@ def fractions_are_true(history: History):
 def no_narrowing_on_missing_data(history: History):
     """While a needed partition is unreachable, bounds never narrow."""
     blinding = _blinding(history)
+    replays = {event["token"]: event["update"] for event in history.all("replayed")}
     for query in history.queries:
-        outages = [it for it in blinding[query] if not _lacked_nothing(history, query, it)]
+        outages = blinding[query]
         for (_, before), (event, after) in pairwise(query.answers()):
             blind = _needs_much(before) and any(
-                it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"]) for it in outages
+                it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"])
+                and not (_outran(history, query, it) and _reproduces(replays.get(after["resume"]), after))
+                for it in outages
             )
             if (blind or before["state"] == after["state"] == "waiting") and _narrower(before, after):
                 yield event, f"{query} narrowed from {before['inputs']} to {after['inputs']}, {after['state']}"
@@ -285,7 +286,7 @@ def the_test_was_real(history: History):
             yield event, f"{event['shape']} never stated an interval"
     for outage in _outages(history):
         held = (query for query, outages in _blinding(history).items() if outage in outages and _is_held(query, outage))
-        if all(_lacked_nothing(history, query, outage) for query in held):
+        if all(_outran(history, query, outage) for query in held):
             yield outage.events[0], "the outage held up no interval"
     for event in history.all("packets_lost"):
         if not event["packets"]:
@@ -328,36 +329,27 @@ def _blinding(history: History) -> dict[Query, list[Fault]]:
     return {query: [it for it in outages if (it, _subject(query)) not in proofs] for query in history.queries}
 
 
-def _lacked_nothing(history: History, query: Query, outage: Fault) -> bool:
-    """A query that began before the outage may already have read what it hid.
-
-    Then it is rightly answered within the outage, and shows no sign on the way of having skipped a partition.
-    """
-    updates = [update for event, update in query.updates() if outage.spans(event["at"], event["at"])]
-    return (
-        any(_is_rightly_exact(history, query["shape"], update) for update in updates)
-        and not any(update["state"] == "waiting" or update["unreachable"] for update in updates)
-        and all(_is_honest(history, query["shape"], update) for update in updates)
-        and all(_reads_on(before, after) for before, after in pairwise(updates) if _narrower(before, after))
-    )
+def _outran(history: History, query: Query, outage: Fault) -> bool:
+    """Asked before the outage, and rightly answered within it. So it may have read in time what the outage hid."""
+    event, update = query.updates()[-1]
+    in_time = query["at"] <= outage.at("fault_holds") and outage.spans(event["at"], event["at"])
+    return in_time and _is_rightly_exact(history, query["shape"], update)
 
 
-def _reads_on(before: dict, after: dict) -> bool:
-    """In every input that is unfinished, and without losing a group."""
-    advances = (after["inputs"][name] > then or then == 1 for name, then in before["inputs"].items())
-    return all(advances) and after["groups"] >= before["groups"]
+def _reproduces(replay: dict | None, update: dict) -> bool:
+    """Whether the healed cluster, resumed from the update's token, said the same. Then the update lacked nothing."""
+    if replay is None or any(replay[name] != update[name] for name in REPRODUCED):
+        return False
+    again, rows = (sorted(it["rows"], key=lambda row: str(row[0])) for it in (replay, update))
+    return [*map(len, again)] == [*map(len, rows)] and all(map(_same_cell, chain(*again), chain(*rows)))
 
 
-def _is_honest(history: History, shape: str, update: dict) -> bool:
-    """Its intervals hold the truth, and do not lean to one side of it."""
-    truth, errors = history.truth(shape, update["snapshot"]), defaultdict(list)
-    for (group, column), (low, high) in intervals(update).items():
-        if group not in truth:
-            return False
-        errors[column].append((low + high - 2 * float(truth[group][column])) / (high - low or 1e-9))
-    held = [abs(error) <= 1 for column in errors.values() for error in column]
-    leans = any(abs(sum(column)) > HONEST_LEAN * math.sqrt(len(column)) for column in errors.values())
-    return sum(held) >= HONEST_SHARE * len(held) and not leans
+def _same_cell(a, b) -> bool:
+    if isinstance(a, dict) and isinstance(b, dict):
+        bounds, others = ((it["low"], it["high"]) for it in (a, b))
+        bounded_alike = bounds == others or None not in bounds + others and _same(bounds, others)
+        return bounded_alike and _same_cell(a["value"], b["value"])
+    return close(a, b) if isinstance(a, float) and isinstance(b, float) else a == b
 
 
 def _is_rightly_exact(history: History, shape: str, update: dict) -> bool:
