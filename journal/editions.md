@@ -29,3 +29,6 @@ Core-seconds for one join to its exact answer, one run each:
 
 **What is left.** A compaction of the whole table still has every machine fetch it again. A *cached* index, of up to 8 million rows, is still built anew
 after a load. So is a witness, after any change.
+
+Three bugs were planted to try the test. It caught a directory that inherits from a later edition. It missed one that ignores repeated keys, since no
+order joined the one key that repeated; now 200 do, and it is caught. A copy to the wrong places did no harm: the count of keys came out wrong, and the table was sought.

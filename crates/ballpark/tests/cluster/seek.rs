@@ -122,8 +122,8 @@ fn a_lookup_has_the_rows_of_its_own_snapshot() -> Result<()> {
         at_first
     );
 
-    // A key that repeats, and then another table with as many rows as the first had.
-    load("6, 7", "3")?;
+    // Keys that repeat, and then another table with as many rows as the first had.
+    load("0, 400, 2", "3")?;
     check_both()?;
     harness.client().answer("DROP TABLE accounts")?;
     harness.duckdb.execute("DROP TABLE accounts")?;
