@@ -28,7 +28,8 @@ a millionth, and a few groups that were far off.
 
 So the old rule is back, and looks excuse nothing. Once the cluster has healed, the suite resumes from each such update's own token,
 and records the first update that has rows. A narrowing is excused only if its query was asked before the outage, ended rightly exact within it,
-and **the replay is that very update**: state, snapshot, unreachable partitions, fractions, groups and cells. `says_that_it_waits` takes no such excuse.
+and **every answer that it gave within the outage is repeated by its replay**: state, snapshot, fractions, groups and cells, with nothing unreachable.
+(d85c016 asked that only of the accused updates. Review showed that a mismatch beside them then went unnoticed.) `says_that_it_waits` takes no such excuse.
 One thing is kept from 50f00fd: an answer that is marked exact but is wrong no longer excuses its shape.
 
 - **Tried on a real cluster**, with one paused host passed off as an outage, so that queries outran it. All 199 replays of the census and of

@@ -298,6 +298,18 @@ def a_lucky_query_narrows_while_it_names_unreachable_partitions(history):
 
 
 @caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_and_its_replay_both_name_unreachable_partitions(history):
+    update = lucky_query(history)[1]
+    for it in [update] + [event["update"] for event in replays_of(history, update)]:
+        it["unreachable"] = [3]
+
+
+@caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_differs_from_its_replay_only_in_the_last_tenth(history):
+    lucky_query(history)[-1]["rows"][-1][1]["value"] -= 1
+
+
+@caught_by("no_narrowing_on_missing_data")
 def a_lucky_query_has_one_round_that_was_never_replayed(history):
     for event in replays_of(history, lucky_query(history)[1]):
         history.events.remove(event)

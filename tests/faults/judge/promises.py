@@ -183,12 +183,10 @@ def no_narrowing_on_missing_data(history: History):
     blinding = _blinding(history)
     replays = {event["token"]: event["update"] for event in history.all("replayed")}
     for query in history.queries:
-        outages = blinding[query]
+        outages = [it for it in blinding[query] if not _lacked_nothing(history, query, it, replays)]
         for (_, before), (event, after) in pairwise(query.answers()):
             blind = _needs_much(before) and any(
-                it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"])
-                and not (_outran(history, query, it) and _reproduces(replays.get(after["resume"]), after))
-                for it in outages
+                it.spans(event["at"] - IN_FLIGHT_SECONDS, event["at"]) for it in outages
             )
             if (blind or before["state"] == after["state"] == "waiting") and _narrower(before, after):
                 yield event, f"{query} narrowed from {before['inputs']} to {after['inputs']}, {after['state']}"
@@ -329,6 +327,13 @@ def _blinding(history: History) -> dict[Query, list[Fault]]:
     return {query: [it for it in outages if (it, _subject(query)) not in proofs] for query in history.queries}
 
 
+def _lacked_nothing(history: History, query: Query, outage: Fault, replays: dict[str, dict | None]) -> bool:
+    """It outran the outage, and every answer that it gave within it has been reproduced."""
+    answers = [update for event, update in query.answers() if outage.spans(event["at"], event["at"]) and update["rows"]]
+    reproduced = all(_reproduces(replays.get(update["resume"]), update) for update in answers)
+    return bool(answers) and reproduced and _outran(history, query, outage)
+
+
 def _outran(history: History, query: Query, outage: Fault) -> bool:
     """Asked before the outage, and rightly answered within it. So it may have read in time what the outage hid."""
     event, update = query.updates()[-1]
@@ -337,8 +342,8 @@ def _outran(history: History, query: Query, outage: Fault) -> bool:
 
 
 def _reproduces(replay: dict | None, update: dict) -> bool:
-    """Whether the healed cluster, resumed from the update's token, said the same. Then the update lacked nothing."""
-    if replay is None or any(replay[name] != update[name] for name in REPRODUCED):
+    """Whether the healed cluster, resumed from the update's token, said the same, with nothing out of reach."""
+    if replay is None or replay["unreachable"] or any(replay[name] != update[name] for name in REPRODUCED):
         return False
     again, rows = (sorted(it["rows"], key=lambda row: str(row[0])) for it in (replay, update))
     return [*map(len, again)] == [*map(len, rows)] and all(map(_same_cell, chain(*again), chain(*rows)))
