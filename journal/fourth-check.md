@@ -60,3 +60,11 @@ A longer run of its draft also lost the forgotten load's files to the sweep.
   cluster keeps its embedded catalog elsewhere. For the same reason, `embedded` has never filled the catalog's disk.
 - **The second put the true folder back** after each fault. It passed, but that folder could hold an entry that no mirror had got, and the
   suite would then have made a fork of its own. Now only the emptied catalog is put back.
+
+## The run at 721aa98
+
+[It broke no rule](../docs/promises.md#the-last-full-run). `blackouts` and `embedded` ran at a load average of at most 42, and not 130 to 190, so it does not show
+whether the mends or the quiet made them pass.
+
+We lost the processor time of the cancels on separate machines. `afar.py watch` was started with the cluster, and the first power loss
+killed it with the nodes. Start it just before the cancels, and judge them before giving up the machines.

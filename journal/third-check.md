@@ -3,7 +3,7 @@
 A third checker, who read the brief, the contract and the documents but not the engine, first listed what they promise,
 and only then read the suite. It had never run under the brief's load: a storm had 7 or 19 analysts, who hardly paused.
 Nor had it touched a focus, another confidence, backups, `DROP TABLE`, a rolling restart or the embedded catalog.
-[The outcome](../docs/promises.md) is in the documents.
+[The outcome](the-check-at-3d0079f.md) has a file of its own.
 
 ## The design
 
@@ -54,7 +54,7 @@ than half a step. It was left as it is.
 The whole check passed at `4f06b18`: 183 faults, 6,105 loads and 28,631 queries, on one host and on separate machines. Three mends
 to the SQL dialect followed, so it was run again at `3d0079f`, on fewer cores of a busier host and on other machines. Five runs then
 missed a time limit. They were not repeated, since a check that is run until it passes shows nothing, and
-[the documents](../docs/promises.md#what-failed) list them. Whether the mends or the machines made the difference was not measured.
+[its account](the-check-at-3d0079f.md#what-failed) lists them. Whether the mends or the machines made the difference was not measured.
 
 Next time: `blackouts` starts the coordinators before the catalog, and waits 5 s for each node that cannot yet serve, which spends
 half of a query's 60 s before the cluster has a chance. And 4669e0c does not keep runs to exact in time under lasting overload. With
