@@ -46,3 +46,6 @@ say what was saved.
 
 At 3d0079f, from cold on 16 busy cores, `make demo` worked in 842 s. `make test` ran for 626 s and **failed**, before it reached the fault suite:
 one cluster test of 100 met [a race in loading](bugs-loading.md#a-parcel-whose-two-holders-were-both-lost). It lacked no tool.
+
+At 174e57e, whose engine is that of the last check, both worked from cold on 32 quiet cores: `make demo` in about 7 minutes, and then `make test` in 474 s.
+The toolchain was lent, as before.
