@@ -150,10 +150,10 @@ impl Directory {
     pub fn find(&self, keys: &ArrayRef) -> Result<Partners> {
         let filled = self.filled.get().and_then(Option::as_ref).expect("it has been filled");
         let (mut found, mut ids) = (Vec::with_capacity(keys.len()), vec![ABSENT; keys.len()]);
-        let (taken, nulls) = (&filled.taken, keys.nulls());
+        let nulls = keys.nulls();
         for (row, &key) in key_integers(keys)?.iter().enumerate() {
             let place = self.place(key);
-            if place < self.places && taken.value(place) && nulls.is_none_or(|it| it.is_valid(row)) {
+            if place < self.places && filled.taken.value(place) && nulls.is_none_or(|it| it.is_valid(row)) {
                 ids[row] = found.len() as u32;
                 found.push(key);
             }

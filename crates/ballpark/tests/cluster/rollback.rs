@@ -41,6 +41,10 @@ fn mirror(harness: &Harness, worker: &str) -> Result<PathBuf> {
     Ok(harness.cluster.node(worker)?.data_dir.join("catalog"))
 }
 
+fn restore_from_mirror(harness: &Harness, worker: &str) -> Result<()> {
+    OldDisks(vec![(mirror(harness, worker)?, harness.cluster.dir().join("catalog"))]).put_back()
+}
+
 fn crash(harness: &Harness, nodes: &[&str]) -> Result<()> {
     nodes.iter().try_for_each(|node| harness.cluster.kill(node))
 }
@@ -120,7 +124,7 @@ fn a_damaged_mirror_is_made_again_and_can_stand_in_for_a_lost_catalog() -> Resul
     harness.load("t", &rows(1000..2000), "")?;
 
     harness.cluster.down()?;
-    OldDisks(vec![(mirror, harness.cluster.dir().join("catalog"))]).put_back()?;
+    restore_from_mirror(&harness, "worker-0")?;
     harness.cluster.up_again()?;
     harness.check(TOTALS)
 }
@@ -154,7 +158,7 @@ fn a_rollback_that_no_running_worker_knows_of_removes_nothing_and_is_found_out()
     })?;
 
     harness.cluster.down()?;
-    OldDisks(vec![(mirror(&harness, "worker-2")?, harness.cluster.dir().join("catalog"))]).put_back()?;
+    restore_from_mirror(&harness, "worker-2")?;
     trust_the_catalog(&harness)?;
     harness.cluster.up_again()?;
     harness.check(TOTALS)?;
@@ -188,13 +192,12 @@ fn an_emptied_catalog_does_not_say_that_there_are_no_tables() -> Result<()> {
     let harness = Harness::start("--workers 2")?;
     harness.load("t", &rows(0..1000), LAYOUT)?;
     crash(&harness, &["coordinator-0"])?;
-    let folder = harness.cluster.dir().join("catalog");
-    fs::remove_dir_all(&folder)?;
+    fs::remove_dir_all(harness.cluster.dir().join("catalog"))?;
     start(&harness, &["coordinator-0"])?;
     assert_eq!(harness.client().refusal("SHOW TABLES")?.code, "no_workers");
 
     crash(&harness, &["coordinator-0"])?;
-    OldDisks(vec![(mirror(&harness, "worker-0")?, folder)]).put_back()?;
+    restore_from_mirror(&harness, "worker-0")?;
     start(&harness, &["coordinator-0"])?;
     answers(&harness)
 }

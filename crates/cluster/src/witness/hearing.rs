@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use ballpark_catalog::{Snapshot, Worker};
 
-use super::PARTITION;
+use super::usual_witnesses;
 
 const PATIENCE_WHEN_CERTAIN: Duration = Duration::from_secs(1);
 const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(3);
@@ -40,7 +40,7 @@ impl Hearing {
 
     /// A usual witness that has no mirror has lost it, and its word counts for nothing.
     fn witnesses_without_word<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
-        let mut homes = snapshot.homes_among(PARTITION, |_| true);
+        let mut homes = usual_witnesses(snapshot);
         homes.retain(|home| self.0.get(&home.name) != Some(&true));
         homes
     }
@@ -54,7 +54,7 @@ impl Hearing {
     /// For how long after the last answer to wait for another. `None` is for as long as it takes.
     pub fn patience(&self, snapshot: &Snapshot) -> Option<Duration> {
         let unheard = self.unheard(snapshot).len();
-        let homes = snapshot.homes_among(PARTITION, |_| true);
+        let homes = usual_witnesses(snapshot);
         if unheard == 0 {
             Some(Duration::ZERO)
         } else if self.is_certain(snapshot) {

@@ -66,6 +66,11 @@ impl Request for ToWorker<DiscardMirror> {
     type Reply = ();
 }
 
+/// Those that it would be if every worker were up.
+fn usual_witnesses(snapshot: &Snapshot) -> Vec<&Worker> {
+    snapshot.homes_among(PARTITION, |_| true)
+}
+
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     router
         .call(with(node, |node, request: ToWorker<ReadMirror>| async move {
@@ -128,7 +133,7 @@ impl Coordinator {
                     return Ok(());
                 }
                 None if last_arrival.elapsed() > WARN_AFTER && !has_warned => {
-                    let homes = snapshot.homes_among(PARTITION, |_| true);
+                    let homes = usual_witnesses(&snapshot);
                     let witnesses: Vec<_> = homes.iter().map(|home| &home.name).collect();
                     tracing::warn!(?witnesses, "waiting for a witness; if all are lost, add --trust-catalog");
                     has_warned = true;

@@ -43,7 +43,7 @@ fn adapt_steps(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
             Ok(adapted.update_data(|expr| name.restore(expr)))
         })?;
         let mut node = node.data.recompute_schema()?;
-        refusals::check_step(&node, &adapter.0)?;
+        refusals::check_step(&node, &adapter)?;
         adapter.compare_lengths_in(&mut node)?;
         if let LogicalPlan::Join(join) = &mut node {
             join.on.iter_mut().for_each(|(left, right)| adapter.unify(vec![left, right]));
@@ -91,7 +91,7 @@ impl Adapter {
         {
             *value = when(*filter, std::mem::take(value)).end()?;
         }
-        refusals::check(&expr, &self.0)?;
+        refusals::check(&expr, self)?;
         if let Some((kernel @ (Kernel::Divide | Kernel::Quotient), [left, right])) = Kernel::called_by(&expr)
         {
             let of = kernel.type_of_division(&[self.type_of(left), self.type_of(right)]);

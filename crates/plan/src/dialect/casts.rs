@@ -9,7 +9,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Union, cast, lit, 
 
 use super::adapt::Adapter;
 use super::refusals::text_of;
-use super::spelling::without_offset;
+use super::spelling::has_offset;
 use super::{Kernel, Spelling, TIMESTAMP, digits};
 use crate::EXACT_SUM;
 
@@ -131,7 +131,7 @@ pub fn unify_union(union: Union) -> Result<LogicalPlan> {
 
 pub fn ignore_offset(text: &mut Expr) {
     // Nearly every query has a constant that needs nothing.
-    if text_of(text).is_none_or(|it| without_offset(it).ok() != Some(it)) {
+    if text_of(text).is_none_or(has_offset) {
         respell(text, Spelling::ForTime);
     }
 }

@@ -1,25 +1,24 @@
 //! Calls and casts that DataFusion would answer otherwise than DuckDB, and that are too rare to mend.
 
 use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, not_impl_err};
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast};
+use datafusion::common::{NullEquality, Result, ScalarValue, not_impl_err};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast};
 
-use super::spelling::without_offset;
+use super::adapt::Adapter;
+use super::spelling::has_offset;
 use super::{Kernel, digits};
 
 /// Of one expression, but not of those inside it.
-pub fn check(expr: &Expr, schema: &DFSchema) -> Result<()> {
-    reason(expr, schema).map_or(Ok(()), |reason| not_impl_err!("{reason}"))
+pub fn check(expr: &Expr, adapter: &Adapter) -> Result<()> {
+    reason(expr, adapter).map_or(Ok(()), |reason| not_impl_err!("{reason}"))
 }
 
 /// EXCEPT and INTERSECT are joins, which would compare a text with a number as numbers, and give the left side's type.
-pub fn check_step(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
+pub fn check_step(step: &LogicalPlan, adapter: &Adapter) -> Result<()> {
     let LogicalPlan::Join(join) = step else { return Ok(()) };
     let kind = |key: &Expr| {
-        key.get_type(schema)
-            .ok()
-            .filter(|of| !of.is_null())
-            .map(|of| (of.is_string(), of == DataType::Float32))
+        let of = adapter.type_of(key);
+        (!of.is_null()).then(|| (of.is_string(), of == DataType::Float32))
     };
     let differ = |(a, b): &(Expr, Expr)| kind(a).zip(kind(b)).is_some_and(|(a, b)| a != b);
     if join.null_equality == NullEquality::NullEqualsNull && join.on.iter().any(differ) {
@@ -28,17 +27,17 @@ pub fn check_step(step: &LogicalPlan, schema: &DFSchema) -> Result<()> {
     Ok(())
 }
 
-fn reason(expr: &Expr, schema: &DFSchema) -> Option<&'static str> {
+fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
     const SPAN_AS_TEXT: &str = "an interval as text is not supported; take its parts with EXTRACT";
-    let type_of = |expr: &Expr| expr.get_type(schema).unwrap_or(DataType::Null);
-    let is_span = |expr: &Expr| matches!(type_of(expr), DataType::Interval(_) | DataType::Duration(_));
+    let type_of = |expr: &Expr| adapter.type_of(expr);
+    let is_span = |expr: &Expr| adapter.is_span(expr);
     let is_negative = |expr: &Expr| matches!(expr.as_literal(), Some(ScalarValue::Int64(Some(..0))));
     let is_count = |expr: &Expr| matches!(expr.as_literal(), Some(ScalarValue::Int64(Some(0..))));
     let places = |expr: &Expr| Some(digits(&type_of(expr))?.1);
     // Whether its offset counts depends on whether the other was a TIMESTAMPTZ, which is no longer known.
-    let has_offset = |expr: &Expr| text_of(expr).is_some_and(|text| without_offset(text).ok() != Some(text));
     let is_zoned = |time: &Expr, other: &Expr| {
-        has_offset(time) && matches!(type_of(other), DataType::Timestamp(..) | DataType::Date32)
+        text_of(time).is_some_and(has_offset)
+            && matches!(type_of(other), DataType::Timestamp(..) | DataType::Date32)
     };
     const ZONED: &str = "write a time that has an offset as TIMESTAMPTZ '..'";
     Some(match expr {

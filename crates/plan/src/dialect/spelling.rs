@@ -74,7 +74,12 @@ fn float(digits: &str) -> String {
     }
 }
 
-pub fn without_offset(text: &str) -> Result<&str> {
+/// Whether a time names any zone but UTC.
+pub fn has_offset(text: &str) -> bool {
+    without_offset(text).ok() != Some(text)
+}
+
+fn without_offset(text: &str) -> Result<&str> {
     let Some(clock) = text.find(':') else { return Ok(text) };
     let zone = text[clock..].trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
     let offset = zone.trim().strip_prefix(['+', '-']);

@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::library::column_types;
+use super::shorthand::text_of;
 use crate::Statement;
 
 pub fn table_name(name: &ObjectName) -> Result<String> {
@@ -75,8 +76,7 @@ const OPTIONS: &str = "a table's options are WITH (shard_key = COLUMN, time_colu
 fn column_named(value: &ast::Expr, schema: &Schema) -> Result<usize> {
     let name = match value {
         ast::Expr::Identifier(ident) => Some(normalize(ident)),
-        ast::Expr::Value(literal) => literal.value.clone().into_string(),
-        _ => None,
+        other => text_of(other),
     };
     name.and_then(|name| schema.index_of(&name).ok())
         .ok_or_else(|| Error::user("unknown_column", format!("{value} is not one of the table's columns")))

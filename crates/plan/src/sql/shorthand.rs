@@ -72,11 +72,7 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
     } else if ["strftime", "to_char", "date_format"].contains(&name.as_str())
         && let Some([time, pattern]) = arguments(call).as_deref()
     {
-        let pattern = match pattern {
-            Expr::Value(pattern) => pattern.value.clone().into_string(),
-            _ => None,
-        };
-        let pattern = match pattern {
+        let pattern = match text_of(pattern) {
             Some(pattern) if name == "to_char" && !pattern.contains('%') => translated(&pattern)?,
             Some(pattern) => in_chrono(&pattern)?,
             None => {
@@ -93,6 +89,11 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
         *expr = spelled;
     }
     Ok(())
+}
+
+/// What a literal has between its quotes.
+pub fn text_of(expr: &Expr) -> Option<String> {
+    if let Expr::Value(value) = expr { value.value.clone().into_string() } else { None }
 }
 
 /// A format of DuckDB's `strftime`. DataFusion's is `chrono`'s, in which a few letters mean something else.

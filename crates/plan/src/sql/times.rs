@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, Expr, Interval, TimezoneInfo, TypedString, UnaryOperator,
 };
 
-use super::shorthand::fill;
+use super::shorthand::{fill, text_of};
 use crate::dialect::check_interval;
 
 /// Of one expression, before those inside it.
@@ -87,10 +87,6 @@ fn has_zone(of: &DataType) -> bool {
 
 fn is_utc(zone: &Expr) -> bool {
     text_of(zone).is_some_and(|name| name.eq_ignore_ascii_case("utc"))
-}
-
-fn text_of(expr: &Expr) -> Option<String> {
-    if let Expr::Value(value) = expr { value.value.clone().into_string() } else { None }
 }
 
 fn unnested(expr: &Expr) -> &Expr {
