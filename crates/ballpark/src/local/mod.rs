@@ -11,7 +11,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 use futures::future::try_join_all;
@@ -240,8 +240,8 @@ async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {
 
 /// Starts the nodes, records their processes, and waits until they serve.
 async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Duration) -> Result<()> {
-    let mut claims = Claims::default();
-    claims.avoid = cluster.nodes.iter().flat_map(|node| node.port..node.port + node.role.ports()).collect();
+    let ports = cluster.nodes.iter().flat_map(|node| node.port..node.port + node.role.ports());
+    let mut claims = Claims::new(&cluster.dir, ports.collect());
     for &node in nodes {
         cluster.nodes[node].port = claim_port(&mut claims, &cluster.nodes[node]).await?;
     }
@@ -269,8 +269,10 @@ async fn launch(lock: File, cluster: &mut Manifest, nodes: &[usize], within: Dur
 /// The port that the node had, so that clients find it again, or else a new one.
 async fn claim_port(claims: &mut Claims, node: &Node) -> Result<u16> {
     if node.port != 0 {
-        // A dying process closes its files in no fixed order.
-        for _ in 0..50 {
+        // A dying process closes its files in no fixed order. A member, which cannot move, waits longer.
+        let patience = if node.role == Role::Catalog { DEATH_TAKES } else { DEATH_TAKES / 5 };
+        let began = Instant::now();
+        while began.elapsed() < patience {
             if claims.claim(node.port, node.role.ports()) {
                 return Ok(node.port);
             }

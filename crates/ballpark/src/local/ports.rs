@@ -3,39 +3,91 @@
 //! A port that is free now may be gone by the time the node binds it. So the same number is bound for
 //! UDP until then, as a claim that every other `ballpark cluster` honours, and ports are drawn from
 //! below the range that the kernel hands to outgoing connections.
+//!
+//! A stopped node will want its port back, and a catalog member can use no other. So each port is also
+//! *booked*, by a link to its cluster's folder, and stays booked for as long as that folder is there.
 
 use std::collections::HashSet;
+use std::fs;
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::Range;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
 
 use ballpark_error::{Error, Result};
+use rand::seq::SliceRandom;
 
 const RANGE: Range<u16> = 10_000..32_000;
 
-/// Dropping it gives up every claim.
-#[derive(Default)]
+/// Dropping it gives up every claim, and no booking.
 pub struct Claims {
+    cluster: PathBuf,
+    bookings: PathBuf,
     sockets: Vec<UdpSocket>,
-    /// The ports of nodes that are stopped, and will want them back.
-    pub avoid: HashSet<u16>,
+    /// The cluster's own ports, which are avoided even if their bookings are lost.
+    own: HashSet<u16>,
 }
 
 impl Claims {
+    pub fn new(cluster: &Path, own: HashSet<u16>) -> Self {
+        let bookings = std::env::temp_dir().join("ballpark-ports");
+        Self { cluster: cluster.into(), bookings, sockets: Vec::new(), own }
+    }
+
     /// Claims `count` ports from `first` on, if all are free.
     pub fn claim(&mut self, first: u16, count: u16) -> bool {
         let claim = |port| {
             let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
             TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok().map(|_| socket)
         };
-        let sockets: Option<Vec<_>> = (first..first + count).map(claim).collect();
-        sockets.map(|sockets| self.sockets.extend(sockets)).is_some()
+        let Some(sockets) = (first..first + count).map(claim).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        self.sockets.extend(sockets);
+        (first..first + count).for_each(|port| self.book(port));
+        true
     }
 
     /// The first of `count` consecutive ports, now claimed.
     pub fn claim_any(&mut self, count: u16) -> Result<u16> {
-        let found = (0..10_000).map(|_| rand::random_range(RANGE)).find(|&first| {
-            (first..first + count).all(|port| !self.avoid.contains(&port)) && self.claim(first, count)
-        });
-        found.ok_or_else(|| Error::user("no_ports", "found no free loopback port; check `ulimit -n`"))
+        let mut candidates: Vec<_> = RANGE.collect();
+        candidates.shuffle(&mut rand::rng());
+        self.claim_among(candidates, count).ok_or_else(|| {
+            let advice = "check `ulimit -n`, or remove the folders of old clusters";
+            Error::user("no_ports", format!("found no free loopback port; {advice}"))
+        })
+    }
+
+    fn claim_among(&mut self, candidates: impl IntoIterator<Item = u16>, count: u16) -> Option<u16> {
+        candidates.into_iter().find(|&first| {
+            (first..first + count).all(|port| !self.own.contains(&port) && !self.booking(port).exists())
+                && self.claim(first, count)
+        })
+    }
+
+    fn booking(&self, port: u16) -> PathBuf {
+        self.bookings.join(port.to_string())
+    }
+
+    /// A courtesy between clusters. Where the bookings are another user's, we do without.
+    fn book(&self, port: u16) {
+        let _ = fs::create_dir_all(&self.bookings);
+        let _ = fs::remove_file(self.booking(port));
+        let _ = symlink(&self.cluster, self.booking(port));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stopped_nodes_port_is_left_alone_until_its_cluster_is_removed() {
+        let (first, second) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let port = Claims::new(first.path(), HashSet::new()).claim_any(2).unwrap();
+        let mut rival = Claims::new(second.path(), HashSet::new());
+        assert_eq!(rival.claim_among([port, port + 1], 1), None);
+        drop(first);
+        assert_eq!(rival.claim_among([port, port + 1], 1), Some(port));
     }
 }
