@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
+use uuid::Uuid;
 
 use super::{RunningQuery, steer};
 use crate::{Caller, Coordinator};
@@ -32,9 +33,12 @@ const RELAYS: usize = 3;
 const REPEAT_EVERY: Duration = Duration::from_millis(250);
 const REPEAT_FOR: Duration = Duration::from_secs(600);
 const MAX_UNDELIVERED: usize = 4096;
+const MAX_OBEYED: usize = 4096;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Cancel {
+    /// The same by whichever way it comes.
+    id: Uuid,
     query_id: String,
     caller: Caller,
 }
@@ -78,10 +82,33 @@ impl Undelivered {
     }
 }
 
+/// The latest cancels that found their query. A copy that comes by another way finds the query gone, and its
+/// reply may be the first to get back.
+#[derive(Default)]
+struct Obeyed(Mutex<VecDeque<Uuid>>);
+
+impl Obeyed {
+    /// Whether the cancel found its query, now or before.
+    fn once(&self, id: Uuid, cancel: impl FnOnce() -> bool) -> bool {
+        let mut obeyed = self.0.lock();
+        if !obeyed.contains(&id) {
+            if !cancel() {
+                return false;
+            }
+            obeyed.push_front(id);
+            obeyed.truncate(MAX_OBEYED);
+        }
+        true
+    }
+}
+
 pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     let (to_cancel, to_list) = (coordinator.queries.registry.clone(), coordinator.queries.registry.clone());
+    let obeyed = Arc::new(Obeyed::default());
     steer::routes(router, coordinator)
-        .call(move |Cancel { query_id, caller }| ready(Ok(to_cancel.cancel(&query_id, &caller))))
+        .call(move |Cancel { id, query_id, caller }| {
+            ready(Ok(obeyed.once(id, || to_cancel.cancel(&query_id, &caller))))
+        })
         .call(move |List(caller)| ready(Ok(to_list.list(&caller))))
 }
 
@@ -101,7 +128,7 @@ impl Coordinator {
     /// Stops a query of the caller's, or anyone's for an admin, wherever it runs.
     pub async fn cancel(&self, query_id: &str, caller: &Caller) -> Result<()> {
         let here = self.queries.registry.cancel(query_id, caller);
-        let cancel = Cancel { query_id: query_id.into(), caller: caller.clone() };
+        let cancel = Cancel { id: Uuid::new_v4(), query_id: query_id.into(), caller: caller.clone() };
         let others = self.others().into_iter().map(|to| Relay { to, cancel: cancel.clone() }).collect_vec();
         let answers = join_all(others.iter().map(|other| self.deliver(other))).await;
         if here || answers.contains(&Some(true)) {
@@ -161,5 +188,18 @@ impl Coordinator {
 
     pub(super) fn others(&self) -> Vec<String> {
         self.catalog.known().coordinators.values().filter(|other| **other != self.address).cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_copy_of_a_cancel_gets_the_reply_of_the_first() {
+        let (obeyed, id) = (Obeyed::default(), Uuid::new_v4());
+        assert!(obeyed.once(id, || true));
+        assert!(obeyed.once(id, || false));
+        assert!(!obeyed.once(Uuid::new_v4(), || false));
     }
 }
