@@ -267,9 +267,9 @@ impl Ripple {
         let sending = |&number: &u32| {
             let consignment = self.consignments[number as usize].clone();
             let sift = self.sifting.sifts_left() && consignment.side == Left;
-            Sending { number, consignment, keep_left_from, sift }
+            Sending { number, consignment, sift }
         };
-        self.job(Duty::Send(consignments.iter().map(sending).collect()))
+        self.job(Duty::Send { sendings: consignments.iter().map(sending).collect(), keep_left_from })
     }
 
     /// Their seconds for each row that a partition holds of their sides.

@@ -59,8 +59,12 @@ pub struct Errand {
 pub enum Duty {
     /// Look for hot keys in the first pair of each side.
     Survey([Sampling; 2]),
-    /// At most one consignment of each side.
-    Send(Vec<Sending>),
+    Send {
+        /// At most one of each side.
+        sendings: Vec<Sending>,
+        /// Left parcels of earlier consignments will never be asked for again.
+        keep_left_from: u32,
+    },
     /// The one job that reads no partition.
     Meet(Meeting),
 }
@@ -71,8 +75,6 @@ pub struct Sending {
     /// A query's consignments are numbered as they are made.
     pub number: u32,
     pub consignment: Consignment,
-    /// Left parcels of earlier consignments will never be asked for again.
-    pub keep_left_from: u32,
     /// Leave out the rows that the right side's summaries rule out, where those are at hand.
     pub sift: bool,
 }
@@ -138,7 +140,7 @@ impl Errand {
         let Some((join, right)) = recipe.shuffled() else { return Vec::new() };
         let is_read = |side: Side| match &self.duty {
             Duty::Survey(_) => true,
-            Duty::Send(sendings) => sendings.iter().any(|sending| sending.consignment.side == side),
+            Duty::Send { sendings, .. } => sendings.iter().any(|sending| sending.consignment.side == side),
             Duty::Meet(_) => false,
         };
         let sides = [(Side::Left, &join.left), (Side::Right, &right.rows)].into_iter();
@@ -209,7 +211,10 @@ impl Workplace {
         ended.iter().for_each(|run| self.node.tasks.forget(run));
         let (partial, findings) = match duty {
             Duty::Survey(samplings) => (None, self.survey(samplings, partitions).await?),
-            Duty::Send(sendings) => (None, self.send(sendings, partitions).await?),
+            Duty::Send { sendings, keep_left_from } => {
+                self.shelf.clear_left_before(keep_left_from);
+                (None, self.send(sendings, partitions).await?)
+            }
             Duty::Meet(meeting) => self.meet(meeting).await?,
         };
         Ok((Output::Shuffled(partial, Box::new(findings)), Effort { tasks: 1, ..*self.effort.lock() }))

@@ -21,10 +21,10 @@ impl Workplace {
     /// Takes over the parcels of those receipts that are small, and puts this worker's name on them.
     pub async fn relay(self, errand: &Errand, receipts: &mut [Receipt]) -> Result<Effort> {
         errand.ended.iter().for_each(|run| self.node.tasks.forget(run));
-        if let Duty::Send(sendings) = &errand.duty
+        if let Duty::Send { sendings, keep_left_from } = &errand.duty
             && let Some(sending) = sendings.first()
         {
-            self.shelf.clear_left_before(sending.keep_left_from);
+            self.shelf.clear_left_before(*keep_left_from);
             let ranges = sending.consignment.routing.ranges();
             let small = receipts.iter_mut().filter(|receipt| {
                 let is_elsewhere = *receipt.sender != self.node.address;

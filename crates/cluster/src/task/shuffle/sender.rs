@@ -81,7 +81,6 @@ impl Workplace {
     }
 
     pub(super) async fn send(&self, sendings: Vec<Sending>, partitions: Vec<u32>) -> Result<Findings> {
-        sendings.iter().for_each(|sending| self.shelf.clear_left_before(sending.keep_left_from));
         let send = move |place: &Self, shuffle: Shuffle| {
             let mut findings = Findings::default();
             for sending in &sendings {
@@ -97,7 +96,7 @@ impl Workplace {
     }
 
     fn shelve(&self, shuffle: Shuffle, sending: &Sending, partitions: &[u32]) -> Result<Findings> {
-        let Sending { number, consignment, sift, .. } = sending;
+        let Sending { number, consignment, sift } = sending;
         let (side, ranges) = (consignment.side, consignment.routing.ranges());
         let summary = |range| self.shelf.summary(Topic { range, left_round: None }).filter(|_| *sift);
         let summaries: Vec<_> = (0..=ranges).map(summary).collect();
