@@ -174,6 +174,9 @@ class Query:
         repeatable = not CHANGES_TABLES.match(request["sql"])
         last: dict[str, Any] = {}
         give_up_at, failures = None, 0
+        # A query that waits may be with a coordinator that is itself cut off from the workers, so it is
+        # worth trying another. Only once, since in a true outage each move throws work away.
+        may_move, waiting_since = repeatable and len(self._coordinators) > 1, None
         while True:
             laps = failures // len(self._coordinators)
             # Patience grows while nobody answers, so that a busy cluster is not asked over and over.
@@ -194,6 +197,11 @@ class Query:
                         if fields["state"] not in ("running", "waiting"):
                             return
                         last, give_up_at, failures = fields, time.monotonic() + OUTAGE, 0
+                        waits = fields["state"] == "waiting"
+                        waiting_since = (waiting_since or time.monotonic()) if waits else None
+                        if may_move and waiting_since and time.monotonic() - waiting_since > SILENCE:
+                            may_move = False
+                            raise ConnectionError("it reaches no copy of some partitions")
                     raise ConnectionError("it closed the connection")
             except Error as error:
                 failures += 1

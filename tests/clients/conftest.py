@@ -75,9 +75,12 @@ class Cluster:
     def queries(self):
         return json.loads(self.get("/v1/status"))["queries"]
 
-    def coordinator_of(self, query_id):
+    def coordinators_of(self, query_id):
         names = [node["name"] for node in self.nodes if node["role"] == "coordinator"]
-        return eventually(lambda: [name for name in names if query_id in self.log(name)])[0]
+        return [name for name in names if query_id in self.log(name)]
+
+    def coordinator_of(self, query_id):
+        return eventually(lambda: self.coordinators_of(query_id))[0]
 
     def pid(self, name):
         return next(node["pid"] for node in self.nodes if node["name"] == name)

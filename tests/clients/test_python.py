@@ -92,6 +92,13 @@ def test_a_query_outlives_its_coordinator(cluster, client, means):
     eventually(lambda: not cluster.queries())
 
 
+def test_a_query_that_waits_tries_another_coordinator(cluster, client, means):
+    with cluster.paused("worker"):
+        updates = iter(client.query(BY_REGION))
+        eventually(lambda: len(cluster.coordinators_of(next(updates).query_id)) == 2)
+    assert list(updates)[-1].rows == means
+
+
 def test_the_last_rows_stand_while_a_resumed_query_waits(cluster, client):
     updates = iter(client.query("SELECT shop, SUM(amount) FROM sales GROUP BY shop", max_step=0.001))
     first = next(update for update in updates if update.rows)

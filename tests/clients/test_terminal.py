@@ -107,6 +107,16 @@ def test_a_query_outlives_its_coordinator(cluster, means):
     eventually(lambda: not cluster.queries())
 
 
+def test_a_query_that_waits_tries_another_coordinator(cluster, means):
+    with cluster.paused("worker"):
+        program = subprocess.Popen(
+            [BINARY, "query", BY_REGION], env=cluster.environment, stdout=subprocess.PIPE
+        )
+        first = json.loads(program.stdout.readline())
+        eventually(lambda: len(cluster.coordinators_of(first["query_id"])) == 2)
+    assert list(map(tuple, json.loads(program.stdout.readlines()[-1])["rows"])) == means
+
+
 def test_a_load_lands_once_though_its_coordinator_falls_silent(cluster):
     def uploading_to():
         """The one to which it has two connections: the load's, and that of the checks on its health."""

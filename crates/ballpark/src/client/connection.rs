@@ -58,6 +58,21 @@ impl Coordinator {
     }
 }
 
+/// A query that waits may be with a coordinator that is itself cut off from the workers, so it is worth trying
+/// another. Only once, since in a true outage each move throws work away.
+#[derive(Default)]
+struct Doubt {
+    waiting_since: Option<Instant>,
+}
+
+impl Doubt {
+    fn is_ripe(&mut self, state: State) -> bool {
+        self.waiting_since =
+            (state == State::Waiting).then(|| self.waiting_since.unwrap_or_else(Instant::now));
+        self.waiting_since.is_some_and(|since| since.elapsed() > SILENCE)
+    }
+}
+
 impl Client {
     /// Reads `BALLPARK_URL` (one URL, or several with commas) and `BALLPARK_TOKEN`.
     pub fn from_env() -> Result<Self> {
@@ -97,6 +112,7 @@ impl Client {
         let repeatable = !ballpark_server::changes_tables(&query.sql);
         Box::pin(try_stream! {
             let (mut heard_at, mut failures, mut last) = (None, 0, None::<Vec<u8>>);
+            let mut doubt = (repeatable && client.coordinators.len() > 1).then(Doubt::default);
             loop {
                 let coordinator = client.choose_alive(if repeatable { GLANCE } else { SILENCE }).await;
                 // Patience grows while nobody answers, so that a busy cluster is not asked over and over.
@@ -119,7 +135,11 @@ impl Client {
                             };
                             // Nothing follows a final update, and an exact one can be of any size.
                             last = (!update.state.is_final()).then(|| update.line.clone());
+                            let is_stuck = doubt.take_if(|doubt| doubt.is_ripe(update.state)).is_some();
                             yield update;
+                            if is_stuck {
+                                break coordinator.silent();
+                            }
                         }
                         Some(Err(error)) => break error,
                         None => return,
