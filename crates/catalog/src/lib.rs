@@ -25,7 +25,7 @@ mod tests;
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, Placed};
 pub use history::Receipt;
-pub use log::etcd::EtcdAccess;
+pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};
 pub use snapshot::{Snapshot, Stored, Table, Worker};

@@ -161,11 +161,13 @@ impl Coordinator {
         }
     }
 
-    /// Every coordinator does this: a checkpoint is the same whoever writes it.
+    /// Anyone could do this, since a checkpoint is the same whoever writes it. But each is the size of the catalog.
     async fn bound_history(&self) {
         loop {
             sleep(self.history / 8).await;
-            if let Err(error) = self.catalog.forget_older_than(self.history).await {
+            if self.upkeep.leads()
+                && let Err(error) = self.catalog.forget_older_than(self.history).await
+            {
                 tracing::warn!(%error, "could not checkpoint the catalog");
             }
         }

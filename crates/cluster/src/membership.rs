@@ -8,6 +8,7 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,7 +109,7 @@ impl WorkerNode {
             joined: 0,
             retiring: false,
         };
-        let join = Join { worker, cluster: self.remembered_cluster()? };
+        let join = Join { worker, cluster: self.cluster.get().copied() };
         let mut pause = Duration::from_millis(20);
         for address in coordinators.iter().cycle().skip(rand::random::<u8>().into()) {
             match self.peers.call(address, &join).await {
@@ -123,15 +124,17 @@ impl WorkerNode {
         Err(Error::user("bad_settings", "a worker needs the address of a coordinator"))
     }
 
-    pub(crate) fn remembered_cluster(&self) -> Result<Option<u128>> {
-        match fs::read(self.dir.join(CLUSTER_FILE)) {
-            Ok(text) => Ok(uuid::Uuid::try_parse_ascii(&text).ok().map(|id| id.as_u128())),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(error.into()),
-        }
-    }
-
     fn remember_cluster(&self, cluster: u128) -> Result<()> {
-        Ok(replace_file(&self.dir, CLUSTER_FILE, uuid::Uuid::from_u128(cluster).to_string().as_bytes())?)
+        replace_file(&self.dir, CLUSTER_FILE, uuid::Uuid::from_u128(cluster).to_string().as_bytes())?;
+        self.cluster.get_or_init(|| cluster);
+        Ok(())
+    }
+}
+
+pub(crate) fn remembered_cluster(dir: &Path) -> Result<Option<u128>> {
+    match fs::read(dir.join(CLUSTER_FILE)) {
+        Ok(text) => Ok(uuid::Uuid::try_parse_ascii(&text).ok().map(|id| id.as_u128())),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error.into()),
     }
 }

@@ -4,7 +4,7 @@
 //! about and where else they can be had, so an old disk can make a worker slow but never wrong.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ballpark_catalog::Mirror;
 use ballpark_error::Result;
@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::pool::Pool;
-use crate::{copies, exact, load, query, task, witness};
+use crate::{copies, exact, load, membership, query, task, witness};
 
 const CACHE_BYTES: u64 = 4 << 30;
 
@@ -41,6 +41,8 @@ pub struct WorkerNode {
     pub(crate) host: String,
     pub(crate) address: String,
     pub(crate) dir: PathBuf,
+    /// The one that its disk belongs to. A new disk has none until it has joined.
+    pub(crate) cluster: OnceLock<u128>,
     pub(crate) store: Store,
     pub(crate) cache: Cache,
     pub(crate) mirror: Mirror,
@@ -68,6 +70,7 @@ impl WorkerNode {
         let pool = if is_crowded { Pool::crowded(threads) } else { Pool::new(threads) };
         Ok(Arc::new(Self {
             store: Store::open(&dir)?,
+            cluster: membership::remembered_cluster(&dir)?.map(OnceLock::from).unwrap_or_default(),
             cache: Cache::open(cache_dir, CACHE_BYTES)?,
             mirror: Mirror::new(dir.join("catalog")),
             tasks: task::Tasks::new(&peers, pool, &dir, shuffle_memory),

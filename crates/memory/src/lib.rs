@@ -56,6 +56,11 @@ pub fn total() -> usize {
     *TOTAL.get_or_init(|| limits().into_iter().flatten().min().unwrap_or(4 << 30))
 }
 
+/// Whether so much is free that something may be kept only to save time.
+pub fn is_plentiful() -> bool {
+    free(held().unwrap_or(0)) > total() / 3
+}
+
 /// What this thread does from now on is another piece of work.
 pub fn begin_work() {
     WORK.take();

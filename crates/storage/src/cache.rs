@@ -7,6 +7,8 @@
 //! None of them counts as a copy, so nothing is synced and nothing is locked. A file that a loss of power tore
 //! fails its checksums like any other damage, and is fetched again. One that is removed while it is mapped can
 //! still be read.
+//!
+//! What a full disk will not take is held in memory for a while, or else every task would fetch it again.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -30,11 +32,20 @@ const LEAST_BYTES: u64 = 256 << 10;
 const REOPEN_EVERY: Duration = Duration::from_secs(3600);
 /// Nobody tells a cache that a table was dropped.
 const UNUSED_FOR: Duration = Duration::from_secs(24 * 3600);
+/// A segment that the disk refused is held for this long. Then it is fetched again, and the disk has another chance.
+const UNWRITTEN_FOR: Duration = Duration::from_secs(600);
+/// Such segments may take one part in this many of the node's memory.
+const UNWRITTEN_SHARE: u64 = 8;
+/// They need no mapping, so a small one is charged only for its decoded footer.
+const LEAST_UNWRITTEN_BYTES: u64 = 32 << 10;
+
+type Segments = moka::sync::Cache<SegmentId, Arc<Segment>>;
 
 pub struct Cache {
     dir: PathBuf,
     capacity: u64,
-    open: moka::sync::Cache<SegmentId, Arc<Segment>>,
+    open: Segments,
+    unwritten: Segments,
     /// The bytes that this process has added since it last trimmed the folder.
     added: AtomicU64,
 }
@@ -44,17 +55,15 @@ impl Cache {
     pub fn open(dir: impl AsRef<Path>, capacity: u64) -> Result<Self> {
         let dir = std::path::absolute(dir)?;
         fs::create_dir_all(&dir)?;
-        let open = moka::sync::Cache::builder()
-            .eviction_policy(EvictionPolicy::lru())
-            .max_capacity(capacity >> 10)
-            .weigher(|_, segment: &Arc<Segment>| (segment.info().bytes.max(LEAST_BYTES) >> 10) as u32)
-            .time_to_live(REOPEN_EVERY);
-        Ok(Self { dir, capacity, open: open.build(), added: AtomicU64::new(0) })
+        let open = segments(capacity, LEAST_BYTES, REOPEN_EVERY);
+        let memory = capacity.min(ballpark_memory::total() as u64 / UNWRITTEN_SHARE);
+        let unwritten = segments(memory, LEAST_UNWRITTEN_BYTES, UNWRITTEN_FOR);
+        Ok(Self { dir, capacity, open, unwritten, added: AtomicU64::new(0) })
     }
 
     /// A segment that is already open. This is the one call that never blocks.
     pub fn opened(&self, id: SegmentId) -> Option<Arc<Segment>> {
-        self.open.get(&id)
+        self.open.get(&id).or_else(|| self.unwritten.get(&id))
     }
 
     /// `None` also if the file cannot be opened, whatever the reason: it can be fetched again.
@@ -68,7 +77,7 @@ impl Cache {
         })
     }
 
-    /// Holds the segment for as long as there is room. A full disk only means that the next reader fetches again.
+    /// Holds the segment for as long as there is room: on the disk, or failing that in memory.
     pub fn add(&self, id: SegmentId, bytes: &Bytes) -> Result<Arc<Segment>> {
         let in_memory = named(id, Segment::from_bytes(bytes.clone()))?;
         let charge = LEAST_BYTES.max(bytes.len() as u64);
@@ -76,7 +85,16 @@ impl Cache {
             self.trim();
         }
         _ = self.write(id, bytes);
-        Ok(self.get(id).unwrap_or(Arc::new(in_memory)))
+        Ok(self.get(id).unwrap_or_else(|| self.hold(id, Arc::new(in_memory))))
+    }
+
+    /// The workers of a machine cannot share these, and each has a share of the whole. So it also asks what is left.
+    fn hold(&self, id: SegmentId, segment: Arc<Segment>) -> Arc<Segment> {
+        if ballpark_memory::is_plentiful() {
+            self.unwritten.insert(id, segment.clone());
+            self.unwritten.run_pending_tasks();
+        }
+        segment
     }
 
     /// Fails if another worker was first, whose file is then the one that all map.
@@ -90,6 +108,7 @@ impl Cache {
 
     pub fn remove(&self, id: SegmentId) {
         self.open.invalidate(&id);
+        self.unwritten.invalidate(&id);
         _ = fs::remove_file(self.path(id));
         // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
         self.open.run_pending_tasks();
@@ -98,10 +117,11 @@ impl Cache {
     /// Removes what has long been unused, and then the least recently used of what does not fit.
     pub fn trim(&self) {
         self.added.store(0, Ordering::Relaxed);
+        self.unwritten.run_pending_tasks();
         _ = self.trim_to(self.capacity);
     }
 
-    /// Gives the whole space back.
+    /// Gives the disk its whole space back.
     pub fn clear(&self) {
         self.open.invalidate_all();
         _ = self.trim_to(0);
@@ -132,4 +152,13 @@ impl Cache {
     fn path(&self, id: SegmentId) -> PathBuf {
         self.dir.join(format!("{id}{SUFFIX}"))
     }
+}
+
+fn segments(capacity: u64, least_bytes: u64, lifetime: Duration) -> Segments {
+    moka::sync::Cache::builder()
+        .eviction_policy(EvictionPolicy::lru())
+        .max_capacity(capacity >> 10)
+        .weigher(move |_, segment: &Arc<Segment>| (segment.info().bytes.max(least_bytes) >> 10) as u32)
+        .time_to_live(lifetime)
+        .build()
 }

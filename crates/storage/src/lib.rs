@@ -10,6 +10,7 @@
 
 mod build;
 mod cache;
+mod disk;
 mod file;
 mod folder;
 mod format;
@@ -23,6 +24,7 @@ mod store;
 
 pub use build::{LargeKeys, Layout, MOST_PIECE_ROWS, build_segments};
 pub use cache::Cache;
+pub use disk::NO_ROOM;
 pub use file::{FileReader, Progress, read_file};
 pub use folder::{create_synced_folder, replace_file, sync_folder};
 pub use info::{Bulk, ColumnStats, SegmentId, SegmentInfo};

@@ -17,7 +17,9 @@ use bytes::Bytes;
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use parking_lot::RwLock;
+use tempfile::NamedTempFile;
 
+use crate::disk::{room, write_if_room};
 use crate::folder::{create_synced_folder, named, replace_file, sync_folder, synced_draft, unless_missing};
 use crate::{Segment, SegmentId};
 
@@ -82,7 +84,24 @@ impl Store {
     /// file and its name will survive a loss of power.
     pub fn put(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
         named(id, Segment::from_bytes(bytes.clone()))?.verify()?;
-        let file = synced_draft(&self.scratch_dir, bytes)?;
+        self.adopt(id, synced_draft(&self.scratch_dir, bytes)?)
+    }
+
+    /// The same, for a copy that can wait. It fails with [`NO_ROOM`](crate::NO_ROOM) sooner than use the disk's reserve.
+    pub fn put_if_room(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
+        named(id, Segment::from_bytes(bytes.clone()))?.verify()?;
+        let draft = NamedTempFile::new_in(&self.scratch_dir)?;
+        write_if_room(draft.as_file(), bytes)?;
+        draft.as_file().sync_all()?;
+        self.adopt(id, draft)
+    }
+
+    /// The free bytes beyond the disk's reserve.
+    pub fn room(&self) -> Result<u64> {
+        Ok(room(&File::open(&self.kept_dir)?)?)
+    }
+
+    fn adopt(&self, id: SegmentId, file: NamedTempFile) -> Result<()> {
         {
             let _names = self.names.write();
             file.persist(self.path(id)).map_err(|failed| failed.error)?;

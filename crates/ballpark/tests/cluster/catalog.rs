@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use ballpark::node::{answers_with_quorum, catalog_access};
-use ballpark_catalog::{Backend, Catalog, Change, EtcdAccess, Settings};
+use ballpark_catalog::{Backend, Catalog, Change, Etcd, EtcdAccess, Log, Settings};
 use ballpark_referee::Oracle;
+use etcd_client::{AlarmAction, AlarmType};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -166,6 +167,68 @@ fn records_too_large_for_etcd_survive_races_and_checkpoints_and_leave_no_chunks(
         let left = access.client(&access.members[0]).await?.get("", Some(everything)).await?;
         let left: Vec<_> = left.kvs().iter().map(|found| found.key_str()).collect::<Result<_, _>>()?;
         assert_eq!(left, ["ballpark/checkpoint", "ballpark/end", "ballpark/oldest"]);
+        Ok(())
+    })
+}
+
+#[test]
+fn writers_that_race_store_each_record_once() -> Result<()> {
+    const RECORD_BYTES: usize = 1 << 20;
+    let writers: usize = std::env::var("CATALOG_WRITERS").map_or(Ok(12), |writers| writers.parse())?;
+    let harness = Harness::start("--workers 1 --catalog etcd")?;
+    harness.cluster.kill("coordinator-0")?;
+    let access = access(&harness)?;
+    let backend = Backend::Etcd(access.clone());
+    let open = |_| Catalog::open(&backend, Settings { partitions: 32, copies: 3 });
+    let large = |n: usize| Change::Coordinator { name: n.to_string(), address: "a".repeat(RECORD_BYTES) };
+    block_on(async {
+        let catalogs = try_join_all((0..writers).map(open)).await?;
+        try_join_all(catalogs.iter().enumerate().map(|(n, catalog)| catalog.commit(large(n)))).await?;
+        let stored = access.client(&access.members[0]).await?.status().await?.db_size() as usize;
+        println!("{writers} records of 1 MiB take {} MiB", stored >> 20);
+        assert!(stored < 2 * writers * RECORD_BYTES);
+        Ok(())
+    })
+}
+
+/// A writer stores its chunks, and loses races while checkpoints pass the versions that it lost.
+#[test]
+fn no_checkpoint_takes_the_chunks_of_a_record_that_goes_in_later() -> Result<()> {
+    let harness = Harness::start("--workers 1 --catalog etcd")?;
+    harness.cluster.kill("coordinator-0")?;
+    let access = access(&harness)?;
+    block_on(async {
+        let (slow, quick) = (Etcd::connect(&access).await?, Etcd::connect(&access).await?);
+        let mut end = quick.read(0).await?.end;
+        for races in [1, 95, 96, 97] {
+            let record = vec![races; 600_000];
+            for _ in 0..races {
+                end += 1;
+                quick.append(end, b"small").await?;
+                slow.append(end, &record).await?;
+            }
+            quick.checkpoint(end, b"before").await?;
+            quick.append(end + 1, b"small").await?;
+            slow.append(end + 2, &record).await?;
+            quick.checkpoint(end + 1, b"after").await?;
+            end += 2;
+            assert!(quick.read(end - 1).await?.entries == [(end, record)], "after {races} races");
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_full_catalog_says_so_and_can_still_be_read() -> Result<()> {
+    let harness = Harness::start("--workers 1 --catalog etcd")?;
+    let access = access(&harness)?;
+    block_on(async {
+        let (log, mut member) = (Etcd::connect(&access).await?, access.client(&access.members[0]).await?);
+        let mut alarm = etcd_client::AlarmOptions::new();
+        alarm.with_member(member.member_list().await?.members()[0].id());
+        member.alarm(AlarmAction::Activate, AlarmType::Nospace, Some(alarm)).await?;
+        let refusal = log.append(log.read(0).await?.end + 1, b"small").await.err().context("it was taken")?;
+        assert!(refusal.message.contains("is full") && !refusal.message.contains("quorum"), "{refusal}");
         Ok(())
     })
 }

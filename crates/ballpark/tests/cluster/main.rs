@@ -8,6 +8,7 @@ mod exact;
 mod exact_only;
 mod files;
 mod focus;
+mod full_disk;
 mod greedy;
 mod harness;
 mod loading;

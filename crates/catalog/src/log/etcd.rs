@@ -6,10 +6,15 @@
 //! ballpark/checkpoint                a value
 //! ballpark/entry/VERSION             a value
 //! ballpark/chunk/KIND/VERSION/ID/N   the pieces of a large record
+//! ballpark/chunked/VERSION           where an entry's chunks are, if it has any
 //! ```
 //!
 //! A value is a record, or says where its chunks are. Chunks are written first and mean nothing until
-//! one small transaction names them. Those of a writer that lost its race go with the next checkpoint.
+//! one small transaction names them.
+//!
+//! A writer that loses a race offers the same chunks for the next version. They lie under a *deadline*: the
+//! last version for which they may be offered. A checkpoint removes the chunks of the entries that it replaces, and
+//! those whose deadline it has reached. No offer of those can succeed, since the log is already that long.
 //!
 //! Every request is safe to repeat, so one that a member is slow to answer is also sent to the next.
 //! Reads are linearizable: a member without a quorum gives no answer, never an old one.
@@ -25,8 +30,10 @@ use etcd_client::{
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Log, PAGE, Tail};
 
@@ -34,11 +41,16 @@ const END: &str = "ballpark/end";
 const OLDEST: &str = "ballpark/oldest";
 const CHECKPOINT: &str = "ballpark/checkpoint";
 const ENTRIES: &str = "ballpark/entry";
+const CHUNKED: &str = "ballpark/chunked";
 const ENTRY_CHUNKS: &str = "ballpark/chunk/entry";
 const CHECKPOINT_CHUNKS: &str = "ballpark/chunk/checkpoint";
 
 /// Well under etcd's limit of 1.5 MiB for a request.
 const CHUNK_BYTES: usize = 512 << 10;
+/// An offer goes into Raft's log even if it loses, so it should be small.
+const MOST_WHOLE_BYTES: usize = 64 << 10;
+/// How many races one set of chunks may lose. A checkpoint has a step for each, and etcd allows it 128.
+const MOST_RACES: u64 = 96;
 const FIRST_HEDGE: Duration = Duration::from_millis(40);
 const LONGEST_HEDGE: Duration = Duration::from_millis(250);
 /// Long enough for several elections.
@@ -75,10 +87,22 @@ enum Value<'a> {
     Chunked { prefix: &'a str, chunks: u64 },
 }
 
+/// A record that is ready to be offered.
+#[derive(Clone)]
+struct Packed {
+    record_hash: u128,
+    deadline: u64,
+    value: Vec<u8>,
+    /// The prefix and the number of its chunks, if it has any.
+    chunks: Option<(String, u64)>,
+}
+
 pub struct Etcd {
     members: Vec<KvClient>,
     /// The member that answered last, and is asked first.
     favourite: AtomicUsize,
+    /// The last record that was offered. One is enough, since a coordinator's commits take turns.
+    offered: Mutex<Option<Packed>>,
 }
 
 impl Etcd {
@@ -88,7 +112,7 @@ impl Etcd {
             let client = access.client(member).await?.kv_client();
             members.push(client.max_decoding_message_size(2 * PAGE * CHUNK_BYTES));
         }
-        Ok(Self { members, favourite: AtomicUsize::new(0) })
+        Ok(Self { members, favourite: AtomicUsize::new(0), offered: Mutex::default() })
     }
 
     /// Sends the transaction to one member after another, without giving up on any, until one answers.
@@ -97,7 +121,7 @@ impl Etcd {
         let (mut next_at, mut patience) = (began, FIRST_HEDGE);
         let mut attempts = FuturesUnordered::new();
         let mut trouble = "no member answered".to_string();
-        let mut sent = 0;
+        let (mut sent, mut is_full) = (0, false);
         while began.elapsed() < GIVE_UP_AFTER {
             if Instant::now() >= next_at {
                 let member = (first + sent) % self.members.len();
@@ -117,6 +141,7 @@ impl Etcd {
                             etcd_client::Error::GRpcStatus(status) => status.message().into(),
                             other => other.to_string(),
                         };
+                        is_full |= trouble.contains("database space exceeded");
                         if sent < self.members.len() {
                             next_at = Instant::now();
                         }
@@ -125,8 +150,11 @@ impl Etcd {
                 () = sleep_until(next_at) => {}
             }
         }
-        let message =
-            format!("the catalog has no quorum that this coordinator can reach ({trouble}); try again");
+        let message = if is_full {
+            "the catalog is full (etcd: database space exceeded); see deploy/README.md".into()
+        } else {
+            format!("the catalog has no quorum that this coordinator can reach ({trouble}); try again")
+        };
         Err(Error::transient("catalog_unavailable", message))
     }
 
@@ -143,17 +171,34 @@ impl Etcd {
         }))
     }
 
-    /// The value that stands for the record, once any chunks are stored.
-    async fn pack(&self, folder: &str, version: u64, record: &[u8]) -> Result<Vec<u8>> {
-        if record.len() <= CHUNK_BYTES {
-            return postcard::to_stdvec(&Value::Whole(record)).map_err(Error::bug);
+    /// Stores the record's chunks, if it needs any.
+    async fn pack(&self, folder: &str, deadline: u64, record: &[u8]) -> Result<Packed> {
+        let packed = |value: Value, chunks| {
+            let value = postcard::to_stdvec(&value).map_err(Error::bug)?;
+            Ok(Packed { record_hash: xxh3_128(record), deadline, value, chunks })
+        };
+        if record.len() <= MOST_WHOLE_BYTES {
+            return packed(Value::Whole(record), None);
         }
-        let prefix = &format!("{}/{:016x}", key(folder, version), rand::random::<u64>());
+        let prefix = &format!("{}/{:016x}", key(folder, deadline), rand::random::<u64>());
         for (n, chunk) in (0..).zip(record.chunks(CHUNK_BYTES)) {
-            self.send(Txn::new().and_then([TxnOp::put(key(prefix, n), chunk, None)])).await?;
+            // Otherwise etcd would keep one revision for each member that was asked.
+            let is_new = Compare::version(key(prefix, n), CompareOp::Equal, 0);
+            self.send(Txn::new().when([is_new]).and_then([TxnOp::put(key(prefix, n), chunk, None)])).await?;
         }
         let chunks = record.len().div_ceil(CHUNK_BYTES) as u64;
-        postcard::to_stdvec(&Value::Chunked { prefix, chunks }).map_err(Error::bug)
+        packed(Value::Chunked { prefix, chunks }, Some((prefix.clone(), chunks)))
+    }
+
+    /// Packs an entry, unless that was done for an earlier offer and will still serve.
+    async fn pack_once(&self, version: u64, record: &[u8]) -> Result<Packed> {
+        let last = self.offered.lock().clone();
+        let serves = |last: &Packed| version <= last.deadline && last.record_hash == xxh3_128(record);
+        if let Some(last) = last.filter(serves) {
+            return Ok(last);
+        }
+        let packed = self.pack(ENTRY_CHUNKS, version + MOST_RACES, record).await?;
+        Ok(self.offered.lock().insert(packed).clone())
     }
 
     /// `None` if a checkpoint has removed the chunks meanwhile.
@@ -208,7 +253,7 @@ impl Log for Etcd {
     }
 
     async fn append(&self, version: u64, record: &[u8]) -> Result<()> {
-        let value = self.pack(ENTRY_CHUNKS, version, record).await?;
+        let Packed { value, chunks, .. } = self.pack_once(version, record).await?;
         let mut writes =
             vec![TxnOp::put(key(ENTRIES, version), value, None), TxnOp::put(END, digits(version), None)];
         let ends_before = if version == 1 {
@@ -217,7 +262,17 @@ impl Log for Etcd {
         } else {
             Compare::value(END, CompareOp::Equal, digits(version - 1))
         };
-        self.send(Txn::new().when([ends_before]).and_then(writes)).await.map(drop)
+        let Some((prefix, chunks)) = chunks else {
+            return self.send(Txn::new().when([ends_before]).and_then(writes)).await.map(drop);
+        };
+        // Members that were all rolled back may have lost the chunks since. The next offer then stores them again.
+        let is_stored = Compare::version(key(&prefix, chunks - 1), CompareOp::Greater, 0);
+        writes.push(TxnOp::put(key(CHUNKED, version), prefix, None));
+        let offer = TxnOp::txn(Txn::new().when([ends_before]).and_then(writes));
+        if !self.send(Txn::new().when([is_stored]).and_then([offer])).await?.succeeded() {
+            *self.offered.lock() = None;
+        }
+        Ok(())
     }
 
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()> {
@@ -225,14 +280,23 @@ impl Log for Etcd {
             TxnOp::delete(key(folder, 0), Some(DeleteOptions::new().with_range(key(folder, version))))
         };
         let is_beyond_end = Compare::value(END, CompareOp::Less, digits(version));
-        let writes = [
+        let value = self.pack(CHECKPOINT_CHUNKS, version, record).await?.value;
+        // The chunks of earlier entries have reached their deadlines.
+        let recent = GetOptions::new().with_range(key(CHUNKED, version + 1));
+        let [recent] =
+            self.get([TxnOp::get(key(CHUNKED, version.saturating_sub(MOST_RACES)), Some(recent))]).await?;
+        let remove_chunks =
+            |prefix: &KeyValue| TxnOp::delete(prefix.value(), Some(DeleteOptions::new().with_prefix()));
+        let mut writes = vec![
             TxnOp::txn(Txn::new().when([is_beyond_end]).and_then([TxnOp::put(END, digits(version), None)])),
-            TxnOp::put(CHECKPOINT, self.pack(CHECKPOINT_CHUNKS, version, record).await?, None),
+            TxnOp::put(CHECKPOINT, value, None),
             TxnOp::put(OLDEST, digits(version), None),
             remove_before(ENTRIES, version + 1),
+            remove_before(CHUNKED, version + 1),
             remove_before(ENTRY_CHUNKS, version + 1),
             remove_before(CHECKPOINT_CHUNKS, version),
         ];
+        writes.extend(recent.iter().map(remove_chunks));
         let is_later = Compare::value(OLDEST, CompareOp::Less, digits(version));
         self.send(Txn::new().when([is_later]).and_then(writes)).await.map(drop)
     }

@@ -17,7 +17,7 @@ pub trait Log: Send + Sync {
     async fn read(&self, after: u64) -> Result<Tail>;
 
     /// Adds the record if the log ends just before `version`, and otherwise does nothing. Only a read
-    /// tells which.
+    /// tells which. A record that lost may be offered again for a later version, and one that went in may not.
     async fn append(&self, version: u64, record: &[u8]) -> Result<()>;
 
     /// Puts the record in place of the entries up to `version`, unless a later checkpoint is there.

@@ -72,6 +72,8 @@ pub(crate) struct Keep {
     pub segments: Vec<Located>,
     /// Check every byte of those that you have already. Without this, repeating the request is cheap.
     pub distrust: bool,
+    /// These copies can wait, and so must not use the disk's reserve.
+    pub is_optional: bool,
 }
 
 impl Request for Keep {
@@ -89,6 +91,8 @@ pub(crate) struct Inventory {
     pub taken: Stamp,
     pub segments: Vec<SegmentId>,
     pub quarantined: Vec<SegmentId>,
+    /// The free bytes beyond the disk's reserve.
+    pub room: u64,
 }
 
 impl Request for TakeInventory {
@@ -179,20 +183,25 @@ impl WorkerNode {
     }
 
     /// Keeps a segment that was built here.
-    pub(crate) async fn keep_new(self: &Arc<Self>, id: SegmentId, bytes: Bytes) -> Result<()> {
+    pub(crate) async fn keep_new(
+        self: &Arc<Self>,
+        id: SegmentId,
+        bytes: Bytes,
+        is_optional: bool,
+    ) -> Result<()> {
         let turn = self.copies.turn(id).await;
         self.copies.custody.lock().promise(id);
-        self.in_turn(turn, move |node| node.put(id, &bytes)).await
+        self.in_turn(turn, move |node| node.put(id, &bytes, is_optional)).await
     }
 
-    async fn keep_all(self: &Arc<Self>, Keep { segments, distrust }: Keep) -> Result<Holder> {
-        let keeping = stream::iter(segments).map(|located| self.keep(located, distrust));
+    async fn keep_all(self: &Arc<Self>, Keep { segments, distrust, is_optional }: Keep) -> Result<Holder> {
+        let keeping = stream::iter(segments).map(|located| self.keep(located, distrust, is_optional));
         keeping.buffer_unordered(FETCHES_AT_ONCE / 2).try_collect::<()>().await?;
         self.on_disk(|node| node.store.sync()).await?;
         Ok(self.holder())
     }
 
-    async fn keep(self: &Arc<Self>, located: Located, distrust: bool) -> Result<()> {
+    async fn keep(self: &Arc<Self>, located: Located, distrust: bool, is_optional: bool) -> Result<()> {
         let id = located.id;
         let turn = self.copies.turn(id).await;
         self.copies.custody.lock().promise(id);
@@ -212,11 +221,14 @@ impl WorkerNode {
             Some(cached) => cached.bytes().clone(),
             None => download(&self.peers, &located).await?,
         };
-        self.in_turn(turn, move |node| node.put(id, &bytes)).await
+        self.in_turn(turn, move |node| node.put(id, &bytes, is_optional)).await
     }
 
     /// What was only fetched makes way for what must be kept.
-    fn put(&self, id: SegmentId, bytes: &Bytes) -> Result<()> {
+    fn put(&self, id: SegmentId, bytes: &Bytes, is_optional: bool) -> Result<()> {
+        if is_optional {
+            return self.store.put_if_room(id, bytes);
+        }
         match self.store.put(id, bytes) {
             Err(error) if error.code == "disk_full" => {
                 self.cache.clear();
@@ -231,7 +243,7 @@ impl WorkerNode {
         self.on_disk(move |node| {
             let ids = |files: Vec<Kept>| files.iter().map(|file| file.id).collect();
             let (segments, quarantined) = (ids(node.store.list()?), ids(node.store.list_quarantined()?));
-            Ok(Inventory { holder: node.holder(), taken, segments, quarantined })
+            Ok(Inventory { holder: node.holder(), taken, segments, quarantined, room: node.store.room()? })
         })
         .await
     }

@@ -33,6 +33,8 @@ pub(crate) struct Build {
     pub layout: Layout,
     /// The table's other segments that may share keys with these rows. They tell which keys are hot.
     pub earlier: Vec<Located>,
+    /// As for [`Keep`](crate::copies::Keep).
+    pub is_optional: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -125,7 +127,7 @@ impl WorkerNode {
         let memory = self.builds.budget.clone().acquire_many_owned(charge).await;
         let threads = MOST_THREADS.min((charge / self.builds.least_mib) as usize);
 
-        let Build { source, schema, layout, earlier } = order;
+        let Build { source, schema, layout, earlier, is_optional } = order;
         let earlier = self.reachable(earlier).await;
         let rows = match source {
             Source::Spool(rows) => rows.read(&self.peers).await?,
@@ -144,7 +146,7 @@ impl WorkerNode {
         let (files, _memory) = built?;
 
         segments.extend(files.iter().map(|(info, _)| info.clone()));
-        let writes = stream::iter(files).map(|(info, bytes)| self.keep_new(info.id, bytes));
+        let writes = stream::iter(files).map(|(info, bytes)| self.keep_new(info.id, bytes, is_optional));
         writes.buffer_unordered(OPENS_AT_ONCE).try_collect().await
     }
 

@@ -11,14 +11,15 @@
 //! A commit whose reply is lost is simply sent again: the id makes it count once. But from then on the files
 //! may belong to the table, so only the sweep may remove them.
 //!
-//! A compaction is delivered the same way, with another change to commit.
+//! A compaction is delivered the same way, with another change to commit. But it is *optional*: a home whose disk is down
+//! to its reserve ends it, since going on would scatter the partition or leave it short of a copy.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use ballpark_catalog::{Change, Definition, Holder, Placed, Receipt, Snapshot, Worker};
 use ballpark_error::{Error, Result};
-use ballpark_storage::{Layout, SegmentId, SegmentInfo};
+use ballpark_storage::{Layout, NO_ROOM, SegmentId, SegmentInfo};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -55,6 +56,7 @@ pub(crate) struct Delivery<'a, F> {
     fleet: &'a F,
     uncommitted: &'a Uncommitted,
     table: Definition,
+    is_optional: bool,
     parcels: Mutex<Vec<Parcel>>,
     /// Every segment built, those of abandoned parcels too.
     built: Mutex<Vec<SegmentId>>,
@@ -67,7 +69,12 @@ pub(crate) struct Delivery<'a, F> {
 impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, table: Definition) -> Self {
         let (parcels, built, litter, offered) = Default::default();
-        Self { fleet, uncommitted, table, parcels, built, litter, offered }
+        Self { fleet, uncommitted, table, is_optional: false, parcels, built, litter, offered }
+    }
+
+    pub fn optional(mut self) -> Self {
+        self.is_optional = true;
+        self
     }
 
     /// The order to build these rows. `replacing` are segments that the new ones will take the place of.
@@ -83,7 +90,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         }
         let Definition { shard_key, time_column, .. } = self.table;
         let layout = Layout { shard_key, time_column, partition, partitions: snapshot.partitions };
-        Build { source, schema: self.table.schema.clone(), layout, earlier }
+        Build { source, schema: self.table.schema.clone(), layout, earlier, is_optional: self.is_optional }
     }
 
     /// Steps 1 and 2. When it returns, the builds' sources are no longer needed.
@@ -123,7 +130,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                     let is_short = parcel.holders.len() < snapshot.copies as usize;
                     return if is_short { self.spread(&snapshot, &parcel).await } else { Ok(parcel) };
                 }
-                Err(error) if error.is_transient() => failures.note(homes[0], error),
+                Err(error) if error.is_transient() && error.code != NO_ROOM => failures.note(homes[0], error),
                 Err(error) => return Err(error),
             }
         }
@@ -141,7 +148,8 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                 break;
             }
             homes.iter().for_each(|home| self.note_litter(home, parcel));
-            let keep = Keep { segments: known.located(snapshot), distrust: false };
+            let keep =
+                Keep { segments: known.located(snapshot), distrust: false, is_optional: self.is_optional };
             let replies = join_all(homes.iter().map(|home| self.fleet.call(home, &keep))).await;
             for (home, reply) in homes.into_iter().zip(replies) {
                 match reply {
@@ -152,6 +160,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                         confirmed.push(holder);
                     }
                     Ok(other) => failures.note(home, answered_by(&other)),
+                    Err(error) if error.code == NO_ROOM => return Err(error),
                     Err(error) => failures.note(home, error),
                 }
             }
@@ -253,7 +262,9 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     async fn patiently<T, A: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> A) -> Result<T> {
         for _ in 1..ATTEMPTS {
             match attempt().await {
-                Err(error) if error.is_transient() && error.code != "disk_full" => {
+                Err(error)
+                    if error.is_transient() && !["disk_full", NO_ROOM].contains(&error.code.as_str()) =>
+                {
                     tracing::debug!(table = self.table.name, %error, "trying again");
                     self.fleet.sleep(BETWEEN_ATTEMPTS).await;
                 }

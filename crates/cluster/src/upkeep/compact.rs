@@ -11,18 +11,21 @@
 //!   partition at a time, which bounds the rewrites.
 //!
 //! A merge is a build whose rows come from segments, delivered like a load. The catalog swaps new for old in
-//! one change, and the old files stay for as long as a snapshot that names them can be read.
+//! one change, and the old files stay for as long as a snapshot that names them can be read. Until then the
+//! rows take their space twice, so a round makes only the merges that there is `room` for.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ballpark_catalog::{Snapshot, Stored, Table};
+use ballpark_catalog::{Snapshot, Stored, Table, Worker};
 use ballpark_error::Result;
+use ballpark_storage::NO_ROOM;
 
 use super::Steward;
 use super::repair::View;
+use super::room::Claims;
 use crate::Located;
-use crate::copies::Fleet;
+use crate::copies::{Fleet, home_partition};
 use crate::load::{Delivery, Source, small_load_rows};
 
 const LEAST_MERGED: usize = 4;
@@ -46,11 +49,17 @@ impl<F: Fleet> Steward<'_, F> {
         let snapshot = self.fleet.catalog().known();
         let mut outcome = Ok(());
         for table in snapshot.tables.values() {
-            let merges = self.merges(table, &snapshot);
+            let merges = self.affordable(self.merges(table, &snapshot), table, &snapshot);
             if !merges.is_empty() {
-                let delivery = Delivery::new(self.fleet, self.uncommitted, table.definition());
+                let delivery = Delivery::new(self.fleet, self.uncommitted, table.definition()).optional();
                 let merged = self.merge(&delivery, table, &merges, &snapshot).await;
                 delivery.clear_away().await;
+                let mut most = self.most_merges.lock();
+                match &merged {
+                    Ok(()) => *most = most.saturating_mul(2),
+                    Err(error) if error.code == NO_ROOM => *most = merges.len().div_ceil(2),
+                    Err(_) => {}
+                }
                 outcome = outcome.and(merged.map_err(|error| error.during(&table.name)));
             }
         }
@@ -81,6 +90,24 @@ impl<F: Fleet> Steward<'_, F> {
             Some(Merge { inputs, into: vec![partition] })
         });
         merges.collect()
+    }
+
+    /// Those that every home has room for, even if the new files should be half as large again as the old.
+    fn affordable(&self, merges: Vec<Merge>, table: &Table, snapshot: &Snapshot) -> Vec<Merge> {
+        let (mut survey, mut claims) = (self.survey.lock(), Claims::default());
+        let answers =
+            |worker: &Worker| survey.workers.get(&worker.name).is_some_and(|seen| !seen.is_silent());
+        let homes = |&partition: &Option<u32>| {
+            snapshot.homes_among(home_partition(&table.name, partition, snapshot.partitions), answers)
+        };
+        let fitting = merges.into_iter().filter(|Merge { inputs, into }| {
+            let bytes: u64 = inputs.iter().map(|stored| stored.info.bytes).sum();
+            let writes = into.iter().flat_map(homes).map(|home| (home, bytes * 3 / 2 / into.len() as u64));
+            claims.add(&survey, &writes.collect::<Vec<_>>())
+        });
+        let merges = fitting.take(*self.most_merges.lock()).collect();
+        claims.settle(&mut survey, snapshot, self.fleet.now());
+        merges
     }
 
     async fn merge(

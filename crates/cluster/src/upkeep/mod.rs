@@ -3,6 +3,7 @@
 //! - `survey`: what each worker really has, and who has stayed away.
 //! - `repair`: copying segments to where they belong, after a loss, a new worker or a retirement.
 //! - `compact`: merging the small segments that small loads leave.
+//! - `room`: putting off compaction and rebalancing while a disk is nearly full.
 //! - `sweep`: removing the files that nothing refers to.
 //! - `backup`: handing out a snapshot's files, when an operator asks.
 //!
@@ -14,6 +15,7 @@
 mod backup;
 mod compact;
 mod repair;
+mod room;
 mod survey;
 mod sweep;
 
@@ -72,6 +74,10 @@ impl Upkeep {
     pub fn new(options: UpkeepOptions) -> Self {
         Self { options, status: Mutex::default() }
     }
+
+    pub fn leads(&self) -> bool {
+        self.status.lock().is_some()
+    }
 }
 
 /// One term as leader.
@@ -82,11 +88,14 @@ pub(crate) struct Steward<'a, F> {
     survey: Mutex<Survey>,
     /// Segments whose merging was tried, and gave no fewer.
     unmergeable: Mutex<HashSet<SegmentId>>,
+    /// In one round. It is halved when a disk had less room than it seemed, as when hosts share it, and doubled when not.
+    most_merges: Mutex<usize>,
 }
 
 impl<'a, F: Fleet> Steward<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, options: UpkeepOptions) -> Self {
-        Self { fleet, uncommitted, options, survey: Mutex::default(), unmergeable: Mutex::default() }
+        let (survey, unmergeable) = Default::default();
+        Self { fleet, uncommitted, options, survey, unmergeable, most_merges: Mutex::new(usize::MAX) }
     }
 }
 

@@ -5,7 +5,8 @@
 //! The cure is always to have every target keep it, and only then to drop the other holders from the catalog.
 //! Their files go later, in a sweep.
 //!
-//! Each pass sends a worker a second's worth of bytes, starting with the segments that have fewest copies.
+//! Each pass sends a worker a second's worth of bytes, starting with the segments that have fewest copies. Moving a segment
+//! that has all its copies is *rebalancing*, which is optional: it waits while a target's disk is down to its reserve.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use ballpark_storage::SegmentId;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
+use super::room::Claims;
 use super::survey::{Sighting, Survey};
 use super::{Steward, UpkeepStatus};
 use crate::Located;
@@ -41,6 +43,7 @@ struct Mend {
     targets: Vec<String>,
     /// The holders to drop if every one of `targets` keeps it.
     surplus: Vec<String>,
+    is_optional: bool,
 }
 
 impl Mend {
@@ -98,7 +101,7 @@ impl<'a> View<'a> {
         let targets: Vec<_> = answering.map(|home| home.name.clone()).collect();
         let is_surplus = |holder: &&String| targets.len() >= self.wanted && !targets.contains(holder);
         let surplus = stored.holders.iter().filter(is_surplus).cloned().collect();
-        Mend { stored: stored.clone(), sources, targets, surplus }
+        Mend { stored: stored.clone(), sources, targets, surplus, is_optional: self.is_sound(stored) }
     }
 
     /// Everything that can be done now, most urgent first.
@@ -133,7 +136,7 @@ impl<F: Fleet> Steward<'_, F> {
     /// Plans one pass. `before` is the status that the last one gave.
     pub fn plan_repairs(&self, before: &UpkeepStatus) -> Repairs {
         let (snapshot, now) = (self.fleet.catalog().known(), self.fleet.now());
-        let survey = self.survey.lock();
+        let mut survey = self.survey.lock();
         let away = survey.workers.iter().filter(|(_, seen)| seen.is_away(now, self.options.away_after));
         let mut status =
             UpkeepStatus { away: away.map(|(name, _)| name.clone()).collect(), ..Default::default() };
@@ -145,15 +148,19 @@ impl<F: Fleet> Steward<'_, F> {
         }
 
         let mut sent: HashMap<String, u64> = HashMap::new();
+        let mut claims = Claims::default();
         mends.retain(|mend| {
-            let has_room =
+            let has_time =
                 |name: &String| sent.get(name).is_none_or(|&sent| sent < self.options.bytes_per_second);
-            let fits = mend.receivers().all(has_room);
+            let writes = mend.receivers().map(|name| (&snapshot.workers[name], mend.stored.info.bytes));
+            let fits = mend.receivers().all(has_time)
+                && (!mend.is_optional || claims.add(&survey, &writes.collect::<Vec<_>>()));
             for name in mend.receivers().filter(|_| fits) {
                 *sent.entry(name.clone()).or_default() += mend.stored.info.bytes.max(LEAST_CHARGE_BYTES);
             }
             fits
         });
+        claims.settle(&mut survey, &snapshot, now);
         Repairs { status, snapshot, mends }
     }
 
@@ -184,7 +191,8 @@ impl<F: Fleet> Steward<'_, F> {
     /// a holder, whatever another leader has dropped meanwhile.
     async fn mend(&self, mend: &Mend, snapshot: &Snapshot) -> Option<HolderChange> {
         let segment = mend.stored.info.id;
-        let keep = Keep { segments: vec![Located::on(segment, &mend.sources, snapshot)], distrust: true };
+        let segments = vec![Located::on(segment, &mend.sources, snapshot)];
+        let keep = Keep { segments, distrust: true, is_optional: mend.is_optional };
         let asked = mend.targets.iter().map(|name| self.ask_to_keep(&snapshot.workers[name], segment, &keep));
         let kept = join_all(asked).await;
         let lost = if kept.contains(&false) { Vec::new() } else { mend.surplus.clone() };

@@ -23,6 +23,7 @@ const FULL_FOR: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct Survey {
     pub workers: BTreeMap<String, Sighting>,
+    pub warned_of_room: Option<Instant>,
 }
 
 impl Survey {
@@ -44,6 +45,8 @@ pub(super) struct Sighting {
     answered: Option<(Instant, u64)>,
     silent_since: Option<Instant>,
     pub found_full: Option<Instant>,
+    /// The bytes that optional work may still put on its disk.
+    pub room: Option<u64>,
     pub taken: Option<Stamp>,
     /// How many copies the catalog listed at the last inventory.
     pub listed: usize,
@@ -86,6 +89,7 @@ impl Sighting {
         found.extend(self.quarantined.difference(&self.missing));
         self.unlisted = found.into_iter().map(|id| (id, *self.unlisted.get(&id).unwrap_or(&seen))).collect();
         (self.taken, self.listed) = (Some(inventory.taken), listed.len());
+        self.room = Some(inventory.room);
     }
 }
 

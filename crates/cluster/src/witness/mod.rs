@@ -87,7 +87,7 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
 
 impl<T> ToWorker<T> {
     fn if_for(self, node: &WorkerNode) -> Result<T> {
-        if self.name != node.name || node.remembered_cluster()?.is_some_and(|its| its != self.cluster) {
+        if self.name != node.name || node.cluster.get().is_some_and(|its| *its != self.cluster) {
             return Err(Error::transient("unreachable", format!("{} is not at its address", self.name)));
         }
         Ok(self.order)

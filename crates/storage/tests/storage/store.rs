@@ -48,6 +48,24 @@ fn a_cache_keeps_what_was_used_last_and_leaves_other_files_alone() {
 }
 
 #[test]
+fn a_cache_holds_in_memory_a_bounded_part_of_what_its_disk_refuses() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = dir.path().join("cache");
+    let cache = Cache::open(&folder, 512 << 10).unwrap();
+    fs::remove_dir(&folder).and_then(|()| fs::write(&folder, "no folder")).unwrap();
+    let segments: Vec<_> = (0..40).map(|_| segment()).collect();
+    for (id, bytes) in &segments {
+        cache.add(*id, bytes).unwrap();
+        // As when a load has just been refused.
+        cache.clear();
+        assert_eq!(cache.opened(*id).unwrap().bytes(), bytes);
+    }
+    assert!(cache.get(segments[0].0).is_none());
+    cache.remove(segments[39].0);
+    assert!(cache.get(segments[39].0).is_none());
+}
+
+#[test]
 fn a_reader_can_finish_a_removed_segment() {
     let dir = tempfile::tempdir().unwrap();
     let (store, (id, bytes)) = (Store::open(dir.path()).unwrap(), segment());

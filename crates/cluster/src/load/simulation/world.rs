@@ -203,12 +203,13 @@ impl World {
     }
 
     pub fn inventory(&mut self, name: &str) -> Result<Inventory> {
-        let Machine { worker, custody, files, .. } = self.reach(name)?;
+        let Machine { worker, custody, files, is_full, .. } = self.reach(name)?;
         Ok(Inventory {
             holder: worker.holder(),
             taken: custody.now(),
             segments: files.iter().copied().collect(),
             quarantined: Vec::new(),
+            room: if *is_full { 0 } else { u64::MAX },
         })
     }
 

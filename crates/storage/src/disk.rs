@@ -1,0 +1,39 @@
+//! The part of a disk that optional work leaves alone.
+//!
+//! Loads, repair, the cache and spills may take a disk's last byte. Compaction and rebalancing can wait, so they stop at
+//! a *reserve*. Many workers may share the disk and know nothing of each other, so none keeps an account: each asks
+//! the file system, again and again as it writes.
+
+use std::fs::File;
+use std::io::{self, Write};
+
+use ballpark_error::{Error, Result};
+
+/// The code of the error for optional work that would go into the reserve.
+pub const NO_ROOM: &str = "no_room";
+
+/// Or a fifth of the disk, if that is less.
+const MOST_RESERVE: u64 = 8 << 30;
+/// Writers that look at the same instant each overstep by this much at most, until they look again.
+const PIECE_BYTES: usize = 1 << 20;
+
+/// The free bytes beyond the reserve, on the disk of this file or folder.
+pub(crate) fn room(file: &File) -> io::Result<u64> {
+    let disk = nix::sys::statvfs::fstatvfs(file)?;
+    let bytes = |blocks: u64| blocks.saturating_mul(disk.fragment_size());
+    let (free, used) = (disk.blocks_available(), disk.blocks().saturating_sub(disk.blocks_free()));
+    Ok(bytes(free).saturating_sub(MOST_RESERVE.min(bytes(free + used) / 5)))
+}
+
+/// Succeeds only if the reserve is whole after the last byte.
+pub(crate) fn write_if_room(mut file: &File, mut bytes: &[u8]) -> Result<()> {
+    while room(file)? > bytes.len() as u64 {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let (piece, rest) = bytes.split_at(bytes.len().min(PIECE_BYTES));
+        file.write_all(piece)?;
+        bytes = rest;
+    }
+    Err(Error::transient(NO_ROOM, "its disk is down to the reserve; free some space or add a worker"))
+}
