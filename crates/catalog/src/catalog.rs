@@ -163,8 +163,8 @@ impl Catalog {
     }
 
     /// Appends the change if the rules allow it on the state that it lands on, and returns the snapshot
-    /// that it made. After the error `outcome_unknown`, or if this future is dropped, the change may yet
-    /// go in, once. After any other error it never will.
+    /// that it made. After the errors `outcome_unknown` and `catalog_full`, or if this future is dropped, the
+    /// change may yet go in, once. After any other error it never will.
     pub async fn commit(&self, change: Change) -> Result<Arc<Snapshot>> {
         let entry = Entry { nonce: rand::random(), written: SystemTime::now(), change };
         let record = encode(&entry)?;
@@ -197,6 +197,9 @@ impl Catalog {
                 },
                 Err(error) => Some(error),
             };
+            if let Some(full) = trouble.as_ref().filter(|error| error.code == "catalog_full") {
+                return Err(full.clone());
+            }
             if began.elapsed() > SETTLE_WITHIN {
                 return Err(outcome_unknown(
                     &trouble.map_or("it was not taken".into(), |error| error.message),

@@ -176,9 +176,10 @@ impl Coordinator {
 
 /// Nodes may start in any order, so a catalog that is not there yet is no reason to give up.
 pub(crate) async fn patiently<T, A: Future<Output = Result<T>>>(attempt: impl Fn() -> A) -> Result<T> {
+    const WORTH_WAITING: [&str; 3] = ["catalog_unavailable", "catalog_full", "outcome_unknown"];
     loop {
         match attempt().await {
-            Err(error) if ["catalog_unavailable", "outcome_unknown"].contains(&error.code.as_str()) => {
+            Err(error) if WORTH_WAITING.contains(&error.code.as_str()) => {
                 tracing::warn!(%error, "waiting for the catalog");
                 sleep(Duration::from_millis(200)).await;
             }

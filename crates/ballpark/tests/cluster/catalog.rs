@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use ballpark::node::{answers_with_quorum, catalog_access};
 use ballpark_catalog::{Backend, Catalog, Change, Etcd, EtcdAccess, Log, Settings};
 use ballpark_referee::Oracle;
-use etcd_client::{AlarmAction, AlarmType};
+use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -220,17 +220,23 @@ fn no_checkpoint_takes_the_chunks_of_a_record_that_goes_in_later() -> Result<()>
 
 #[test]
 fn a_full_catalog_says_so_and_can_still_be_read() -> Result<()> {
-    let harness = Harness::start("--workers 1 --catalog etcd")?;
+    let harness = Harness::start("--workers 2 --catalog etcd")?;
     let access = access(&harness)?;
-    block_on(async {
-        let (log, mut member) = (Etcd::connect(&access).await?, access.client(&access.members[0]).await?);
-        let mut alarm = etcd_client::AlarmOptions::new();
-        alarm.with_member(member.member_list().await?.members()[0].id());
-        member.alarm(AlarmAction::Activate, AlarmType::Nospace, Some(alarm)).await?;
-        let refusal = log.append(log.read(0).await?.end + 1, b"small").await.err().context("it was taken")?;
-        assert!(refusal.message.contains("is full") && !refusal.message.contains("quorum"), "{refusal}");
-        Ok(())
-    })
+    let alarm = |action| {
+        block_on(async {
+            let (mut member, mut options) = (access.client(&access.members[0]).await?, AlarmOptions::new());
+            options.with_member(member.member_list().await?.members()[0].id());
+            Ok(member.alarm(action, AlarmType::Nospace, Some(options)).await?)
+        })
+    };
+    harness.load("t", ROWS, "")?;
+    alarm(AlarmAction::Activate)?;
+    let refusal = harness.load("t", ROWS, "--load-id second").err().context("it was taken")?.to_string();
+    assert!(refusal.contains("catalog is full") && !refusal.contains("quorum"), "{refusal}");
+    harness.check(COUNT)?;
+    alarm(AlarmAction::Deactivate)?;
+    harness.load("t", ROWS, "--load-id second")?;
+    harness.check(COUNT)
 }
 
 /// Strikes one member at a time, in each way in turn.

@@ -150,11 +150,12 @@ impl Etcd {
                 () = sleep_until(next_at) => {}
             }
         }
-        let message = if is_full {
-            "the catalog is full (etcd: database space exceeded); see deploy/README.md".into()
-        } else {
-            format!("the catalog has no quorum that this coordinator can reach ({trouble}); try again")
-        };
+        if is_full {
+            let message = "the catalog is full (etcd: database space exceeded); raise its quota as deploy/README.md says";
+            return Err(Error::transient("catalog_full", message));
+        }
+        let message =
+            format!("the catalog has no quorum that this coordinator can reach ({trouble}); try again");
         Err(Error::transient("catalog_unavailable", message))
     }
 

@@ -33,6 +33,8 @@ const PARCELS_AT_ONCE: usize = 32;
 /// Together, how long a step waits for machines to come back.
 const ATTEMPTS: u32 = 40;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
+/// The errors that so short a wait does not help.
+const FULL: [&str; 3] = ["disk_full", "catalog_full", NO_ROOM];
 
 /// The segments that this coordinator's deliveries have written and not yet committed. The sweep spares
 /// them, or else a load longer than its grace could never finish.
@@ -232,7 +234,8 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     async fn commit(&self, change: Change) -> Result<u64> {
         let outcome = self.fleet.commit(change).await;
-        if outcome.as_ref().err().is_none_or(|error| error.code == "outcome_unknown") {
+        let may_go_in = |error: &Error| ["outcome_unknown", "catalog_full"].contains(&error.code.as_str());
+        if outcome.as_ref().err().is_none_or(may_go_in) {
             let parcels = self.parcels.lock();
             let offered = parcels.iter().flat_map(|parcel| &parcel.segments);
             self.offered.lock().extend(offered.map(|info| info.id));
@@ -258,13 +261,11 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         self.litter.lock().entry(worker.name.clone()).or_default().extend(ids);
     }
 
-    /// Repeats a step for as long as waiting may help. It does not help a full disk.
+    /// Repeats a step for as long as waiting may help.
     async fn patiently<T, A: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> A) -> Result<T> {
         for _ in 1..ATTEMPTS {
             match attempt().await {
-                Err(error)
-                    if error.is_transient() && !["disk_full", NO_ROOM].contains(&error.code.as_str()) =>
-                {
+                Err(error) if error.is_transient() && !FULL.contains(&error.code.as_str()) => {
                     tracing::debug!(table = self.table.name, %error, "trying again");
                     self.fleet.sleep(BETWEEN_ATTEMPTS).await;
                 }
