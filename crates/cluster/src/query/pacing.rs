@@ -102,14 +102,14 @@ impl Pacing {
         };
         let mut needs: Vec<_> = wanting.iter().map(need).collect();
         needs.sort_unstable();
-        let passed_over = if is_rough { needs.len() / std::env::var("XH").map_or(4, |v| v.parse().unwrap()) } else { 0 };
+        let passed_over = if is_rough { needs.len() / 4 } else { 0 };
         let Some(&horizon) = needs.iter().rev().nth(passed_over) else {
             return Extent::even(self.toward(target, done.pairs, error));
         };
         let mut wanted = done.clone();
         for it in wanting {
             let ample =
-                it.error.map_or(horizon, |error| self.toward(std::env::var("XA").map_or(AMPLY, |v| v.parse().unwrap()) * target, pairs_of(it), Some(error)));
+                it.error.map_or(horizon, |error| self.toward(AMPLY * target, pairs_of(it), Some(error)));
             wanted.ahead.insert(it.value, ample.min(horizon).max(pairs_of(it)));
         }
         wanted

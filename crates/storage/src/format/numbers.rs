@@ -76,53 +76,6 @@ impl Numbers {
         }
     }
 
-    /// The offsets in `at` of the values that pass a test.
-    pub fn find(
-        &self,
-        file: &[u8],
-        at: &Selection,
-        test: impl Fn(i64) -> bool + Copy,
-        null_passes: bool,
-    ) -> Result<Vec<u32>> {
-        let (mut cursor, mut found, mut before) = (self.cursor(file), Vec::new(), 0);
-        match at {
-            Selection::Ranges(ranges) => {
-                for Range { mut start, end } in ranges.iter().cloned() {
-                    if end - start == 1 && let Some(value) = cursor.pinned_elsewhere(start) {
-                        found.extend(test(value).then_some(before));
-                        before += 1;
-                        continue;
-                    }
-                    while start < end {
-                        cursor.turn_to(start)?;
-                        let first = start as usize % PAGE_VALUES;
-                        let slots = first..PAGE_VALUES.min(first + (end - start) as usize);
-                        let len = slots.len() as u32;
-                        cursor.find(slots, (test, null_passes), before, &mut found);
-                        (start, before) = (start + len, before + len);
-                    }
-                }
-            }
-            Selection::List(_) => unreachable!(),
-        }
-        Ok(found)
-    }
-
-    pub fn warm(&self, file: &[u8], at: &Selection, lines: usize) {
-        let mut last = usize::MAX;
-        let mut warm = |page: usize| {
-            if std::mem::replace(&mut last, page) != page {
-                self.pages.warm(file, page, lines);
-            }
-        };
-        match at {
-            Selection::Ranges(ranges) => ranges.iter().for_each(|range| {
-                (range.start as usize / PAGE_VALUES..=(range.end - 1) as usize / PAGE_VALUES).take(4).for_each(&mut warm)
-            }),
-            Selection::List(list) => list.iter().for_each(|&index| warm(index as usize / PAGE_VALUES)),
-        }
-    }
-
     fn pinned_at(&self, index: u32) -> Option<i64> {
         let found = self.pinned.binary_search_by_key(&index, |&(index, _)| index).ok()?;
         Some(self.pinned[found].1)
@@ -255,29 +208,6 @@ impl Cursor<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Every slot is noted, and the next overwrites it if it failed. So there is no branch to mispredict.
-    fn find(
-        &self,
-        slots: Range<usize>,
-        (test, null_passes): (impl Fn(i64) -> bool, bool),
-        before: u32,
-        found: &mut Vec<u32>,
-    ) {
-        let (mut passed, mut count) = ([0_u8; PAGE_VALUES], 0);
-        let mut note = |(offset, passes): (usize, bool)| {
-            passed[count % PAGE_VALUES] = offset as u8;
-            count += usize::from(passes);
-        };
-        match self.short_cut().filter(|_| self.validity.is_none()) {
-            Some(value_of) => self.low[slots].iter().map(|&low| test(value_of(low))).enumerate().for_each(&mut note),
-            None => {
-                let passes = |slot| if self.is_valid(slot as u32) { test(self.value(slot)) } else { null_passes };
-                slots.map(passes).enumerate().for_each(&mut note)
-            }
-        }
-        found.extend(passed[..count].iter().map(|&offset| before + u32::from(offset)));
     }
 
     /// A pinned value that is not on the page at hand.

@@ -52,15 +52,6 @@ impl Writer {
 }
 
 impl Pages {
-    #[inline]
-    pub fn warm(&self, file: &[u8], page: usize, lines: usize) {
-        let Some(entry) = file.get(self.directory as usize + 4 * page..).and_then(|it| it.first_chunk::<8>()) else { return };
-        let both = u64::from_le_bytes(*entry);
-        for at in (both as u32 as usize..(both >> 32) as usize).step_by(64).take(lines) {
-            unsafe { std::arch::x86_64::_mm_prefetch(file.as_ptr().wrapping_add(at).cast(), std::arch::x86_64::_MM_HINT_T1) };
-        }
-    }
-
     /// Has `copy` take what it needs from the page, and only then checks it. A mapped file can be damaged at
     /// any moment, and bytes that were sound a moment ago prove nothing.
     pub fn read(&self, file: &[u8], page: usize, copy: impl FnOnce(&[u8]) -> Option<()>) -> Result<()> {

@@ -273,12 +273,7 @@ impl Rows {
         convert: impl Fn(i64) -> T::Native + Copy,
     ) -> Result<ArrayRef> {
         let mut out = Decoded::with_capacity(self.len);
-        if crate::X[1] > 0 {
-            self.decode(column, |encoding, file, at| Ok(encoding.narrow()?.warm(file, at, crate::X[1])))?;
-        }
-        self.decode(column, |encoding, file, at| {
-            if crate::X[3] > 0 { encoding.narrow()?.warm(file, at, crate::X[3]); }
-            encoding.narrow()?.read(file, at, &mut out, convert)})?;
+        self.decode(column, |encoding, file, at| encoding.narrow()?.read(file, at, &mut out, convert))?;
         Ok(primitive::<T>(out, data_type))
     }
 

@@ -48,10 +48,6 @@ impl Piece {
         null_passes: bool,
     ) -> Result<Self> {
         let passing = |at: &Selection| -> Result<Vec<u32>> {
-            if crate::X[2] > 0 { stream.warm(self.segment.bytes(), at, crate::X[2]); }
-            if crate::X[0] > 0 && matches!(at, Selection::Ranges(_)) {
-                return stream.find(self.segment.bytes(), at, test, null_passes);
-            }
             let mut passes = Decoded::with_capacity(at.len());
             stream.read(self.segment.bytes(), at, &mut passes, test)?;
             let (mut passes, nulls) = passes.finish();
