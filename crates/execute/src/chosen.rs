@@ -5,6 +5,7 @@
 //! of several values, and counts with the first visit that is for any row at its position, or else with the last.
 
 use std::cell::RefCell;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
@@ -14,6 +15,9 @@ use ballpark_error::Result;
 use ballpark_storage::{Position, Rows};
 
 use crate::focus::{Focus, numbers};
+
+/// A slice with more positions than this tells only groups of neighbours apart.
+const MOST_BITS: u32 = 22;
 
 /// Which values of the focus column a visit is for. It is the same for a pair in every partition.
 pub struct Choice {
@@ -86,17 +90,24 @@ impl Chosen {
         Ok(!&done.each(&rows.read(focus.column, &types[focus.column])?)?)
     }
 
-    /// Once the driver has been scanned: how many of the slice's own rows of one partner this visit has done.
-    pub fn count_partners(&self, partners: &Rows) -> Result<u64> {
+    /// Once the driver has been scanned: how many of a slice's rows of one partner this visit has done. Those
+    /// outside `home` were read for a dealt key, and count in their own slice.
+    pub fn count_partners(&self, partners: &Rows, home: &RangeInclusive<Position>) -> Result<u64> {
         let Some(met) = &self.met else { return Ok(0) };
-        let [due, done] = &mut *met.borrow_mut();
-        done.sort_unstable();
-        if self.is_last() {
-            return Ok((partners.len() - partners.among(done)?.len()) as u64);
-        }
-        due.retain(|at| done.binary_search(at).is_err());
-        due.sort_unstable();
-        Ok(partners.among(due)?.len() as u64)
+        let (first, width) = (*home.start(), home.end() - home.start());
+        let shift = (Position::BITS - width.leading_zeros()).saturating_sub(MOST_BITS);
+        // One word beyond the slice's own is for all other positions.
+        let words = (width >> shift) as usize / 64 + 1;
+        let bit = move |at: Position| match at.wrapping_sub(first) {
+            inside if inside <= width => (inside >> shift) as usize,
+            _ => 64 * words,
+        };
+        let mut counted = vec![if self.is_last() { u64::MAX } else { 0 }; words + 1];
+        let [due, done] = &*met.borrow();
+        due.iter().for_each(|&at| counted[bit(at) / 64] |= 1 << (bit(at) % 64));
+        done.iter().for_each(|&at| counted[bit(at) / 64] &= !(1 << (bit(at) % 64)));
+        counted[words] = 0;
+        Ok(partners.at(|at| counted[bit(at) / 64] >> (bit(at) % 64) & 1 == 1)?.len() as u64)
     }
 }
 

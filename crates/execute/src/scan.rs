@@ -13,7 +13,7 @@ use crate::dictionary::key_integers;
 use crate::fold::{self, Shape};
 use crate::frame::{FRAME_ROWS, Frame, truths};
 use crate::numbers::Numbers;
-use crate::sieve::{KeyTest, Places};
+use crate::sieve::{KeyTest, Sieve};
 use crate::slices::Slice;
 use crate::steps::Sink;
 
@@ -30,13 +30,13 @@ pub struct Scan<'a> {
 }
 
 impl Scan<'_> {
-    pub fn run(&self, slice: &Slice, at: Option<&Places>, fold: Option<Shape>, sink: Sink) -> Result<Counts> {
+    pub fn run(&self, slice: &Slice, at: Option<&Sieve>, fold: Option<Shape>, sink: Sink) -> Result<Counts> {
         let mut counts = Counts::default();
         let chosen = slice.chosen.as_ref().filter(|chosen| chosen.input == self.input);
         let sparing = chosen.filter(|chosen| chosen.is_last());
         let mut flush = |mut rows: Rows| {
-            if let Some(places) = at {
-                rows = places.narrow(&rows)?;
+            if let Some(sieve) = at {
+                rows = rows.at(|position| sieve.may_hold(position.into()))?;
             }
             let mut read = rows.len() as u64;
             if let Some(chosen) = chosen {

@@ -9,8 +9,6 @@ use std::cell::Cell;
 use arrow::array::ArrayRef;
 use ballpark_error::Result;
 use ballpark_plan::Scalar;
-use ballpark_storage::{Position, Rows};
-use itertools::Itertools;
 
 use crate::dictionary::key_integers;
 
@@ -51,31 +49,6 @@ impl Sieve {
     #[inline]
     fn bit(&self, number: i64) -> usize {
         ((number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> self.shift) as usize
-    }
-}
-
-/// The positions at which an aligned join has left rows.
-pub enum Places {
-    /// In ascending order.
-    Few(Vec<Position>),
-    Many(Sieve),
-}
-
-impl Places {
-    /// For `count` positions, among so many rows of the right side.
-    pub fn of(positions: impl Iterator<Item = Position>, count: usize, rows: usize) -> Self {
-        match ballpark_storage::X[1] > 0 && count * ballpark_storage::X[1] < rows {
-            true => Self::Few(positions.sorted_unstable().dedup().collect()),
-            false => Self::Many(Sieve::of(positions.map(i64::from), count)),
-        }
-    }
-
-    /// It may leave a few rows that are elsewhere.
-    pub fn narrow(&self, rows: &Rows) -> Result<Rows> {
-        match self {
-            Self::Few(positions) => rows.among(positions),
-            Self::Many(sieve) => rows.at(|position| sieve.may_hold(position.into())),
-        }
     }
 }
 

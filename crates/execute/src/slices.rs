@@ -70,20 +70,11 @@ impl Slice {
         let (Some(chosen), Some(home)) = (&self.chosen, &self.home) else { return Ok(self.covered.clone()) };
         let partners = self.rows.chunk_by(|a, b| a.0 == b.0).filter(|pieces| pieces[0].0 != chosen.input);
         let count = |pieces: &[(usize, Arc<Segment>, Range<u32>)]| {
-            let mut at_home = Rows::new();
-            for of_segment in pieces.chunk_by(|a, b| Arc::ptr_eq(&a.1, &b.1)) {
-                let home = of_segment[0].1.rows_of_slice(home)?;
-                for (_, segment, rows) in of_segment.iter().filter(|(.., rows)| home.contains(&rows.start)) {
-                    at_home.push(segment, rows.clone());
-                }
-            }
-            Ok((pieces[0].0, chosen.count_partners(&at_home)?))
+            let mut rows = Rows::new();
+            pieces.iter().for_each(|(_, segment, range)| rows.push(segment, range.clone()));
+            Ok((pieces[0].0, chosen.count_partners(&rows, home)?))
         };
         partners.map(count).collect()
-    }
-
-    pub fn rows_of(&self, input: usize) -> usize {
-        self.rows.iter().filter(|(of, ..)| *of == input).map(|(.., rows)| rows.len()).sum()
     }
 
     pub fn read(&mut self, input: usize, segment: &Arc<Segment>, rows: Range<u32>) {
@@ -244,7 +235,7 @@ impl Cut {
         for Share { input, segment, dealt, certain, aside } in &self.driver {
             let first = slice.rows.len();
             let mut cover = |rows| slice.cover(*input, segment, rows);
-            without(segment.rows_of_slice(&positions)?, aside, &mut cover);
+            without(segment.rows_at(positions.clone())?, aside, &mut cover);
             for rows in dealt {
                 let salt = segment.info().id.as_u128() as u32;
                 without(piece(rows, segment.piece_rows(), salt, index, self.grain), certain, &mut cover);
@@ -252,7 +243,7 @@ impl Cut {
             slice.sort_from(first);
         }
         for Share { input, segment, dealt, certain, .. } in &self.partners {
-            let (first, home) = (slice.rows.len(), segment.rows_of_slice(&positions)?);
+            let (first, home) = (slice.rows.len(), segment.rows_at(positions.clone())?);
             without(home.clone(), certain, |rows| slice.cover(*input, segment, rows));
             for rows in dealt.iter().filter(|rows| !home.contains(&rows.start)) {
                 slice.read(*input, segment, rows.clone());
@@ -274,7 +265,7 @@ impl Share {
         summed: &Sources,
         positions: &RangeInclusive<Position>,
     ) -> Result<Vec<(u32, Position)>> {
-        let here = self.segment.rows_of_slice(positions)?;
+        let here = self.segment.rows_at(positions.clone())?;
         let columns = summed.range((self.input, 0)..=(self.input, usize::MAX));
         let rows = columns
             .flat_map(|&(_, column)| self.segment.extreme_rows(column))

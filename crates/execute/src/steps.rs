@@ -16,7 +16,7 @@ use crate::heavy::Found;
 use crate::join::Index;
 use crate::lineage::{Weights, at_scan};
 use crate::scan::Scan;
-use crate::sieve::{KeyTest, Places, Record};
+use crate::sieve::{KeyTest, Record, Sieve};
 use crate::slices::Slice;
 use crate::{Counts, Prepared, Segments, Stop, seek};
 
@@ -50,7 +50,7 @@ pub struct Runner<'a> {
 struct Wanted<'a> {
     slice: &'a Slice,
     /// Rows at other positions may be left out.
-    at: Option<&'a Places>,
+    at: Option<&'a Sieve>,
     /// So may rows that fail one of these.
     tests: &'a [KeyTest<'a>],
     origins: bool,
@@ -208,10 +208,9 @@ impl<'a> Runner<'a> {
     ) -> Result<()> {
         self.hold_left(join, Wanted { origins: true, ..wanted }, &mut |held| {
             let origins = held.iter().flat_map(|frame| &frame.origins);
-            let (count, rows) = (held.iter().map(Frame::rows).sum(), wanted.slice.rows_of(right.driver()));
-            let places = Places::of(origins.copied(), count, rows);
+            let sieve = Sieve::of(origins.map(|&at| at.into()), held.iter().map(Frame::rows).sum());
             let index =
-                self.index_of((right, keys), Wanted { at: Some(&places), ..Wanted::all_of(wanted.slice) })?;
+                self.index_of((right, keys), Wanted { at: Some(&sieve), ..Wanted::all_of(wanted.slice) })?;
             held.iter()
                 .try_for_each(|frame| index.probe(join, frame, index.find(frame, &join.left_keys)?, sink))
         })

@@ -15,7 +15,6 @@ use arrow::buffer::NullBuffer;
 use arrow::util::bit_util::get_bit;
 use ballpark_error::Result;
 use bitpacking::{BitPacker, BitPacker8x};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::pages::{Pages, Writer};
@@ -75,27 +74,6 @@ impl Numbers {
             }
             Selection::List(list) => cursor.read_list(list, out, convert),
         }
-    }
-
-    /// In a sorted stream of 32-bit numbers: the offsets in `ranges` of those that are among the ascending `sought`.
-    pub fn find(&self, file: &[u8], ranges: &[Range<u32>], sought: &[u32]) -> Result<Vec<u32>> {
-        let (mut cursor, mut found, mut before) = (self.cursor(file), Vec::new(), 0);
-        for Range { mut start, end } in ranges.iter().cloned() {
-            if end - start == 1
-                && let Some(value) = cursor.pinned_elsewhere(start)
-            {
-                found.extend(sought.binary_search(&(value as u32)).map(|_| before));
-                before += 1;
-                continue;
-            }
-            while start < end {
-                let slots = cursor.slots_of(start..end)?;
-                let len = slots.len() as u32;
-                cursor.find(slots, sought, |offset| found.push(before + offset as u32));
-                (start, before) = (start + len, before + len);
-            }
-        }
-        Ok(found)
     }
 
     fn pinned_at(&self, index: u32) -> Option<i64> {
@@ -179,7 +157,9 @@ impl Cursor<'_> {
             return Ok(());
         }
         while start < end {
-            let slots = self.slots_of(start..end)?;
+            self.turn_to(start)?;
+            let first = start as usize % PAGE_VALUES;
+            let slots = first..PAGE_VALUES.min(first + (end - start) as usize);
             start += slots.len() as u32;
             if let Some(validity) = &self.validity {
                 out.validity().append_packed_range(slots.clone(), validity);
@@ -187,7 +167,7 @@ impl Cursor<'_> {
             match self.short_cut() {
                 Some(value_of) if slots.len() <= BLOCK => {
                     let len = out.values.len() + slots.len();
-                    out.values.extend(self.low[slots.start..][..BLOCK].iter().map(|&low| convert(value_of(low))));
+                    out.values.extend(self.low[first..][..BLOCK].iter().map(|&low| convert(value_of(low))));
                     out.values.truncate(len);
                 }
                 Some(value_of) => {
@@ -228,33 +208,6 @@ impl Cursor<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Searches the longer of the two lists for each number of the shorter.
-    fn find(&self, slots: Range<usize>, sought: &[u32], mut found: impl FnMut(usize)) {
-        let (held, value) = (&self.low[slots], |low: u32| self.at_distance(low.into()) as u32);
-        let sought = &sought[sought.partition_point(|&it| it < value(held[0]))..];
-        let sought = &sought[..sought.partition_point(|&it| it <= value(held[held.len() - 1]))];
-        if held.len() < sought.len() {
-            return held.iter().positions(|&low| sought.binary_search(&value(low)).is_ok()).for_each(found);
-        }
-        let mut passed = 0;
-        for &it in sought {
-            // Searches do not depend on each other, so they overlap. Only an unsound page could lead one back.
-            let first = held.partition_point(|&low| value(low) < it).max(passed);
-            for offset in (first..held.len()).take_while(|&offset| value(held[offset]) == it) {
-                found(offset);
-                passed = offset + 1;
-            }
-        }
-    }
-
-    /// Turns to the page on which a range starts, and gives the part of it that lies there.
-    #[inline]
-    fn slots_of(&mut self, Range { start, end }: Range<u32>) -> Result<Range<usize>> {
-        self.turn_to(start)?;
-        let first = start as usize % PAGE_VALUES;
-        Ok(first..PAGE_VALUES.min(first + (end - start) as usize))
     }
 
     /// A pinned value that is not on the page at hand.

@@ -186,13 +186,6 @@ impl Rows {
         Ok(kept)
     }
 
-    /// The rows at these ascending positions. If they are few, that is quicker than a test of every position.
-    pub fn among(&self, sought: &[Position]) -> Result<Rows> {
-        let mut kept = Rows::new();
-        self.each_piece(|piece| piece.among(sought).map(|piece| kept.push_piece(piece)))?;
-        Ok(kept)
-    }
-
     /// The rows whose string passes a test that depends on nothing else. Where strings are coded, it is
     /// put to each dictionary entry, and not to each row.
     pub fn matching(&self, column: usize, test: impl Fn(ArrayRef) -> Result<BooleanBuffer>) -> Result<Rows> {

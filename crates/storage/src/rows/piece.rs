@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 
+use crate::Segment;
 use crate::format::{Column, Decoded, Numbers, Selection};
-use crate::{Position, Segment};
 
 #[derive(Clone)]
 pub(super) struct Piece {
@@ -47,7 +47,7 @@ impl Piece {
         test: impl Fn(i64) -> bool + Copy,
         null_passes: bool,
     ) -> Result<Self> {
-        self.keep(per_run, |at| {
+        let passing = |at: &Selection| -> Result<Vec<u32>> {
             let mut passes = Decoded::with_capacity(at.len());
             stream.read(self.segment.bytes(), at, &mut passes, test)?;
             let (mut passes, nulls) = passes.finish();
@@ -55,24 +55,7 @@ impl Piece {
                 (!nulls.inner()).set_indices().for_each(|offset| passes[offset] = null_passes);
             }
             Ok(offsets_where(&passes))
-        })
-    }
-
-    /// The rows at these ascending positions.
-    pub fn among(&self, sought: &[Position]) -> Result<Self> {
-        let (file, positions) = (self.segment.bytes(), self.segment.runs().positions());
-        self.keep(true, |runs| match runs {
-            Selection::Ranges(ranges) => positions.find(file, ranges, sought),
-            Selection::List(_) => {
-                let mut passes = Decoded::with_capacity(runs.len());
-                positions.read(file, runs, &mut passes, |at| sought.binary_search(&(at as Position)).is_ok())?;
-                Ok(offsets_where(&passes.values))
-            }
-        })
-    }
-
-    /// Keeps the runs, or else the rows, whose offsets `passing` gives.
-    fn keep(&self, per_run: bool, passing: impl Fn(&Selection) -> Result<Vec<u32>>) -> Result<Self> {
+        };
         if !per_run || self.segment.runs().are_rows() {
             return Ok(self.pick(&passing(&self.rows)?));
         }
