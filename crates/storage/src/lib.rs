@@ -33,3 +33,4 @@ pub use rows::{KeyRuns, Rows};
 pub use schema::{conform, find_column, normalize, stored_schema};
 pub use segment::Segment;
 pub use store::{Kept, Store};
+pub use segment::X;
