@@ -36,7 +36,7 @@ impl Choice {
     fn among(&self, rows: &Rows, listed: &Listed) -> Result<Rows> {
         match self.focus {
             Focus { column, is_text: true, .. } => rows.matching(column, |strings| listed.each(&strings)),
-            Focus { column, .. } => rows.passing(column, listed.test(), false),
+            Focus { column, .. } => rows.passing(column, |value| listed.has(value), false),
         }
     }
 }
@@ -97,16 +97,17 @@ impl Chosen {
         let (first, width) = (*home.start(), home.end() - home.start());
         let shift = (Position::BITS - width.leading_zeros()).saturating_sub(MOST_BITS);
         // One word beyond the slice's own is for all other positions.
-        let words = ((width >> shift) as usize + 1).div_ceil(64);
+        let words = (width >> shift) as usize / 64 + 1;
         let bit = move |at: Position| match at.wrapping_sub(first) {
-            inside => (u64::from(inside).min(u64::from(width) + 1) >> shift) as usize,
+            inside if inside <= width => (inside >> shift) as usize,
+            _ => 64 * words,
         };
         let mut counted = vec![if self.is_last() { u64::MAX } else { 0 }; words + 1];
         let [due, done] = &*met.borrow();
         due.iter().for_each(|&at| counted[bit(at) / 64] |= 1 << (bit(at) % 64));
         done.iter().for_each(|&at| counted[bit(at) / 64] &= !(1 << (bit(at) % 64)));
-        let counted = { counted[words] = 0; &counted[..] };
-        Ok(partners.at(move |at| counted[bit(at) / 64] >> (bit(at) % 64) & 1 == 1)?.len() as u64)
+        counted[words] = 0;
+        Ok(partners.at(|at| counted[bit(at) / 64] >> (bit(at) % 64) & 1 == 1)?.len() as u64)
     }
 }
 
@@ -138,13 +139,6 @@ impl Listed {
         let numbers = numbers(values)?;
         let listed = BooleanBuffer::collect_bool(numbers.len(), |row| self.has(numbers[row]));
         Ok(values.nulls().map_or_else(|| listed.clone(), |valid| &listed & valid.inner()))
-    }
-
-    fn test(&self) -> impl Fn(i64) -> bool + Copy {
-        let (slots, multiplier) = (&self.slots[..], self.multiplier);
-        assert!(!slots.is_empty());
-        let shift = (64 - slots.len().trailing_zeros()) % 64;
-        move |value| unsafe { *slots.get_unchecked(((value as u64).wrapping_mul(multiplier) >> shift) as usize & (slots.len() - 1)) == value }
     }
 
     #[inline]

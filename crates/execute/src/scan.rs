@@ -36,7 +36,7 @@ impl Scan<'_> {
         let sparing = chosen.filter(|chosen| chosen.is_last());
         let mut flush = |mut rows: Rows| {
             if let Some(sieve) = at {
-                rows = rows.at(sieve.test())?;
+                rows = rows.at(|position| sieve.may_hold(position.into()))?;
             }
             let mut read = rows.len() as u64;
             if let Some(chosen) = chosen {

@@ -40,14 +40,6 @@ impl Sieve {
         Ok(Self::of(key_integers(keys)?.iter().copied(), keys.len()))
     }
 
-    pub fn test(&self) -> impl Fn(u32) -> bool + Copy {
-        let (words, shift) = (&self.words[..], self.shift);
-        move |number| {
-            let bit = ((number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> shift) as usize;
-            unsafe { words.get_unchecked(bit / 64) >> (bit % 64) & 1 == 1 }
-        }
-    }
-
     #[inline]
     pub fn may_hold(&self, number: i64) -> bool {
         let bit = self.bit(number);

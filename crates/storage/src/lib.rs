@@ -33,4 +33,3 @@ pub use rows::{KeyRuns, Rows};
 pub use schema::{conform, find_column, normalize, stored_schema};
 pub use segment::Segment;
 pub use store::{Kept, Store};
-pub use segment::X;

@@ -76,48 +76,6 @@ impl Numbers {
         }
     }
 
-    /// The offsets in `ranges` of the values that pass a test.
-    pub fn find(
-        &self,
-        file: &[u8],
-        ranges: &[Range<u32>],
-        test: impl Fn(i64) -> bool + Copy,
-        null_passes: bool,
-    ) -> Result<Vec<u32>> {
-        let (mut cursor, mut found, mut before) = (self.cursor(file), Vec::new(), 0);
-        for Range { mut start, end } in ranges.iter().cloned() {
-            if end - start == 1 && let Some(value) = cursor.pinned_elsewhere(start) {
-                found.extend(test(value).then_some(before));
-                before += 1;
-                continue;
-            }
-            while start < end {
-                cursor.turn_to(start)?;
-                let first = start as usize % PAGE_VALUES;
-                let slots = first..PAGE_VALUES.min(first + (end - start) as usize);
-                let len = slots.len() as u32;
-                match cursor.short_cut().filter(|_| cursor.validity.is_none()) {
-                    Some(value_of) => {
-                        for (lows, first) in cursor.low[slots].chunks(64).zip((before..).step_by(64)) {
-                            let mut word = word_of(lows, |low| test(value_of(low)));
-                            found.extend((0..word.count_ones()).map(|_| {
-                                let offset = first + word.trailing_zeros();
-                                word &= word - 1;
-                                offset
-                            }));
-                        }
-                    }
-                    None => {
-                        let passes = |&(slot, _): &(usize, u32)| if cursor.is_valid(slot as u32) { test(cursor.value(slot)) } else { null_passes };
-                        found.extend(slots.zip(before..).filter(passes).map(|(_, offset)| offset));
-                    }
-                }
-                (start, before) = (start + len, before + len);
-            }
-        }
-        Ok(found)
-    }
-
     fn pinned_at(&self, index: u32) -> Option<i64> {
         let found = self.pinned.binary_search_by_key(&index, |&(index, _)| index).ok()?;
         Some(self.pinned[found].1)
@@ -315,11 +273,6 @@ fn count_on_page(list: &[u32], page: usize) -> usize {
     let on_page = |index: &&u32| **index as usize / PAGE_VALUES == page;
     let whole = 8 * list.as_chunks::<8>().0.iter().map(|eight| &eight[7]).take_while(on_page).count();
     whole + list[whole..].iter().take(8).filter(on_page).count()
-}
-
-#[inline(always)]
-fn word_of(lows: &[u32], test: impl Fn(u32) -> bool) -> u64 {
-    lows.iter().rfold(0, |word, &low| 2 * word + u64::from(test(low)))
 }
 
 fn common_step(mut values: impl Iterator<Item = i64>) -> u64 {

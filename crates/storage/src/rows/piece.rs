@@ -48,9 +48,6 @@ impl Piece {
         null_passes: bool,
     ) -> Result<Self> {
         let passing = |at: &Selection| -> Result<Vec<u32>> {
-            if crate::X[1] > 0 && let Selection::Ranges(ranges) = at {
-                return stream.find(self.segment.bytes(), ranges, test, null_passes);
-            }
             let mut passes = Decoded::with_capacity(at.len());
             stream.read(self.segment.bytes(), at, &mut passes, test)?;
             let (mut passes, nulls) = passes.finish();
