@@ -96,18 +96,16 @@ impl Chosen {
         let Some(met) = &self.met else { return Ok(0) };
         let (first, width) = (*home.start(), home.end() - home.start());
         let shift = (Position::BITS - width.leading_zeros()).saturating_sub(MOST_BITS);
-        // One word beyond the slice's own is for all other positions.
-        let words = (width >> shift) as usize / 64 + 1;
-        let bit = move |at: Position| match at.wrapping_sub(first) {
-            inside if inside <= width => (inside >> shift) as usize,
-            _ => 64 * words,
-        };
-        let mut counted = vec![if self.is_last() { u64::MAX } else { 0 }; words + 1];
+        // One bit beyond the slice's own is for all other positions.
+        let elsewhere = (width >> shift) as usize + 1;
+        let bit = move |at: Position| ((at.wrapping_sub(first) >> shift) as usize).min(elsewhere);
+        let mut counted = vec![if self.is_last() { u64::MAX } else { 0 }; elsewhere / 64 + 1];
         let [due, done] = &*met.borrow();
         due.iter().for_each(|&at| counted[bit(at) / 64] |= 1 << (bit(at) % 64));
-        done.iter().for_each(|&at| counted[bit(at) / 64] &= !(1 << (bit(at) % 64)));
-        counted[words] = 0;
-        Ok(partners.at(|at| counted[bit(at) / 64] >> (bit(at) % 64) & 1 == 1)?.len() as u64)
+        let uncounted = done.iter().map(|&at| bit(at)).chain([elsewhere]);
+        uncounted.for_each(|bit| counted[bit / 64] &= !(1 << (bit % 64)));
+        let counted = &counted[..];
+        Ok(partners.at(move |at| counted[bit(at) / 64] >> (bit(at) % 64) & 1 == 1)?.len() as u64)
     }
 }
 

@@ -235,7 +235,7 @@ impl Cut {
         for Share { input, segment, dealt, certain, aside } in &self.driver {
             let first = slice.rows.len();
             let mut cover = |rows| slice.cover(*input, segment, rows);
-            without(segment.rows_at(positions.clone())?, aside, &mut cover);
+            without(segment.rows_of_slice(&positions)?, aside, &mut cover);
             for rows in dealt {
                 let salt = segment.info().id.as_u128() as u32;
                 without(piece(rows, segment.piece_rows(), salt, index, self.grain), certain, &mut cover);
@@ -243,7 +243,7 @@ impl Cut {
             slice.sort_from(first);
         }
         for Share { input, segment, dealt, certain, .. } in &self.partners {
-            let (first, home) = (slice.rows.len(), segment.rows_at(positions.clone())?);
+            let (first, home) = (slice.rows.len(), segment.rows_of_slice(&positions)?);
             without(home.clone(), certain, |rows| slice.cover(*input, segment, rows));
             for rows in dealt.iter().filter(|rows| !home.contains(&rows.start)) {
                 slice.read(*input, segment, rows.clone());
@@ -265,7 +265,7 @@ impl Share {
         summed: &Sources,
         positions: &RangeInclusive<Position>,
     ) -> Result<Vec<(u32, Position)>> {
-        let here = self.segment.rows_at(positions.clone())?;
+        let here = self.segment.rows_of_slice(positions)?;
         let columns = summed.range((self.input, 0)..=(self.input, usize::MAX));
         let rows = columns
             .flat_map(|&(_, column)| self.segment.extreme_rows(column))

@@ -4,6 +4,7 @@
 //! the kernel may have dropped it and fetched it again from a disk that has since gone bad.
 
 use std::fs::File;
+use std::hash::Hash;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
@@ -25,8 +26,9 @@ const REMEMBERED_SEEKS: usize = 1024;
 pub struct Segment {
     file: Bytes,
     footer: Footer,
-    /// Every query seeks the same hot keys and extreme rows, in every segment of a partition.
+    /// Every query seeks the same hot keys, extreme rows and slices, in every segment of a partition.
     rows_of_keys: Mutex<HashMap<Position, Range<u32>>>,
+    rows_of_slices: Mutex<HashMap<RangeInclusive<Position>, Range<u32>>>,
     keys_of_rows: Mutex<HashMap<u32, Position>>,
 }
 
@@ -40,6 +42,7 @@ impl Segment {
             footer: Footer::read(&file)?,
             file,
             rows_of_keys: Mutex::default(),
+            rows_of_slices: Mutex::default(),
             keys_of_rows: Mutex::default(),
         })
     }
@@ -69,6 +72,11 @@ impl Segment {
 
     pub fn rows_of(&self, key: Position) -> Result<Range<u32>> {
         remembered(&self.rows_of_keys, key, || self.rows_at(key..=key))
+    }
+
+    /// As [`Self::rows_at`], for positions that will be sought again.
+    pub fn rows_of_slice(&self, positions: &RangeInclusive<Position>) -> Result<Range<u32>> {
+        remembered(&self.rows_of_slices, positions.clone(), || self.rows_at(positions.clone()))
     }
 
     /// Its least and its greatest position.
@@ -138,9 +146,9 @@ impl Segment {
     }
 }
 
-fn remembered<T: Clone>(
-    known: &Mutex<HashMap<u32, T>>,
-    sought: u32,
+fn remembered<K: Hash + Eq, T: Clone>(
+    known: &Mutex<HashMap<K, T>>,
+    sought: K,
     seek: impl FnOnce() -> Result<T>,
 ) -> Result<T> {
     if let Some(found) = known.lock().get(&sought) {
