@@ -35,6 +35,10 @@ const PROMISES_LAST: Duration = Duration::from_millis(200);
 /// Taking freed memory back from the allocator slows every query, so it is done only on a node that is filling up.
 const TIDY_EVERY: Duration = Duration::from_millis(50);
 
+const KEEP_FREED: Duration = Duration::from_secs(10);
+/// `mi_option_purge_delay`, for which the bindings have no name.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+
 static PROMISED: Mutex<Vec<(ThreadId, Instant, usize)>> = Mutex::new(Vec::new());
 static TIDIED: Mutex<Option<Instant>> = Mutex::new(None);
 static LIMIT: OnceLock<usize> = OnceLock::new();
@@ -137,8 +141,25 @@ fn free(held: usize) -> usize {
     [system::machine_free(), in_container(), own].into_iter().flatten().min().unwrap_or(usize::MAX)
 }
 
-/// Has the allocator return at once what was freed, which it would keep for a second in case it is wanted again.
+/// Has the allocator keep what is freed from one query until the next, which would otherwise pay for having it
+/// cleared and mapped again. It is still given back by a node that is idle, or is filling up.
+pub fn keep_between_queries() {
+    // SAFETY: it is one of the allocator's options, which may be set at any time.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, KEEP_FREED.as_millis() as _) };
+}
+
+/// Has the allocator return at once what was freed, which it would keep for a while in case it is wanted again.
 pub fn give_back() {
     // SAFETY: it releases only memory that is already free, and any thread may call it at any time.
     unsafe { libmimalloc_sys::mi_collect(true) };
+}
+
+#[cfg(test)]
+mod tests {
+    /// Another release of the allocator may number its options otherwise.
+    #[test]
+    fn the_purge_delay_is_the_option_that_starts_at_a_second() {
+        // SAFETY: it only reads an option.
+        assert_eq!(unsafe { libmimalloc_sys::mi_option_get(super::PURGE_DELAY) }, 1000);
+    }
 }

@@ -76,6 +76,7 @@ impl CoordinatorCommand {
     pub async fn run(self) -> Result<()> {
         start_logging(&self.node.name);
         self.memory.apply();
+        ballpark_memory::keep_between_queries();
         let _folder = occupy(&self.node.data_dir)?;
         let credentials = Credentials::load(&self.node.credentials)?;
         let tokens = Tokens::open(&self.tokens.clone().unwrap_or(self.node.credentials.join("tokens")))?;

@@ -50,6 +50,9 @@ impl WorkerCommand {
         let Self { node, addresses, memory, host, join, cache_dir, threads, crowded, shuffle_memory } = self;
         start_logging(&node.name);
         memory.apply();
+        if !crowded {
+            ballpark_memory::keep_between_queries();
+        }
         let _folder = occupy(&node.data_dir)?;
         let credentials = Credentials::load(&node.credentials)?;
         let (listener, address) = addresses.bind(7702)?;
