@@ -129,6 +129,23 @@ fn another_coordinator_carries_on_from_a_token_on_the_same_snapshot() -> Result<
     Ok(())
 }
 
+#[test]
+fn a_replay_is_urgent_only_if_the_analyst_was_still_waiting() -> Result<()> {
+    let harness = start("--workers 2")?;
+    for (sql, is_urgent) in
+        [("SELECT AVG(v + 5000) FROM facts", false), ("SELECT AVG(v - 499) FROM facts", true)]
+    {
+        let request = json!({"sql": sql, "max_step": 0.1});
+        let updates: Vec<Update> = harness.client().query(request)?.collect::<Result<_>>()?;
+        let left =
+            updates.iter().rfind(|update| update.state == State::Running).context("it was exact at once")?;
+        let before = metric(&harness, "urgent_rounds_total")?;
+        harness.client().query(json!({"sql": sql, "resume": left.resume}))?.finish()?;
+        assert_eq!(metric(&harness, "urgent_rounds_total")? > before, is_urgent, "{sql}");
+    }
+    Ok(())
+}
+
 /// A token brings its fine slices along, and without `max_step` nothing holds the query to them.
 #[test]
 fn a_usable_query_goes_on_with_coarser_slices_and_counts_each_row_once() -> Result<()> {

@@ -13,12 +13,14 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use super::registry::Registry;
 use super::{State, Update};
 use crate::Coordinator;
+use crate::pool::Priority;
 
 pub(super) struct Metrics {
     to_usable: Histogram,
     to_exact: Histogram,
     queries: Family<[(&'static str, &'static str); 1], Counter>,
     rounds: Counter,
+    urgent_rounds: Counter,
     rows_read: Counter,
     bytes_moved: Counter,
 }
@@ -27,12 +29,13 @@ impl Default for Metrics {
     fn default() -> Self {
         // From 10 ms to 11 minutes, with a bound at 5 s.
         let seconds = || Histogram::new(exponential_buckets(5.0 / 512.0, 2.0, 17));
-        let [rounds, rows_read, bytes_moved] = Default::default();
+        let [rounds, urgent_rounds, rows_read, bytes_moved] = Default::default();
         Self {
             to_usable: seconds(),
             to_exact: seconds(),
             queries: Family::default(),
             rounds,
+            urgent_rounds,
             rows_read,
             bytes_moved,
         }
@@ -44,8 +47,9 @@ impl Metrics {
         self.queries.get_or_create(&[("end", "refused")]).inc();
     }
 
-    pub fn round(&self) {
+    pub fn round(&self, priority: Priority) {
         self.rounds.inc();
+        self.urgent_rounds.inc_by(u64::from(priority != Priority::Background));
     }
 
     pub fn usable(&self, after: Duration) {
@@ -64,7 +68,8 @@ impl Metrics {
 
 impl Coordinator {
     pub fn register_query_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
-        let Metrics { to_usable, to_exact, queries, rounds, rows_read, bytes_moved } = &self.queries.metrics;
+        let Metrics { to_usable, to_exact, queries, rounds, urgent_rounds, rows_read, bytes_moved } =
+            &self.queries.metrics;
         let crew = &self.queries.dispatcher.crew;
         registry.register(
             "time_to_usable_seconds",
@@ -75,6 +80,7 @@ impl Coordinator {
         registry.register("queries", "Queries, by how they ended", queries.clone());
         for (name, help, counter) in [
             ("rounds", "Rounds committed", rounds),
+            ("urgent_rounds", "Rounds that an analyst was waiting for", urgent_rounds),
             ("rows_read", "Rows read by queries that have ended", rows_read),
             ("query_bytes_moved", "Bytes sent between nodes by queries that have ended", bytes_moved),
             ("tasks", "Tasks sent", &crew.tasks),

@@ -96,7 +96,7 @@ impl<'a> Online<'a> {
             ripple: None,
             cost: GUESSED_COST,
             bulk: 0,
-            priority: run.urgent,
+            priority: if bookmark.is_background { Priority::Background } else { run.urgent },
             credit: Duration::ZERO,
             rows,
             run,
@@ -151,7 +151,14 @@ impl<'a> Online<'a> {
             let error = answer.error;
             tracing::debug!(done = ?self.done, ?error, "estimated");
             let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
+            let is_settled = within(BEYOND_DOUBT * target);
+            if is_settled || self.harvest.effort().cpu > URGENT_BUDGET * self.threads() as u32 {
+                self.priority = Priority::Background;
+            } else if self.run.interest.lock().is_some() {
+                self.priority = self.run.urgent;
+            }
             if self.run.publisher.round(self.sampling.grain, end, &self.fractions(), answer) {
+                self.run.publisher.note_priority(self.priority);
                 if within(USABLE) {
                     self.run.note_usable(self.analysis);
                 }
@@ -161,12 +168,6 @@ impl<'a> Online<'a> {
                 self.run.publisher.publish();
             }
 
-            let is_settled = within(BEYOND_DOUBT * target);
-            if is_settled || self.harvest.effort().cpu > URGENT_BUDGET * self.threads() as u32 {
-                self.priority = Priority::Background;
-            } else if self.run.interest.lock().is_some() {
-                self.priority = self.run.urgent;
-            }
             wanted = match (is_settled, within(target)) {
                 (true, _) => Extent::even(all),
                 (false, true) => pacing.aim(BEYOND_DOUBT * target, &self.done, error, &contenders),
@@ -261,7 +262,7 @@ impl<'a> Online<'a> {
         }
         self.run.publisher.count(0, effort.bytes_moved);
         self.analysis.round(effort);
-        self.run.coordinator.queries.metrics.round();
+        self.run.coordinator.queries.metrics.round(self.priority);
         tracing::debug!(?pairs, of = self.sampling.pairs(), ?effort, "a round is whole");
         Ok(())
     }

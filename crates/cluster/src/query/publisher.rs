@@ -22,6 +22,7 @@ use super::resume::Bookmark;
 use super::run::Ending;
 use super::statement::Query;
 use super::{State, Update};
+use crate::pool::Priority;
 
 /// Enough that a client which keeps up sees every round, even when several end in the same instant.
 const BACKLOG: usize = 4;
@@ -143,6 +144,11 @@ impl Publisher {
             self.next.answer = Arc::new(answer);
         }
         true
+    }
+
+    /// For whoever resumes from the next update.
+    pub fn note_priority(&mut self, priority: Priority) {
+        self.bookmark.is_background = priority == Priority::Background;
     }
 
     pub fn end(&mut self, ending: Result<Ending>) {

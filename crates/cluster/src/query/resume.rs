@@ -27,6 +27,8 @@ pub(super) struct Bookmark {
     pub grain: Option<u32>,
     pub pairs: u32,
     pub fractions: Vec<f64>,
+    /// No analyst is waiting for it any more, so its replay, which may be of most of a table, is not urgent either.
+    pub is_background: bool,
 }
 
 impl Bookmark {
@@ -40,6 +42,7 @@ impl Bookmark {
             grain: None,
             pairs: 0,
             fractions: Vec::new(),
+            is_background: false,
         }
     }
 
@@ -73,7 +76,7 @@ impl Bookmark {
 
 fn signer(secret: &[u8], body: &[u8]) -> Hmac<Sha256> {
     let signer = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
-    signer.chain_update(b"resume 1").chain_update(body)
+    signer.chain_update(b"resume 2").chain_update(body)
 }
 
 #[cfg(test)]
