@@ -30,3 +30,5 @@
 - **Open: a new catalog member once ended as it started**, in one test, at a load average near 50. Its log's last line was no error, and
   the folder was gone before anyone could read the rest. Twelve more starts did not repeat it. `cluster up` now reports how the process
   ended, and its complaint even if another line follows.
+- **Writers that raced filled etcd**, and the error spoke of a quorum (fixed in 1fac499 and 8448df3). See [the account](a-full-catalog.md).
+- **A witness read its cluster file at every call** (tidied in 1fac499). A worker now reads it once, as it starts.

@@ -102,3 +102,7 @@ Their budgets were constants. With `--memory 1024`, a gigabyte of rows in one pa
 (`a_large_load_keeps_within_memory`). The budgets are now shares of the node's memory, and the same load peaks at 485 MiB. The coordinator
 does not know the workers' memory, so a builder that is sent too much builds it in parts by itself. Loads are budgeted, not watched as
 queries are: nothing refuses one on a node that queries have already filled.
+
+## Compaction filled the disks
+
+And a cache that could not write kept nothing. See [a full disk](a-full-disk.md).

@@ -75,6 +75,7 @@ It was not run again. **An index should outlive a compaction, which changes no r
 At `721aa98` the same run began, as before, just after the load, and [failed in a new way](../docs/separate-machines.md#why-16-billion-is-missed): compaction filled the disks.
 It had 165,000 segments of events to merge. We do not know why the earlier run was spared. It was not the loads' new budget of memory, which changes nothing on machines of that size.
 Two mends suggest themselves. Upkeep should merge only where the holders have room, and a cache that cannot write should keep a lookup's segments in memory.
+[Both were made](a-full-disk.md).
 
 ## Fewer barriers in a shuffle
 
