@@ -32,3 +32,8 @@
   ended, and its complaint even if another line follows.
 - **Writers that raced filled etcd**, and the error spoke of a quorum (fixed in 1fac499 and 8448df3). See [the account](a-full-catalog.md).
 - **A witness read its cluster file at every call** (tidied in 1fac499). A worker now reads it once, as it starts.
+
+
+**A stopped member lost its port.** A fault test failed once with `catalog-0 needs ports 28593 and 28594, and one is in use`. Nothing recorded who had it. But a
+port was claimed only until its node had bound it, so any cluster that started while the member was down could draw it, and a member cannot move.
+Ports now stay booked for as long as their cluster's folder is there. A member also waits 5 s, and not 1, in case it was its own dying process. The test is unchanged.

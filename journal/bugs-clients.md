@@ -39,3 +39,7 @@
 Two things stay as they are. A pooled connection that a restart has closed fails its next query unless the pool checks it
 first, as with PostgreSQL itself; a test now shows a pool that checks moving to another coordinator. And a PostgreSQL or
 Flight query dies with its coordinator, since those clients know nothing of resume tokens.
+
+**A client stayed with a coordinator that was cut off.** It heard `waiting` every second, so it had no reason to leave, and three analysts waited out a 15 s cut.
+The coordinator cannot tell its own isolation from an outage. So after 1.5 s of `waiting`, the command line and the Python client try another, once for each query.
+In a true outage that costs one replay. The console has only one coordinator to ask.

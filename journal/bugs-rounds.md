@@ -31,3 +31,7 @@ unchanged scenario (d748109), no trial had to be put off even once.
 The simulation of the schedule found nothing in 100,000 schedules, of which 53,584 had a hedge and 69,087 an
 outage (a315bdc). It does bite: with only the first rival withdrawn when a reply is accepted, seed 1 counts a
 partition twice. Another 100,000 at a6ada97 found nothing either.
+
+**A cancel that worked was answered 404.** Of 200 cancels at once through another coordinator, 6 to 13 were. A cancel that gets no reply in 200 ms is also
+relayed by workers, and the first reply wins. A relayed copy found the query gone already, and its "no such query" could overtake the "done".
+The copies now share an id, and the coordinator gives each the reply that it gave the first.
