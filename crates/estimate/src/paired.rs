@@ -1,6 +1,6 @@
 //! The estimator of a query with one sampled input: what a group's [`Moments`] say, and how far to trust them.
 
-use crate::interval::{self, Evidence, contributions};
+use crate::interval::{self, Evidence, LEAST_FREEDOM, contributions};
 use crate::moments::GroupMoments;
 use crate::warnings::Seen;
 use crate::{Estimator, Histograms, Moments, Percentile, Sampling, Warnings, Width};
@@ -47,9 +47,10 @@ impl PairedSample<'_> {
             let [sum, squares] = self.moments.of(group).sizes[measure];
             sum * sum / squares
         };
-        let effective = worth(measure);
         // Large pairs hold an even greater share of the variance than of the total.
-        let freedom = if effective < LOPSIDED * present { effective / 2.0 } else { effective };
+        let by_sizes = |worth: f64| if worth < LOPSIDED * present { worth / 2.0 } else { worth };
+        // A few large values must not withhold an interval, or the only ones stated would be of samples that lack them.
+        let freedom = by_sizes(worth(measure)).max(by_sizes(worth(0)).min(LEAST_FREEDOM));
         if worth(0) < CONCENTRATED * present { freedom.min(self.pairs_done[group].into()) } else { freedom }
     }
 

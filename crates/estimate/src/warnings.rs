@@ -26,13 +26,14 @@ pub struct Warnings {
     pub heavy: Vec<HeavyKeys>,
     /// How common the keys are whose numbers of rows carry the variance.
     pub large_keys: Option<f64>,
-    /// Where too many keys are nearly hot for all to be set aside, how many times the usual size they
-    /// may be. Otherwise zero.
-    pub warm_size: f64,
+    /// How many times the usual size the largest key is that is left to sampling. Zero if keys' sizes are no danger.
+    pub largest_key: f64,
     /// The rows of a usual key, and the partners of a usual row. A large group cannot tell, since its keys are
     /// undercounted.
     pub key_rows: f64,
     pub fan_out: f64,
+    /// How many of a usual key's rows may fall in one group: all, unless the groups are seen to divide keys.
+    pub undivided_rows: f64,
     /// The most rows that any hot key has in one slice.
     pub dealt_rows: f64,
     /// The rows of all groups that were watched for values which only an expression makes.
@@ -113,7 +114,7 @@ impl Warnings {
         let exposure = Exposure { warnings: self, gradient, total, seen };
         let of_joins = self.heavy.iter().map(|keys| exposure.to_heavy(keys));
         let strangers =
-            [exposure.to_values(), exposure.to_curves(), exposure.to_a_warm_key(), exposure.to_a_hot_key()];
+            [exposure.to_values(), exposure.to_curves(), exposure.to_a_large_key(), exposure.to_a_hot_key()];
         Unseen { carriers: exposure.carriers(), strangers: of_joins.chain(strangers).fold(0.0, f64::max) }
     }
 }
@@ -134,18 +135,20 @@ impl Exposure<'_> {
         of_values.chain(of_keys).fold(f64::INFINITY, f64::min)
     }
 
-    /// To any value that its table holds, and whatever the expression makes of that.
+    /// To a usual key with any value that its table holds, and whatever the expression makes of that.
     fn to_values(&self) -> f64 {
-        let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { it.sampled }));
-        let of_any = self.reach(|it| Some(it.sampled));
-        STRANGERS * f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any).powi(2)
+        STRANGERS * self.key_within(|it| it.sampled).powi(2)
     }
 
-    /// To a key that is nearly hot, all of whose rows lie at one end of the usual values.
-    fn to_a_warm_key(&self) -> f64 {
-        let row = self.reach(|it| Some(it.usual));
-        let size = self.warnings.warm_size;
-        if size > 0.0 { STRANGERS * (size * self.key() * row).powi(2) } else { 0.0 }
+    /// To the largest key of its table, however slight the group's own keys are.
+    /// Its values may be any, but the terms of a difference are taken to be in step. That is a known blind spot.
+    fn to_a_large_key(&self) -> f64 {
+        let Warnings { largest_key, undivided_rows, fan_out, .. } = *self.warnings;
+        if largest_key == 0.0 {
+            return 0.0;
+        }
+        let size = largest_key * f64::max(undivided_rows * fan_out / self.key(), 1.0);
+        STRANGERS * (size * (self.key() * self.usual_row() + self.key_within(|it| it.in_step))).powi(2)
     }
 
     /// To the extremes that the sample of all groups is watched for.
@@ -183,8 +186,7 @@ impl Exposure<'_> {
     }
 
     fn to_heavy(&self, &HeavyKeys { side, fan_out, is_unmet, .. }: &HeavyKeys) -> f64 {
-        let estimate: f64 = self.used().map(|(measure, _, slope)| slope * (self.total)(measure)).sum();
-        let usual_row = estimate.abs() / (self.total)(0);
+        let usual_row = self.usual_row();
         if is_unmet {
             // They may never be joined at all, so it is no use waiting for them.
             let row = usual_row + self.reach(|it| Some(it.joined[side]));
@@ -205,6 +207,12 @@ impl Exposure<'_> {
         all.map(|(measure, (warning, &slope))| (measure, warning, slope)).filter(|&(.., slope)| slope != 0.0)
     }
 
+    /// What a usual row of the group adds to the estimate, which is nothing if that is a ratio.
+    fn usual_row(&self) -> f64 {
+        let estimate: f64 = self.used().map(|(measure, _, slope)| slope * (self.total)(measure)).sum();
+        estimate.abs() / (self.total)(0)
+    }
+
     /// The most that a row within these ends can move the estimate, beside a usual row of the group.
     fn reach(&self, ends: impl Fn(&Values) -> Option<Ends>) -> f64 {
         let each = self.used().filter_map(|(measure, warning, slope)| {
@@ -213,6 +221,12 @@ impl Exposure<'_> {
             Some(slope.abs() * f64::max(high - mean, mean - low))
         });
         each.fold(0.0, f64::max)
+    }
+
+    /// The same for a usual key. An extreme that takes the rows of two inputs is made with only one of its partners.
+    fn key_within(&self, ends: impl Fn(&Values) -> Ends) -> f64 {
+        let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { ends(it) }));
+        f64::max(self.key() * of_one_input, self.key_with_one_partner() * self.reach(|it| Some(ends(it))))
     }
 
     /// The joined rows of a usual key.

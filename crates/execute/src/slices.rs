@@ -43,8 +43,8 @@ pub struct Slice {
     pub is_certain: bool,
     /// Its share of the largest key that is dealt, in rows as they are once joined to their aligned partners.
     pub dealt: u64,
-    /// If it is certain: for each input, the rows of the largest warm key that it had no room for.
-    pub warm_left: Vec<(usize, u64)>,
+    /// If it is certain: for each input, the rows of the largest key that it leaves to sampling.
+    pub largest_left: Vec<(usize, u64)>,
 }
 
 impl Slice {
@@ -103,7 +103,7 @@ pub struct Cut {
     grain: u32,
     /// Each slice's [`Slice::dealt`].
     dealt: u64,
-    warm_left: Vec<(usize, u64)>,
+    largest_left: Vec<(usize, u64)>,
     driver: Vec<Share>,
     partners: Vec<Share>,
 }
@@ -139,15 +139,15 @@ impl Cut {
             positions: positions_of_partition(partition, partitions),
             grain,
             dealt: 0,
-            warm_left: Vec::new(),
+            largest_left: Vec::new(),
             driver: shares(&inputs[0]).collect(),
             partners: inputs[1..].iter().flat_map(shares).collect(),
         };
         let large_in = |shares: &[Share]| {
-            LargeKeys::of(&Vec::from_iter(shares.iter().map(|it| &*it.segment)), &cut.positions)
+            LargeKeys::of(&Vec::from_iter(shares.iter().map(|it| &it.segment)), &cut.positions)
         };
         let LargeKeys { hot, mut warm, rows_left } = large_in(&cut.driver)?;
-        cut.warm_left.push((inputs[0], rows_left));
+        cut.largest_left.push((inputs[0], rows_left));
         let long = cut.driver.iter().flat_map(|share| share.segment.long_keys());
         let long: BTreeSet<_> = long.copied().filter(|key| cut.positions.contains(key)).collect();
 
@@ -157,7 +157,7 @@ impl Cut {
             let large = large_in(shares)?;
             heavy.extend(large.hot);
             warm.extend(large.warm);
-            cut.warm_left.push((shares[0].input, large.rows_left));
+            cut.largest_left.push((shares[0].input, large.rows_left));
         }
         // Warm keys are too small to be dealt evenly, so they are read in full as heavy ones are.
         heavy.extend(warm.difference(&hot));
@@ -215,7 +215,8 @@ impl Cut {
 
     /// The rows that are read in full.
     pub fn certain(&self) -> Slice {
-        let mut slice = Slice { is_certain: true, warm_left: self.warm_left.clone(), ..Slice::default() };
+        let mut slice =
+            Slice { is_certain: true, largest_left: self.largest_left.clone(), ..Slice::default() };
         for share in self.driver.iter().chain(&self.partners) {
             share.certain.iter().for_each(|rows| slice.cover(share.input, &share.segment, rows.clone()));
         }

@@ -86,8 +86,8 @@ impl<'a> Runner<'a> {
             counts[input].covered += rows;
         }
         counts[step.driver()] += Counts { dealt: slice.dealt, ..Counts::default() };
-        for &(input, warm_left) in &slice.warm_left {
-            counts[input] += Counts { warm_left, ..Counts::default() };
+        for &(input, largest_left) in &slice.largest_left {
+            counts[input] += Counts { largest_left, ..Counts::default() };
         }
         Ok(())
     }

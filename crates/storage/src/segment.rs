@@ -16,8 +16,9 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use crate::build::WarmKeys;
+use crate::build::piece_rows;
 use crate::format::{self, Column, Footer, Runs};
+use crate::keys::{Counted, Rolls};
 use crate::{Position, Rows, SegmentInfo, mapping};
 
 const BATCH_ROWS: u32 = 1 << 16;
@@ -30,6 +31,7 @@ pub struct Segment {
     rows_of_keys: Mutex<HashMap<Position, Range<u32>>>,
     rows_of_slices: Mutex<HashMap<RangeInclusive<Position>, Range<u32>>>,
     keys_of_rows: Mutex<HashMap<u32, Position>>,
+    rolls: Rolls,
 }
 
 impl Segment {
@@ -44,6 +46,7 @@ impl Segment {
             rows_of_keys: Mutex::default(),
             rows_of_slices: Mutex::default(),
             keys_of_rows: Mutex::default(),
+            rolls: Rolls::default(),
         })
     }
 
@@ -108,7 +111,7 @@ impl Segment {
 
     /// The fewest rows in a piece of a key that is dealt.
     pub fn piece_rows(&self) -> u32 {
-        self.footer.warm_keys.piece_rows()
+        piece_rows(self.counted().roll.hot_rows)
     }
 
     /// The rows whose value lies far from the column's others. Sorted.
@@ -127,8 +130,12 @@ impl Segment {
         })
     }
 
-    pub(crate) fn warm_keys(&self) -> &WarmKeys {
-        &self.footer.warm_keys
+    pub(crate) fn counted(&self) -> &Counted {
+        &self.footer.counted
+    }
+
+    pub(crate) fn rolls(&self) -> &Rolls {
+        &self.rolls
     }
 
     pub(crate) fn runs(&self) -> &Runs {

@@ -23,11 +23,11 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Column, Encoding, Footer, Runs, Writer};
-use crate::{Position, Segment, SegmentId, SegmentInfo, positions_of_partition};
+use crate::{Position, Segment, SegmentInfo, positions_of_partition};
 use extremes::Extremes;
 use fan_out::FanOut;
-pub(crate) use fan_out::WarmKeys;
-pub use fan_out::{LargeKeys, MOST_PIECE_ROWS};
+pub use fan_out::MOST_PIECE_ROWS;
+pub(crate) use fan_out::piece_rows;
 use load::Load;
 use order::Band;
 
@@ -91,7 +91,7 @@ fn build_segment(
         if !band.key_starts.value(start as usize) {
             continued.push(run as u32);
         }
-        positions.push(band.keys[run - continued.len()].position);
+        positions.push(band.keys[run - continued.len()].position());
     }
     let runs = Runs::write(&mut writer, len as u32, starts.values(), &positions, continued);
 
@@ -108,9 +108,8 @@ fn build_segment(
         columns.push(Column { encoding, per_run, extreme_rows: extremes.rows, scale: extremes.scale });
     }
 
-    let id = SegmentId::random();
     let info = SegmentInfo {
-        id,
+        id: band.id,
         partition: layout.partition,
         rows: len as u64,
         bytes: 0,
@@ -125,7 +124,7 @@ fn build_segment(
         columns,
         hot_keys: here(&fan_out.hot),
         long_keys: here(&fan_out.long),
-        warm_keys: fan_out.warm_in(&band),
+        counted: fan_out.counted(&positions),
     };
     let file = footer.write(writer)?;
     Ok((SegmentInfo { bytes: file.len() as u64, ..footer.info }, file))

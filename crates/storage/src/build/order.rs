@@ -13,9 +13,9 @@ use rayon::prelude::*;
 
 use super::Layout;
 use super::load::{Load, Place};
-use crate::Position;
 use crate::format::{MAX_ROWS, stored_integers};
 use crate::position::{hashes, position_in};
+use crate::{Position, SegmentId};
 
 const LEAST_BAND_ROWS: usize = 200_000;
 /// Enough that a date predicate wastes at most about 3% of a table. Only size forces more.
@@ -27,6 +27,7 @@ const MOST_TEXT_BYTES: usize = 128 << 20;
 
 /// The rows of one segment.
 pub(super) struct Band {
+    pub id: SegmentId,
     /// By position, then by key, then at random, so that any stretch of a key's rows is a fair sample.
     pub rows: Vec<Place>,
     /// Whether each of `rows` is the first of its key.
@@ -35,10 +36,16 @@ pub(super) struct Band {
 }
 
 pub(super) struct Key {
-    pub position: Position,
+    pub hash: u64,
     pub rows: u32,
     /// Each row with a NULL key, or with none, is a key by itself.
     pub is_null: bool,
+}
+
+impl Key {
+    pub fn position(&self) -> Position {
+        position_in(self.hash)
+    }
 }
 
 impl Band {
@@ -47,8 +54,8 @@ impl Band {
         let (mut positions, mut end) = (positions.iter().peekable(), 0);
         let rows_if_named = |key: &Key| {
             end += key.rows as usize;
-            while positions.next_if(|&&position| position < key.position).is_some() {}
-            (positions.peek() == Some(&&key.position)).then(|| end - key.rows as usize..end)
+            while positions.next_if(|&&position| position < key.position()).is_some() {}
+            (positions.peek() == Some(&&key.position())).then(|| end - key.rows as usize..end)
         };
         self.keys.iter().filter_map(rows_if_named).collect()
     }
@@ -144,9 +151,10 @@ fn sort(rows: &mut [Row], has_key: impl Fn(Place) -> bool) -> Band {
     for of_key in rows.chunk_by_mut(|a, b| a.hash == b.hash) {
         of_key.shuffle(&mut random);
         let Row { hash, place, .. } = of_key[0];
-        keys.push(Key { position: position_in(hash), rows: of_key.len() as u32, is_null: !has_key(place) });
+        keys.push(Key { hash, rows: of_key.len() as u32, is_null: !has_key(place) });
         key_starts.set_bit(start, true);
         start += of_key.len();
     }
-    Band { rows: rows.iter().map(|row| row.place).collect(), key_starts: key_starts.finish(), keys }
+    let rows = rows.iter().map(|row| row.place).collect();
+    Band { id: SegmentId::random(), rows, key_starts: key_starts.finish(), keys }
 }

@@ -29,11 +29,11 @@ pub(crate) use runs::{Runs, repeat_runs};
 pub(crate) use selection::Selection;
 pub(crate) use text::Strings;
 
-use crate::build::WarmKeys;
+use crate::keys::Counted;
 use crate::{Position, SegmentInfo};
 
 const MAGIC: [u8; 8] = *b"BALLPARK";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
 const TRAILER_BYTES: usize = 24;
 
 /// Bounds the memory that building or compacting one segment takes, and the cost of copying it.
@@ -47,7 +47,7 @@ pub(crate) struct Footer {
     pub columns: Vec<Column>,
     pub hot_keys: Vec<Position>,
     pub long_keys: Vec<Position>,
-    pub warm_keys: WarmKeys,
+    pub counted: Counted,
 }
 
 impl Footer {

@@ -67,7 +67,7 @@ fn a_key_is_hot_over_loads_that_did_not_see_each_other() {
 }
 
 fn large_keys(segments: &[Arc<Segment>]) -> LargeKeys {
-    LargeKeys::of(&Vec::from_iter(segments.iter().map(Arc::as_ref)), &(0..=u32::MAX)).unwrap()
+    LargeKeys::of(&Vec::from_iter(segments), &(0..=u32::MAX)).unwrap()
 }
 
 #[test]
@@ -85,6 +85,80 @@ fn keys_that_all_grow_together_are_not_hot() {
         segments.extend(build(&table(vec![integers(ordinary(0, 1))]), KEYED, &segments));
     }
     assert!(segments.iter().all(|segment| segment.hot_keys().is_empty()));
+}
+
+/// Loads run in waves of so many, and see only the waves before.
+fn in_waves(loads: impl Iterator<Item = RecordBatch>, at_once: usize, layout: Layout) -> Vec<Arc<Segment>> {
+    let mut segments = Vec::new();
+    for (at, load) in loads.enumerate() {
+        segments.extend(build(&load, layout, &segments[..at - at % at_once]));
+    }
+    segments
+}
+
+#[test]
+fn a_key_with_one_row_in_each_load_is_found_however_they_ran() {
+    for (loads, at_once) in [(10, 10), (10, 1), (100, 100), (100, 7), (300, 300)] {
+        let load = |load: i64| table(vec![integers(ordinary(load * 1000, 1).chain([-1]))]);
+        let LargeKeys { hot, warm, rows_left } = large_keys(&in_waves((0..loads).map(load), at_once, KEYED));
+        let (found, other) = if loads > 32 { (hot, warm) } else { (warm, hot) };
+        assert_eq!((found, other.len(), rows_left), ([position(-1)].into(), 0, 1), "{loads} by {at_once}");
+    }
+}
+
+#[test]
+fn keys_that_are_in_every_load_are_large_but_not_hot_though_most_rows_have_none() {
+    let keys = ordinary(0, 1).map(Some).chain(repeat_n(None, 2000));
+    let load = table(vec![Arc::new(keys.collect::<Int64Array>())]);
+    let LargeKeys { hot, warm, rows_left } = large_keys(&in_waves(repeat_n(load, 40), 40, KEYED));
+    assert_eq!((hot.len(), warm.len(), rows_left), (0, 0, 40));
+}
+
+#[test]
+fn keys_that_share_a_position_are_not_one_key() {
+    let load = |load: i64| table(vec![integers(load * 300_000..(load + 1) * 300_000)]);
+    for at_once in [1, 2] {
+        assert_eq!(large_keys(&in_waves((0..2).map(load), at_once, KEYED)).rows_left, 1);
+    }
+}
+
+const WHOLE: Layout = Layout { partition: Some(0), partitions: 1, ..KEYED };
+
+#[test]
+fn only_loads_that_ran_at_once_are_read_to_find_large_keys() {
+    let is_read = |at_once| {
+        let segments = in_waves(repeat_n(table(vec![integers(ordinary(0, 1))]), 4), at_once, WHOLE);
+        let mut file = segments[0].bytes().to_vec();
+        file[..segments[0].bytes().len() / 2].fill(0xa5);
+        let damaged = Arc::new(Segment::from_bytes(file.into()).unwrap());
+        LargeKeys::of(&Vec::from_iter(segments[1..].iter().chain([&damaged])), &(0..=u32::MAX)).is_err()
+    };
+    assert_eq!((is_read(1), is_read(2)), (false, true));
+}
+
+#[test]
+fn no_key_that_is_left_to_sampling_is_larger_than_is_said() {
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..30 {
+        let (mut segments, mut read, mut sizes) = (Vec::new(), Vec::new(), [0; 5000]);
+        let (skew, share_seen) =
+            (random.random_range(1.0..3.0), *[0.0, 0.7, 1.0].choose(&mut random).unwrap());
+        for _ in 0..12 {
+            let keys = Vec::from_iter((0..3000).map(|_| (5000.0 * random.random::<f64>().powf(skew)) as i64));
+            let seen = Vec::from_iter(segments.iter().filter(|_| random.random_bool(share_seen)).cloned());
+            let layout = Layout { partition: random.random_bool(0.8).then_some(0), ..WHOLE };
+            let built = build(&table(vec![integers(keys.clone())]), layout, &seen);
+            // The others are ruled out by a predicate.
+            if random.random_bool(0.8) {
+                keys.iter().for_each(|&key| sizes[key as usize] += 1);
+                read.extend(built.clone());
+            }
+            segments.extend(built);
+        }
+        let LargeKeys { hot, warm, rows_left } = large_keys(&read);
+        let is_left = |key: &i64| !hot.contains(&position(*key)) && !warm.contains(&position(*key));
+        assert!((0..5000).filter(is_left).all(|key| sizes[key as usize] <= rows_left));
+    }
 }
 
 /// The ids of the listed rows, in order, and how many of the others carry their variance.

@@ -90,6 +90,18 @@ SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM lumpy WHERE g IS NOT NULL 
 -- A key just short of hot in each of a few groups, in a table with too many such keys to set aside; cluster --partitions 2
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM lumpier WHERE g IS NOT NULL GROUP BY g
 
+-- Keys just short of hot and beyond the 99th percentile, too many to set aside; cluster --partitions 2
+SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM heftier WHERE g IS NOT NULL GROUP BY g
+
+-- Keys of three times the usual size, at the very end of a range
+SELECT g, AVG(amount) AS mean FROM hefty WHERE g IS NOT NULL GROUP BY g
+
+-- Keys of their table's usual size, at the very end of a range, in groups of far smaller keys
+SELECT g, AVG(amount) AS mean FROM slight WHERE g IS NOT NULL GROUP BY g
+
+-- Keys of over twice their table's usual size, at the very end of a range, in groups of far smaller keys
+SELECT g, AVG(amount) AS mean FROM slighter WHERE g IS NOT NULL GROUP BY g
+
 -- Groups that are mostly one hot key
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean, AVG(rate) AS "mean, fixed for the key", AVG(unsteady) AS "mean, unsteady in the key"
 FROM whales GROUP BY g
@@ -150,6 +162,12 @@ SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM growing GROUP BY g
 
 -- Keys with 3 rows in each of 16 large loads that ran at once; cluster --partitions 2
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM raced WHERE g IS NOT NULL GROUP BY g
+
+-- Keys with 1 row in each of 30 large loads that ran at once; cluster --partitions 2
+SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM raced_thinly WHERE g IS NOT NULL GROUP BY g
+
+-- Every key in each of 8 large loads that ran at once, and a few at the very end of a range; cluster --partitions 2
+SELECT g, AVG(amount) AS mean FROM raced_abreast WHERE g IS NOT NULL GROUP BY g
 
 -- Hot NULL keys: aligned
 SELECT n.g, SUM(n.amount) AS total, AVG(o.cost) AS "mean of partners" FROM nameless n LEFT JOIN orders o ON o.id = n.id GROUP BY n.g

@@ -87,6 +87,32 @@ SELECT IF(i < 40, -1 - i, $load * 1000000 + i) AS id, DATE '2026-01-01' AS day, 
   IF(i < 40, 1, uniform($load * 1000000 + i, 1)) AS amount
 FROM range(450000) r(i)
 
+-- raced_abreast --shard-key id --time-column day, loads at once: 8
+SELECT i AS id, DATE '2026-01-01' AS day, IF(i < 40000, i % 40, NULL) AS g,
+  CASE WHEN i < 320 THEN 1000 WHEN i < 40000 THEN 1 + normal(i, 1) / 5 ELSE 1000 * uniform(i, 2) END AS amount
+FROM range(410000) r(i)
+
+-- hefty --shard-key id
+SELECT i AS id, IF(i < 40000, i % 40, NULL) AS g,
+  CASE WHEN i < 480 THEN 1000 WHEN i < 40000 THEN 1 + normal(i, 1) / 5 ELSE 1000 * uniform(i, 2) END AS amount,
+  IF(i < 480, 0, 1000 * uniform(i, 3)) AS cost, IF(i < 480, 1000, cost + 1 + normal(i, 4) / 5) AS revenue
+FROM (SELECT i, unnest(range(IF(i < 480 OR i >= 280000, 3, 1))) FROM range(320000) r(i))
+
+-- heftier --shard-key id
+SELECT i AS id, IF(i < 400000, i % 40, NULL) AS g,
+  CASE WHEN i < 480 THEN 3 WHEN i < 400000 THEN 0.5 + normal(i, 1) / 100 ELSE uniform(i, 2) END AS amount
+FROM (SELECT i, unnest(range(IF(i < 480 OR i >= 1999000, 16, 1))) FROM range(2000000) r(i))
+
+-- slight --shard-key id
+SELECT i AS id, IF(i < 40000, i % 40, NULL) AS g,
+  CASE WHEN i < 480 THEN 1000 WHEN i < 40000 THEN 1 + normal(i, 1) / 5 ELSE 1000 * uniform(i, 2) END AS amount
+FROM (SELECT i, unnest(range(IF(i < 480 OR i >= 40000, 10, 1))) FROM range(120000) r(i))
+
+-- slighter --shard-key id
+SELECT i AS id, IF(i < 40000, i % 40, NULL) AS g,
+  CASE WHEN i < 480 THEN 1000 WHEN i < 40000 THEN 1 + normal(i, 1) / 5 ELSE 1000 * uniform(i, 2) END AS amount
+FROM (SELECT i, unnest(range(CASE WHEN i < 480 THEN 24 WHEN i < 40000 THEN 1 ELSE 10 END)) FROM range(120000) r(i))
+
 -- lumpy --shard-key id
 SELECT IF(i < 1280, -1 - i % 40, i) AS id, IF(i < 41280, i % 40, NULL) AS g, IF(i < 1280, 1, uniform(i, 1)) AS amount FROM range(1000000) r(i)
 

@@ -1,0 +1,111 @@
+//! Which keys of a partition are so large that a sample of whole keys would be at their mercy.
+//!
+//! A key is measured against the typical key, not against the table: one that is nothing to the table can be most
+//! of a small group. *Hot* keys are dealt over the slices. *Warm* ones are a few times the usual size, and are read
+//! in full while they are few. Intervals allow for the largest key that is left.
+//!
+//! A key's rows may lie in any number of segments, and stand out in none. So a load counts each of its keys over the
+//! segments that came before it, and leaves a [`Roll`] of the largest in its footers. That is all a query needs, unless
+//! some loads ran at once and did not see each other. Their keys are counted by the first query to read them, in a
+//! [`census`]. Either way the answer follows from the segments alone, so every copy has the same.
+
+mod census;
+mod counts;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use ballpark_error::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::{Position, Segment};
+pub(crate) use census::{Counted, Rolls};
+pub(crate) use counts::{ShardKey, add_up, median};
+
+pub(crate) const MOST_WARM: usize = 128;
+const WARM_TIMES_MEDIAN: u64 = 3;
+/// Warm keys are set aside only up to one row in this many.
+const ROWS_PER_WARM_ROW: u64 = 256;
+const HOT_TIMES_MEDIAN: u64 = 20;
+const LEAST_HOT_ROWS: u64 = 32;
+
+pub(crate) fn hot_rows(median: u64) -> u64 {
+    LEAST_HOT_ROWS.max(HOT_TIMES_MEDIAN * median)
+}
+
+/// The largest keys of some segments, but for those that a footer names as hot.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Roll {
+    /// Each with its rows.
+    pub listed: Vec<(Position, u64)>,
+    /// No other key has more rows than this.
+    pub unlisted: u64,
+    /// A key with more rows than this is hot.
+    pub hot_rows: u64,
+}
+
+/// The keys of one partition that are far larger than usual, in some segments of a table taken together.
+pub struct LargeKeys {
+    pub hot: BTreeSet<Position>,
+    /// The largest of the others, as many as are cheap to read.
+    pub warm: BTreeSet<Position>,
+    /// No key that is left to sampling has more rows than this.
+    pub rows_left: u64,
+}
+
+impl LargeKeys {
+    pub fn of(segments: &[&Arc<Segment>], positions: &RangeInclusive<Position>) -> Result<Self> {
+        // Small loads never see the partitioned segments. They have a roll of their own, so that a trickle of them
+        // does not have the whole partition counted every time.
+        let (small, partitioned): (Vec<_>, Vec<_>) =
+            segments.iter().partition(|segment| segment.info().partition.is_none());
+        let rolls = [census::roll(&small, positions)?, census::roll(&partitioned, positions)?];
+        let hot_rows = rolls[0].hot_rows.max(rolls[1].hot_rows);
+        let mut counts = add_up(rolls.iter().flat_map(|roll| roll.listed.iter().copied()).collect());
+
+        let named = segments.iter().flat_map(|it| it.hot_keys()).filter(|key| positions.contains(key));
+        let together = counts.iter().filter(|&&(_, rows)| rows > hot_rows).map(|(key, _)| key);
+        let hot: BTreeSet<_> = named.chain(together).copied().collect();
+
+        let warm_rows = hot_rows * WARM_TIMES_MEDIAN / HOT_TIMES_MEDIAN;
+        counts.retain(|(key, rows)| *rows > warm_rows && !hot.contains(key));
+        counts.sort_by_key(|&(_, rows)| Reverse(rows));
+        let rows_here = segments.iter().map(|segment| rows_at(segment, positions));
+        let mut room = rows_here.sum::<Result<u64>>()? / ROWS_PER_WARM_ROW;
+        let affordable = counts.iter().take(MOST_WARM).map_while(|&(key, rows)| {
+            room = room.checked_sub(rows)?;
+            Some(key)
+        });
+        let warm: BTreeSet<_> = affordable.collect();
+
+        let largest_left = |roll: &Arc<Roll>| {
+            let left = roll.listed.iter().filter(|(key, _)| !hot.contains(key) && !warm.contains(key));
+            left.map(|&(_, rows)| rows).fold(roll.unlisted, u64::max)
+        };
+        let rows_left = rolls.iter().map(largest_left).sum();
+        Ok(Self { hot, warm, rows_left })
+    }
+}
+
+impl Roll {
+    /// Of rolls that each count a key's rows in all the segments before them, so that the greatest figure is the whole.
+    fn latest<'a>(rolls: impl Iterator<Item = &'a Self>, positions: &RangeInclusive<Position>) -> Self {
+        let (mut all, mut listed) = (Self::default(), BTreeMap::new());
+        for roll in rolls {
+            (all.unlisted, all.hot_rows) = (all.unlisted.max(roll.unlisted), all.hot_rows.max(roll.hot_rows));
+            for &(key, rows) in roll.listed.iter().filter(|(key, _)| positions.contains(key)) {
+                listed.entry(key).and_modify(|most| *most = rows.max(*most)).or_insert(rows);
+            }
+        }
+        Self { listed: listed.into_iter().collect(), ..all }
+    }
+}
+
+fn rows_at(segment: &Segment, positions: &RangeInclusive<Position>) -> Result<u64> {
+    match segment.info() {
+        info if info.partition.is_some() => Ok(info.rows),
+        _ => Ok(segment.rows_at(positions.clone())?.len() as u64),
+    }
+}
