@@ -16,7 +16,7 @@ import record
 from judge import RULES, judge
 from judge.analysts import ENOUGH_QUERIES
 from judge.history import Fault, History, Load, Query, intervals
-from judge.promises import no_narrowing_on_missing_data, says_that_it_waits
+from judge.promises import cancel_is_not_denied, no_narrowing_on_missing_data, says_that_it_waits
 
 RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
 LIES: list[tuple[str, str, Callable[[History], None]]] = []
@@ -96,6 +96,10 @@ def lucky_query(history: History, pause: float = 0) -> list[dict]:
 
 def replays_of(history: History, update: dict) -> list[dict]:
     return [event for event in history.all("replayed") if event["token"] == update["resume"]]
+
+
+def cancelled_query(history: History) -> Query:
+    return next(it for it in history.queries if any(update["state"] == "cancelled" for _, update in it.updates()))
 
 
 def append(history: History, event: str, **fields) -> None:
@@ -346,6 +350,15 @@ def a_lucky_query_is_replayed_alike_but_ends_wrong(history):
 
 
 @caught_by("no_narrowing_on_missing_data")
+def a_lucky_query_ends_rightly_on_no_rows_and_no_replay_says_so(history):
+    token = lucky_query(history)[0]["resume"]
+    query = next(it for it in history.queries if any(update["resume"] == token for _, update in it.updates()))
+    exact = query.updates()[-1][1]
+    append(history, "reference", shape=query["shape"], snapshot=exact["snapshot"], rows=exact["rows"], picked=[])
+    exact.update(rows=[], groups=0, resume="never replayed")
+
+
+@caught_by("no_narrowing_on_missing_data")
 def a_lucky_query_narrows_on_half_of_its_lookup(history):
     for number, update in enumerate(lucky_query(history)):
         update["inputs"]["q"] = 0.5 + number / 1e6
@@ -372,6 +385,11 @@ def an_outage_is_not_reported(history):
 def a_cancelled_query_goes_on(history):
     query = next(query for query in history.queries if query.all("cancel_sent"))
     query.all("update")[-1]["at"] = query.at("cancel_sent") + 2.1
+
+
+@caught_by("cancel_is_not_denied", "cancels")
+def a_cancel_takes_effect_and_is_answered_404(history):
+    cancelled_query(history).all("cancel_answered")[0].update(status=404, reply="unknown_query")
 
 
 @caught_by("cancel_stops_the_work", "cancels")
@@ -538,6 +556,13 @@ def test_a_query_that_lacked_nothing_may_narrow_in_an_outage():
     history = History(pickle.loads(original("brief")[0]))
     lucky_query(history)
     assert not judge(history.events, [no_narrowing_on_missing_data, says_that_it_waits]).violations
+
+
+def test_a_cancel_that_comes_too_late_may_be_answered_404():
+    query = cancelled_query(History(pickle.loads(original("cancels")[0])))
+    query.all("cancel_answered")[0]["status"] = 404
+    query.updates()[-1][1]["state"] = "exact"
+    assert not list(cancel_is_not_denied(History(query.events)))
 
 
 def test_every_rule_has_been_lied_to():

@@ -226,6 +226,16 @@ def cancel_ends_the_stream(history: History):
             yield late[-1], f"{query} went on for {late[-1]['at'] - sent:.1f} s after the cancel got {answers}"
 
 
+def cancel_is_not_denied(history: History):
+    """A cancel that took effect is not answered 404. One that came after the query's end may be."""
+    for query in history.queries:
+        ended = next((event["at"] for event, update in query.updates() if update["state"] == "cancelled"), math.inf)
+        answers = query.all("cancel_answered")
+        # Nothing else that the client did can have cancelled it.
+        if query.at("cancel_sent") <= ended < query.at("disconnected") and {it["status"] for it in answers} == {404}:
+            yield answers[-1], f"{query} ended as cancelled, yet its cancel got {answers[-1]['reply']}"
+
+
 def cancel_stops_the_work(history: History):
     """Cancelling stops all work within 2 seconds, also on workers that the cancel cannot reach."""
     for trial in history.all("cancel_measured"):
@@ -329,7 +339,8 @@ def _blinding(history: History) -> dict[Query, list[Fault]]:
 
 def _lacked_nothing(history: History, query: Query, outage: Fault, replays: dict[str, dict | None]) -> bool:
     """It outran the outage, and every answer that it gave within it has been reproduced."""
-    answers = [update for event, update in query.answers() if outage.spans(event["at"], event["at"]) and update["rows"]]
+    within = [update for event, update in query.answers() if outage.spans(event["at"], event["at"])]
+    answers = [update for update in within if update["rows"] or update["state"] == "exact"]
     reproduced = all(_reproduces(replays.get(update["resume"]), update) for update in answers)
     return bool(answers) and reproduced and _outran(history, query, outage)
 
@@ -422,6 +433,7 @@ RULES = [
     no_narrowing_on_missing_data,
     says_that_it_waits,
     cancel_ends_the_stream,
+    cancel_is_not_denied,
     cancel_stops_the_work,
     a_line_each_second,
     nodes_stay_up,
