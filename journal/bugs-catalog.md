@@ -37,3 +37,10 @@
 **A stopped member lost its port.** A fault test failed once with `catalog-0 needs ports 28593 and 28594, and one is in use`. Nothing recorded who had it. But a
 port was claimed only until its node had bound it, so any cluster that started while the member was down could draw it, and a member cannot move.
 Ports now stay booked for as long as their cluster's folder is there. A member also waits 5 s, and not 1, in case it was its own dying process. The test is unchanged.
+
+Two more were found by a reader, and never seen to happen:
+
+- **Two copies on one host counted as two.** A segment could be left so when a worker joined while another host was silent. Once moving a sound
+  segment had become optional, its real repair could have waited for room for ever. Upkeep now counts hosts.
+- **An offer checked only its record's last chunk.** Had all members been rolled back between two chunks, a record without its first could have been
+  committed, and no reader could have passed it. A chunk is now stored only if the one before it is there, and a checkpoint checks too. No test covers this one.

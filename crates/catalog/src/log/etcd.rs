@@ -185,7 +185,10 @@ impl Etcd {
         for (n, chunk) in (0..).zip(record.chunks(CHUNK_BYTES)) {
             // Otherwise etcd would keep one revision for each member that was asked.
             let is_new = Compare::version(key(prefix, n), CompareOp::Equal, 0);
-            self.send(Txn::new().when([is_new]).and_then([TxnOp::put(key(prefix, n), chunk, None)])).await?;
+            // So the last chunk vouches for all, even if the members were rolled back between two.
+            let conditions: Vec<_> = [is_new].into_iter().chain(has_chunks(prefix, n)).collect();
+            self.send(Txn::new().when(conditions).and_then([TxnOp::put(key(prefix, n), chunk, None)]))
+                .await?;
         }
         let chunks = record.len().div_ceil(CHUNK_BYTES) as u64;
         packed(Value::Chunked { prefix, chunks }, Some((prefix.clone(), chunks)))
@@ -267,10 +270,10 @@ impl Log for Etcd {
             return self.send(Txn::new().when([ends_before]).and_then(writes)).await.map(drop);
         };
         // Members that were all rolled back may have lost the chunks since. The next offer then stores them again.
-        let is_stored = Compare::version(key(&prefix, chunks - 1), CompareOp::Greater, 0);
+        let is_stored = Vec::from_iter(has_chunks(&prefix, chunks));
         writes.push(TxnOp::put(key(CHUNKED, version), prefix, None));
         let offer = TxnOp::txn(Txn::new().when([ends_before]).and_then(writes));
-        if !self.send(Txn::new().when([is_stored]).and_then([offer])).await?.succeeded() {
+        if !self.send(Txn::new().when(is_stored).and_then([offer])).await?.succeeded() {
             *self.offered.lock() = None;
         }
         Ok(())
@@ -281,7 +284,7 @@ impl Log for Etcd {
             TxnOp::delete(key(folder, 0), Some(DeleteOptions::new().with_range(key(folder, version))))
         };
         let is_beyond_end = Compare::value(END, CompareOp::Less, digits(version));
-        let value = self.pack(CHECKPOINT_CHUNKS, version, record).await?.value;
+        let Packed { value, chunks, .. } = self.pack(CHECKPOINT_CHUNKS, version, record).await?;
         // The chunks of earlier entries have reached their deadlines.
         let recent = GetOptions::new().with_range(key(CHUNKED, version + 1));
         let [recent] =
@@ -299,8 +302,15 @@ impl Log for Etcd {
         ];
         writes.extend(recent.iter().map(remove_chunks));
         let is_later = Compare::value(OLDEST, CompareOp::Less, digits(version));
-        self.send(Txn::new().when([is_later]).and_then(writes)).await.map(drop)
+        let is_stored = chunks.and_then(|(prefix, chunks)| has_chunks(&prefix, chunks));
+        let conditions: Vec<_> = [is_later].into_iter().chain(is_stored).collect();
+        self.send(Txn::new().when(conditions).and_then(writes)).await.map(drop)
     }
+}
+
+/// That a record's first `count` chunks are stored.
+fn has_chunks(prefix: &str, count: u64) -> Option<Compare> {
+    count.checked_sub(1).map(|last| Compare::version(key(prefix, last), CompareOp::Greater, 0))
 }
 
 /// Padded, so that etcd's order of bytes is the order of numbers.

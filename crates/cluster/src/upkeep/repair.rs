@@ -17,6 +17,7 @@ use ballpark_error::Result;
 use ballpark_storage::SegmentId;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use itertools::Itertools;
 
 use super::room::Claims;
 use super::survey::{Sighting, Survey};
@@ -71,9 +72,11 @@ impl<'a> View<'a> {
         Self { snapshot, survey, now, away_after, wanted: snapshot.homes_among(0, |_| true).len() }
     }
 
-    /// Whether the segment has all its copies, on workers that answer.
+    /// Whether the segment has all its copies, on workers that answer. Two on one host count as one.
     pub fn is_sound(&self, stored: &Stored) -> bool {
-        self.standing(stored).count() >= self.wanted.max(1)
+        let workers = self.standing(stored).filter_map(|name| self.snapshot.workers.get(name));
+        let hosts = workers.map(|worker| &worker.host).sorted_unstable().dedup();
+        hosts.count() >= self.wanted.max(1)
     }
 
     pub fn is_reachable(&self, stored: &Stored) -> bool {
@@ -241,5 +244,42 @@ impl<F: Fleet> Steward<'_, F> {
             tracing::info!(worker = worker.name, "a worker has retired, and can be stopped");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ballpark_storage::SegmentInfo;
+
+    use super::*;
+
+    #[test]
+    fn two_copies_on_one_host_are_not_enough() {
+        let worker = |(name, host): (&str, &str)| {
+            let (address, disk) = Default::default();
+            (
+                name.into(),
+                Worker { name: name.into(), host: host.into(), address, disk, joined: 0, retiring: false },
+            )
+        };
+        let workers = [("a", "east"), ("b", "east"), ("c", "west")].map(worker);
+        let snapshot = Snapshot { workers: Arc::new(workers.into()), ..Snapshot::default() };
+        let sightings = snapshot.workers.keys().map(|name| (name.clone(), Sighting::default()));
+        let survey = Survey { workers: sightings.collect(), ..Survey::default() };
+        let view = View { wanted: 2, ..View::new(&snapshot, &survey, Instant::now(), Duration::MAX) };
+        let on = |holders: [&str; 2]| {
+            let (columns, key_sizes) = Default::default();
+            let info = SegmentInfo {
+                id: SegmentId::random(),
+                partition: None,
+                rows: 1,
+                bytes: 1,
+                columns,
+                key_sizes,
+            };
+            Stored { info, holders: holders.map(String::from).into() }
+        };
+        assert!(view.is_sound(&on(["a", "c"])));
+        assert!(!view.is_sound(&on(["a", "b"])));
     }
 }
