@@ -27,6 +27,8 @@ SILENCE = 1.5
 GLANCE = 0.3
 #: Sending a load again is dear, and a busy cluster takes it slowly.
 LOAD_SILENCE = 30.0
+#: An older query stays with a coordinator that answers, since another may no longer have its snapshot.
+YOUNG = 60.0
 #: How long a query that has begun waits for some coordinator to carry it on.
 OUTAGE = 60.0
 #: How often each coordinator is tried before concluding that the cluster is not there.
@@ -177,6 +179,7 @@ class Query:
         # A query that waits may be with a coordinator that is itself cut off from the workers, so it is
         # worth trying another. Only once, since in a true outage each move throws work away.
         may_move, waiting_since = repeatable and len(self._coordinators) > 1, None
+        asked = time.monotonic()
         while True:
             laps = failures // len(self._coordinators)
             # Patience grows while nobody answers, so that a busy cluster is not asked over and over.
@@ -199,6 +202,7 @@ class Query:
                         last, give_up_at, failures = fields, time.monotonic() + OUTAGE, 0
                         waits = fields["state"] == "waiting"
                         waiting_since = (waiting_since or time.monotonic()) if waits else None
+                        may_move &= time.monotonic() - asked < YOUNG
                         if may_move and waiting_since and time.monotonic() - waiting_since > SILENCE:
                             may_move = False
                             raise ConnectionError("it reaches no copy of some partitions")

@@ -59,17 +59,25 @@ impl Coordinator {
 }
 
 /// A query that waits may be with a coordinator that is itself cut off from the workers, so it is worth trying
-/// another. Only once, since in a true outage each move throws work away.
-#[derive(Default)]
+/// another. Only once, since in a true outage each move throws work away. And only while it is young, since
+/// another coordinator may no longer have an old query's snapshot.
 struct Doubt {
+    asked: Instant,
     waiting_since: Option<Instant>,
 }
 
 impl Doubt {
+    const YOUNG: Duration = Duration::from_secs(60);
+
+    fn new() -> Self {
+        Self { asked: Instant::now(), waiting_since: None }
+    }
+
     fn is_ripe(&mut self, state: State) -> bool {
         self.waiting_since =
             (state == State::Waiting).then(|| self.waiting_since.unwrap_or_else(Instant::now));
         self.waiting_since.is_some_and(|since| since.elapsed() > SILENCE)
+            && self.asked.elapsed() < Self::YOUNG
     }
 }
 
@@ -112,7 +120,7 @@ impl Client {
         let repeatable = !ballpark_server::changes_tables(&query.sql);
         Box::pin(try_stream! {
             let (mut heard_at, mut failures, mut last) = (None, 0, None::<Vec<u8>>);
-            let mut doubt = (repeatable && client.coordinators.len() > 1).then(Doubt::default);
+            let mut doubt = (repeatable && client.coordinators.len() > 1).then(Doubt::new);
             loop {
                 let coordinator = client.choose_alive(if repeatable { GLANCE } else { SILENCE }).await;
                 // Patience grows while nobody answers, so that a busy cluster is not asked over and over.
