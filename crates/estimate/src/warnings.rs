@@ -113,8 +113,7 @@ impl Warnings {
     pub(crate) fn unseen(&self, gradient: &[f64], total: &dyn Fn(usize) -> f64, seen: Seen) -> Unseen {
         let exposure = Exposure { warnings: self, gradient, total, seen };
         let of_joins = self.heavy.iter().map(|keys| exposure.to_heavy(keys));
-        let strangers =
-            [exposure.to_values(), exposure.to_curves(), exposure.to_a_large_key(), exposure.to_a_hot_key()];
+        let strangers = [exposure.to_values(), exposure.to_curves(), exposure.to_a_hot_key()];
         Unseen { carriers: exposure.carriers(), strangers: of_joins.chain(strangers).fold(0.0, f64::max) }
     }
 }
@@ -135,20 +134,18 @@ impl Exposure<'_> {
         of_values.chain(of_keys).fold(f64::INFINITY, f64::min)
     }
 
-    /// To a usual key with any value that its table holds, and whatever the expression makes of that.
+    /// To the largest key of its table, however slight the group's own keys are, with any value that the table holds
+    /// and whatever the expression makes of that.
     fn to_values(&self) -> f64 {
-        STRANGERS * self.key_within(|it| it.sampled).powi(2)
-    }
-
-    /// To the largest key of its table, however slight the group's own keys are.
-    /// Its values may be any, but the terms of a difference are taken to be in step. That is a known blind spot.
-    fn to_a_large_key(&self) -> f64 {
         let Warnings { largest_key, undivided_rows, fan_out, .. } = *self.warnings;
+        let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { it.sampled }));
+        let of_any = self.reach(|it| Some(it.sampled));
+        let values = f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any);
         if largest_key == 0.0 {
-            return 0.0;
+            return STRANGERS * values.powi(2);
         }
-        let size = largest_key * f64::max(undivided_rows * fan_out / self.key(), 1.0);
-        STRANGERS * (size * (self.key() * self.usual_row() + self.key_within(|it| it.in_step))).powi(2)
+        let size = largest_key.max(1.0) * f64::max(undivided_rows * fan_out / self.key(), 1.0);
+        STRANGERS * (size * (self.key() * self.usual_row() + values)).powi(2)
     }
 
     /// To the extremes that the sample of all groups is watched for.
@@ -221,12 +218,6 @@ impl Exposure<'_> {
             Some(slope.abs() * f64::max(high - mean, mean - low))
         });
         each.fold(0.0, f64::max)
-    }
-
-    /// The same for a usual key. An extreme that takes the rows of two inputs is made with only one of its partners.
-    fn key_within(&self, ends: impl Fn(&Values) -> Ends) -> f64 {
-        let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { ends(it) }));
-        f64::max(self.key() * of_one_input, self.key_with_one_partner() * self.reach(|it| Some(ends(it))))
     }
 
     /// The joined rows of a usual key.

@@ -17,7 +17,6 @@ use crate::harness::Harness;
 
 const TABLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/coverage.md");
 const CASES: &str = include_str!("cases.sql");
-const BLIND_SPOTS: &str = include_str!("blind_spots.sql");
 const TABLES: &str = include_str!("tables.sql");
 
 /// Thirty runs call an entry short at 6 misses, which one that covers 96% has 1 time in 1,000. There are hundreds of
@@ -30,7 +29,7 @@ fn hard_cases_cover() -> Result<()> {
         report if report.falls_short() => trial.judge(30..330),
         report => Ok(report),
     };
-    judge(&Case::all_in(CASES), 3, screen)?.into_iter().collect::<Report>().must_be_honest()
+    judge(&Case::all(), 3, screen)?.into_iter().collect::<Report>().must_be_honest()
 }
 
 #[test]
@@ -38,27 +37,22 @@ fn hard_cases_cover() -> Result<()> {
 fn the_coverage_table() -> Result<()> {
     let runs = env::var("RUNS").map_or(Ok(1000), |runs| runs.parse())?;
     let only = env::var("CASES").unwrap_or_default();
-    let [hard, blind] = [CASES, BLIND_SPOTS].map(|file| {
-        let mut cases = Case::all_in(file);
-        cases.retain(|case| only.split('|').any(|words| case.title.contains(words)));
-        cases
-    });
-    let (judged, began, cores) = (hard.len(), Instant::now(), thread::available_parallelism()?.get());
+    let mut cases = Case::all();
+    cases.retain(|case| only.split('|').any(|words| case.title.contains(words)));
+    let (began, cores) = (Instant::now(), thread::available_parallelism()?.get());
     let commit = Command::new("git").args(["describe", "--always", "--dirty"]).output()?.stdout;
-    let mut reports = judge(&[hard, blind].concat(), cores.div_ceil(4), |trial| trial.judge(0..runs))?;
-    let blind: Report = reports.split_off(judged).into_iter().collect();
-    let hard: Report = reports.into_iter().collect();
+    let reports = judge(&cases, cores.div_ceil(4), |trial| trial.judge(0..runs))?;
+    let report: Report = reports.into_iter().collect();
     if only.is_empty() {
         let (commit, minutes) = (String::from_utf8(commit)?, began.elapsed().as_secs().div_ceil(60));
         let commit = commit.trim();
         let how =
             format!("Each case ran {runs} times, at `{commit}`, in {minutes} minutes on {cores} cores.");
-        fs::write(TABLE, hard.page(&how, &blind))?;
+        fs::write(TABLE, report.page(&how))?;
     }
-    hard.must_be_honest()
+    report.must_be_honest()
 }
 
-#[derive(Clone)]
 pub struct Case {
     pub title: String,
     /// What its EXPLAIN must say.
@@ -71,7 +65,7 @@ pub struct Case {
 }
 
 impl Case {
-    fn all_in(file: &str) -> Vec<Self> {
+    fn all() -> Vec<Self> {
         let case = |(heading, sql): (&str, &str)| {
             let (heading, option) = heading.split_once("; ").unwrap_or((heading, ""));
             let (title, shape) = heading.split_once(": ").unwrap_or((heading, "sample"));
@@ -84,7 +78,7 @@ impl Case {
                 sql: sql.into(),
             }
         };
-        paragraphs(file).map(case).collect()
+        paragraphs(CASES).map(case).collect()
     }
 }
 

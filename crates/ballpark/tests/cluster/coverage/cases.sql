@@ -94,7 +94,7 @@ SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM lumpier WHERE g IS NOT NUL
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean FROM heftier WHERE g IS NOT NULL GROUP BY g
 
 -- Keys of three times the usual size, at the very end of a range
-SELECT g, AVG(amount) AS mean FROM hefty WHERE g IS NOT NULL GROUP BY g
+SELECT g, AVG(amount) AS mean, AVG(revenue - cost) AS margin FROM hefty WHERE g IS NOT NULL GROUP BY g
 
 -- Keys of their table's usual size, at the very end of a range, in groups of far smaller keys
 SELECT g, AVG(amount) AS mean FROM slight WHERE g IS NOT NULL GROUP BY g

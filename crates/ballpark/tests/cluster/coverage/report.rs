@@ -44,15 +44,12 @@ impl Report {
     }
 
     /// `how` says how the runs were made.
-    pub fn page(&self, how: &str, blind_spots: &Self) -> String {
+    pub fn page(&self, how: &str) -> String {
         let (judged, short) = (self.judged, self.short.len());
         format!(
-            "{}\n{how} Of the {judged} entries with intervals, {short} fall short.\n\n{}\n\
-             ## Blind spots\n\nThese were made to lie in [what no sample can see](intervals.md#what-no-sample-can-see), \
-             and are not counted above.\n\n{}",
+            "{}\n{how} Of the {judged} entries with intervals, {short} fall short.\n\n{}",
             include_str!("preface.md"),
             self.table(),
-            blind_spots.table(),
         )
     }
 
