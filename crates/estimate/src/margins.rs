@@ -175,11 +175,6 @@ impl Margins {
         place.map_or(0.0, |place| self.totals[place * (self.measures + 1) + measure])
     }
 
-    /// Each counts once for every group that it has rows in.
-    pub fn keys_of_all_groups(&self, side: usize) -> f64 {
-        (0..self.groups).map(|group| self.keys(group, side)).sum()
-    }
-
     fn keys(&self, group: usize, side: usize) -> f64 {
         let Some(registers) = self.registers[side].0.chunks(REGISTERS).nth(group) else { return 0.0 };
         let (all, set) = (REGISTERS as f64, registers.iter().filter(|&&rank| rank > 0).count() as f64);

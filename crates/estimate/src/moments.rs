@@ -67,11 +67,6 @@ impl Moments {
         raw::merge(&mut self.counts, &other.counts, other.counts_each(), into, |a, b| a + b);
     }
 
-    /// Each counts once for every group that it has rows in.
-    pub fn keys_of_all_groups(&self) -> f64 {
-        self.counts.chunks_exact(self.counts_each()).map(|counts| f64::from(counts[self.measures])).sum()
-    }
-
     pub fn bytes_of_a_group(&self) -> usize {
         size_of::<f64>() * self.sums_each() + size_of::<f32>() * self.counts_each()
     }

@@ -26,14 +26,12 @@ pub struct Warnings {
     pub heavy: Vec<HeavyKeys>,
     /// How common the keys are whose numbers of rows carry the variance.
     pub large_keys: Option<f64>,
-    /// How many times the usual size the largest key is that is left to sampling. Zero if keys' sizes are no danger.
-    pub largest_key: f64,
+    /// The most rows that are sampled together. Absent if each row is sampled alone, or each group is one key.
+    pub largest_key: Option<f64>,
     /// The rows of a usual key, and the partners of a usual row. A large group cannot tell, since its keys are
     /// undercounted.
     pub key_rows: f64,
     pub fan_out: f64,
-    /// How many of a usual key's rows may fall in one group: all, unless the groups are seen to divide keys.
-    pub undivided_rows: f64,
     /// The most rows that any hot key has in one slice.
     pub dealt_rows: f64,
     /// The rows of all groups that were watched for values which only an expression makes.
@@ -134,17 +132,14 @@ impl Exposure<'_> {
         of_values.chain(of_keys).fold(f64::INFINITY, f64::min)
     }
 
-    /// To the largest key of its table, however slight the group's own keys are, with any value that the table holds
+    /// To all the rows of its table's largest key, however slight the group's own are, with any value that the table holds
     /// and whatever the expression makes of that.
     fn to_values(&self) -> f64 {
-        let Warnings { largest_key, undivided_rows, fan_out, .. } = *self.warnings;
         let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { it.sampled }));
         let of_any = self.reach(|it| Some(it.sampled));
         let values = f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any);
-        if largest_key == 0.0 {
-            return STRANGERS * values.powi(2);
-        }
-        let size = largest_key.max(1.0) * f64::max(undivided_rows * fan_out / self.key(), 1.0);
+        let Some(rows) = self.warnings.largest_key else { return STRANGERS * values.powi(2) };
+        let size = f64::max(rows * self.warnings.fan_out / self.key(), 1.0);
         STRANGERS * (size * (self.key() * self.usual_row() + values)).powi(2)
     }
 

@@ -146,8 +146,7 @@ impl Cut {
         let large_in = |shares: &[Share]| {
             LargeKeys::of(&Vec::from_iter(shares.iter().map(|it| &it.segment)), &cut.positions)
         };
-        let LargeKeys { hot, mut warm, rows_left } = large_in(&cut.driver)?;
-        cut.largest_left.push((inputs[0], rows_left));
+        let LargeKeys { hot, mut warm, rows_left, short_rows_left } = large_in(&cut.driver)?;
         let long = cut.driver.iter().flat_map(|share| share.segment.long_keys());
         let long: BTreeSet<_> = long.copied().filter(|key| cut.positions.contains(key)).collect();
 
@@ -175,9 +174,13 @@ impl Cut {
         }
 
         let worth_dealing = if long.len() * cut.driver.len() <= MOST_PIECES { &long } else { &hot };
+        let mut is_long_left = !long.is_subset(worth_dealing);
         for &key in &(&(worth_dealing | &hot) | &heavy) {
-            cut.set_aside(key, hot.contains(&key), heavy.contains(&key), whole_keys)?;
+            is_long_left |= !cut.set_aside(key, hot.contains(&key), heavy.contains(&key), whole_keys)?;
         }
+        let piece_rows = rows_left.min(2 * u64::from(MOST_PIECE_ROWS));
+        cut.largest_left
+            .push((inputs[0], if is_long_left { rows_left } else { short_rows_left.max(piece_rows) }));
         for (share, extremes) in cut.driver.iter_mut().zip(extremes) {
             share.certain =
                 merged(share.certain.iter().cloned().chain(extremes.iter().map(|&(row, _)| row..row + 1)));
@@ -190,8 +193,8 @@ impl Cut {
         Ok(cut)
     }
 
-    /// Deals a key, or makes it certain, or leaves it where it is. Keys come in order.
-    fn set_aside(&mut self, key: Position, hot: bool, heavy: bool, whole_keys: bool) -> Result<()> {
+    /// Deals a key, or makes it certain, or else leaves it where it is and returns false. Keys come in order.
+    fn set_aside(&mut self, key: Position, hot: bool, heavy: bool, whole_keys: bool) -> Result<bool> {
         let shares = self.driver.iter().chain(&self.partners);
         let rows = shares.map(|share| share.segment.rows_of(key)).collect::<Result<Vec<_>>>()?;
         let count = |ranges: &[Range<u32>]| ranges.iter().map(|rows| rows.len() as u64).sum::<u64>();
@@ -203,14 +206,15 @@ impl Cut {
         if deal {
             self.dealt = self.dealt.max(per_slice * count(partners).max(1));
         }
-        if deal || hot || heavy {
+        let moves = deal || hot || heavy;
+        if moves {
             for (share, rows) in self.driver.iter_mut().chain(&mut self.partners).zip(rows) {
                 if !rows.is_empty() {
                     if deal { share.dealt.push(rows) } else { share.certain.push(rows) }
                 }
             }
         }
-        Ok(())
+        Ok(moves)
     }
 
     /// The rows that are read in full.

@@ -37,9 +37,17 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         Side::Left => recipe.rows.aligned_inputs(),
         Side::Right => on_the_right.clone(),
     };
-    let times_usual =
-        |&input: &usize| Some(counts[input].largest_left as f64 / key_sizes(input).rows_per_unit()?);
-    let largest_key = keyed.iter().filter_map(times_usual).fold(0.0, f64::max);
+    let key_rows = key_sizes(sampled).rows_per_unit().unwrap_or(1.0);
+    // A partner's large key makes a usual one of the sampled input as many times larger.
+    let largest_of = |&input: &usize| {
+        let (rows, usual) = (counts[input].largest_left as f64, key_sizes(input).rows_per_unit()?);
+        Some(if input == sampled {
+            rows
+        } else {
+            key_rows.min(counts[sampled].largest_left as f64) * rows / usual
+        })
+    };
+    let largest_key = keyed.iter().filter_map(largest_of).reduce(f64::max);
     let large_keys =
         keyed.into_iter().filter_map(|input| key_sizes(input).carriers_per_unit()).reduce(f64::min);
 
@@ -60,7 +68,6 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         }
         warning
     };
-    let key_rows = key_sizes(sampled).rows_per_unit().unwrap_or(1.0);
     Warnings {
         measures: recipe.measures.iter().enumerate().map(of_measure).collect(),
         heavy,
@@ -68,7 +75,6 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         largest_key,
         key_rows,
         fan_out,
-        undivided_rows: key_rows.min(counts[sampled].covered as f64 / totals.keys_of_all_groups(side)),
         dealt_rows: counts[sampled].dealt as f64,
         pooled_rows: if other.is_none() { joined } else { 0.0 },
     }

@@ -9,7 +9,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{Histograms, Margins, Moments, Pairs, Tail};
-use ballpark_plan::{Extreme, GROUPS_IN_A_STEP, Groups, Measure, Recipe, Side, Stop};
+use ballpark_plan::{Extreme, GROUPS_IN_A_STEP, Groups, Measure, Recipe, Stop};
 use bytes::Bytes;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::{AggregateUDF, EmitTo, GroupsAccumulator};
@@ -184,15 +184,6 @@ impl Totals {
     pub(crate) fn joined_rows(&self) -> f64 {
         let Total::Sum(counts) = &self.measures[0] else { unreachable!("the first measure counts rows") };
         counts.numbers().floats().iter().sum()
-    }
-
-    /// The sampled keys of one side, each counted once for every group that it has rows in.
-    pub(crate) fn keys_of_all_groups(&self, side: Side) -> f64 {
-        match &self.spread {
-            Spread::OneSide(moments) => moments.keys_of_all_groups(),
-            Spread::TwoSides(margins) => margins.keys_of_all_groups(side as usize),
-            Spread::Needless => 0.0,
-        }
     }
 
     pub(crate) fn keep_only_sums(&mut self) {

@@ -61,13 +61,15 @@ impl FanOut {
         let mut listed = others.k_smallest_by_key(MOST_WARM + 1, |&(_, rows)| Reverse(rows)).collect_vec();
         let len = listed.partition_point(|&(_, rows)| rows > median).min(MOST_WARM);
         let unlisted = listed.drain(len..).next().map_or(0, |(_, rows)| rows);
+        let long = hot.min(LEAST_LONG_ROWS);
+        let short = sized().map(|(_, rows)| rows).filter(|&rows| rows <= long).max().unwrap_or(0);
         Ok(Self {
             hot: over(hot),
-            long: over(hot.min(LEAST_LONG_ROWS)),
+            long: over(long),
             sizes: sizes(&counts, hot),
             key: Some(key),
             over: earlier.iter().map(|it| it.info().id).chain(bands.iter().map(|band| band.id)).collect(),
-            roll: Roll { listed, unlisted, hot_rows: hot },
+            roll: Roll { listed, unlisted, short, hot_rows: hot },
         })
     }
 

@@ -135,7 +135,7 @@ fn census(key: &ShardKey, segments: &[&Arc<Segment>], positions: &RangeInclusive
             largest.retain(|&(_, rows)| rows > unlisted);
         }
     }
-    Ok(Roll { listed: largest, unlisted, hot_rows: hot })
+    Ok(Roll { listed: largest, unlisted, short: u64::MAX, hot_rows: hot })
 }
 
 fn windows(

@@ -25,7 +25,7 @@ pub(crate) use census::{Counted, Rolls};
 pub(crate) use counts::{ShardKey, add_up, median};
 
 pub(crate) const MOST_WARM: usize = 128;
-const WARM_TIMES_MEDIAN: u64 = 3;
+const WARM_TIMES_MEDIAN: u64 = 2;
 /// Warm keys are set aside only up to one row in this many.
 const ROWS_PER_WARM_ROW: u64 = 256;
 const HOT_TIMES_MEDIAN: u64 = 20;
@@ -42,6 +42,8 @@ pub(crate) struct Roll {
     pub listed: Vec<(Position, u64)>,
     /// No other key has more rows than this.
     pub unlisted: u64,
+    /// Nor any that no footer names as long more than this.
+    pub short: u64,
     /// A key with more rows than this is hot.
     pub hot_rows: u64,
 }
@@ -53,6 +55,8 @@ pub struct LargeKeys {
     pub warm: BTreeSet<Position>,
     /// No key that is left to sampling has more rows than this.
     pub rows_left: u64,
+    /// The same, if the [long keys](Segment::long_keys) are not left either.
+    pub short_rows_left: u64,
 }
 
 impl LargeKeys {
@@ -85,7 +89,8 @@ impl LargeKeys {
             left.map(|&(_, rows)| rows).fold(roll.unlisted, u64::max)
         };
         let rows_left = rolls.iter().map(largest_left).sum();
-        Ok(Self { hot, warm, rows_left })
+        let short_rows_left = rolls.iter().map(|roll| largest_left(roll).min(roll.short)).sum();
+        Ok(Self { hot, warm, rows_left, short_rows_left })
     }
 }
 
@@ -94,7 +99,9 @@ impl Roll {
     fn latest<'a>(rolls: impl Iterator<Item = &'a Self>, positions: &RangeInclusive<Position>) -> Self {
         let (mut all, mut listed) = (Self::default(), BTreeMap::new());
         for roll in rolls {
-            (all.unlisted, all.hot_rows) = (all.unlisted.max(roll.unlisted), all.hot_rows.max(roll.hot_rows));
+            all.unlisted = all.unlisted.max(roll.unlisted);
+            all.short = all.short.max(roll.short);
+            all.hot_rows = all.hot_rows.max(roll.hot_rows);
             for &(key, rows) in roll.listed.iter().filter(|(key, _)| positions.contains(key)) {
                 listed.entry(key).and_modify(|most| *most = rows.max(*most)).or_insert(rows);
             }

@@ -100,7 +100,8 @@ fn in_waves(loads: impl Iterator<Item = RecordBatch>, at_once: usize, layout: La
 fn a_key_with_one_row_in_each_load_is_found_however_they_ran() {
     for (loads, at_once) in [(10, 10), (10, 1), (100, 100), (100, 7), (300, 300)] {
         let load = |load: i64| table(vec![integers(ordinary(load * 1000, 1).chain([-1]))]);
-        let LargeKeys { hot, warm, rows_left } = large_keys(&in_waves((0..loads).map(load), at_once, KEYED));
+        let LargeKeys { hot, warm, rows_left, .. } =
+            large_keys(&in_waves((0..loads).map(load), at_once, KEYED));
         let (found, other) = if loads > 32 { (hot, warm) } else { (warm, hot) };
         assert_eq!((found, other.len(), rows_left), ([position(-1)].into(), 0, 1), "{loads} by {at_once}");
     }
@@ -110,7 +111,7 @@ fn a_key_with_one_row_in_each_load_is_found_however_they_ran() {
 fn keys_that_are_in_every_load_are_large_but_not_hot_though_most_rows_have_none() {
     let keys = ordinary(0, 1).map(Some).chain(repeat_n(None, 2000));
     let load = table(vec![Arc::new(keys.collect::<Int64Array>())]);
-    let LargeKeys { hot, warm, rows_left } = large_keys(&in_waves(repeat_n(load, 40), 40, KEYED));
+    let LargeKeys { hot, warm, rows_left, .. } = large_keys(&in_waves(repeat_n(load, 40), 40, KEYED));
     assert_eq!((hot.len(), warm.len(), rows_left), (0, 0, 40));
 }
 
@@ -120,6 +121,16 @@ fn keys_that_share_a_position_are_not_one_key() {
     for at_once in [1, 2] {
         assert_eq!(large_keys(&in_waves((0..2).map(load), at_once, KEYED)).rows_left, 1);
     }
+}
+
+#[test]
+fn keys_that_are_named_as_long_can_be_left_out_of_the_reckoning() {
+    let load = table(vec![integers(ordinary(0, 300).chain(repeat_n(-1, 200)))]);
+    let left = |at_once| {
+        let large = large_keys(&in_waves(repeat_n(load.clone(), 2), at_once, KEYED));
+        (large.rows_left, large.short_rows_left)
+    };
+    assert_eq!((left(1), left(2)), ((600, 200), (600, 600)));
 }
 
 const WHOLE: Layout = Layout { partition: Some(0), partitions: 1, ..KEYED };
@@ -155,7 +166,7 @@ fn no_key_that_is_left_to_sampling_is_larger_than_is_said() {
             }
             segments.extend(built);
         }
-        let LargeKeys { hot, warm, rows_left } = large_keys(&read);
+        let LargeKeys { hot, warm, rows_left, .. } = large_keys(&read);
         let is_left = |key: &i64| !hot.contains(&position(*key)) && !warm.contains(&position(*key));
         assert!((0..5000).filter(is_left).all(|key| sizes[key as usize] <= rows_left));
     }

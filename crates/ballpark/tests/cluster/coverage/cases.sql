@@ -102,6 +102,9 @@ SELECT g, AVG(amount) AS mean FROM slight WHERE g IS NOT NULL GROUP BY g
 -- Keys of over twice their table's usual size, at the very end of a range, in groups of far smaller keys
 SELECT g, AVG(amount) AS mean FROM slighter WHERE g IS NOT NULL GROUP BY g
 
+-- Keys at the very end of a range that lie whole in one group, where the rest are spread over all
+SELECT g, AVG(amount) AS mean FROM bunched WHERE g IS NOT NULL GROUP BY g
+
 -- Groups that are mostly one hot key
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean, AVG(rate) AS "mean, fixed for the key", AVG(unsteady) AS "mean, unsteady in the key"
 FROM whales GROUP BY g
