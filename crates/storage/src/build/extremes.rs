@@ -24,7 +24,7 @@ use crate::format::Scale;
 use crate::schema::SHORT_DECIMAL_DIGITS;
 use crate::{Bulk, Segment};
 
-const DEVIATIONS: f64 = 10.0;
+const DEVIATIONS: f64 = 7.0;
 const SAMPLED_VALUES: usize = 4096;
 /// Every query that sums the column reads the whole list first, so it must stay short.
 const ROWS_PER_LISTED: usize = 1000;
