@@ -4,7 +4,7 @@
 //! deviation is none either: it is so small for skewed prices that their ordinary tail looks extreme. So the
 //! scale is *winsorised*: the deviation after the farthest 1% on each side are pulled in to the rest.
 //!
-//! For prices around 1,950 with a deviation of 1,500, anything over 16,950 is listed, and a charter at 200
+//! For prices around 1,950 with a deviation of 1,500, anything over 12,450 is listed, and a charter at 200
 //! times the cheapest price is far beyond that. For a column that is 0 in more than 99% of rows the
 //! deviation is 0, and every other value is extreme.
 //!

@@ -1,4 +1,4 @@
-//! Counting keys over segments whose loads did not see each other.
+//! Counting keys over segments whose loads, or compactions, did not see each other.
 //!
 //! A key with one row in each of 30 loads that ran at once is in no footer's roll, and nothing smaller than the keys
 //! themselves can show it. So they are read, as seldom as can be:

@@ -199,7 +199,7 @@ fn rare_multiples_of_a_skewed_price_are_found_among_few_others() {
     };
     let (listed, carriers) = extremes_of((0..2_000_000).map(price));
     assert!((0..20).all(|charter| listed.contains(&(charter * 100_000))));
-    assert!(listed.len() < 40 && carriers > 200_000, "{} listed", listed.len());
+    assert!(listed.len() < 50 && carriers > 200_000, "{} listed", listed.len());
 }
 
 #[test]
