@@ -35,7 +35,7 @@ FROM (SELECT i, zipf(i, 0, 40) AS g FROM range(320000) r(i))
 SELECT i AS id, zipf(i, 0, 40) AS g, pick(i, 1, 1000) AS lane, normal(i, 2) AS noise, uniform(i, 3) AS u, 100 + 20 * normal(i, 4) AS bell,
   IF(uniform(i, 5) < 0.02, 1000, 1 + uniform(i, 6)) AS price, IF(uniform(i, 7) < 0.012, 1000, 1 + uniform(i, 8)) AS quantity,
   CASE WHEN uniform(i, 9) < 0.05 THEN 0 WHEN uniform(i, 10) < 0.0001 THEN 0.01 ELSE 20 + 20 * uniform(i, 11) END AS hours,
-  IF(uniform(i, 12) < 0.0001, 12, 4 * uniform(i, 13)) AS growth,
+  IF(uniform(i, 12) < 0.0001, 9.5, 4 * uniform(i, 13)) AS growth,
   1000 * uniform(i, 14) AS opened, opened + IF(uniform(i, 15) < 0.0001, 0.01, 20 + 20 * uniform(i, 16)) AS closed,
   IF(uniform(i, 17) < 0.0001, -1, pick(i, 18, 20000)) AS tariff, IF(uniform(i, 19) < 0.002, 77, pick(i, 18, 20000)) AS busy_tariff
 FROM range(320000) r(i)
@@ -48,7 +48,7 @@ SELECT i AS id, zipf(i, 0, 40) AS g, (1000 + 4000 * uniform(i, 1))::INTEGER AS c
 FROM range(330000) r(i)
 
 -- narrow --shard-key id
-SELECT i AS id, g, IF(uniform(i, 1) < 0.002, 2900, 25 * g + normal(i, 2) / 5) AS amount
+SELECT i AS id, g, IF(uniform(i, 1) < 0.002, 2400, 25 * g + normal(i, 2) / 5) AS amount
 FROM (SELECT i, pick(i, 0, 40) AS g FROM range(320000) r(i))
 
 -- sly --shard-key id
@@ -59,7 +59,7 @@ SELECT i AS id, g, uniform(i, 1) AS u, 100 + 20 * normal(i, 2) AS bell,
   pick(i, 12, 100000000) AS began, began + IF(uniform(i, 13) < 0.00002, 1, 20000000 + pick(i, 14, 20000000)) AS ended,
   g = 30 AND uniform(i, 15) < 0.002 AS is_fined, IF(g = 30 AND uniform(i, 16) < 0.002, 0.01, 20 + 20 * uniform(i, 17)) AS hours,
   (1000 + 4000 * uniform(i, 18))::INTEGER AS cost, IF(g = 30 AND uniform(i, 19) < 0.002, 1000, cost + 200 + 5 * normal(i, 20))::INTEGER AS revenue,
-  IF(uniform(i, 21) < 0.005, 190, 100 + 10 * normal(i, 22)) AS fare, IF(g = 30 AND uniform(i, 23) < 0.005, 190, fare + 1) + normal(i, 24) / 10 AS billed
+  IF(uniform(i, 21) < 0.005, 165, 100 + 10 * normal(i, 22)) AS fare, IF(g = 30 AND uniform(i, 23) < 0.005, 165, fare + 1) + normal(i, 24) / 10 AS billed
 FROM (SELECT i, pick(i, 0, 100) AS g FROM range(320000) r(i))
 
 -- restless --shard-key id
@@ -100,7 +100,7 @@ FROM (SELECT i, unnest(range(IF(i < 480 OR i >= 280000, 3, 1))) FROM range(32000
 
 -- heftier --shard-key id
 SELECT i AS id, IF(i < 400000, i % 40, NULL) AS g,
-  CASE WHEN i < 480 THEN 3 WHEN i < 400000 THEN 0.5 + normal(i, 1) / 100 ELSE uniform(i, 2) END AS amount
+  CASE WHEN i < 480 THEN 2.2 WHEN i < 400000 THEN 0.5 + normal(i, 1) / 100 ELSE uniform(i, 2) END AS amount
 FROM (SELECT i, unnest(range(IF(i < 480 OR i >= 1999000, 16, 1))) FROM range(2000000) r(i))
 
 -- slight --shard-key id
