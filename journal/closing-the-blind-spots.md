@@ -101,3 +101,4 @@ that did just that, into a table of counters, took 104 ms of CPU for 120 million
 every row is a key. Extrapolated to the billion events in the headline's window, that is 0.9 and 5.5 core-seconds, for each set of
 segments that a predicate leaves, on each copy, and again after each load or restart. A query cannot tell which loads saw each other,
 so every table of many loads would pay. It belongs in upkeep, with a place in the catalog for what it finds, which is a new format.
+[It was closed later](the-largest-key.md), another way.

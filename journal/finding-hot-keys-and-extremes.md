@@ -52,3 +52,6 @@ covered 94.5% early on in 1,000 runs. Pieces now follow the median key, up to 16
 
 Since `e1e220c` the list takes any key above the median, and the largest warm keys are read in full
 ([closing-the-blind-spots.md](closing-the-blind-spots.md)).
+
+Since `283f22d` a value is extreme from 7 deviations, a key is warm from twice the median, and the keys of loads that ran at once
+are counted by the first query to read them ([the-largest-key.md](the-largest-key.md)).

@@ -1,0 +1,75 @@
+# The largest key
+
+## The problem
+
+[One case was left](closing-the-blind-spots.md#what-was-left): a key with 1 row in each of 30 loads that ran at once covered 88%.
+Two more were suspected and had no table. Both were real, and each mend showed the next case out, until one rule took them all in.
+
+Each figure is the worst moment of the worst column, in 150 runs. "After" is [the table](../docs/coverage.md).
+
+| Case | Before | With | After |
+|---|---|---|---|
+| 1 row in each of 30 loads at once | 87.9% | none of the mends | 99% |
+| *New:* every key in each of 8 loads at once, and a few at the end of a range | 44.0% | none | 98% |
+| Keys of 16 rows beyond the 99th percentile, too many to set aside | 92.6% | none | 97% |
+| Keys of 3 rows among keys of one, at the very end of a range | 0%, of the 6% stated | none | 99% |
+| *New:* the same, with the terms of a difference at opposite ends | 89.7% | `eb878e5` | 99% |
+| *New:* keys of the table's usual size, in groups of far smaller ones | 0%, of the 20% stated | the census alone | 99% |
+| *New:* keys that lie whole in one group, where the rest are spread over all | 87.5% | `762134b` | 99% |
+
+With 10 loads at once, 100 at once, or 30 in turn, the first case had covered 97% or more as it was.
+
+## Finding a key that stands out in no load
+
+| Option | |
+|---|---|
+| Allow for the largest unlisted key in every segment | Not built. On paper a key of 30 rows in each of 16 segments is 36 times the reference data's usual key, for every table of many segments. |
+| Go by the largest key in the sample | Not built. The runs that miss are just those that have not met it. |
+| A sketch in each footer | Not built. To tell 1 row from the noise of the others takes about a counter for each key. |
+| Count in upkeep, and keep the result in the catalog | Not built. Until it has run a query needs the first option. |
+| **Count in the query, but only where loads did not see each other** | Chosen (`eb878e5`, `storage/keys`). |
+
+That count had been turned down because "a query cannot tell which loads saw each other". It can, if each footer says which
+segments its load counted. Loads in turn then pay nothing, and the others pay once on each copy, for each set of segments that a
+predicate leaves. One race is enough, also with a compaction, to have all the segments before it counted. A table that never stops
+taking large loads at once is counted again after each, and a count that has begun is not cancelled.
+
+Keys now go by their whole hash. By position, 30 million unique keys would seem to have some of three rows.
+
+## An interval only for the unlucky
+
+Allowing for the largest key raised the keys of 3 rows only from 0% to 64%. A few large values made a group's pairs so unequal that it
+had too few degrees of freedom for an interval, so **the only intervals stated were those of samples that lacked them**. The shuffled
+join had been mended of this, and the plain sample had not. Values now cannot take the freedom below the least that gets an interval.
+
+## What the largest key costs
+
+The share of the driver read at the stop for 1%, as the mean of the same 15 questions and seeds, and 30 for the headline. The
+reference data has 400 million events in 32 partitions. The sales are 50 million, of customers with lognormal numbers of rows, 33 on average.
+
+| A group allows for two keys | Headline | By region | One lane | By month | Sales by month | By month and segment |
+|---|---|---|---|---|---|---|
+| Of its own usual size, at any value (before) | 13.3% | 14.6% | 72.3% | 25.8% | 6.6% | 19.1% |
+| Also its share of the largest, with differences in step (`eb878e5`) | 13.4% | 14.6% | 72.3% | 28.8% | 12.9% | 25.3% |
+| That at any value (`762134b`) | 19.1% | 21.9% | 84.4% | 28.3% | | |
+| All of the largest, and warm keys begin at twice the median (`da9c407`) | 18.3% | 20.4% | 84.0% | 28.3% | 31.5% | 81.3% |
+| The same, and values are extreme from 7 deviations, not 10 (`283f22d`, kept) | 16.5% | 17.7% | 78.8% | 26.3% | 31.5% | 81.3% |
+
+**This is dear**: the headline reads 23% more, and a table of large keys that the groups divide reads four or five times as much.
+Its groups each need some 400,000 rows for 1%, whatever the table's size. It was kept because such a table and one that misleads
+differ by a few keys that no load can tell from the rest, and an interval that covers less than it states is a wrong answer.
+
+What makes it cheaper without a new hole is to leave less to sampling:
+
+- Listing from 7 deviations took the headline from 1.78 to 1.54 core-seconds. It cost an exponential column 13% more CPU, for no
+  fewer rows. Both are single runs on a busy machine. Four cases' outliers were moved in, to stay just short of being listed.
+- Keys that are dealt because they are long do not count as the largest, unless their loads raced.
+
+Letting only the *usual* values of a difference lie apart cost the headline 14.1%, and covered 89.7% one step further out. No slack
+was found in the other rules: two strangers are 3.0 of them wide with a tenth read, and 95% needs 2.8. A bound on each key's *sum*,
+in place of size times range, was not built. The load of one table cannot know it for a partner's column.
+
+## Where it ends
+
+For a key of one table there is no next case: none that is left to sampling has more rows than the stranger, or a value further out.
+In a join, the stranger is large on one side and usual on the other. A key that is large on two sides at once has no table yet.
