@@ -5,7 +5,8 @@
 [One case was left](closing-the-blind-spots.md#what-was-left): a key with 1 row in each of 30 loads that ran at once covered 88%.
 Two more were suspected and had no table. Both were real, and each mend showed the next case out, until one rule took them all in.
 
-Each figure is the worst moment of the worst column, in 150 runs. "After" is [the table](../docs/coverage.md).
+Each figure is the worst moment of the worst column, in 150 runs. "After" is [the table](../docs/coverage.md). The third
+case's outliers were further out before, at 3 and not 2.2.
 
 | Case | Before | With | After |
 |---|---|---|---|
@@ -32,7 +33,9 @@ With 10 loads at once, 100 at once, or 30 in turn, the first case had covered 97
 That count had been turned down because "a query cannot tell which loads saw each other". It can, if each footer says which
 segments its load counted. Loads in turn then pay nothing, and the others pay once on each copy, for each set of segments that a
 predicate leaves. One race is enough, also with a compaction, to have all the segments before it counted. A table that never stops
-taking large loads at once is counted again after each, and a count that has begun is not cancelled.
+taking large loads at once is counted again after each, and a count that has begun is not cancelled. With 120 million events in four
+loads, the first headline took 1.6 core-seconds where they ran at once and 1.0 where they ran in turn, and the fourth 0.8 in both
+(one run, on a busy machine).
 
 Keys now go by their whole hash. By position, 30 million unique keys would seem to have some of three rows.
 
