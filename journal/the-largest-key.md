@@ -59,7 +59,8 @@ reference data has 400 million events in 32 partitions. The sales are 50 million
 | The same, and values are extreme from 7 deviations, not 10 (`283f22d`, kept) | 16.5% | 17.7% | 78.8% | 26.3% | 31.5% | 81.3% |
 
 **This is dear**: the headline reads 23% more, and a table of large keys that the groups divide reads four or five times as much.
-Its groups each need some 400,000 rows for 1%, whatever the table's size. It was kept because such a table and one that misleads
+Its groups each need some 400,000 rows for 1%, whatever the table's size. `STDDEV(revenue - cost)` by lane has no interval any more at 2 million events.
+It was kept because such a table and one that misleads
 differ by a few keys that no load can tell from the rest, and an interval that covers less than it states is a wrong answer.
 
 What makes it cheaper without a new hole is to leave less to sampling:
