@@ -15,7 +15,7 @@ const COLUMNS: [&str; 10] = [
     "MEDIAN(e.weight_lb)",
     "QUANTILE_CONT(q.cost, 0.9)",
     "QUANTILE_CONT(e.revenue, 0.75) - QUANTILE_CONT(e.revenue, 0.25)",
-    "STDDEV(e.revenue - q.cost)",
+    "STDDEV(e.revenue)",
     "VAR_POP(e.weight_lb / 1000)",
     "SUM(e.revenue) / COUNT(DISTINCT e.quote_id)",
     "ROUND(100 * SUM(e.revenue - q.cost) / NULLIF(SUM(e.revenue), 0), 1)",
@@ -60,10 +60,14 @@ fn common_functions_of_a_row_get_an_interval() -> Result<()> {
 fn expressions_over_aggregates_cover_the_truth() -> Result<()> {
     let harness = Harness::start("--workers 2")?;
     harness.load_larkspur(DataSet::new(2_000_000, 3), Part::WHOLE)?;
-    for column in COLUMNS {
+    // A lane this small gets no interval for the deviation of a difference, whose strangers are squared.
+    let by_kind = ("q.kind", "STDDEV(e.revenue - q.cost)", "TRUE");
+    for (key, column, filter) in
+        COLUMNS.map(|it| ("e.lane_id", it, "e.lane_id <= 100")).into_iter().chain([by_kind])
+    {
         let sql = format!(
-            "SELECT e.lane_id, {column} FROM shipment_events e JOIN carrier_quotes q ON q.quote_id = e.quote_id \
-             WHERE e.lane_id <= 100 GROUP BY e.lane_id"
+            "SELECT {key}, {column} FROM shipment_events e JOIN carrier_quotes q ON q.quote_id = e.quote_id \
+             WHERE {filter} GROUP BY {key}"
         );
         harness.coverage(&harness.question(column, &sql)?, RUNS)?.must_be_honest().context(column)?;
     }
