@@ -38,16 +38,12 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         Side::Right => on_the_right.clone(),
     };
     let key_rows = key_sizes(sampled).rows_per_unit().unwrap_or(1.0);
-    // A partner's large key makes a usual one of the sampled input as many times larger.
+    // One key may be the largest of every input. `fan_out` already allows for the partners that have been seen.
     let largest_of = |&input: &usize| {
         let (rows, usual) = (counts[input].largest_left as f64, key_sizes(input).rows_per_unit()?);
-        Some(if input == sampled {
-            rows
-        } else {
-            key_rows.min(counts[sampled].largest_left as f64) * rows / usual
-        })
+        Some(if input == sampled { rows } else { (rows / usual.min(fan_out)).max(1.0) })
     };
-    let largest_key = keyed.iter().filter_map(largest_of).reduce(f64::max);
+    let largest_key = keyed.iter().filter_map(largest_of).reduce(|a, b| a * b);
     let large_keys =
         keyed.into_iter().filter_map(|input| key_sizes(input).carriers_per_unit()).reduce(f64::min);
 

@@ -105,6 +105,9 @@ SELECT g, AVG(amount) AS mean FROM slighter WHERE g IS NOT NULL GROUP BY g
 -- Keys at the very end of a range that lie whole in one group, where the rest are spread over all
 SELECT g, AVG(amount) AS mean FROM bunched WHERE g IS NOT NULL GROUP BY g
 
+-- Keys at the very end of a range that are large on both sides of a join
+SELECT AVG(a.amount) AS mean FROM doubled a JOIN doubled b ON b.id = a.id WHERE a.g = 1
+
 -- Groups that are mostly one hot key
 SELECT g, COUNT(*) AS count, AVG(amount) AS mean, AVG(rate) AS "mean, fixed for the key", AVG(unsteady) AS "mean, unsteady in the key"
 FROM whales GROUP BY g

@@ -118,6 +118,11 @@ SELECT i AS id, CASE WHEN i < 160 THEN i % 40 WHEN i < 6000 THEN pick(i * 100 + 
   CASE WHEN i < 160 THEN 1000 WHEN i < 6000 THEN 1 + normal(i * 100 + j, 2) / 5 ELSE 1000 * uniform(i * 100 + j, 3) END AS amount
 FROM range(8000) r(i), range(40) s(j)
 
+-- doubled --shard-key id
+SELECT i AS id, IF(i < 200000, i % 40, NULL) AS g,
+  CASE WHEN i < 480 THEN 1000 WHEN i < 200000 THEN 1 + normal(i, 1) / 5 ELSE 1000 * uniform(i, 2) END AS amount
+FROM (SELECT i, unnest(range(IF(i < 480 OR i >= 200000, 5, 1))) FROM range(600000) r(i))
+
 -- lumpy --shard-key id
 SELECT IF(i < 1280, -1 - i % 40, i) AS id, IF(i < 41280, i % 40, NULL) AS g, IF(i < 1280, 1, uniform(i, 1)) AS amount FROM range(1000000) r(i)
 
