@@ -12,3 +12,49 @@ On a record from `721aa98`, of 200 cancels through another coordinator, it finds
 **An exact answer with no rows needs a replay too**, if it is to excuse narrowing in an outage. The excuse looked only at updates with rows, to pass over
 the lines that claim nothing. But an empty exact answer claims a great deal, and is right where HAVING leaves no group. The planted lie passes without the change.
 No real record is judged otherwise: the suite replays nothing of a query that ends on no rows, so such a query had no excuse before either.
+
+## The run at 3868891
+
+Four runs failed. No test was changed, and none was run again.
+
+### A dropped table stayed on a disk
+
+| Seconds into `embedded` | |
+|---|---|
+| 92.1 | A load of 400,000 rows is acknowledged, and then found on hosts 0, 2 and 3. |
+| 92.3 to 92.8 | Worker 2 is killed, wiped and started again. |
+| 92.6 to 92.8 | A query begins on the table. The table is dropped, and the query is resumed on its old snapshot. |
+| 168 and 183 | Sweeps remove files from every worker. None removes any later. |
+| 213 | The rows are still on host 2, and nowhere else. Three tables that were dropped later have gone from every disk. |
+
+So the sweep was not late. The likely cause is that the empty worker fetched a segment to read it, into its cache, which the runbook says keeps dropped tables
+for a day. That is inferred: the record names the host and not the file, and the disks went with the run. The rule searches the whole disk, and is right to.
+Whoever drops a table wants it off the disks, whichever folder it is in.
+
+### Seven machines fell behind
+
+Seconds to a usable answer, by when the query was asked. One machine was slow throughout, and another destroyed from 321 to 388 s.
+
+| Asked at | Median | Longest | Over 5 s |
+|---|---|---|---|
+| 240 to 270 s | 1.0 | 2.8 | 0 |
+| 330 to 360 s | 2.0 | 5.7 | 4 |
+| 360 to 390 s | 3.1 | 7.3 | 40 |
+| 390 to 420 s | 1.6 | 7.0 | 7 |
+| 420 to 450 s | 0.6 | 2.1 | 0 |
+
+That looks like a queue which grows while five machines do the work of seven, and drains once the sixth is back. The headline was usable after a median of 18% of its rows.
+The hypervisor took at most 4% of any machine's time, over the whole run. The seven queries that did not reach exact were of the kind that
+[failed at `3d0079f`](the-check-at-3d0079f.md#what-failed), and each had had 196 to 256 lines. Only two were asked about the time of the destroyed machine.
+
+### Two bursts of four
+
+All 56 silences came before a first line, within 0.2 s of each other. [That failure](the-first-line.md) had been thought mended. Why this burst was slower than the other three is not known.
+
+Before another burst was cancelled, one worker used between 0.0 and 1.6 cores from second to second, where in the others it held some 1.7. It used 0.10 in the second that is measured.
+The cause is not known. On one host the suite puts such a trial off before it cancels anything, and `afar.py` cannot.
+
+### The new rule
+
+It accused nothing. It cannot see the effect of a cancel whose client then disconnects, so we looked up the three such 404s in the coordinators' logs. Each cancel had
+waited at a paused coordinator, and its query had reached exact meanwhile.

@@ -63,7 +63,7 @@ A longer run of its draft also lost the forgotten load's files to the sweep.
 
 ## The run at 721aa98
 
-[It broke no rule](../docs/promises.md#the-last-full-run). `blackouts` and `embedded` ran at a load average of at most 42, and not 130 to 190, so it does not show
+[It broke no rule](the-check-at-721aa98.md). `blackouts` and `embedded` ran at a load average of at most 42, and not 130 to 190, so it does not show
 whether the mends or the quiet made them pass.
 
 We lost the processor time of the cancels on separate machines. `afar.py watch` was started with the cluster, and the first power loss

@@ -1,6 +1,6 @@
 # The check at 3d0079f
 
-The full run before [the latest](../docs/promises.md#the-last-full-run), as it was reported. [The fourth check](fourth-check.md) looked into its failures.
+The full run before [that at `721aa98`](the-check-at-721aa98.md), as it was reported. [The fourth check](fourth-check.md) looked into its failures.
 
 The engine at `3d0079f` and the suite at `fc57329`, each scenario once with seed 1. **No load was lost, no answer was wrong,
 and no interval was short. But five runs missed a time limit**, and so failed: [see below](#what-failed). The same check
