@@ -64,8 +64,9 @@ impl Chosen {
         let Choice { due, done, .. } = &*self.choice;
         let among = |listed| self.choice.among(&rows, listed);
         let done = done.as_ref().filter(|_| self.is_last() || self.met.is_some()).map(among).transpose()?;
-        let due = due.as_ref().map(among).transpose()?;
+        let mut due = due.as_ref().map(among).transpose()?;
         if let Some(met) = &self.met {
+            due = due.map(Rows::with_runs).transpose()?;
             for (met, rows) in met.borrow_mut().iter_mut().zip([&due, &done]) {
                 if let Some(rows) = rows {
                     met.extend(rows.key_runs(&[])?.firsts.positions()?);

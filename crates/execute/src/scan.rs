@@ -58,6 +58,9 @@ impl Scan<'_> {
             for test in self.tests {
                 rows = self.sifted(rows, test)?;
             }
+            if self.origins {
+                rows = rows.with_runs()?;
+            }
             let (frame, firsts) = match fold {
                 _ if rows.is_empty() => return sink(Frame::EMPTY),
                 Some(shape) => self.fold_runs(&rows, shape)?,

@@ -213,6 +213,14 @@ impl Rows {
         Ok(KeyRuns { starts, firsts })
     }
 
+    /// The same rows, for several reads of what is stored once for each run. Each would look the runs up again.
+    pub fn with_runs(mut self) -> Result<Rows> {
+        for piece in &mut self.pieces {
+            piece.look_up_runs().map_err(|error| piece.segment.blame(error))?;
+        }
+        Ok(self)
+    }
+
     /// The position of each row.
     pub fn positions(&self) -> Result<Vec<Position>> {
         let mut out = Decoded::with_capacity(self.len);

@@ -107,6 +107,14 @@ impl Piece {
         Ok((offsets, firsts))
     }
 
+    /// Only for a list, which has to search for them.
+    pub fn look_up_runs(&mut self) -> Result<()> {
+        if matches!((&self.rows, &self.runs), (Selection::List(_), None)) && !self.segment.runs().are_rows() {
+            self.runs = Some(self.run_of_each()?.into_owned());
+        }
+        Ok(())
+    }
+
     pub fn run_of_each(&self) -> Result<Cow<'_, Selection>> {
         let (index, file) = (self.segment.runs(), self.segment.bytes());
         Ok(match (&self.rows, &self.runs) {
