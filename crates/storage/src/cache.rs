@@ -30,7 +30,6 @@ const SUFFIX: &str = ".cached";
 const LEAST_BYTES: u64 = 256 << 10;
 /// A file's time says when it was last opened, so one that stays in use is opened again this often.
 const REOPEN_EVERY: Duration = Duration::from_secs(3600);
-/// Nobody tells a cache that a table was dropped.
 const UNUSED_FOR: Duration = Duration::from_secs(24 * 3600);
 /// A segment that the disk refused is held for this long. Then it is fetched again, and the disk has another chance.
 const UNWRITTEN_FOR: Duration = Duration::from_secs(600);
@@ -112,6 +111,12 @@ impl Cache {
         _ = fs::remove_file(self.path(id));
         // The disk gets its space back only once the mapping is dropped, which would otherwise be put off.
         self.open.run_pending_tasks();
+    }
+
+    /// The segments on the disk, whichever worker put them there.
+    pub fn list(&self) -> Vec<SegmentId> {
+        let names = fs::read_dir(&self.dir).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        names.filter_map(|name| name.to_str()?.strip_suffix(SUFFIX)?.parse().ok()).collect()
     }
 
     /// Removes what has long been unused, and then the least recently used of what does not fit.

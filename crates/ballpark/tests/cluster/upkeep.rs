@@ -194,6 +194,21 @@ fn dropped_and_orphaned_files_are_swept() -> Result<()> {
 }
 
 #[test]
+fn a_dropped_table_leaves_the_caches_too() -> Result<()> {
+    let harness = Harness::start(&format!("--workers 3 --copies 1 {HASTY}"))?;
+    harness.load("t", &rows(0..400_000), LAYOUT)?;
+    let cached = || -> Result<usize> {
+        let folder = |worker| harness.cluster.dir().join(format!("data/worker-{worker}/cache"));
+        (0..3).map(|worker| Ok(fs::read_dir(folder(worker))?.count())).sum()
+    };
+    harness.load("dropped", "SELECT i AS k FROM range(10) r(i)", "")?;
+    harness.check("SELECT COUNT(*) FROM t JOIN dropped d ON d.k = t.k % 10")?;
+    assert!(cached()? > 0, "nobody fetched it");
+    harness.client().answer("DROP TABLE dropped")?;
+    eventually("those that had only fetched it have let it go", || Ok(cached()? == 0))
+}
+
+#[test]
 fn a_backup_outlives_its_cluster() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let dir = folder.path().to_str().expect("a UTF-8 path");

@@ -91,6 +91,8 @@ pub(crate) struct Inventory {
     pub taken: Stamp,
     pub segments: Vec<SegmentId>,
     pub quarantined: Vec<SegmentId>,
+    /// What it has only fetched to read.
+    pub cached: Vec<SegmentId>,
     /// The free bytes beyond the disk's reserve.
     pub room: u64,
 }
@@ -110,6 +112,15 @@ pub(crate) struct Remove {
 
 impl Request for Remove {
     const METHOD: &'static str = "remove";
+    type Reply = ();
+}
+
+/// Drop these segments from your cache. That is always safe, since none of them counts as a copy.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Evict(pub Vec<SegmentId>);
+
+impl Request for Evict {
+    const METHOD: &'static str = "evict";
     type Reply = ();
 }
 
@@ -162,6 +173,7 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
         .call(with(node, |node, request: Keep| async move { node.keep_all(request).await }))
         .call(with(node, |node, TakeInventory| async move { node.take_inventory().await }))
         .call(with(node, |node, request: Remove| async move { node.remove(request).await }))
+        .call(with(node, |node, Evict(segments)| async move { node.evict(segments).await }))
 }
 
 /// A handler that is given its own reference to the node.
@@ -243,7 +255,16 @@ impl WorkerNode {
         self.on_disk(move |node| {
             let ids = |files: Vec<Kept>| files.iter().map(|file| file.id).collect();
             let (segments, quarantined) = (ids(node.store.list()?), ids(node.store.list_quarantined()?));
-            Ok(Inventory { holder: node.holder(), taken, segments, quarantined, room: node.store.room()? })
+            let (cached, room) = (node.cache.list(), node.store.room()?);
+            Ok(Inventory { holder: node.holder(), taken, segments, quarantined, cached, room })
+        })
+        .await
+    }
+
+    async fn evict(self: &Arc<Self>, segments: Vec<SegmentId>) -> Result<()> {
+        self.on_disk(move |node| {
+            segments.into_iter().for_each(|id| node.cache.remove(id));
+            Ok(())
         })
         .await
     }

@@ -55,6 +55,8 @@ pub(super) struct Sighting {
     /// The reverse, sound or not.
     pub unlisted: BTreeMap<SegmentId, FirstSeen>,
     quarantined: BTreeSet<SegmentId>,
+    /// What its cache held, until a sweep has looked at that.
+    pub cached: Vec<SegmentId>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,7 +91,7 @@ impl Sighting {
         found.extend(self.quarantined.difference(&self.missing));
         self.unlisted = found.into_iter().map(|id| (id, *self.unlisted.get(&id).unwrap_or(&seen))).collect();
         (self.taken, self.listed) = (Some(inventory.taken), listed.len());
-        self.room = Some(inventory.room);
+        (self.room, self.cached) = (Some(inventory.room), inventory.cached);
     }
 }
 

@@ -27,8 +27,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Steward;
 use super::repair::View;
-use super::survey::FirstSeen;
-use crate::copies::{Fleet, Remove, Stamp};
+use super::survey::{FirstSeen, Sighting};
+use crate::copies::{Evict, Fleet, Remove, Stamp};
 
 const REMOVALS_AT_ONCE: usize = 16;
 
@@ -58,6 +58,7 @@ struct Suspects {
 impl<F: Fleet> Steward<'_, F> {
     /// Removes what has been unlisted for `grace`. `in_use` is awaited only if there is any.
     pub async fn sweep(&self, grace: Duration, in_use: impl Future<Output = InUse>) -> Result<()> {
+        self.sweep_caches().await;
         let mut suspects = self.unlisted_for(grace);
         self.acquit(&mut suspects, &self.fleet.catalog().known(), &InUse::default());
         if suspects.is_empty() {
@@ -76,6 +77,23 @@ impl<F: Fleet> Steward<'_, F> {
         let removals: Vec<_> = suspects.into_iter().map(|guilty| self.remove(guilty, &fenced)).collect();
         stream::iter(removals).buffer_unordered(REMOVALS_AT_ONCE).collect::<()>().await;
         Ok(())
+    }
+
+    /// Caches need no fence: a segment that is still wanted is merely fetched again.
+    async fn sweep_caches(&self) {
+        let take = |(name, seen): (&String, &mut Sighting)| (name.clone(), std::mem::take(&mut seen.cached));
+        let mut caches: Vec<_> = self.survey.lock().workers.iter_mut().map(take).collect();
+        if caches.iter().all(|(_, cached)| cached.is_empty()) {
+            return;
+        }
+        let (snapshot, referenced) = (self.fleet.catalog().known(), self.fleet.catalog().referenced());
+        caches.iter_mut().for_each(|(_, cached)| cached.retain(|id| !referenced.contains(id)));
+        let stale = caches.into_iter().filter(|(_, cached)| !cached.is_empty());
+        let orders: Vec<_> =
+            stale.filter_map(|(name, ids)| Some((snapshot.workers.get(&name)?, Evict(ids)))).collect();
+        // One that fails is found again by the next inventory.
+        let evictions: Vec<_> = orders.iter().map(|(worker, order)| self.fleet.call(worker, order)).collect();
+        stream::iter(evictions).buffer_unordered(REMOVALS_AT_ONCE).count().await;
     }
 
     fn unlisted_for(&self, grace: Duration) -> Vec<Suspects> {

@@ -207,6 +207,7 @@ impl World {
         Ok(Inventory {
             holder: worker.holder(),
             taken: custody.now(),
+            cached: Vec::new(),
             segments: files.iter().copied().collect(),
             quarantined: Vec::new(),
             room: if *is_full { 0 } else { u64::MAX },
