@@ -106,3 +106,6 @@ queries are: nothing refuses one on a node that queries have already filled.
 ## Compaction filled the disks
 
 And a cache that could not write kept nothing. See [a full disk](a-full-disk.md).
+
+**A dropped table stayed in a cache** for a day, where [the check](fifth-check.md#a-dropped-table-stayed-on-a-disk) found it. The documents had admitted that, and promised the opposite too.
+A worker's inventory now lists its cache, and the sweep evicts what no kept snapshot refers to (`1e9fc0c`).

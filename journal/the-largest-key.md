@@ -76,4 +76,42 @@ in place of size times range, was not built. The load of one table cannot know i
 ## Where it ends
 
 For a key of one table there is no next case: none that is left to sampling has more rows than the stranger, or a value further out.
-In a join, the stranger is large on one side and usual on the other. A key that is large on two sides at once has no table yet.
+
+## Both sides of a join
+
+In a join the stranger was large on one side and usual on the other, so a key that is large on both was suspected. Four tables of 40 groups, each with such keys,
+were all covered, and it nearly went down as a false alarm. But the groups had warned each other: one of them always met such a key.
+**Asked for one group alone, 2 of the 91 intervals in the first eighth of a run held the truth**, and 9 of 26 in the second (200 runs).
+
+The stranger is now the largest of every input at once (`3868891`), and the same runs gave 91 of 91 and 26 of 26. A first try, which divided a partner's largest key by
+its table's usual one, changed no figure: a filter can pick the keys that are smaller than usual. Partners with one row to a key pay nothing.
+
+## What it all cost
+
+It was first asked that the headline cost no more. That was the wrong order of things, and was taken back when a case of 89.7% was left because of it.
+
+The headline at 400 million events, on a quiet 32-core machine, three runs of each commit in turn, each a median of five. The later commit also has
+[two savings](the-cost-of-searching.md) worth about a tenth.
+
+| | `721aa98` | `3868891` |
+|---|---|---|
+| Times less CPU than DuckDB, to usable | 32.8, 39.9, 40.7 | 32.4, 32.8, 31.4 |
+| To exact | 5.65, 5.88, 6.08 | 4.62, 5.29, 5.36 |
+
+The fault suite's meters, 60 million readings of keys with about 28 rows that fall in many groups. Medians of four or five, in one run on a busy host:
+
+| Question | Rows read, `721aa98` | `3868891` | Core-s to usable, `721aa98` | `3868891` |
+|---|---|---|---|---|
+| `bill` | 11.8% | 19.7% | 0.61 | 1.33 |
+| `use` | 10.0% | 14.7% | 0.31 | 0.56 |
+| `seasons` | 12.7% | 12.9% | 0.33 | 0.39 |
+| `districts` | 50.2% | 62.7% | 0.75 | 0.97 |
+| `losses` | 6.5% | 12.9% | 0.29 | 0.56 |
+
+That doubled the p99 of [the check](fifth-check.md#the-run-at-3868891), and put its smallest cluster over 5 s. A profile showed no waste, only more rows. Looking up each row's run
+once, and not three times, took `bill` from 1.51 to 1.39 core-seconds in one pair of runs, and from 1.57 to 1.04 in a noisier one.
+
+Small lanes also lost their interval for `STDDEV(revenue - cost)` at 2 million events, so that test now asks for it by kind, and by lane for `STDDEV(revenue)`.
+
+Two ways to win it back were not built. A load could record the largest *sum* of a key for each column, since a key of 100 rows that all lie seven deviations out is
+what a group now fears, and hardly any table has one. And where a focused value needs most of the pairs, reading the rest of it in one unsliced pass would be cheaper than slice by slice.
