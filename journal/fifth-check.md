@@ -15,7 +15,7 @@ No real record is judged otherwise: the suite replays nothing of a query that en
 
 ## The run at 3868891
 
-Four runs failed. No test was changed, and none was run again.
+[Four runs failed](the-check-at-3868891.md#what-failed). No test was changed, and none was run again.
 
 ### A dropped table stayed on a disk
 
@@ -58,3 +58,42 @@ The cause is not known. On one host the suite puts such a trial off before it ca
 
 It accused nothing. It cannot see the effect of a cancel whose client then disconnects, so we looked up the three such 404s in the coordinators' logs. Each cancel had
 waited at a paused coordinator, and its query had reached exact meanwhile.
+
+## The run at 1e9fc0c
+
+The whole check was repeated, unchanged, after two changes to the engine: dropped tables are swept out of the caches, and scans use a little less CPU.
+Nothing was aimed at the other failures. [Three runs failed](../docs/promises.md#what-failed), on four rules, and none was run again.
+
+### The dropped tables went
+
+None of 180 was found on a disk. Three were dropped while a worker of `embedded` was being wiped and brought back, as the one that stayed had been.
+But the record does not show whether any had reached a cache, so this run agrees with the mend and does not prove it.
+
+### Seven machines missed again, at another moment
+
+| Asked at | | Median | Longest | Over 5 s |
+|---|---|---|---|---|
+| 150 to 210 s | A coordinator is cut off at 181 s | 0.9 to 1.3 | 16.9 | 4 |
+| 330 to 360 s | A machine is destroyed from 291 to 361 s | 2.2 | 5.2 | 3 |
+| 450 to 480 s | All lose power at 466 s | 0.9 | 6.6 | 27 |
+| Any other 30 s | | 1.3 at most | 4.5 | 0 |
+
+The destroyed machine, which made most of the long waits before, made three. This time they were asked from 468 to 476 s, just after the restart. On three machines, likewise,
+all 21 were asked within 5 s of one restart of the coordinator. The mix's p99 was 4.99 s, with 34 of 3,436 waits over 5 s: one more would have failed it.
+The fall from 5.72 s cannot be put down to the cheaper scans, since the machines were other ones. The hypervisor took at most 4% of any machine's time.
+
+### Two queries did not reach exact
+
+Both were focused, with `max_step` 0.01, and both had been resumed. On seven machines, one stood at 2% for 15 s after it moved, while a machine was destroyed.
+On three, the other had reached about 42% when its coordinator lost power, and was still there 25 s later. A resumed query repeats its fractions while it is replayed,
+so that is the likely cause; it was not confirmed. Both were advancing, at 86%, when their clients gave up. The next slowest took 50 and 49 s, so there is little slack.
+
+### First lines were late again
+
+All 75 silences came before a first line, within 0.1 s of each other, and 12 s before the cut. It was the last burst of the four, where before it was the third.
+The slowest first lines of the four took 1.25, 1.38, 0.39 and 2.81 s. No worker was idle this time, but nothing had been done about that.
+
+### A flaw in the record
+
+Two faults on separate machines were made about 0.5 s later than the judge was told: the destruction of the machine, and the restart after the last power loss under the music.
+No broken rule turns on either.

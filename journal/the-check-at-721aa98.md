@@ -1,6 +1,6 @@
 # The check at 721aa98
 
-The full run before [the latest](../docs/promises.md#the-last-full-run), as it was reported.
+The full run before [that at `3868891`](the-check-at-3868891.md), as it was reported.
 
 The engine at `721aa98` and the suite at `4054765`, each scenario once with seed 1: 194 faults, 4,822 loads and 33,210 queries.
 **No rule was broken.** [Three things were seen](#seen-but-not-judged) that no rule judges.
