@@ -89,7 +89,7 @@ impl<'a> View<'a> {
     }
 
     /// `spares` are the workers that have a copy of which the catalog did not know.
-    fn mend(&self, stored: &'a Arc<Stored>, partition: u32, spares: &[&'a String]) -> Mend {
+    fn mend(&self, stored: &'a Arc<Stored>, partition: u32, spares: &[&'a String], is_sound: bool) -> Mend {
         let spares = spares.iter().copied().filter(|name| !stored.holders.contains(name));
         let sources: Vec<_> = self.standing(stored).chain(spares).cloned().collect();
         let sighting = |worker: &Worker| self.survey.workers.get(&worker.name);
@@ -104,7 +104,7 @@ impl<'a> View<'a> {
         let targets: Vec<_> = answering.map(|home| home.name.clone()).collect();
         let is_surplus = |holder: &&String| targets.len() >= self.wanted && !targets.contains(holder);
         let surplus = stored.holders.iter().filter(is_surplus).cloned().collect();
-        Mend { stored: stored.clone(), sources, targets, surplus, is_optional: self.is_sound(stored) }
+        Mend { stored: stored.clone(), sources, targets, surplus, is_optional: is_sound }
     }
 
     /// Everything that can be done now, most urgent first.
@@ -120,8 +120,8 @@ impl<'a> View<'a> {
                 if is_sound && stored.holders.iter().all(is_home) {
                     continue;
                 }
-                let mend =
-                    self.mend(stored, partition, spares.get(&stored.info.id).map_or(&[], Vec::as_slice));
+                let spares = spares.get(&stored.info.id).map_or(&[][..], Vec::as_slice);
+                let mend = self.mend(stored, partition, spares, is_sound);
                 status.short_segments += u64::from(!is_sound);
                 status.unreachable_segments += u64::from(mend.sources.is_empty());
                 let is_unlisted = mend.targets.iter().any(|target| !stored.holders.contains(target));

@@ -113,6 +113,6 @@ impl Roll {
 fn rows_at(segment: &Segment, positions: &RangeInclusive<Position>) -> Result<u64> {
     match segment.info() {
         info if info.partition.is_some() => Ok(info.rows),
-        _ => Ok(segment.rows_at(positions.clone())?.len() as u64),
+        _ => Ok(segment.rows_of_slice(positions)?.len() as u64),
     }
 }

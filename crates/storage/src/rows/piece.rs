@@ -60,7 +60,8 @@ impl Piece {
             return Ok(self.pick(&passing(&self.rows)?));
         }
         let Selection::Ranges(ranges) = &self.rows else {
-            let listed = self.with(self.rows.clone(), Some(self.run_of_each()?.into_owned()));
+            let mut listed = self.clone();
+            listed.look_up_runs()?;
             return Ok(listed.pick(&passing(listed.run_of_each()?.as_ref())?));
         };
         let (runs, ranges) = self.cut(ranges)?;
