@@ -97,3 +97,8 @@ The slowest first lines of the four took 1.25, 1.38, 0.39 and 2.81 s. No worker 
 
 Two faults on separate machines were made about 0.5 s later than the judge was told: the destruction of the machine, and the restart after the last power loss under the music.
 No broken rule turns on either.
+
+## A planted lie that was true
+
+`a_focused_query_stops_too_soon` failed once. It widens the bounds of the first focused stop a hundredfold, but that stop's groups had been read to their end, and their bounds were
+1e-12 wide. So the update stayed true, and the judge was right to pass it. The lie now goes in the first stop whose focused groups were still sampled. A reviewer confirmed both on the record that failed.

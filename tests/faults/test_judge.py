@@ -15,7 +15,7 @@ import pytest
 import record
 from judge import RULES, judge
 from judge.analysts import ENOUGH_QUERIES
-from judge.history import Fault, History, Load, Query, intervals
+from judge.history import Fault, History, Load, Query, half_width, intervals
 from judge.promises import cancel_is_not_denied, no_narrowing_on_missing_data, says_that_it_waits
 
 RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
@@ -452,7 +452,15 @@ def an_analyst_is_told_too_soon_that_it_is_usable(history):
 
 @caught_by("stops_only_when_usable", "rush")
 def a_focused_query_stops_too_soon(history):
-    move_bounds(focused_stops(history)[0][1], scale=100)
+    """Groups that were read to their end have no width to scale, so a stop on those alone would stay true."""
+
+    def is_sampled(query: Query, event: dict, update: dict) -> bool:
+        focused = (row for row in update["rows"] if row[0] in query.focuses(event)[-1])
+        return any(half_width(cell) > 1e-9 for row in focused for cell in row[1:])
+
+    queries = (query for query in history.queries if "focus" in query["request"])
+    stops = (update for query in queries for event, update, _ in query.stops() if is_sampled(query, event, update))
+    move_bounds(next(stops), scale=100)
 
 
 @caught_by("intervals_cover", "rush")
