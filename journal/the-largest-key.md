@@ -33,9 +33,13 @@ With 10 loads at once, 100 at once, or 30 in turn, the first case had covered 97
 That count had been turned down because "a query cannot tell which loads saw each other". It can, if each footer says which
 segments its load counted. Loads in turn then pay nothing, and the others pay once on each copy, for each set of segments that a
 predicate leaves. One race is enough, also with a compaction, to have all the segments before it counted. A table that never stops
-taking large loads at once is counted again after each, and a count that has begun is not cancelled. With 120 million events in four
+taking large loads at once is counted again after each. With 120 million events in four
 loads, the first headline took 1.6 core-seconds where they ran at once and 1.0 where they ran in turn, and the fourth 0.8 in both
 (one run, on a busy machine).
+
+At first a count that had begun could not be cancelled, and other tasks waited for it under a lock, which broke the fifth promise. Merely to stop it would let
+queries that are all cancelled early begin it again for ever. So its progress is kept window by window, and each task that needs it takes the next. Nobody waits: the
+thread that held a lock might be one that gets only idle time. The price is that the last windows may be counted twice.
 
 Keys now go by their whole hash. By position, 30 million unique keys would seem to have some of three rows.
 

@@ -76,12 +76,12 @@ impl Program {
         let (itinerary, mut totals) = (self.itinerary(sampling, from, to)?, Totals::new(&self.recipe)?);
         if to.pairs == sampling.pairs() {
             totals.keep_only_sums();
-            self.each_slice(step, &itinerary, partitions, segments, |slice, _, _| {
+            self.each_slice(step, &itinerary, partitions, segments, stop, |slice, _, _| {
                 runner.run(step, slice, &mut |frame| totals.add_rows(&self.recipe, &frame))
             })?;
         } else {
             let mut tally = Tally::new(&self.recipe, &mut totals);
-            self.each_slice(step, &itinerary, partitions, segments, |slice, partition, drawn| {
+            self.each_slice(step, &itinerary, partitions, segments, stop, |slice, partition, drawn| {
                 let is_fair = slice.chosen.as_ref().is_none_or(Chosen::is_last);
                 runner.run(step, slice, &mut |frame| tally.add(&frame, partition, drawn, is_fair))?;
                 tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
@@ -115,11 +115,12 @@ impl Program {
         Itinerary { sampling, pairs, visits }: &Itinerary,
         partitions: &[u32],
         segments: &Segments,
+        stop: Stop,
         mut read: impl FnMut(&Slice, u32, Option<u32>) -> Result<()>,
     ) -> Result<()> {
         for &partition in partitions {
-            let cut =
-                Cut::new(step, &self.summed, segments, (partition, sampling.partitions), sampling.grain)?;
+            let place = (partition, sampling.partitions);
+            let cut = Cut::new(step, &self.summed, segments, place, sampling.grain, stop)?;
             let order = sampling.order(partition);
             for (pair, visit) in pairs.clone().zip(visits).filter(|(_, visit)| !matches!(visit, Visit::None))
             {

@@ -18,7 +18,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use ballpark_error::Result;
-use ballpark_plan::Step;
+use ballpark_plan::{Step, Stop};
 use ballpark_storage::{LargeKeys, MOST_PIECE_ROWS, Position, Rows, Segment, positions_of_partition};
 
 use crate::Segments;
@@ -127,6 +127,7 @@ impl Cut {
         segments: &Segments,
         (partition, partitions): (u32, u32),
         grain: u32,
+        stop: Stop,
     ) -> Result<Self> {
         let shares = |&input: &usize| {
             let here = segments[input]
@@ -144,7 +145,7 @@ impl Cut {
             partners: inputs[1..].iter().flat_map(shares).collect(),
         };
         let large_in = |shares: &[Share]| {
-            LargeKeys::of(&Vec::from_iter(shares.iter().map(|it| &it.segment)), &cut.positions)
+            LargeKeys::of(&Vec::from_iter(shares.iter().map(|it| &it.segment)), &cut.positions, stop)
         };
         let LargeKeys { hot, mut warm, rows_left, short_rows_left } = large_in(&cut.driver)?;
         let long = cut.driver.iter().flat_map(|share| share.segment.long_keys());

@@ -89,6 +89,7 @@ impl Shuffle<'_> {
             &itinerary,
             &[partition],
             self.segments,
+            self.stop,
             |slice, _, drawn| {
                 self.read(side, &runner, slice, &mut |mut frame| {
                     let mark = |at| {
@@ -131,7 +132,8 @@ impl Shuffle<'_> {
     pub fn survey(self, side: Side, sampling: Sampling, partitions: &[u32]) -> Result<Survey> {
         let (runner, mut survey) = (self.runner(), Survey::default());
         let first = self.program.itinerary(sampling, &Extent::default(), &Extent::even(1))?;
-        self.program.each_slice(self.rows(side), &first, partitions, self.segments, |slice, _, drawn| {
+        let Self { program, segments, stop, .. } = self;
+        program.each_slice(self.rows(side), &first, partitions, segments, stop, |slice, _, drawn| {
             self.read(side, &runner, slice, &mut |frame| {
                 survey.add(&self.hashes(side, &frame)?, drawn.map_or(1, |_| sampling.pairs().into()));
                 Ok(())

@@ -6,8 +6,11 @@
 //! - Each footer says which segments its load counted. One that counted all the others can speak for itself, and is
 //!   left out, and so on backwards. Of loads that ran in turn, none remains.
 //! - The result is remembered for that set of segments, for as long as they are open.
+//!
+//! A census belongs to no task. Each task that needs it takes the next window, so one that is stopped loses only that. None waits
+//! for another, whose thread may be one that gets little time: at the end it counts again what others have not finished.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -54,35 +57,30 @@ fn tag(id: SegmentId) -> u32 {
 /// The rolls of the sets of segments in which this one has the least id.
 #[derive(Default)]
 pub(crate) struct Rolls {
-    of_all: Shelf,
+    of_all: Shelf<Roll>,
     /// These are kept apart, since they outlast any number of later loads.
-    of_censuses: Shelf,
+    censuses: Shelf<Mutex<Census>>,
 }
 
-/// Each roll by the sum of its segments' ids, and its positions.
-type Shelf = Mutex<HashMap<(u128, RangeInclusive<Position>), Arc<Roll>>>;
+/// Each by the sum of its segments' ids, and its positions.
+type Shelf<T> = Mutex<HashMap<(u128, RangeInclusive<Position>), Arc<T>>>;
 
 /// Of these segments together, at these positions.
-pub(super) fn roll(segments: &[&Arc<Segment>], positions: &RangeInclusive<Position>) -> Result<Arc<Roll>> {
+pub(super) fn roll(
+    segments: &[&Arc<Segment>],
+    positions: &RangeInclusive<Position>,
+    stop: &dyn Fn() -> Result<()>,
+) -> Result<Arc<Roll>> {
     let Some(key) = segments.first().and_then(|it| it.counted().key.as_ref()) else {
         return Ok(Arc::default());
     };
-    remembered(
-        segments,
-        positions,
-        |it| &it.of_all,
-        || {
-            let (unsettled, settled) = settle(segments);
-            let counted = remembered(
-                &unsettled,
-                positions,
-                |it| &it.of_censuses,
-                || census(key, &unsettled, positions),
-            )?;
-            let in_footers = settled.iter().map(|segment| &segment.counted().roll);
-            Ok(Roll::latest(in_footers.chain([&*counted]), positions))
-        },
-    )
+    let make = || {
+        let (unsettled, settled) = settle(segments);
+        let counted = census(key, &unsettled, positions, stop)?;
+        let in_footers = settled.iter().map(|segment| &segment.counted().roll);
+        Ok(Roll::latest(in_footers.chain([&counted]), positions))
+    };
+    Ok(remembered(segments, positions, |it| &it.of_all, make)?.unwrap_or_default())
 }
 
 /// Those that need a census, and the others, each of which counted all of those and all before it.
@@ -95,47 +93,92 @@ fn settle<'a>(all: &[&'a Arc<Segment>]) -> (Vec<&'a Arc<Segment>>, Vec<&'a Arc<S
     (segments, settled)
 }
 
-/// Queries that want the same roll at once wait for the first.
-fn remembered(
+/// `None` of no segments. Tasks that want the same thing at once may each make it, and all get the first that was made.
+fn remembered<T>(
     segments: &[&Arc<Segment>],
     positions: &RangeInclusive<Position>,
-    shelf: fn(&Rolls) -> &Shelf,
-    make: impl FnOnce() -> Result<Roll>,
-) -> Result<Arc<Roll>> {
-    let Some(keeper) = segments.iter().min_by_key(|it| it.info().id) else { return Ok(Arc::default()) };
+    shelf: fn(&Rolls) -> &Shelf<T>,
+    make: impl FnOnce() -> Result<T>,
+) -> Result<Option<Arc<T>>> {
+    let Some(keeper) = segments.iter().min_by_key(|it| it.info().id) else { return Ok(None) };
     let ids = segments.iter().map(|it| it.info().id.as_u128()).fold(0, u128::wrapping_add);
-    let (subject, mut known) = ((ids, positions.clone()), shelf(keeper.rolls()).lock());
-    if let Some(roll) = known.get(&subject) {
-        return Ok(roll.clone());
+    let (subject, shelf) = ((ids, positions.clone()), shelf(keeper.rolls()));
+    if let Some(known) = shelf.lock().get(&subject) {
+        return Ok(Some(known.clone()));
     }
+    let (made, mut known) = (Arc::new(make()?), shelf.lock());
     if known.len() >= MOST_REMEMBERED {
         known.clear();
     }
-    Ok(known.entry(subject).or_insert(Arc::new(make()?)).clone())
+    Ok(Some(known.entry(subject).or_insert(made).clone()))
 }
 
-fn census(key: &ShardKey, segments: &[&Arc<Segment>], positions: &RangeInclusive<Position>) -> Result<Roll> {
+/// A count as far as it has come. Its windows give the same roll in any order.
+struct Census {
+    /// The windows that nobody has finished, those that were begun longest ago first.
+    left: VecDeque<RangeInclusive<Position>>,
+    roll: Roll,
+}
+
+impl Census {
+    /// A window to count, and the size of key that is no longer worth listing.
+    fn next(&mut self) -> Option<(RangeInclusive<Position>, u64)> {
+        let window = self.left.pop_front()?;
+        self.left.push_back(window.clone());
+        Some((window, self.roll.unlisted))
+    }
+
+    fn add(&mut self, window: &RangeInclusive<Position>, found: Roll) {
+        let Some(at) = self.left.iter().rposition(|left| left == window) else { return };
+        self.left.remove(at);
+        self.roll.hot_rows = self.roll.hot_rows.max(found.hot_rows);
+        self.roll.unlisted = self.roll.unlisted.max(found.unlisted);
+        self.roll.listed.extend(found.listed);
+        keep_largest(&mut self.roll);
+    }
+}
+
+fn keep_largest(Roll { listed, unlisted, .. }: &mut Roll) {
+    if listed.len() > MOST_LISTED {
+        *unlisted = listed.select_nth_unstable_by(MOST_LISTED, |a, b| b.1.cmp(&a.1)).1.1.max(*unlisted);
+    }
+    listed.retain(|(_, rows)| rows > unlisted);
+}
+
+fn census(
+    key: &ShardKey,
+    segments: &[&Arc<Segment>],
+    positions: &RangeInclusive<Position>,
+    stop: &dyn Fn() -> Result<()>,
+) -> Result<Roll> {
+    let begin = || {
+        let hot_rows = segments.iter().map(|segment| segment.counted().roll.hot_rows).max().unwrap_or(0);
+        let roll = Roll { short: u64::MAX, hot_rows, ..Roll::default() };
+        Ok(Mutex::new(Census { left: windows(segments, positions)?.collect(), roll }))
+    };
+    let Some(census) = remembered(segments, positions, |it| &it.censuses, begin)? else {
+        return Ok(Roll::default());
+    };
     let named: BTreeSet<_> = segments.iter().flat_map(|segment| segment.hot_keys()).collect();
-    let mut hot = segments.iter().map(|segment| segment.counted().roll.hot_rows).max().unwrap_or(0);
-    let (mut counts, mut largest, mut unlisted) = (HashMap::new(), Vec::new(), 0);
-    for window in windows(segments, positions)? {
+    let mut counts = HashMap::new();
+    for (window, unlisted) in std::iter::from_fn(|| census.lock().next()) {
         for segment in segments {
+            stop()?;
             for (hash, rows) in key.count(segment, [segment.rows_at(window.clone())?])? {
                 *counts.entry(hash).or_insert(0) += rows;
             }
         }
+        let mut found = Roll { unlisted, ..Roll::default() };
         if window.start() == positions.start() {
             // Where every key is in every load, the usual key is far larger than any load knew.
-            hot = hot.max(hot_rows(median(counts.values().copied())));
+            found.hot_rows = hot_rows(median(counts.values().copied()));
         }
         let sizes = counts.drain().map(|(hash, rows)| (position_in(hash), rows));
-        largest.extend(sizes.filter(|(key, rows)| *rows > unlisted && !named.contains(key)));
-        if largest.len() > MOST_LISTED {
-            unlisted = largest.select_nth_unstable_by(MOST_LISTED, |a, b| b.1.cmp(&a.1)).1.1;
-            largest.retain(|&(_, rows)| rows > unlisted);
-        }
+        found.listed.extend(sizes.filter(|(key, rows)| *rows > unlisted && !named.contains(key)));
+        keep_largest(&mut found);
+        census.lock().add(&window, found);
     }
-    Ok(Roll { listed: largest, unlisted, short: u64::MAX, hot_rows: hot })
+    Ok(census.lock().roll.clone())
 }
 
 fn windows(

@@ -6,7 +6,7 @@
 //!
 //! A key's rows may lie in any number of segments, and stand out in none. So a load counts each of its keys over the
 //! segments that came before it, and leaves a [`Roll`] of the largest in its footers. That is all a query needs, unless
-//! some loads ran at once and did not see each other. Their keys are counted by the first query to read them, in a
+//! some loads ran at once and did not see each other. Their keys are counted by the first queries to read them, in a
 //! [`census`]. Either way the answer follows from the segments alone, so every copy has the same.
 
 mod census;
@@ -60,12 +60,17 @@ pub struct LargeKeys {
 }
 
 impl LargeKeys {
-    pub fn of(segments: &[&Arc<Segment>], positions: &RangeInclusive<Position>) -> Result<Self> {
+    /// `stop` is called between the steps of a census, and fails once the work is no longer wanted.
+    pub fn of(
+        segments: &[&Arc<Segment>],
+        positions: &RangeInclusive<Position>,
+        stop: &dyn Fn() -> Result<()>,
+    ) -> Result<Self> {
         // Small loads never see the partitioned segments. They have a roll of their own, so that a trickle of them
         // does not have the whole partition counted every time.
         let (small, partitioned): (Vec<_>, Vec<_>) =
             segments.iter().partition(|segment| segment.info().partition.is_none());
-        let rolls = [census::roll(&small, positions)?, census::roll(&partitioned, positions)?];
+        let rolls = [census::roll(&small, positions, stop)?, census::roll(&partitioned, positions, stop)?];
         let hot_rows = rolls[0].hot_rows.max(rolls[1].hot_rows);
         let mut counts = add_up(rolls.iter().flat_map(|roll| roll.listed.iter().copied()).collect());
 

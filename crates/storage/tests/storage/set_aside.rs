@@ -1,9 +1,12 @@
 //! Hot keys and extreme rows.
 
+use std::cell::Cell;
 use std::iter::repeat_n;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use arrow::array::*;
+use ballpark_error::{Error, Result};
 use ballpark_storage::*;
 use rand::prelude::*;
 
@@ -67,7 +70,11 @@ fn a_key_is_hot_over_loads_that_did_not_see_each_other() {
 }
 
 fn large_keys(segments: &[Arc<Segment>]) -> LargeKeys {
-    LargeKeys::of(&Vec::from_iter(segments), &(0..=u32::MAX)).unwrap()
+    large_keys_unless(segments, &|| Ok(())).unwrap()
+}
+
+fn large_keys_unless(segments: &[Arc<Segment>], stop: &dyn Fn() -> Result<()>) -> Result<LargeKeys> {
+    LargeKeys::of(&Vec::from_iter(segments), &(0..=u32::MAX), stop)
 }
 
 #[test]
@@ -142,9 +149,52 @@ fn only_loads_that_ran_at_once_are_read_to_find_large_keys() {
         let mut file = segments[0].bytes().to_vec();
         file[..segments[0].bytes().len() / 2].fill(0xa5);
         let damaged = Arc::new(Segment::from_bytes(file.into()).unwrap());
-        LargeKeys::of(&Vec::from_iter(segments[1..].iter().chain([&damaged])), &(0..=u32::MAX)).is_err()
+        large_keys_unless(&[&segments[1..], &[damaged]].concat(), &|| Ok(())).is_err()
     };
     assert_eq!((is_read(1), is_read(2)), (false, true));
+}
+
+/// Three loads at once, whose census takes some fifty windows. Key `-n` has `n` rows in each.
+fn raced() -> Vec<Arc<Segment>> {
+    let large = (1..=15).flat_map(|rows| repeat_n(-rows, rows as usize));
+    let load = |load: i64| table(vec![integers((load * 100_000..(load + 1) * 100_000).chain(large.clone()))]);
+    in_waves((0..3).map(load), 3, WHOLE)
+}
+
+fn assert_is_of_raced(LargeKeys { hot, warm, rows_left, .. }: LargeKeys) {
+    let keys = |sizes: std::ops::RangeInclusive<i64>| sizes.map(|rows| position(-rows)).collect();
+    assert_eq!((hot, warm, rows_left), (keys(11..=15), keys(2..=10), 3));
+}
+
+#[test]
+fn a_census_stops_with_its_task_and_later_tasks_carry_it_on() {
+    let segments = raced();
+    let brief_task = |_| {
+        let steps = Cell::new(0);
+        let stop = || match steps.replace(steps.get() + 1) {
+            ..8 => Ok(()),
+            _ => Err(Error::transient("cancelled", "")),
+        };
+        large_keys_unless(&segments, &stop)
+    };
+    let mut tasks: Vec<_> = (0..50).map(brief_task).collect();
+    assert!(tasks[..10].iter().all(|task| task.as_ref().is_err_and(|error| error.code == "cancelled")));
+    assert_is_of_raced(tasks.pop().unwrap().unwrap());
+}
+
+#[test]
+fn no_task_waits_for_another_that_is_in_the_midst_of_a_census() {
+    let (segments, is_first_step) = (raced(), Cell::new(true));
+    let let_another_run = || {
+        if is_first_step.replace(false) {
+            let (segments, (done, result)) = (segments.clone(), mpsc::channel());
+            std::thread::spawn(move || done.send(large_keys(&segments)).is_ok());
+            assert_is_of_raced(result.recv_timeout(Duration::from_secs(60)).expect("it had to wait"));
+        }
+        Ok(())
+    };
+    assert_is_of_raced(large_keys_unless(&segments, &let_another_run).unwrap());
+    assert!(!is_first_step.get());
 }
 
 #[test]
