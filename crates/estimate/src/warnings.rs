@@ -28,6 +28,8 @@ pub struct Warnings {
     pub large_keys: Option<f64>,
     /// The most rows that are sampled together. Absent if each row is sampled alone, or each group is one key.
     pub largest_key: Option<f64>,
+    /// Present if those are a key of the driver, with its partners.
+    pub driver_key: Option<DriverKey>,
     /// The rows of a usual key, and the partners of a usual row. A large group cannot tell, since its keys are
     /// undercounted.
     pub key_rows: f64,
@@ -36,6 +38,14 @@ pub struct Warnings {
     pub dealt_rows: f64,
     /// The rows of all groups that were watched for values which only an expression makes.
     pub pooled_rows: f64,
+}
+
+/// The largest key that is left to sampling.
+#[derive(Clone, Copy, Debug)]
+pub struct DriverKey {
+    pub rows: f64,
+    /// How many of them [`Values::sway`] may not have counted.
+    pub loose_rows: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +68,10 @@ pub struct Values {
     pub in_step: Ends,
     /// Out of all that are not read in full, in any combination.
     pub sampled: Ends,
+    /// The same, were the driver's columns at their centres.
+    pub central: Ends,
+    /// The most by which all the rows of one of the driver's keys together can lie beyond that.
+    pub sway: f64,
     /// If the expression can make extremes out of those, the fewest inputs whose rows it needs for that. With two,
     /// a row's other partners are not affected.
     pub curved_in: Option<u32>,
@@ -139,8 +153,18 @@ impl Exposure<'_> {
         let of_any = self.reach(|it| Some(it.sampled));
         let values = f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any);
         let Some(rows) = self.warnings.largest_key else { return STRANGERS * values.powi(2) };
+        let values = values.min(self.key() * self.mean_reach());
         let size = f64::max(rows * self.warnings.fan_out / self.key(), 1.0);
         STRANGERS * (size * (self.key() * self.usual_row() + values)).powi(2)
+    }
+
+    /// The most that the rows of the largest key can move the estimate, on average. They cannot all be far out unless
+    /// some key's are.
+    fn mean_reach(&self) -> f64 {
+        let Some(DriverKey { rows, loose_rows }) = self.warnings.driver_key else { return f64::INFINITY };
+        let (central, sampled) = (self.reach(|it| Some(it.central)), self.reach(|it| Some(it.sampled)));
+        let sways = self.used().filter_map(|(_, it, slope)| Some(slope.abs() * it.values?.sway));
+        central + (sways.fold(0.0, f64::max) + loose_rows * (sampled - central)) / rows
     }
 
     /// To the extremes that the sample of all groups is watched for.

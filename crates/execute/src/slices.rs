@@ -20,6 +20,7 @@ use std::sync::Arc;
 use ballpark_error::Result;
 use ballpark_plan::{Step, Stop};
 use ballpark_storage::{LargeKeys, MOST_PIECE_ROWS, Position, Rows, Segment, positions_of_partition};
+use serde::{Deserialize, Serialize};
 
 use crate::Segments;
 use crate::chosen::{Choice, Chosen};
@@ -43,8 +44,21 @@ pub struct Slice {
     pub is_certain: bool,
     /// Its share of the largest key that is dealt, in rows as they are once joined to their aligned partners.
     pub dealt: u64,
-    /// If it is certain: for each input, the rows of the largest key that it leaves to sampling.
-    pub largest_left: Vec<(usize, u64)>,
+    /// If it is certain: for each input, the largest key that it leaves to sampling.
+    pub largest_left: Vec<(usize, LargestKey)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LargestKey {
+    pub rows: u64,
+    /// The most that small loads give any key.
+    pub loose_rows: u64,
+}
+
+impl LargestKey {
+    pub fn or(self, other: Self) -> Self {
+        Self { rows: self.rows.max(other.rows), loose_rows: self.loose_rows.max(other.loose_rows) }
+    }
 }
 
 impl Slice {
@@ -103,7 +117,7 @@ pub struct Cut {
     grain: u32,
     /// Each slice's [`Slice::dealt`].
     dealt: u64,
-    largest_left: Vec<(usize, u64)>,
+    largest_left: Vec<(usize, LargestKey)>,
     driver: Vec<Share>,
     partners: Vec<Share>,
 }
@@ -147,7 +161,7 @@ impl Cut {
         let large_in = |shares: &[Share]| {
             LargeKeys::of(&Vec::from_iter(shares.iter().map(|it| &it.segment)), &cut.positions, stop)
         };
-        let LargeKeys { hot, mut warm, rows_left, short_rows_left } = large_in(&cut.driver)?;
+        let LargeKeys { hot, mut warm, rows_left, short_rows_left, loose_rows } = large_in(&cut.driver)?;
         let long = cut.driver.iter().flat_map(|share| share.segment.long_keys());
         let long: BTreeSet<_> = long.copied().filter(|key| cut.positions.contains(key)).collect();
 
@@ -157,7 +171,8 @@ impl Cut {
             let large = large_in(shares)?;
             heavy.extend(large.hot);
             warm.extend(large.warm);
-            cut.largest_left.push((shares[0].input, large.rows_left));
+            let largest = LargestKey { rows: large.rows_left, loose_rows: large.loose_rows };
+            cut.largest_left.push((shares[0].input, largest));
         }
         // Warm keys are too small to be dealt evenly, so they are read in full as heavy ones are.
         heavy.extend(warm.difference(&hot));
@@ -180,8 +195,8 @@ impl Cut {
             is_long_left |= !cut.set_aside(key, hot.contains(&key), heavy.contains(&key), whole_keys)?;
         }
         let piece_rows = rows_left.min(2 * u64::from(MOST_PIECE_ROWS));
-        cut.largest_left
-            .push((inputs[0], if is_long_left { rows_left } else { short_rows_left.max(piece_rows) }));
+        let rows = if is_long_left { rows_left } else { short_rows_left.max(piece_rows) };
+        cut.largest_left.push((inputs[0], LargestKey { rows, loose_rows }));
         for (share, extremes) in cut.driver.iter_mut().zip(extremes) {
             share.certain =
                 merged(share.certain.iter().cloned().chain(extremes.iter().map(|&(row, _)| row..row + 1)));

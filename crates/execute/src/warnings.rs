@@ -6,11 +6,12 @@
 //! - the sample of all groups together, of how rare the values are that only an expression makes;
 //! - the planner, of how large one row can be.
 
-use ballpark_estimate::{Tail, Warning, Warnings};
+use ballpark_estimate::{DriverKey, Tail, Warning, Warnings};
 use ballpark_plan::{Measure, OnlinePlan, Side};
 
 use crate::Totals;
 use crate::lineage::summed_by;
+use crate::slices::LargestKey;
 
 /// For sampling one side, which is the left unless the join is shuffled.
 pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
@@ -40,10 +41,13 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
     let key_rows = key_sizes(sampled).rows_per_unit().unwrap_or(1.0);
     // One key may be the largest of every input. `fan_out` already allows for the partners that have been seen.
     let largest_of = |&input: &usize| {
-        let (rows, usual) = (counts[input].largest_left as f64, key_sizes(input).rows_per_unit()?);
+        let (rows, usual) = (counts[input].largest_left.rows as f64, key_sizes(input).rows_per_unit()?);
         Some(if input == sampled { rows } else { (rows / usual.min(fan_out)).max(1.0) })
     };
     let largest_key = keyed.iter().filter_map(largest_of).reduce(|a, b| a * b);
+    let LargestKey { rows, loose_rows } = counts[driver].largest_left;
+    let driver_key =
+        keyed.contains(&driver).then_some(DriverKey { rows: rows as f64, loose_rows: loose_rows as f64 });
     let large_keys =
         keyed.into_iter().filter_map(|input| key_sizes(input).carriers_per_unit()).reduce(f64::min);
 
@@ -69,6 +73,7 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         heavy,
         large_keys,
         largest_key,
+        driver_key,
         key_rows,
         fan_out,
         dealt_rows: counts[sampled].dealt as f64,

@@ -75,6 +75,17 @@ pub struct ColumnStats {
     /// Of the numbers that are not listed as extreme, and that only sampling can find.
     pub tail: Option<Tail>,
     pub bulk: Option<Bulk>,
+    pub sway: Option<Sway>,
+}
+
+/// The most that the distances from `centre` add up to, over rows that are sampled together. In stored units.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sway {
+    pub centre: f64,
+    /// For a key that is not hot, which may have more rows in other segments.
+    pub of_key: f64,
+    /// For a piece of one that is.
+    pub of_piece: f64,
 }
 
 /// Where a column's numbers lie, in stored units, leaving out those that are listed as extreme.

@@ -28,7 +28,7 @@ pub use cache::Cache;
 pub use disk::NO_ROOM;
 pub use file::{FileReader, Progress, read_file};
 pub use folder::{create_synced_folder, replace_file, sync_folder};
-pub use info::{Bulk, ColumnStats, SegmentId, SegmentInfo};
+pub use info::{Bulk, ColumnStats, SegmentId, SegmentInfo, Sway};
 pub use keys::LargeKeys;
 pub use position::{Position, partition_of, positions, positions_agree, positions_of_partition};
 pub use rows::{KeyRuns, Rows};

@@ -24,6 +24,7 @@ use crate::dictionary::Keys;
 use crate::frame::{Frame, pack, unpack};
 use crate::heavy::Sightings;
 use crate::numbers::{Numbers, Sums};
+use crate::slices::LargestKey;
 
 /// Rows of one input.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -35,8 +36,8 @@ pub struct Counts {
     pub passed: u64,
     /// The greatest [`Slice::dealt`](crate::slices::Slice::dealt).
     pub(crate) dealt: u64,
-    /// The rows of the largest key that is left to sampling.
-    pub(crate) largest_left: u64,
+    /// Of those that are left to sampling.
+    pub(crate) largest_left: LargestKey,
     /// Of its heavy keys, by the sampled rows of the other side of its join.
     pub(crate) sightings: Sightings,
 }
@@ -47,7 +48,7 @@ impl AddAssign for Counts {
         self.read += other.read;
         self.passed += other.passed;
         self.dealt = self.dealt.max(other.dealt);
-        self.largest_left = self.largest_left.max(other.largest_left);
+        self.largest_left = self.largest_left.or(other.largest_left);
         self.sightings += other.sightings;
     }
 }

@@ -23,6 +23,8 @@ use crate::dialect::{Kernel, arithmetic};
 const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
 /// It adds nothing to a sum.
 const NULL: Ends = (0.0, 0.0);
+/// These change by no more than their arguments do.
+const GENTLE: [&str; 6] = ["abs", "coalesce", "greatest", "labelled", "least", "nullif"];
 const SECONDS_IN_A_YEAR: f64 = 31_556_952.0;
 
 /// An expression that a measure sums.
@@ -38,15 +40,17 @@ pub struct Summed<'a> {
 
 impl Summed<'_> {
     pub fn values(&self, count: usize, driver: usize, scope: &Scope) -> Values {
-        let usual = Reckoner { scope, far: 0, with_listed: false, apart: false };
+        let usual = Reckoner { scope, far: 0, with_listed: false, apart: false, centred: None };
+        let unit = 10f64.powi(self.scale as i32);
         let ends = |reckoner: Reckoner| {
-            let unit = 10f64.powi(self.scale as i32);
             let ends = map(reckoner.ends(self.value), |end| (end - self.squared_about.unwrap_or(0.0)) * unit);
             if self.squared_about.is_some() { (0.0, size(ends).powi(2)) } else { ends }
         };
         let far = Reckoner { far: Inputs::MAX, ..usual };
         let in_step = either(ends(usual), ends(far));
-        let sampled = either(in_step, ends(Reckoner { apart: true, ..far }));
+        let apart = Reckoner { apart: true, ..far };
+        let sampled = either(in_step, ends(apart));
+        let sway = apart.sway(self.value, driver) * unit;
         let mut curves = curves(self.value, scope);
         if self.squared_about.is_some() || self.is_filtered {
             curves.push(scope.inputs_of(self.value));
@@ -56,6 +60,8 @@ impl Summed<'_> {
             usual: ends(usual),
             in_step,
             sampled,
+            central: ends(Reckoner { centred: Some(driver), ..apart }),
+            sway: if self.squared_about.is_some() { 2.0 * sampled.1.sqrt() * sway } else { sway },
             curved_in: curves.iter().map(|inputs| inputs.count_ones()).min(),
             joined: [!(1 << driver), 1 << driver]
                 .map(|far| ends(Reckoner { far, with_listed: true, ..usual })),
@@ -100,6 +106,8 @@ struct Reckoner<'a> {
     with_listed: bool,
     /// Whether one term of a difference may be high while the other is low.
     apart: bool,
+    /// The input whose columns keep to their centres.
+    centred: Option<usize>,
 }
 
 impl Reckoner<'_> {
@@ -127,6 +135,40 @@ impl Reckoner<'_> {
         }
     }
 
+    /// The most by which the rows of one of the driver's keys, together, differ from what they would be with its columns
+    /// at their centres. That is each column's own sway, times the steepest slope that it can meet.
+    fn sway(self, expr: &Expr, driver: usize) -> f64 {
+        let of = |part: &Expr| self.sway(part, driver);
+        let times = |sway: f64, slope: f64| if sway == 0.0 { 0.0 } else { sway * slope };
+        match (expr, arithmetic(expr)) {
+            (_, Some((a, Operator::Plus | Operator::Minus, b))) => of(a) + of(b),
+            (_, Some((a, Operator::Multiply, b))) => {
+                times(of(a), size(self.ends(b))) + times(of(b), size(self.ends(a)))
+            }
+            (_, Some((a, Operator::Divide, b))) => {
+                times(of(a), size(self.reciprocal(b))) + times(of(b), f64::INFINITY)
+            }
+            (Expr::Column(_), _) => match self.scope.stored(expr) {
+                Some((input, at)) if input == driver => {
+                    self.scope.facts(input).sway(at).map_or(0.0, |it| it.1)
+                }
+                _ => 0.0,
+            },
+            (Expr::Cast(cast), _) if !self.rounds(expr, &cast.expr) => of(&cast.expr),
+            (Expr::Negative(value), _) => of(value),
+            (Expr::Case(case), _) => branches(case).map(of).sum(),
+            (Expr::ScalarFunction(call), None) if GENTLE.contains(&call.name()) => {
+                call.args.iter().map(of).sum()
+            }
+            _ => times(expr.column_refs().into_iter().map(|it| of(&it.clone().into())).sum(), f64::INFINITY),
+        }
+    }
+
+    fn rounds(self, cast: &Expr, value: &Expr) -> bool {
+        let [to, from] = [cast, value].map(|it| self.scope.type_of(it));
+        !to.is_floating() && scale_of(&to).zip(scale_of(&from)).is_none_or(|(to, from)| to < from)
+    }
+
     fn stored(self, column: &Expr) -> Option<Ends> {
         let (input, at) = self.scope.stored(column)?;
         let facts = self.scope.facts(input);
@@ -134,6 +176,9 @@ impl Reckoner<'_> {
             return Some(NULL);
         } else if self.scope.type_of(column).is_temporal() {
             return facts.range(at).map(|(low, high)| (low as f64, high as f64));
+        }
+        if let Some((centres, _)) = self.centred.filter(|&it| it == input).and_then(|_| facts.sway(at)) {
+            return Some(centres);
         }
         let ends = match (facts.bulk(at), self.goes_far(column)) {
             (Some(bulk), false) => bulk.usual,

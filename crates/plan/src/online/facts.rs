@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ballpark_catalog::{Stored, Table};
+use ballpark_estimate::Ends;
 use ballpark_storage::Bulk;
 use datafusion::logical_expr::Expr;
 
@@ -132,10 +133,30 @@ impl Facts {
 
     /// In numbers, and not in stored units.
     pub fn bulk(&self, column: usize) -> Option<Bulk> {
-        let unit = 10f64.powi(scale_of(self.table.schema.field(column).data_type()).unwrap_or(0) as i32);
+        let unit = self.unit(column);
         let Bulk { usual, sampled, nearest_zero, hot_deviation } = self.summary(column).bulk?;
         let [usual, sampled] = [usual, sampled].map(|(low, high)| (low / unit, high / unit));
         Some(Bulk { usual, sampled, nearest_zero: nearest_zero / unit, hot_deviation: hot_deviation / unit })
+    }
+
+    /// The least and the greatest of the segments' centres, and the most that the rows of one key, or of one piece, lie
+    /// from theirs in all. Small loads are left out, since a single row may be the centre of one.
+    pub fn sway(&self, column: usize) -> Option<(Ends, f64)> {
+        let (mut centres, mut of_keys, mut of_piece) = (None::<Ends>, BTreeMap::new(), 0.0);
+        for Stored { info, .. } in self.segments.iter().map(Arc::as_ref) {
+            let (Some(partition), Some(sway)) = (info.partition, info.columns[column].sway) else { continue };
+            let (low, high) = centres.unwrap_or((sway.centre, sway.centre));
+            centres = Some((low.min(sway.centre), high.max(sway.centre)));
+            *of_keys.entry(partition).or_insert(0.0) += sway.of_key;
+            of_piece = sway.of_piece.max(of_piece);
+        }
+        let ((low, high), unit) = (centres?, self.unit(column));
+        Some(((low / unit, high / unit), of_keys.into_values().fold(of_piece, f64::max) / unit))
+    }
+
+    /// How many stored units make 1.
+    fn unit(&self, column: usize) -> f64 {
+        10f64.powi(scale_of(self.table.schema.field(column).data_type()).unwrap_or(0) as i32)
     }
 
     pub fn table_rows(&self) -> f64 {

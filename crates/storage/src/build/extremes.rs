@@ -20,9 +20,10 @@ use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use ballpark_error::Result;
 use ballpark_estimate::{Ends, Tail};
 
+use super::sway::{self, keys_in};
 use crate::format::Scale;
 use crate::schema::SHORT_DECIMAL_DIGITS;
-use crate::{Bulk, Segment};
+use crate::{Bulk, Segment, Sway};
 
 const DEVIATIONS: f64 = 7.0;
 const SAMPLED_VALUES: usize = 4096;
@@ -42,6 +43,7 @@ pub(super) struct Extremes {
     pub rows: Vec<u32>,
     pub tail: Option<Tail>,
     pub bulk: Option<Bulk>,
+    pub sway: Option<Sway>,
     pub scale: Option<Scale>,
 }
 
@@ -76,8 +78,8 @@ impl Extremes {
             far && values.is_valid(row)
         };
         let mut far: Vec<usize> = Vec::new();
-        for rows in ordinary {
-            far.extend(rows.filter(|&row| is_far(row, judge)));
+        for rows in &ordinary {
+            far.extend(rows.clone().filter(|&row| is_far(row, judge)));
         }
         for rows in hot {
             let mut of_key: Vec<usize> = rows.clone().filter(|&row| is_far(row, judge)).collect();
@@ -101,8 +103,16 @@ impl Extremes {
         let hot_deviation =
             hot.iter().map(|rows| unsteadiness(&values, rows, &sampled, judge)).fold(0.0, f64::max);
         let bulk = usual.and_then(|usual| bulk(&values, &sampled, usual, hot_deviation));
-        Ok(Self { rows, tail: Some(tail(&values, key_starts, hot, &sampled)), bulk, scale })
+        let value = |row: usize| sampled.value(row).then(|| bounded(values.value(row)));
+        let sway = bulk.map(|Bulk { sampled: (low, high), .. }| {
+            sway::measure(value, bounded(judge.centre.max(low).min(high)), key_starts, &ordinary, hot)
+        });
+        Ok(Self { rows, tail: Some(tail(&values, key_starts, hot, &sampled)), bulk, sway, scale })
     }
+}
+
+fn bounded(value: f64) -> f64 {
+    if value.abs() < VAST { value } else { VAST }
 }
 
 fn unlisted(values: &Float64Array, listed: &[usize]) -> BooleanBuffer {
@@ -148,7 +158,6 @@ fn tail(
     hot: &[Range<usize>],
     sampled: &BooleanBuffer,
 ) -> Tail {
-    let bounded = |value: f64| if value.abs() < VAST { value } else { VAST };
     let numbers =
         |rows: Range<usize>| rows.filter(|&row| sampled.value(row)).map(|row| bounded(values.value(row)));
     let add_up = |(rows, sum): (f64, f64), distance: f64| (rows + 1.0, sum + distance);
@@ -167,15 +176,10 @@ fn tail(
     let usual_rows = ordinary.iter().map(Range::len).sum::<usize>() as f64 / keys.max(1) as f64;
     let usual_rows = usual_rows.max(1.0);
     let mut tail = Tail::about(centre);
-    for rows in ordinary {
-        let starts = key_starts.slice(rows.start, rows.len());
-        let mut start = rows.start;
-        for end in starts.set_indices().map(|at| rows.start + at).chain([rows.end]) {
-            let (count, sum) = numbers(start..end).map(|value| value - centre).fold((0.0, 0.0), add_up);
-            if count > 0.0 {
-                tail.add(count, 1.0, sum / count);
-            }
-            start = end;
+    for rows in ordinary.iter().flat_map(|rows| keys_in(rows, key_starts)) {
+        let (count, sum) = numbers(rows).map(|value| value - centre).fold((0.0, 0.0), add_up);
+        if count > 0.0 {
+            tail.add(count, 1.0, sum / count);
         }
     }
     for rows in hot {

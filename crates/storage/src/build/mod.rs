@@ -9,6 +9,7 @@ mod fan_out;
 mod load;
 mod order;
 mod stats;
+mod sway;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;

@@ -31,6 +31,7 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, extremes: &Extremes) -> C
         longest_text: values.as_string_view_opt().and_then(|texts| texts.lengths().max()).unwrap_or(0),
         tail: extremes.tail,
         bulk: extremes.bulk,
+        sway: extremes.sway,
     }
 }
 

@@ -57,6 +57,8 @@ pub struct LargeKeys {
     pub rows_left: u64,
     /// The same, if the [long keys](Segment::long_keys) are not left either.
     pub short_rows_left: u64,
+    /// Nor do small loads give a key, or a piece of one, more rows than this.
+    pub loose_rows: u64,
 }
 
 impl LargeKeys {
@@ -95,7 +97,9 @@ impl LargeKeys {
         };
         let rows_left = rolls.iter().map(largest_left).sum();
         let short_rows_left = rolls.iter().map(|roll| largest_left(roll).min(roll.short)).sum();
-        Ok(Self { hot, warm, rows_left, short_rows_left })
+        let pieces = small.iter().map(|segment| 2 * u64::from(segment.piece_rows()));
+        let loose_rows = pieces.fold(largest_left(&rolls[0]), u64::max);
+        Ok(Self { hot, warm, rows_left, short_rows_left, loose_rows })
     }
 }
 
