@@ -1,6 +1,7 @@
 """A judge that passes everything proves nothing. So each rule is shown a real record with one lie planted in it.
 
-The records are those that `run.py --short` leaves. BALLPARK_RECORDS names another folder of them.
+The records are those that `run.py --short` leaves. BALLPARK_RECORDS names another folder of them. No two
+are alike, so a lie must pick a place where it is sure to be one, and bring its own runs if the record has too few.
 """
 
 import copy
@@ -9,13 +10,15 @@ import os
 import pickle
 from collections.abc import Callable
 from decimal import Decimal
+from itertools import cycle, islice, pairwise
 from pathlib import Path
 
 import pytest
 import record
 from judge import RULES, judge
-from judge.analysts import ENOUGH_QUERIES
-from judge.history import Fault, History, Load, Query, half_width, intervals
+from judge.analysts import ENOUGH_QUERIES, SEEN
+from judge.coverage import intervals_cover
+from judge.history import Fault, History, Load, Query, intervals
 from judge.promises import cancel_is_not_denied, no_narrowing_on_missing_data, says_that_it_waits
 
 RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
@@ -44,8 +47,24 @@ def move_bounds(update: dict, scale: float = 1, shift: float = 0) -> None:
         cell.update(low=middle + half * (shift - scale), high=middle + half * (shift + scale))
 
 
+def widen_one_cell(history: History, query: Query) -> None:
+    """Makes one interval a hundredth too wide for the query's stop: in a group of its focus, or else the largest."""
+    event, update, until = query.stops()[0]
+    group, *_ = query.focuses(event)[-1] or history.truth(query["shape"], update["snapshot"])
+    cell = next(row[-1] for row in update["rows"] if row[0] == group)
+    half = 1.01 * until * abs(cell["value"])
+    cell.update(low=cell["value"] - half, high=cell["value"] + half)
+
+
+def two_estimates_in_a_row(history: History) -> tuple[dict, dict]:
+    """Of a query's first lines, any number may have no rows yet."""
+    answers = ([update for _, update in it.answers()] for it in history.queries if it["shape"] == "cached")
+    return next(pair for it in answers for pair in pairwise(it) if all(map(intervals, pair)))
+
+
 def first_small_load(history: History) -> Load:
-    return next(load for load in history.loads if load["rows"] < 5000 and load.all("load_found"))
+    calm = (load for load in history.loads if not history.faults_during(load["at"], load.events[-1]["at"]))
+    return next(load for load in calm if load["rows"] < 5000 and load.all("load_found"))
 
 
 def the_outage(history: History) -> Fault:
@@ -99,11 +118,19 @@ def replays_of(history: History, update: dict) -> list[dict]:
 
 
 def cancelled_query(history: History) -> Query:
-    return next(it for it in history.queries if any(update["state"] == "cancelled" for _, update in it.updates()))
+    answered = (query for query in history.queries if query.all("cancel_answered"))
+    return next(it for it in answered if any(update["state"] == "cancelled" for _, update in it.updates()))
 
 
 def append(history: History, event: str, **fields) -> None:
     history.events.append(history.events[-1] | {"event": event, **fields})
+
+
+def ask_again(history: History, query: Query) -> Query:
+    name = f"again {len(history.events)}"
+    again = Query([event | {"query": name} for event in copy.deepcopy(query.events)])
+    history.events += again.events
+    return again
 
 
 def until_exact(history: History) -> list[dict]:
@@ -182,10 +209,17 @@ def bounds_are_too_narrow(history):
 
 @caught_by("intervals_cover")
 def bounds_lean_under_one_fault_only(history):
+    """No judge can convict on three runs. A slow machine may have no more, so they are made up to eight."""
+    censuses = []
     for query in history.queries:
-        for event, update in query.updates():
-            if update["state"] == "running" and history.faults[0].touches(query["at"], event["at"]):
-                move_bounds(update, shift=1.5)
+        running = (pair for pair in query.updates() if pair[1]["state"] == "running" and intervals(pair[1]))
+        leaning = [update for event, update in running if history.faults[0].touches(query["at"], event["at"])]
+        for update in leaning:
+            move_bounds(update, shift=1.5)
+        if leaning and query["shape"] == "census":
+            censuses.append(query)
+    for query in islice(cycle(censuses), max(0, 8 - len(censuses))):
+        ask_again(history, query)
 
 
 @caught_by("intervals_cover", "every_copy_slow")
@@ -196,7 +230,7 @@ def stragglers_are_underweighted(history):
 
 @caught_by("never_precisely_wrong")
 def one_estimate_has_lost_a_workers_sums(history):
-    move_bounds(estimates(history, "aligned")[-1], shift=-10)
+    move_bounds([it for it in estimates(history, "aligned") if it["inputs"]["e"] < 1][-1], shift=-10)
 
 
 @caught_by("exact_is_exact")
@@ -217,7 +251,7 @@ def a_group_is_missing(history):
 
 @caught_by("stops_only_when_usable", "every_copy_slow")
 def a_query_stops_too_soon(history):
-    move_bounds(updates(history, "regions", "stopped")[0], scale=10)
+    widen_one_cell(history, next(it for it in history.queries if it["shape"] == "regions" and it.stops()))
 
 
 @caught_by("reaches_exact")
@@ -227,30 +261,34 @@ def a_query_fails(history):
 
 @caught_by("fractions_never_decrease")
 def a_resumed_query_starts_over(history):
-    query = next(
-        it for it in history.queries if any(sent["resumes"] for sent in it.all("sent")) and len(it.updates()) > 4
+    update = next(
+        after
+        for query in history.queries
+        for (earlier, before), (event, after) in pairwise(query.updates())
+        if earlier["coordinator"] != event["coordinator"] and any(before["inputs"].values())
+        if after["state"] == "running"
     )
-    update = query.updates()[-2][1]
     update["inputs"] = dict.fromkeys(update["inputs"], 0.0)
 
 
 @caught_by("fractions_are_true")
 def a_fraction_is_inflated(history):
-    next(update for update in estimates(history, "ruler") if update["inputs"]["q"] < 0.5)["inputs"]["q"] += 0.08
+    """Near a half, the number of groups seen varies so much that this could be luck."""
+    min(estimates(history, "ruler"), key=lambda update: update["inputs"]["q"])["inputs"]["q"] += 0.08
 
 
 @caught_by("fractions_are_true")
 def a_fraction_is_clamped(history):
-    query = next(it for it in history.queries if it["shape"] == "cached" and len(it.answers()) > 5)
-    query.answers()[2][1]["inputs"] = query.answers()[1][1]["inputs"] | {}
-    move_bounds(query.answers()[2][1], scale=3)
+    before, after = two_estimates_in_a_row(history)
+    after["inputs"] = before["inputs"] | {}
+    move_bounds(after, scale=3)
 
 
 @caught_by("fractions_are_true")
 def a_group_vanishes_at_the_same_fraction(history):
-    query = next(it for it in history.queries if it["shape"] == "cached" and len(it.answers()) > 5)
-    before, after = (update for _, update in query.answers()[3:5])
-    after.update(before, rows=before["rows"][1:])
+    before, after = two_estimates_in_a_row(history)
+    (group, _), *_ = intervals(before)
+    after.update(before, rows=[row for row in before["rows"] if row[0] != group])
 
 
 @caught_by("fractions_are_true")
@@ -445,22 +483,37 @@ def focused_stops(history: History) -> list[tuple[Query, dict]]:
     return [(query, it) for query in history.queries if "focus" in query["request"] for _, it, _ in query.stops()]
 
 
+def judged_focus(history: History) -> tuple[Query, dict]:
+    """A stop that is late enough to be judged, and has an error to misstate."""
+    stops = focused_stops(history)
+    return next((query, it) for query, it in stops if it["inputs"]["r"] >= SEEN and it["relative_error"])
+
+
+def cover_four_times_in_five(history: History, confidence: float) -> None:
+    """Only some 20 queries name a confidence, too few to tell 80% from 99%. So 30 copies of one take their place."""
+    doubters = [query for query in history.queries if "confidence" in query["request"]]
+    query = next(it for it in doubters if any(intervals(update) for _, update in it.updates()))
+    numbers = {it["query"] for it in doubters}
+    history.events[:] = [event for event in history.events if event.get("query") not in numbers]
+    for number in range(30):
+        again = ask_again(history, query)
+        again["request"]["confidence"] = confidence
+        low, high = (0.99, 1.01) if number % 5 else (1.001, 1.021)
+        for _, update in again.updates():
+            truth, rows = history.truth(query["shape"], update["snapshot"]), {it[0]: it[1:] for it in update["rows"]}
+            for group, column in intervals(update):
+                value = float(truth[group][column])
+                rows[group][column].update(low=low * value, high=high * value)
+
+
 @caught_by("stops_only_when_usable", "rush")
 def an_analyst_is_told_too_soon_that_it_is_usable(history):
-    move_bounds(stopped_analysts(history)[0].usable()[1], scale=100)
+    widen_one_cell(history, stopped_analysts(history)[0])
 
 
 @caught_by("stops_only_when_usable", "rush")
 def a_focused_query_stops_too_soon(history):
-    """Groups that were read to their end have no width to scale, so a stop on those alone would stay true."""
-
-    def is_sampled(query: Query, event: dict, update: dict) -> bool:
-        focused = (row for row in update["rows"] if row[0] in query.focuses(event)[-1])
-        return any(half_width(cell) > 1e-9 for row in focused for cell in row[1:])
-
-    queries = (query for query in history.queries if "focus" in query["request"])
-    stops = (update for query in queries for event, update, _ in query.stops() if is_sampled(query, event, update))
-    move_bounds(next(stops), scale=100)
+    widen_one_cell(history, focused_stops(history)[0][0])
 
 
 @caught_by("intervals_cover", "rush")
@@ -471,12 +524,7 @@ def focused_bounds_lean(history):
 
 @caught_by("intervals_cover", "rush")
 def bounds_for_80_percent_are_passed_off_as_99(history):
-    for query in history.queries:
-        if "confidence" in query["request"]:
-            query["request"]["confidence"] = 0.99
-            for _, update in query.updates():
-                if update["state"] != "exact":
-                    move_bounds(update, scale=0.5)
+    cover_four_times_in_five(history, confidence=0.99)
 
 
 @caught_by("usable_in_time", "rush")
@@ -490,13 +538,13 @@ def two_queries_in_a_hundred_are_never_usable(history):
 
 @caught_by("focus_is_kept", "rush")
 def a_focused_group_is_not_shown(history):
-    query, update = focused_stops(history)[0]
+    query, update = judged_focus(history)
     update["rows"] = [row for row in update["rows"] if str(row[0]) != query["request"]["focus"]["values"][0]]
 
 
 @caught_by("focus_is_kept", "rush")
 def other_groups_decide_the_error(history):
-    focused_stops(history)[0][1]["relative_error"] /= 2
+    judged_focus(history)[1]["relative_error"] /= 2
 
 
 @caught_by("cancelled_queries_are_gone", "rush")
@@ -508,7 +556,12 @@ def a_query_outlives_its_client(history):
 
 @caught_by("backups_are_whole", "rush")
 def a_backup_lacks_a_load(history):
-    history.all("restored")[0]["answers"]["census"]["rows"].pop()
+    """The smallest of those that it must have. One that landed while it was being made may rightly be left out."""
+    restored = history.all("restored")[0]
+    began = max(it["at"] for it in history.all("backup_begun") if it["at"] < restored["at"])
+    due = {load["batch"] for load in history.loads if load.at("load_acknowledged") < began}
+    rows = restored["answers"]["census"]["rows"]
+    rows.remove(min((row for row in rows if row[0] in due), key=lambda row: row[1]))
 
 
 @caught_by("backups_are_whole", "rush")
@@ -564,6 +617,13 @@ def test_a_query_that_lacked_nothing_may_narrow_in_an_outage():
     history = History(pickle.loads(original("brief")[0]))
     lucky_query(history)
     assert not judge(history.events, [no_narrowing_on_missing_data, says_that_it_waits]).violations
+
+
+def test_bounds_for_80_percent_may_miss_one_time_in_five():
+    """Which also shows that the same bounds are caught at 99% for the confidence that they state."""
+    history = History(pickle.loads(original("rush")[0]))
+    cover_four_times_in_five(history, confidence=0.8)
+    assert not judge(history.events, [intervals_cover]).violations
 
 
 def test_a_cancel_that_comes_too_late_may_be_answered_404():
