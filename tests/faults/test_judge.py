@@ -20,6 +20,7 @@ from judge.analysts import ENOUGH_QUERIES, SEEN
 from judge.coverage import intervals_cover
 from judge.history import Fault, History, Load, Query, intervals
 from judge.promises import cancel_is_not_denied, no_narrowing_on_missing_data, says_that_it_waits
+from meters import HEADLINE
 
 RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
 LIES: list[tuple[str, str, Callable[[History], None]]] = []
@@ -133,6 +134,12 @@ def ask_again(history: History, query: Query) -> Query:
     return again
 
 
+def make_up_to_eight(history: History, queries: list[Query]) -> None:
+    """No judge can convict on three runs, and a slow machine may have no more."""
+    for query in islice(cycle(queries), max(0, 8 - len(queries))):
+        ask_again(history, query)
+
+
 def until_exact(history: History) -> list[dict]:
     """The events of a query that ran undisturbed through several updates."""
     calm = (query for query in history.queries if not history.faults_during(query["at"], query.events[-1]["at"]))
@@ -209,7 +216,6 @@ def bounds_are_too_narrow(history):
 
 @caught_by("intervals_cover")
 def bounds_lean_under_one_fault_only(history):
-    """No judge can convict on three runs. A slow machine may have no more, so they are made up to eight."""
     censuses = []
     for query in history.queries:
         running = (pair for pair in query.updates() if pair[1]["state"] == "running" and intervals(pair[1]))
@@ -218,8 +224,7 @@ def bounds_lean_under_one_fault_only(history):
             move_bounds(update, shift=1.5)
         if leaning and query["shape"] == "census":
             censuses.append(query)
-    for query in islice(cycle(censuses), max(0, 8 - len(censuses))):
-        ask_again(history, query)
+    make_up_to_eight(history, censuses)
 
 
 @caught_by("intervals_cover", "every_copy_slow")
@@ -252,6 +257,21 @@ def a_group_is_missing(history):
 @caught_by("stops_only_when_usable", "every_copy_slow")
 def a_query_stops_too_soon(history):
     widen_one_cell(history, next(it for it in history.queries if it["shape"] == "regions" and it.stops()))
+
+
+@caught_by("estimates_are_fresh", "every_copy_slow")
+def an_estimate_is_served_from_a_cache(history):
+    regions = (query for query in history.queries if query["shape"] == "regions")
+    firsts = (next(update for _, update in query.updates() if intervals(update)) for query in regions)
+    first, second, *_ = (update for update in firsts if len(intervals(update)) >= 10)
+    second["rows"] = first["rows"]
+
+
+@caught_by("estimates_keep_to_max_rows")
+def an_estimate_has_a_row_too_many(history):
+    update = estimates(history, "ruler")[0]
+    query = next(it for it in history.queries if any(update is other for _, other in it.updates()))
+    query["request"]["max_rows"] = len(update["rows"]) - 1
 
 
 @caught_by("reaches_exact")
@@ -520,6 +540,7 @@ def a_focused_query_stops_too_soon(history):
 def focused_bounds_lean(history):
     for _, update in focused_stops(history):
         move_bounds(update, shift=2)
+    make_up_to_eight(history, [query for query, _ in focused_stops(history) if query.question() == HEADLINE])
 
 
 @caught_by("intervals_cover", "rush")

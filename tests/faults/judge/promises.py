@@ -17,6 +17,7 @@ NOTICE_SECONDS = 3
 # What a replay must repeat of an update, besides its rows.
 REPRODUCED = ("state", "snapshot", "unreachable", "inputs", "groups")
 LARGE_GROUPS = 20
+DEFAULT_MAX_ROWS = 1000
 # The table that each workload's census counts.
 COUNTED = ("events", "plays", "readings")
 # A group with this many times the rows of the 21st cannot be mistaken for a small one.
@@ -133,6 +134,30 @@ def stops_only_when_usable(history: History):
                 if group not in rows or max(map(half_width, rows[group])) > until * (1 + 1e-9):
                     yield event, f"{query} stopped at {until} on {group}: {rows.get(group)}"
                     break
+
+
+def estimates_are_fresh(history: History):
+    """No answer is cached: two queries that were not given the same seed read different samples."""
+    earlier = {}
+    for query in history.queries:
+        for event, update in [pair for pair in query.updates() if intervals(pair[1])][:1]:
+            sampled = frozenset(it for it in intervals(update).values() if not close(*it))
+            # A few bounds could agree by luck, and so could samples of nearly everything.
+            if len(sampled) >= 10 and _needs_much(update):
+                twin = earlier.setdefault((*_subject(query), sampled), query)
+                if twin["request"].get("seed", twin) != query["request"].get("seed", query):
+                    yield event, f"{query} began with the very bounds of {twin}"
+
+
+def estimates_keep_to_max_rows(history: History):
+    """An inexact update carries at most `max_rows` groups, besides those of a focus."""
+    for query in history.queries:
+        for event, update in query.updates():
+            focused = set().union(*filter(None, query.focuses(event)))
+            rows = [row for row in update["rows"] if row[0] not in focused]
+            if update["state"] != "exact" and len(rows) > query["request"].get("max_rows", DEFAULT_MAX_ROWS):
+                yield event, f"{query} has {len(rows)} rows"
+                break
 
 
 def reaches_exact(history: History):
@@ -427,6 +452,8 @@ RULES = [
     whole_and_once,
     exact_is_exact,
     stops_only_when_usable,
+    estimates_are_fresh,
+    estimates_keep_to_max_rows,
     reaches_exact,
     fractions_never_decrease,
     fractions_are_true,
