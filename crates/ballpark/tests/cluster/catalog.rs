@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,7 +11,8 @@ use anyhow::{Context, Result};
 use ballpark::node::{answers_with_quorum, catalog_access};
 use ballpark_catalog::{Backend, Catalog, Change, Etcd, EtcdAccess, Log, Settings};
 use ballpark_referee::Oracle;
-use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
+use etcd_client::{AlarmAction, AlarmOptions, AlarmType, DeleteOptions, GetOptions};
+use futures::FutureExt;
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
@@ -163,7 +165,7 @@ fn records_too_large_for_etcd_survive_races_and_checkpoints_and_leave_no_chunks(
             other.commit(Change::Coordinator { name: name.into(), address: String::new() }).await?;
         }
         other.forget_older_than(Duration::ZERO).await?;
-        let everything = etcd_client::GetOptions::new().with_all_keys();
+        let everything = GetOptions::new().with_all_keys();
         let left = access.client(&access.members[0]).await?.get("", Some(everything)).await?;
         let left: Vec<_> = left.kvs().iter().map(|found| found.key_str()).collect::<Result<_, _>>()?;
         assert_eq!(left, ["ballpark/checkpoint", "ballpark/end", "ballpark/oldest"]);
@@ -214,6 +216,42 @@ fn no_checkpoint_takes_the_chunks_of_a_record_that_goes_in_later() -> Result<()>
             end += 2;
             assert!(quick.read(end - 1).await?.entries == [(end, record)], "after {races} races");
         }
+        Ok(())
+    })
+}
+
+/// Runs a write, and takes away its first few chunks once they are stored. That is all that a writer sees of
+/// members that were rolled back while it waited between two chunks.
+async fn rolled_back_midway(
+    access: &EtcdAccess,
+    write: impl Future<Output = ballpark_error::Result<()>>,
+) -> Result<()> {
+    const CHUNKS: &str = "ballpark/chunk/";
+    let (mut member, mut write) = (access.client(&access.members[0]).await?, pin!(write));
+    let count = GetOptions::new().with_prefix().with_count_only();
+    let before = member.get(CHUNKS, Some(count.clone())).await?.count();
+    while member.get(CHUNKS, Some(count.clone())).await?.count() < before + 2 {
+        assert!((&mut write).now_or_never().is_none(), "the write ended too soon");
+    }
+    member.delete(CHUNKS, Some(DeleteOptions::new().with_prefix())).await?;
+    Ok(write.await?)
+}
+
+#[test]
+fn a_record_that_lost_its_first_chunks_does_not_go_in_until_it_is_stored_again() -> Result<()> {
+    let harness = Harness::start("--workers 1 --catalog etcd")?;
+    harness.cluster.kill("coordinator-0")?;
+    let (access, record) = (access(&harness)?, vec![7; 5 << 20]);
+    block_on(async {
+        let log = Etcd::connect(&access).await?;
+        let end = log.read(0).await?.end;
+        rolled_back_midway(&access, log.checkpoint(end, &record)).await?;
+        assert_eq!(log.read(0).await.context("after the checkpoint")?.oldest, 0);
+
+        rolled_back_midway(&access, log.append(end + 1, &record)).await?;
+        assert_eq!(log.read(end).await.context("after the entry")?.end, end);
+        log.append(end + 1, &record).await?;
+        assert!(log.read(end).await?.entries == [(end + 1, record)]);
         Ok(())
     })
 }
