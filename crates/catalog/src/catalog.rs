@@ -215,8 +215,8 @@ impl Catalog {
     }
 
     /// The segments of every snapshot that can still be read, up to [`Self::known`].
-    pub fn referenced(&self) -> HashSet<SegmentId> {
-        self.history.lock().referenced()
+    pub fn referenced(&self) -> Arc<HashSet<SegmentId>> {
+        self.history.lock().referenced.clone()
     }
 
     /// Folds into a checkpoint the versions that stopped being the latest more than `age` ago.

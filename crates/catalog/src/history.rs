@@ -30,6 +30,12 @@ pub(crate) struct Entry {
     pub change: Change,
 }
 
+impl Entry {
+    fn added(&self) -> impl Iterator<Item = SegmentId> {
+        self.change.added().iter().map(|placed| placed.info.id)
+    }
+}
+
 /// What a load with an id did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -54,12 +60,15 @@ pub(crate) struct History {
     /// All the entries after the oldest version.
     entries: VecDeque<Entry>,
     latest: Arc<Snapshot>,
+    /// The segments of all these versions.
+    pub referenced: Arc<HashSet<SegmentId>>,
 }
 
 impl History {
     pub fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
         let kept = BTreeMap::from([(snapshot.version, snapshot.clone())]);
-        Self { lasting, kept, entries: VecDeque::new(), latest: snapshot }
+        let entries = VecDeque::new();
+        Self { lasting, kept, referenced: referenced(&snapshot, &entries), entries, latest: snapshot }
     }
 
     pub fn latest(&self) -> &Arc<Snapshot> {
@@ -117,6 +126,7 @@ impl History {
         if version % KEEP_EVERY == 0 {
             self.kept.insert(*version, self.latest.clone());
         }
+        Arc::make_mut(&mut self.referenced).extend(entry.added());
         self.entries.push_back(entry);
     }
 
@@ -138,6 +148,7 @@ impl History {
             && let Some(snapshot) = self.at(version)
         {
             self.entries.drain(..(version - self.oldest()) as usize);
+            self.referenced = referenced(&snapshot, &self.entries);
             self.kept = self.kept.split_off(&version);
             self.kept.insert(version, snapshot);
         }
@@ -152,12 +163,11 @@ impl History {
         lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
         Some((snapshot, lasting))
     }
+}
 
-    pub fn referenced(&self) -> HashSet<SegmentId> {
-        let oldest = self.kept[&self.oldest()].segments().map(|stored| stored.info.id);
-        let since = self.entries.iter().flat_map(|entry| entry.change.added()).map(|placed| placed.info.id);
-        oldest.chain(since).collect()
-    }
+fn referenced(oldest: &Snapshot, since: &VecDeque<Entry>) -> Arc<HashSet<SegmentId>> {
+    let oldest = oldest.segments().map(|stored| stored.info.id);
+    Arc::new(oldest.chain(since.iter().flat_map(Entry::added)).collect())
 }
 
 /// A record is its format (4 bytes), the checksum of the rest (8 bytes), and the value in postcard.
