@@ -17,6 +17,8 @@ use crate::{Change, EtcdAccess, Excerpt, Receipt, Snapshot, rules};
 
 /// How long a commit keeps trying to learn whether an unanswered append went in.
 const SETTLE_WITHIN: Duration = Duration::from_secs(10);
+/// How long a reader waits to share a read. A catalog that is so slow is failing, and each should hear so in its own time.
+const SHARE_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub enum Backend {
@@ -39,6 +41,8 @@ pub struct Catalog {
     known: Mutex<Arc<Snapshot>>,
     /// This coordinator's commits take turns, so that they race only with other coordinators'.
     turn: tokio::sync::Mutex<()>,
+    /// When the last shared read that succeeded was begun. Locked while one is under way.
+    shared_read: tokio::sync::Mutex<Instant>,
     /// Set for good if the log is ever found to have lost entries. Whatever it grows into after that does
     /// not follow from them.
     renounced: OnceLock<Error>,
@@ -75,6 +79,7 @@ impl Catalog {
             history,
             known: Mutex::default(),
             turn: tokio::sync::Mutex::default(),
+            shared_read: Instant::now().into(),
             renounced: OnceLock::new(),
         }
     }
@@ -104,6 +109,21 @@ impl Catalog {
                 ));
             }
         }
+    }
+
+    /// As [`Self::latest`], for callers that may come by the hundred. Those that come during one read share the next,
+    /// since the one under way may have missed a change that they must see.
+    pub async fn latest_shared(&self) -> Result<Arc<Snapshot>> {
+        let asked = Instant::now();
+        let Ok(mut last_begun) = tokio::time::timeout(SHARE_WITHIN, self.shared_read.lock()).await else {
+            return self.latest().await;
+        };
+        if *last_begun <= asked {
+            let begun = Instant::now();
+            self.latest().await?;
+            *last_begun = begun;
+        }
+        Ok(self.known())
     }
 
     /// From now on, every read and commit fails with this error.

@@ -81,10 +81,6 @@ impl Pool {
         self.threads
     }
 
-    pub fn has_urgent_queue(&self) -> bool {
-        !self.urgent.queue.lock().jobs.is_empty()
-    }
-
     /// Dropping the future removes a job that has not begun. One that has must stop by itself.
     pub async fn run<T: Send + 'static>(
         &self,

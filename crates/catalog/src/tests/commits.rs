@@ -9,8 +9,10 @@ use arrow_schema::{DataType, Field, Schema};
 use async_trait::async_trait;
 use ballpark_error::{Error, Result};
 use ballpark_storage::{SegmentId, SegmentInfo};
+use futures::FutureExt;
 use futures::future::join_all;
 use tempfile::TempDir;
+use tokio::sync::{Mutex, mpsc};
 
 use super::worker;
 use crate::log::embedded::Embedded;
@@ -142,6 +144,40 @@ async fn a_commit_that_hears_no_reply_finds_out_and_counts_once() {
         lossy.commit(load(&catalog, None, &segment(5, &[0, 2]))).await.unwrap();
     }
     assert_eq!(rows(&catalog).await, 15);
+}
+
+/// Answers each read with the next tail that it is sent.
+struct Scripted(Mutex<mpsc::UnboundedReceiver<Tail>>);
+
+#[async_trait]
+impl Log for Scripted {
+    async fn read(&self, _: u64) -> Result<Tail> {
+        Ok(self.0.lock().await.recv().await.expect("one read too many"))
+    }
+
+    async fn append(&self, _: u64, _: &[u8]) -> Result<()> {
+        unreachable!()
+    }
+
+    async fn checkpoint(&self, _: u64, _: &[u8]) -> Result<()> {
+        unreachable!()
+    }
+}
+
+#[tokio::test]
+async fn a_crowd_shares_one_read_but_not_one_that_began_before_it_came() {
+    let (dir, writer) = cluster().await;
+    let log = Embedded::open(&dir.path().join("log")).unwrap();
+    let before = log.read(0).await.unwrap();
+    let made = writer.commit(load(&writer, None, &segment(1, &[0, 2]))).await.unwrap();
+    let after = log.read(0).await.unwrap();
+
+    let (replies, script) = mpsc::unbounded_channel();
+    let reader = Catalog::over(Box::new(Scripted(script.into())));
+    let mut readers = join_all((0..20).map(|_| reader.latest_shared()));
+    assert!((&mut readers).now_or_never().is_none());
+    [before, after].into_iter().for_each(move |tail| assert!(replies.send(tail).is_ok()));
+    assert!(readers.await.into_iter().skip(1).all(|seen| seen.unwrap().version == made.version));
 }
 
 #[tokio::test]

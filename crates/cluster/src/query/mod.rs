@@ -111,6 +111,7 @@ impl Coordinator {
         let (began, urgent) = (Instant::now(), Priority::urgent_from_now());
         request.check()?;
         let admitted = self.queries.registry.admit().inspect_err(|_| self.queries.metrics.refused())?;
+        let _arriving = self.queries.planner.arrive();
 
         let (snapshot, bookmark) = match &request.resume {
             Some(token) => {
@@ -145,7 +146,7 @@ impl Coordinator {
 
     /// A catalog that has lost its disk looks just like a new one, until a worker joins it or refuses to.
     async fn newest_snapshot(&self) -> Result<Arc<Snapshot>> {
-        let snapshot = self.catalog.latest().await?;
+        let snapshot = self.catalog.latest_shared().await?;
         if snapshot.workers.is_empty() && snapshot.tables.is_empty() {
             let advice = "start one, or if this cluster had data, put its catalog back as the runbook says";
             return Err(Error::transient(

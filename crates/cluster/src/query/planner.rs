@@ -1,23 +1,38 @@
 //! Where SQL is planned: on threads of its own, so that no first line waits for another query's merges.
 //!
-//! A first line is due at once, and needs the plan. When hundreds of queries come together, the rounds of the
-//! first would take the cores from the planning of the last. So a query begins to read only once it has been
-//! through the planner's queue a second time, behind those that came just after it.
+//! A first line is due at once, and needs a snapshot and a plan. When hundreds of queries come together, the rounds
+//! of the first would take the cores from the last, and from a catalog member on the same machine. So no query
+//! begins to read while many others are still *arriving*: on their way to a first line.
 
 use std::time::Duration;
 
 use ballpark_error::Result;
+use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::pool::{Pool, Priority};
 
-/// A query lets those be planned that came up to this much later.
-const COURTESY: Duration = Duration::from_secs(1);
+/// More queries than this are a burst. Analysts who ask as they please seldom have two arriving at once.
+const FEW: usize = 8;
+/// The longest that a query gives way. By then a client that has no first line has gone elsewhere.
+const COURTESY: Duration = Duration::from_millis(1500);
 
-pub(super) struct Planner(Pool);
+pub(super) struct Planner {
+    pool: Pool,
+    arriving: watch::Sender<usize>,
+}
+
+/// Dropped once its query has a first line, or has failed.
+pub(super) struct Arriving<'a>(&'a Planner);
 
 impl Planner {
     pub fn new(threads: usize) -> Self {
-        Self(Pool::new(threads))
+        Self { pool: Pool::new(threads), arriving: watch::Sender::new(0) }
+    }
+
+    pub fn arrive(&self) -> Arriving<'_> {
+        self.count(|arriving| arriving + 1);
+        Arriving(self)
     }
 
     pub async fn plan<T: Send + 'static>(
@@ -25,47 +40,44 @@ impl Planner {
         priority: Priority,
         plan: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.0.run(priority, plan).await
+        self.pool.run(priority, plan).await
     }
 
-    /// Returns at once unless plans are queueing.
-    pub async fn give_way(&self, priority: Priority) -> Result<()> {
-        match priority {
-            Priority::Urgent { since } if self.0.has_urgent_queue() => {
-                self.0.run(Priority::Urgent { since: since + COURTESY.as_micros() as u64 }, || Ok(())).await
-            }
-            _ => Ok(()),
-        }
+    /// Returns at once except in a burst.
+    pub async fn give_way(&self) {
+        _ = timeout(COURTESY, self.arriving.subscribe().wait_for(|&arriving| arriving <= FEW)).await;
+    }
+
+    /// Those that give way are woken only when the burst is over.
+    fn count(&self, change: fn(usize) -> usize) {
+        self.arriving.send_if_modified(|arriving| {
+            *arriving = change(*arriving);
+            *arriving == FEW
+        });
+    }
+}
+
+impl Drop for Arriving<'_> {
+    fn drop(&mut self) {
+        self.0.count(|arriving| arriving - 1);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc;
-
     use futures::FutureExt;
 
     use super::*;
 
     #[tokio::test]
-    async fn a_query_waits_for_the_plans_of_its_burst_and_not_for_later_ones() {
+    async fn a_query_gives_way_to_a_burst_but_not_to_a_few_and_not_for_ever() {
         let planner = Planner::new(1);
-        let (log, events) = mpsc::channel();
-        let (release, held) = mpsc::channel::<()>();
-        let mut busy = planner.plan(Priority::FIRST, move || Ok(held.recv())).boxed();
-        assert!((&mut busy).now_or_never().is_none());
+        let mut burst: Vec<_> = (0..2 * FEW).map(|_| planner.arrive()).collect();
+        timeout(60 * COURTESY, planner.give_way()).await.expect("it waited for ever");
 
-        let (_never, blocked) = mpsc::channel::<()>();
-        let mut near =
-            planner.plan(Priority::Urgent { since: 900_000 }, move || Ok(log.send("near"))).boxed();
-        let mut late =
-            planner.plan(Priority::Urgent { since: 1_100_000 }, move || Ok(blocked.recv())).boxed();
-        let mut first = planner.give_way(Priority::Urgent { since: 1 }).boxed();
-        assert!((&mut near).now_or_never().is_none() && (&mut late).now_or_never().is_none());
+        let mut first = planner.give_way().boxed();
         assert!((&mut first).now_or_never().is_none());
-
-        drop(release);
-        tokio::time::timeout(60 * COURTESY, first).await.expect("it waited for a later plan").unwrap();
-        assert_eq!(events.try_recv(), Ok("near"));
+        burst.truncate(FEW);
+        assert!(first.now_or_never().is_some() && planner.give_way().now_or_never().is_some());
     }
 }

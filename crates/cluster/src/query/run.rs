@@ -82,7 +82,7 @@ impl Run {
         reading: &Reading,
         analyze: bool,
     ) -> Result<Ending> {
-        self.coordinator.queries.planner.give_way(self.urgent).await?;
+        self.coordinator.queries.planner.give_way().await;
         loop {
             tokio::select! {
                 ending = self.read(reading, analyze) => return ending,
