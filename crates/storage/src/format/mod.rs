@@ -11,6 +11,7 @@
 //! The footer is postcard; the four numbers after it are little-endian u32. No byte is trusted: whatever a
 //! file holds, reading it gives values or the transient error `corrupt`.
 
+mod ahead;
 mod column;
 mod numbers;
 mod pages;
@@ -22,6 +23,7 @@ use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use ahead::Ahead;
 pub(crate) use column::{Column, Encoding, Scale, stored_integers};
 pub(crate) use numbers::{Decoded, Numbers};
 pub(crate) use pages::Writer;

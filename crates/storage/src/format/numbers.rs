@@ -18,7 +18,7 @@ use bitpacking::{BitPacker, BitPacker8x};
 use serde::{Deserialize, Serialize};
 
 use super::pages::{Pages, Writer};
-use super::{Selection, corrupt};
+use super::{Ahead, Selection, corrupt};
 
 /// One block of the packer: 256 values.
 pub(super) const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
@@ -57,7 +57,7 @@ impl Numbers {
 
     pub(super) fn cursor<'a>(&'a self, file: &'a [u8]) -> Cursor<'a> {
         let (low, high) = ([0; PAGE_VALUES + BLOCK], None);
-        Cursor { numbers: self, file, page: usize::MAX, least: 0, validity: None, low, high }
+        Cursor { numbers: self, file, page: usize::MAX, least: 0, validity: None, low, high, ahead: None }
     }
 
     pub fn read<T>(
@@ -67,7 +67,43 @@ impl Numbers {
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T,
     ) -> Result<()> {
+        self.read_ahead(file, at, &Ahead::default(), out, convert)
+    }
+
+    /// Lists the pages that reading these values will unpack.
+    pub fn pages_at<'a>(&self, file: &'a [u8], at: &Selection, pages: &mut Vec<&'a [u8]>) {
+        let mut next = 0;
+        let mut list = |first: u32, last: u32| {
+            let end = last as usize / PAGE_VALUES + 1;
+            if end > next && !(first == last && self.pinned_at(first).is_some()) {
+                let unlisted = next.max(first as usize / PAGE_VALUES)..end;
+                pages.extend(unlisted.filter_map(|page| self.pages.unchecked(file, page)));
+                next = end;
+            }
+        };
+        match at {
+            Selection::Ranges(ranges) => ranges.iter().for_each(|range| list(range.start, range.end - 1)),
+            Selection::List(indexes) => {
+                let mut rest = &indexes[..];
+                while let Some(&first) = rest.first() {
+                    let here;
+                    (here, rest) = rest.split_at(count_on_page(rest, first as usize / PAGE_VALUES));
+                    list(first, here[here.len() - 1]);
+                }
+            }
+        }
+    }
+
+    pub fn read_ahead<T>(
+        &self,
+        file: &[u8],
+        at: &Selection,
+        ahead: &Ahead,
+        out: &mut Decoded<T>,
+        convert: impl Fn(i64) -> T,
+    ) -> Result<()> {
         let mut cursor = self.cursor(file);
+        cursor.ahead = Some(ahead);
         match at {
             Selection::Ranges(ranges) => {
                 ranges.iter().try_for_each(|range| cursor.read_range(range.clone(), out, &convert))
@@ -121,6 +157,7 @@ pub(super) struct Cursor<'a> {
     validity: Option<[u8; PAGE_VALUES / 8]>,
     low: [u32; PAGE_VALUES + BLOCK],
     high: Option<Box<[u32; PAGE_VALUES]>>,
+    pub ahead: Option<&'a Ahead<'a>>,
 }
 
 impl Cursor<'_> {
@@ -245,6 +282,7 @@ impl Cursor<'_> {
 
     fn unpack(&mut self, page: usize) -> Result<()> {
         self.page = usize::MAX;
+        self.ahead.map(Ahead::step);
         self.numbers.pages.read(self.file, page, |content| {
             let (&[least @ .., bits, has_nulls], rest) = content.split_first_chunk::<10>()?;
             let (validity, packed) = rest.split_at_checked(usize::from(has_nulls != 0) * PAGE_VALUES / 8)?;

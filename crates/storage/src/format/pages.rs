@@ -52,15 +52,20 @@ impl Writer {
 }
 
 impl Pages {
-    /// Has `copy` take what it needs from the page, and only then checks it. A mapped file can be damaged at
-    /// any moment, and bytes that were sound a moment ago prove nothing.
-    pub fn read(&self, file: &[u8], page: usize, copy: impl FnOnce(&[u8]) -> Option<()>) -> Result<()> {
+    #[inline]
+    pub fn unchecked<'a>(&self, file: &'a [u8], page: usize) -> Option<&'a [u8]> {
         let offset = |page: usize| {
             let entry = file.get(self.directory as usize + 4 * page..)?.first_chunk()?;
             Some(u32::from_le_bytes(*entry) as usize)
         };
+        file.get(offset(page)?..offset(page + 1)?)
+    }
+
+    /// Has `copy` take what it needs from the page, and only then checks it. A mapped file can be damaged at
+    /// any moment, and bytes that were sound a moment ago prove nothing.
+    pub fn read(&self, file: &[u8], page: usize, copy: impl FnOnce(&[u8]) -> Option<()>) -> Result<()> {
         let copied = || {
-            let (content, stated) = file.get(offset(page)?..offset(page + 1)?)?.split_last_chunk()?;
+            let (content, stated) = self.unchecked(file, page)?.split_last_chunk()?;
             copy(content)?;
             fence(Ordering::Acquire);
             (checksum(self.seed, page, content) == *stated).then_some(())

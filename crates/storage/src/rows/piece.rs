@@ -11,7 +11,7 @@ use std::sync::Arc;
 use ballpark_error::Result;
 
 use crate::Segment;
-use crate::format::{Column, Decoded, Numbers, Selection};
+use crate::format::{Ahead, Column, Decoded, Numbers, Selection};
 
 #[derive(Clone)]
 pub(super) struct Piece {
@@ -47,9 +47,19 @@ impl Piece {
         test: impl Fn(i64) -> bool + Copy,
         null_passes: bool,
     ) -> Result<Self> {
+        self.passing_ahead((stream, per_run), test, null_passes, &Ahead::default())
+    }
+
+    pub fn passing_ahead(
+        &self,
+        (stream, per_run): (&Numbers, bool),
+        test: impl Fn(i64) -> bool + Copy,
+        null_passes: bool,
+        ahead: &Ahead,
+    ) -> Result<Self> {
         let passing = |at: &Selection| -> Result<Vec<u32>> {
             let mut passes = Decoded::with_capacity(at.len());
-            stream.read(self.segment.bytes(), at, &mut passes, test)?;
+            stream.read_ahead(self.segment.bytes(), at, ahead, &mut passes, test)?;
             let (mut passes, nulls) = passes.finish();
             if let Some(nulls) = nulls {
                 (!nulls.inner()).set_indices().for_each(|offset| passes[offset] = null_passes);
