@@ -35,7 +35,3 @@ pub use rows::{KeyRuns, Rows};
 pub use schema::{conform, find_column, normalize, stored_schema};
 pub use segment::Segment;
 pub use store::{Kept, Store};
-
-pub static X: std::sync::LazyLock<[usize; 4]> = std::sync::LazyLock::new(|| {
-    ["XA", "XB", "XC", "XD"].map(|n| std::env::var(n).map_or(0, |v| v.parse().unwrap()))
-});

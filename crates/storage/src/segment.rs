@@ -17,7 +17,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 
 use crate::build::piece_rows;
-use crate::format::{self, Column, Footer, Numbers, Runs};
+use crate::format::{self, Column, Footer, Runs};
 use crate::keys::{Counted, Rolls};
 use crate::{Position, Rows, SegmentInfo, mapping};
 
@@ -145,12 +145,6 @@ impl Segment {
     pub(crate) fn column(&self, column: usize) -> Result<&Column> {
         let missing = || Error::bug(format!("there is no column {column}"));
         self.footer.columns.get(column).ok_or_else(missing)
-    }
-
-    /// The numbers of a narrow column, and whether there is one for each run.
-    pub(crate) fn stream(&self, column: usize) -> Result<(&Numbers, bool)> {
-        let column = self.column(column)?;
-        Ok((column.encoding.narrow()?, column.per_run))
     }
 
     #[cold]

@@ -1,8 +1,8 @@
 //! Asks memory for pages a little before they are unpacked.
 //!
 //! A sample's pages lie too far apart for the processor to foresee them, and waiting for one takes as long as unpacking
-//! it. Asking for all at once only moves the wait, since the processor can have but a few requests open. So a read first
-//! lists its pages, over all its segments, and asks for one more whenever it unpacks one.
+//! it. Asking for all at once mostly moves the wait, since a processor has only a few requests open. So a read first
+//! lists its pages, over all its segments, and then asks for one more whenever it unpacks one.
 
 use std::cell::Cell;
 
@@ -19,7 +19,7 @@ impl<'a> Ahead<'a> {
     /// Nothing but time depends on these being the pages that are read.
     pub fn of(pages: Vec<&'a [u8]>) -> Self {
         let ahead = Self { pages, asked_for: Cell::new(0) };
-        (0..crate::X[0]).for_each(|_| ahead.step());
+        (0..PAGES_AHEAD).for_each(|_| ahead.step());
         ahead
     }
 
@@ -31,11 +31,13 @@ impl<'a> Ahead<'a> {
     }
 }
 
+#[cfg(target_arch = "x86_64")]
 #[inline]
 fn prefetch(byte: &u8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: it is a hint, which reads nothing, and which every such processor has.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(std::ptr::from_ref(byte).cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    // SAFETY: it is a hint that cannot fault, and every such processor has it.
+    unsafe { _mm_prefetch(std::ptr::from_ref(byte).cast(), _MM_HINT_T0) }
 }
+
+#[cfg(not(target_arch = "x86_64"))]
+fn prefetch(_: &u8) {}

@@ -71,29 +71,22 @@ impl Numbers {
     }
 
     /// Lists the pages that reading these values will unpack.
-    pub fn pages_at<'a>(&self, file: &'a [u8], at: &Selection, pages: &mut Vec<&'a [u8]>) {
-        let mut next = 0;
+    pub fn list_pages<'a>(&self, file: &'a [u8], at: &Selection, pages: &mut Vec<&'a [u8]>) {
+        let mut unlisted = 0;
         let mut list = |first: u32, last: u32| {
-            let end = last as usize / PAGE_VALUES + 1;
-            if end > next && !(first == last && self.pinned_at(first).is_some()) {
-                let unlisted = next.max(first as usize / PAGE_VALUES)..end;
-                pages.extend(unlisted.filter_map(|page| self.pages.unchecked(file, page)));
-                next = end;
+            let these = unlisted.max(first as usize / PAGE_VALUES)..last as usize / PAGE_VALUES + 1;
+            if !these.is_empty() && (first != last || self.pinned_at(first).is_none()) {
+                unlisted = these.end;
+                pages.extend(these.filter_map(|page| self.pages.unchecked(file, page)));
             }
         };
         match at {
             Selection::Ranges(ranges) => ranges.iter().for_each(|range| list(range.start, range.end - 1)),
-            Selection::List(indexes) => {
-                let mut rest = &indexes[..];
-                while let Some(&first) = rest.first() {
-                    let here;
-                    (here, rest) = rest.split_at(count_on_page(rest, first as usize / PAGE_VALUES));
-                    list(first, here[here.len() - 1]);
-                }
-            }
+            Selection::List(all) => by_page(all).for_each(|here| list(here[0], here[here.len() - 1])),
         }
     }
 
+    /// As [`Self::read`], where `ahead` has been given [those pages](Self::list_pages).
     pub fn read_ahead<T>(
         &self,
         file: &[u8],
@@ -157,7 +150,7 @@ pub(super) struct Cursor<'a> {
     validity: Option<[u8; PAGE_VALUES / 8]>,
     low: [u32; PAGE_VALUES + BLOCK],
     high: Option<Box<[u32; PAGE_VALUES]>>,
-    pub ahead: Option<&'a Ahead<'a>>,
+    ahead: Option<&'a Ahead<'a>>,
 }
 
 impl Cursor<'_> {
@@ -218,22 +211,20 @@ impl Cursor<'_> {
 
     fn read_list<T>(
         &mut self,
-        mut list: &[u32],
+        list: &[u32],
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T,
     ) -> Result<()> {
-        while let Some(&first) = list.first() {
-            let here = count_on_page(list, first as usize / PAGE_VALUES);
-            if list[here - 1] == first
-                && let Some(value) = self.pinned_elsewhere(first)
+        for here in by_page(list) {
+            let last = here[here.len() - 1];
+            if here[0] == last
+                && let Some(value) = self.pinned_elsewhere(last)
             {
-                (0..here).for_each(|_| out.push(convert(value), true));
-                list = &list[here..];
+                here.iter().for_each(|_| out.push(convert(value), true));
                 continue;
             }
-            self.turn_to(list[here - 1])?;
-            let slots = list[..here].iter().map(|&index| index as usize % PAGE_VALUES);
-            list = &list[here..];
+            self.turn_to(last)?;
+            let slots = here.iter().map(|&index| index as usize % PAGE_VALUES);
             if let Some(validity) = &self.validity {
                 let builder = out.validity();
                 slots.clone().for_each(|slot| builder.append(get_bit(validity, slot)));
@@ -282,7 +273,7 @@ impl Cursor<'_> {
 
     fn unpack(&mut self, page: usize) -> Result<()> {
         self.page = usize::MAX;
-        self.ahead.map(Ahead::step);
+        self.ahead.inspect(|ahead| ahead.step());
         self.numbers.pages.read(self.file, page, |content| {
             let (&[least @ .., bits, has_nulls], rest) = content.split_first_chunk::<10>()?;
             let (validity, packed) = rest.split_at_checked(usize::from(has_nulls != 0) * PAGE_VALUES / 8)?;
@@ -305,12 +296,14 @@ impl Cursor<'_> {
     }
 }
 
-/// How many of the first indexes of `list` lie on `page`. Looking ahead by eights keeps it cheap whether
-/// they are two or two thousand.
-fn count_on_page(list: &[u32], page: usize) -> usize {
-    let on_page = |index: &&u32| **index as usize / PAGE_VALUES == page;
-    let whole = 8 * list.as_chunks::<8>().0.iter().map(|eight| &eight[7]).take_while(on_page).count();
-    whole + list[whole..].iter().take(8).filter(on_page).count()
+/// The indexes on each page. Looking ahead by eights keeps it cheap whether they are two or two thousand.
+fn by_page(mut list: &[u32]) -> impl Iterator<Item = &[u32]> {
+    std::iter::from_fn(move || {
+        let page = *list.first()? as usize / PAGE_VALUES;
+        let on_page = |index: &&u32| **index as usize / PAGE_VALUES == page;
+        let whole = 8 * list.as_chunks::<8>().0.iter().map(|eight| &eight[7]).take_while(on_page).count();
+        list.split_off(..whole + list[whole..].iter().take(8).filter(on_page).count())
+    })
 }
 
 fn common_step(mut values: impl Iterator<Item = i64>) -> u64 {

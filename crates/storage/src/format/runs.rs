@@ -14,7 +14,7 @@ use ballpark_error::Result;
 use serde::{Deserialize, Serialize};
 
 use super::numbers::{Cursor, Numbers, PAGE_VALUES};
-use super::{Ahead, Decoded, Selection, Writer, corrupt};
+use super::{Decoded, Selection, Writer, corrupt};
 use crate::Position;
 
 const LEAST_PINNED_ROWS: usize = 32;
@@ -125,35 +125,12 @@ impl Runs {
 
     /// Cuts ascending ranges of rows where runs begin. Returns the run of each part, and the parts.
     pub fn cut(&self, file: &[u8], ranges: &[Range<u32>]) -> Result<(Selection, Vec<Range<u32>>)> {
-        self.cut_ahead(file, ranges, &Ahead::default())
-    }
-
-    pub fn pages_at<'a>(&self, file: &'a [u8], ranges: &[Range<u32>], pages: &mut Vec<&'a [u8]>) {
-        let Some(starts) = &self.starts else { return };
-        for rows in ranges.iter().filter(|rows| self.pinned_around(rows).is_none()) {
-            let page_of =
-                |row| starts.firsts.partition_point(|&start| start <= row).saturating_sub(1) as u32 * 256;
-            starts.numbers.pages_at(
-                file,
-                &Selection::range(page_of(rows.start)..page_of(rows.end - 1) + 2),
-                pages,
-            );
-        }
-    }
-
-    pub fn cut_ahead(
-        &self,
-        file: &[u8],
-        ranges: &[Range<u32>],
-        ahead: &Ahead,
-    ) -> Result<(Selection, Vec<Range<u32>>)> {
         let Some(starts) = &self.starts else {
             let rows = Selection::Ranges(ranges.to_vec());
             let parts = rows.iter().map(|row| row..row + 1).collect();
             return Ok((rows, parts));
         };
         let mut cursor = starts.numbers.cursor(file);
-        cursor.ahead = Some(ahead);
         let (mut runs, mut parts) = (Vec::with_capacity(ranges.len()), Vec::new());
         let mut bounds = Decoded::with_capacity(0);
         for rows in ranges {

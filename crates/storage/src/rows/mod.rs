@@ -88,11 +88,7 @@ impl Rows {
                 Ok(primitive::<Decimal128Type>(out, data_type.clone()))
             }
             Boolean => {
-                let mut out = Decoded::with_capacity(self.len);
-                self.decode(column, |encoding, file, at| {
-                    encoding.narrow()?.read(file, at, &mut out, |v| v != 0)
-                })?;
-                let (values, nulls) = out.finish();
+                let (values, nulls) = self.read_numbers(|piece| piece.numbers_of(column), |v| v != 0)?.finish();
                 Ok(Arc::new(BooleanArray::new(
                     BooleanBuffer::collect_bool(self.len, |row| values[row]),
                     nulls,
@@ -167,97 +163,24 @@ impl Rows {
         test: impl Fn(i64) -> bool + Copy,
         null_passes: bool,
     ) -> Result<Rows> {
-        self.passing_in(|segment| segment.stream(column), test, null_passes)
-    }
-
-    fn passing_in(
-        &self,
-        stream_of: impl Fn(&Segment) -> Result<(&Numbers, bool)>,
-        test: impl Fn(i64) -> bool + Copy,
-        null_passes: bool,
-    ) -> Result<Rows> {
         let mut kept = Rows::new();
-        if crate::X[1] == 0 {
-            self.each_piece(|piece| {
-                Ok(kept.push_piece(piece.passing(stream_of(&piece.segment)?, test, null_passes)?))
-            })?;
-            return Ok(kept);
-        }
-        let mut pages = Vec::new();
-        for piece in &self.pieces {
-            if let (Selection::Ranges(ranges), None, true) =
-                (&piece.rows, &piece.runs, stream_of(&piece.segment)?.1)
-            {
-                piece.segment.runs().pages_at(piece.segment.bytes(), ranges, &mut pages);
-            }
-        }
-        let ahead = Ahead::of(pages);
-        let mut cut = Vec::new();
-        for piece in &self.pieces {
-            cut.push(
-                match (
-                    &piece.rows,
-                    &piece.runs,
-                    stream_of(&piece.segment)?.1 && !piece.segment.runs().are_rows(),
-                ) {
-                    (Selection::Ranges(ranges), None, true) => {
-                        let (runs, ranges) =
-                            piece.segment.runs().cut_ahead(piece.segment.bytes(), ranges, &ahead)?;
-                        Cow::Owned(Piece {
-                            segment: piece.segment.clone(),
-                            rows: Selection::Ranges(ranges),
-                            runs: Some(runs),
-                        })
-                    }
-                    _ => Cow::Borrowed(piece),
-                },
-            );
-        }
-        let mut pages = Vec::new();
-        for piece in &cut {
-            let (stream, per_run) = stream_of(&piece.segment)?;
-            let at = if per_run && !piece.segment.runs().are_rows() {
-                piece.runs.as_ref()
-            } else {
-                Some(&piece.rows)
-            };
-            at.map(|at| stream.pages_at(piece.segment.bytes(), at, &mut pages));
-        }
-        let ahead = Ahead::of(pages);
-        for piece in &cut {
-            kept.push_piece(piece.passing_ahead(stream_of(&piece.segment)?, test, null_passes, &ahead)?);
-        }
+        self.each_piece(|piece| {
+            let stored = piece.segment.column(column)?;
+            kept.push_piece(piece.passing((stored.encoding.narrow()?, stored.per_run), test, null_passes)?);
+            Ok(())
+        })?;
         Ok(kept)
-    }
-
-    fn read_from<T>(
-        &self,
-        stream_of: impl Fn(&Segment) -> Result<(&Numbers, bool)>,
-        convert: impl Fn(i64) -> T + Copy,
-    ) -> Result<Decoded<T>> {
-        let (mut reads, mut pages) = (Vec::with_capacity(self.pieces.len()), Vec::new());
-        for piece in &self.pieces {
-            let (stream, per_run) = stream_of(&piece.segment)?;
-            let at = if per_run { piece.run_of_each()? } else { Cow::Borrowed(&piece.rows) };
-            if crate::X[0] > 0 {
-                stream.pages_at(piece.segment.bytes(), &at, &mut pages);
-            }
-            reads.push((&piece.segment, stream, at));
-        }
-        let (ahead, mut out) = (Ahead::of(pages), Decoded::with_capacity(self.len));
-        for (segment, stream, at) in reads {
-            stream.read_ahead(segment.bytes(), &at, &ahead, &mut out, convert)?;
-        }
-        Ok(out)
     }
 
     /// The rows whose position passes a test.
     pub fn at(&self, test: impl Fn(Position) -> bool + Copy) -> Result<Rows> {
-        self.passing_in(
-            |segment| Ok((segment.runs().positions(), true)),
-            move |at| test(at as Position),
-            false,
-        )
+        let mut kept = Rows::new();
+        self.each_piece(|piece| {
+            let positions = (piece.segment.runs().positions(), true);
+            kept.push_piece(piece.passing(positions, move |at| test(at as Position), false)?);
+            Ok(())
+        })?;
+        Ok(kept)
     }
 
     /// The rows whose string passes a test that depends on nothing else. Where strings are coded, it is
@@ -297,7 +220,7 @@ impl Rows {
 
     /// The position of each row.
     pub fn positions(&self) -> Result<Vec<Position>> {
-        Ok(self.read_from(|segment| Ok((segment.runs().positions(), true)), |at| at as Position)?.values)
+        Ok(self.read_numbers(Piece::positions, |at| at as Position)?.values)
     }
 
     /// `None` if there are no dictionaries, or they have nearly as many entries as there are rows.
@@ -349,7 +272,28 @@ impl Rows {
         data_type: DataType,
         convert: impl Fn(i64) -> T::Native + Copy,
     ) -> Result<ArrayRef> {
-        Ok(primitive::<T>(self.read_from(|segment| segment.stream(column), convert)?, data_type))
+        let values = self.read_numbers(|piece| piece.numbers_of(column), convert)?;
+        Ok(primitive::<T>(values, data_type))
+    }
+
+    /// `find` gives a piece's stream, and the place of its values in that.
+    fn read_numbers<T>(
+        &self,
+        find: impl Fn(&Piece) -> Result<(&Numbers, Cow<Selection>)>,
+        convert: impl Fn(i64) -> T + Copy,
+    ) -> Result<Decoded<T>> {
+        let (mut reads, mut pages) = (Vec::with_capacity(self.pieces.len()), Vec::new());
+        for piece @ Piece { segment, .. } in &self.pieces {
+            let (stream, at) = find(piece).map_err(|error| segment.blame(error))?;
+            stream.list_pages(segment.bytes(), &at, &mut pages);
+            reads.push((segment, stream, at));
+        }
+        let (ahead, mut out) = (Ahead::of(pages), Decoded::with_capacity(self.len));
+        for (segment, stream, at) in reads {
+            let read = stream.read_ahead(segment.bytes(), &at, &ahead, &mut out, convert);
+            read.map_err(|error| segment.blame(error))?;
+        }
+        Ok(out)
     }
 
     /// Calls `read` with each piece's column, its file, and the place of the piece's values.

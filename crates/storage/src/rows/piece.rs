@@ -11,7 +11,7 @@ use std::sync::Arc;
 use ballpark_error::Result;
 
 use crate::Segment;
-use crate::format::{Ahead, Column, Decoded, Numbers, Selection};
+use crate::format::{Column, Decoded, Numbers, Selection};
 
 #[derive(Clone)]
 pub(super) struct Piece {
@@ -40,6 +40,17 @@ impl Piece {
         if column.per_run { self.run_of_each() } else { Ok(Cow::Borrowed(&self.rows)) }
     }
 
+    /// The stream of a narrow column, with [`Self::values_of`] it.
+    pub fn numbers_of(&self, column: usize) -> Result<(&Numbers, Cow<'_, Selection>)> {
+        let column = self.segment.column(column)?;
+        Ok((column.encoding.narrow()?, self.values_of(column)?))
+    }
+
+    /// The same for the positions.
+    pub fn positions(&self) -> Result<(&Numbers, Cow<'_, Selection>)> {
+        Ok((self.segment.runs().positions(), self.run_of_each()?))
+    }
+
     /// The rows whose number in `stream` passes `test`. The stream has one for each run, or else for each row.
     pub fn passing(
         &self,
@@ -47,19 +58,9 @@ impl Piece {
         test: impl Fn(i64) -> bool + Copy,
         null_passes: bool,
     ) -> Result<Self> {
-        self.passing_ahead((stream, per_run), test, null_passes, &Ahead::default())
-    }
-
-    pub fn passing_ahead(
-        &self,
-        (stream, per_run): (&Numbers, bool),
-        test: impl Fn(i64) -> bool + Copy,
-        null_passes: bool,
-        ahead: &Ahead,
-    ) -> Result<Self> {
         let passing = |at: &Selection| -> Result<Vec<u32>> {
             let mut passes = Decoded::with_capacity(at.len());
-            stream.read_ahead(self.segment.bytes(), at, ahead, &mut passes, test)?;
+            stream.read(self.segment.bytes(), at, &mut passes, test)?;
             let (mut passes, nulls) = passes.finish();
             if let Some(nulls) = nulls {
                 (!nulls.inner()).set_indices().for_each(|offset| passes[offset] = null_passes);
