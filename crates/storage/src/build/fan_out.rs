@@ -3,7 +3,6 @@
 //! A key's rows are counted over every band of the load and every earlier segment, so the load that tips it over is
 //! the one that names it as hot.
 
-use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -34,7 +33,9 @@ pub(super) struct FanOut {
     pub sizes: Tail,
     key: Option<ShardKey>,
     over: Vec<SegmentId>,
-    roll: Roll,
+    /// The rows of each key of the load, with those in earlier segments. In order.
+    counts: Vec<(u64, u64)>,
+    median: u64,
 }
 
 impl FanOut {
@@ -57,28 +58,40 @@ impl FanOut {
         let hot = hot_rows(median);
         let sized = || counts.iter().map(|&(hash, rows)| (position_in(hash), rows));
         let over = |limit| sized().filter(|&(_, rows)| rows > limit).map(|(at, _)| at).dedup().collect();
-        let others = sized().filter(|&(_, rows)| rows <= hot);
-        let mut listed = others.k_smallest_by_key(MOST_WARM + 1, |&(_, rows)| Reverse(rows)).collect_vec();
-        let len = listed.partition_point(|&(_, rows)| rows > median).min(MOST_WARM);
-        let unlisted = listed.drain(len..).next().map_or(0, |(_, rows)| rows);
-        let long = hot.min(LEAST_LONG_ROWS);
-        let short = sized().map(|(_, rows)| rows).filter(|&rows| rows <= long).max().unwrap_or(0);
         Ok(Self {
             hot: over(hot),
-            long: over(long),
+            long: over(long_rows(hot)),
             sizes: sizes(&counts, hot),
             key: Some(key),
             over: earlier.iter().map(|it| it.info().id).chain(bands.iter().map(|band| band.id)).collect(),
-            roll: Roll { listed, unlisted, short, hot_rows: hot },
+            counts,
+            median,
         })
     }
 
-    /// For the footer of a segment with these sorted positions.
-    pub fn counted(&self, positions: &[Position]) -> Counted {
-        let mut roll = self.roll.clone();
-        roll.listed.retain(|(key, _)| positions.binary_search(key).is_ok());
+    /// For a band's footer. It speaks only of the band's own keys, so that a query of other times need not fear them.
+    pub fn counted(&self, band: &Band) -> Counted {
+        let (hot, mut rest) = (hot_rows(self.median), self.counts.iter());
+        let keys = band.keys.iter().filter(|key| !key.is_null);
+        let sizes = keys.filter_map(|key| Some((key.position(), rest.find(|it| it.0 == key.hash)?.1)));
+        let mut roll = Roll { hot_rows: hot, ..Roll::default() };
+        for (key, rows) in sizes.filter(|&(_, rows)| rows <= hot) {
+            if rows <= long_rows(hot) {
+                roll.short = roll.short.max(rows);
+            }
+            if rows <= self.median {
+                roll.unlisted = roll.unlisted.max(rows);
+            } else {
+                roll.listed.push((key, rows));
+            }
+        }
+        roll.keep_largest(MOST_WARM);
         Counted::new(self.key.clone(), &self.over, roll)
     }
+}
+
+fn long_rows(hot_rows: u64) -> u64 {
+    hot_rows.min(LEAST_LONG_ROWS)
 }
 
 /// Both are in order. Keys that have no count yet are passed over.

@@ -125,7 +125,7 @@ fn build_segment(
         columns,
         hot_keys: here(&fan_out.hot),
         long_keys: here(&fan_out.long),
-        counted: fan_out.counted(&positions),
+        counted: fan_out.counted(&band),
     };
     let file = footer.write(writer)?;
     Ok((SegmentInfo { bytes: file.len() as u64, ..footer.info }, file))

@@ -209,12 +209,7 @@ impl Cursor<'_> {
         Ok(())
     }
 
-    fn read_list<T>(
-        &mut self,
-        list: &[u32],
-        out: &mut Decoded<T>,
-        convert: impl Fn(i64) -> T,
-    ) -> Result<()> {
+    fn read_list<T>(&mut self, list: &[u32], out: &mut Decoded<T>, convert: impl Fn(i64) -> T) -> Result<()> {
         for here in by_page(list) {
             let last = here[here.len() - 1];
             if here[0] == last

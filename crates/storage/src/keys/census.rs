@@ -19,12 +19,10 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{MOST_WARM, Roll, ShardKey, hot_rows, median, rows_at};
+use super::{MOST_LISTED, Roll, ShardKey, hot_rows, median, rows_at};
 use crate::position::position_in;
 use crate::{Position, Segment, SegmentId};
 
-/// There must be room for hot keys as well as for warm ones.
-const MOST_LISTED: usize = 2 * MOST_WARM;
 /// Keys are counted in windows of positions, of about so many runs from each segment, so that the counts stay in cache.
 const WINDOW_RUNS: u64 = 2048;
 const MOST_REMEMBERED: usize = 256;
@@ -134,15 +132,8 @@ impl Census {
         self.roll.hot_rows = self.roll.hot_rows.max(found.hot_rows);
         self.roll.unlisted = self.roll.unlisted.max(found.unlisted);
         self.roll.listed.extend(found.listed);
-        keep_largest(&mut self.roll);
+        self.roll.keep_largest(MOST_LISTED);
     }
-}
-
-fn keep_largest(Roll { listed, unlisted, .. }: &mut Roll) {
-    if listed.len() > MOST_LISTED {
-        *unlisted = listed.select_nth_unstable_by(MOST_LISTED, |a, b| b.1.cmp(&a.1)).1.1.max(*unlisted);
-    }
-    listed.retain(|(_, rows)| rows > unlisted);
 }
 
 fn census(
@@ -175,7 +166,7 @@ fn census(
         }
         let sizes = counts.drain().map(|(hash, rows)| (position_in(hash), rows));
         found.listed.extend(sizes.filter(|(key, rows)| *rows > unlisted && !named.contains(key)));
-        keep_largest(&mut found);
+        found.keep_largest(MOST_LISTED);
         census.lock().add(&window, found);
     }
     Ok(census.lock().roll.clone())

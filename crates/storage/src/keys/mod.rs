@@ -25,6 +25,8 @@ pub(crate) use census::{Counted, Rolls};
 pub(crate) use counts::{ShardKey, add_up, median};
 
 pub(crate) const MOST_WARM: usize = 128;
+/// There must be room for hot keys as well as for warm ones.
+const MOST_LISTED: usize = 2 * MOST_WARM;
 const WARM_TIMES_MEDIAN: u64 = 2;
 /// Warm keys are set aside only up to one row in this many.
 const ROWS_PER_WARM_ROW: u64 = 256;
@@ -115,7 +117,17 @@ impl Roll {
                 listed.entry(key).and_modify(|most| *most = rows.max(*most)).or_insert(rows);
             }
         }
-        Self { listed: listed.into_iter().collect(), ..all }
+        all.listed.extend(listed);
+        all.keep_largest(MOST_LISTED);
+        all
+    }
+
+    pub fn keep_largest(&mut self, most: usize) {
+        if self.listed.len() > most {
+            let (_, next, _) = self.listed.select_nth_unstable_by_key(most, |&(_, rows)| Reverse(rows));
+            self.unlisted = self.unlisted.max(next.1);
+        }
+        self.listed.retain(|&(_, rows)| rows > self.unlisted);
     }
 }
 

@@ -88,7 +88,8 @@ impl Rows {
                 Ok(primitive::<Decimal128Type>(out, data_type.clone()))
             }
             Boolean => {
-                let (values, nulls) = self.read_numbers(|piece| piece.numbers_of(column), |v| v != 0)?.finish();
+                let (values, nulls) =
+                    self.read_numbers(|piece| piece.numbers_of(column), |v| v != 0)?.finish();
                 Ok(Arc::new(BooleanArray::new(
                     BooleanBuffer::collect_bool(self.len, |row| values[row]),
                     nulls,
