@@ -62,10 +62,23 @@ impl Width {
         Self { stated: each(self.stated, other.stated), lasting: each(self.lasting, other.lasting) }
     }
 
-    /// The plain width that would take as many more rows as this one to come down to `target`.
-    pub fn as_plain(self, target: f64) -> f64 {
-        let (lasting, widening) = (self.lasting.powi(2), self.stated.powi(2) - self.lasting.powi(2));
-        f64::midpoint(lasting, (lasting * lasting + 4.0 * widening * target * target).sqrt()).sqrt()
+    /// With each part of it so many times as wide.
+    pub fn scaled(self, lasting_by: f64, widening_by: f64) -> Self {
+        let lasting = lasting_by * self.lasting;
+        Self { stated: lasting.hypot(widening_by * self.widening()), lasting }
+    }
+
+    /// The share of the data at which it comes down to `target`, if it was found at `fraction`. With one part in `u`
+    /// read, its square is `(u - 1)(a + bu)`.
+    pub fn fraction_for(self, target: f64, fraction: f64) -> f64 {
+        let unread = 1.0 / fraction - 1.0;
+        let (a, b) = (self.lasting.powi(2) / unread, self.widening().powi(2) * fraction / unread);
+        let c = a + target * target;
+        (a - b + ((a - b).powi(2) + 4.0 * b * c).sqrt()) / (2.0 * c)
+    }
+
+    fn widening(self) -> f64 {
+        (self.stated.powi(2) - self.lasting.powi(2)).max(0.0).sqrt()
     }
 }
 
@@ -121,8 +134,18 @@ mod tests {
 
     #[test]
     fn a_width_that_is_all_widening_shrinks_fast() {
-        assert_eq!(Width::plain(8.0).as_plain(2.0), 8.0);
-        assert_eq!(Width { stated: 8.0, lasting: 0.0 }.as_plain(2.0), 4.0);
+        let times_more = |width: Width| (width.fraction_for(2.0, 1e-6) / 1e-6).round();
+        assert_eq!(times_more(Width::plain(8.0)), 16.0);
+        assert_eq!(times_more(Width { stated: 8.0, lasting: 0.0 }), 4.0);
+    }
+
+    #[test]
+    fn a_width_with_strangers_is_foreseen_to_the_end() {
+        let at = |fraction: f64| {
+            let unseen = Unseen { strangers: 500.0, ..Unseen::NOTHING };
+            half_width(100.0 * fraction, Evidence { fraction, seen: 1e9, unseen, ..AMPLE }, 0.95).unwrap()
+        };
+        assert!((at(0.03).fraction_for(at(0.9).stated, 0.03) - 0.9).abs() < 1e-6);
     }
 
     #[test]

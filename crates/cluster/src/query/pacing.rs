@@ -43,6 +43,10 @@ const BLIND_GROWTH: f64 = 4.0;
 /// A round that would leave less than this share of the data takes that too.
 const REMNANT: f64 = 0.15;
 
+static X: std::sync::LazyLock<[f64; 5]> = std::sync::LazyLock::new(|| {
+    ["XA", "XB", "XC", "XD", "XE"].map(|n| std::env::var(n).map_or(0.0, |v| v.parse().unwrap()))
+});
+
 pub(super) struct Pacing {
     sampling: Sampling,
     rows: u64,
@@ -60,23 +64,28 @@ impl Pacing {
     /// The pairs to have read after the next round, to bring `error` down to `target`.
     fn toward(&self, target: f64, done: u32, error: Option<Width>) -> u32 {
         let (read, all) = (f64::from(done), f64::from(self.sampling.pairs()));
-        let wanted = match error.map(|error| error.as_plain(target)) {
+        let wanted = match error {
             _ if self.rows <= TRIFLE => all,
             _ if done == 0 => f64::from(LEAST_PAIRS) / f64::from(self.sampling.partitions),
-            Some(error) if error.is_finite() => {
-                let needed = |error: f64| {
-                    1.0 / (1.0 / all + (1.0 / read - 1.0 / all) * (MARGIN * target / error).powi(2))
-                };
+            Some(error) if error.stated.is_finite() => {
+                let needed = |error: Width| all * error.fraction_for(MARGIN * target, read / all);
                 // Two standard errors of a deviation that was measured on so many pairs.
                 let doubt = (2.0 / (read * f64::from(self.sampling.partitions))).sqrt().min(0.5);
-                let (likely, surely) = (needed(error), needed(error * (1.0 - doubt)));
+                let (likely, surely) = (
+                    needed(error),
+                    needed(error.scaled(1.0 - doubt, if X[0] > 0.0 { 1.0 } else { 1.0 - doubt })),
+                );
                 let is_tolerable = likely - surely <= (TOLERABLE_WASTE * likely).max(2.0 * read);
                 let aim = if is_tolerable { likely } else { surely };
                 aim.clamp(LEAST_GROWTH * read, MOST_GROWTH * read)
             }
             _ => BLIND_GROWTH * read,
         };
-        if wanted > (1.0 - REMNANT) * all { self.sampling.pairs() } else { wanted.ceil() as u32 }
+        if wanted > (1.0 - if X[3] > 0.0 { X[3] } else { REMNANT }) * all {
+            self.sampling.pairs()
+        } else {
+            wanted.ceil() as u32
+        }
     }
 
     /// Where to be after the next round. Only the contenders' rows are read, if any of them needs more.
@@ -102,14 +111,22 @@ impl Pacing {
         };
         let mut needs: Vec<_> = wanting.iter().map(need).collect();
         needs.sort_unstable();
-        let passed_over = if is_rough { needs.len() / 4 } else { 0 };
+        let passed_over = if is_rough && X[1] == 0.0 { needs.len() / 4 } else { 0 };
         let Some(&horizon) = needs.iter().rev().nth(passed_over) else {
             return Extent::even(self.toward(target, done.pairs, error));
         };
         let mut wanted = done.clone();
         for it in wanting {
-            let ample =
-                it.error.map_or(horizon, |error| self.toward(AMPLY * target, pairs_of(it), Some(error)));
+            let ample = it.error.map_or(horizon, |error| {
+                self.toward(
+                    target,
+                    pairs_of(it),
+                    Some(error.scaled(
+                        1.0 / if X[4] > 0.0 { X[4] } else { AMPLY },
+                        1.0 / if X[2] > 0.0 { X[2] } else { AMPLY },
+                    )),
+                )
+            });
             wanted.ahead.insert(it.value, ample.min(horizon).max(pairs_of(it)));
         }
         wanted
