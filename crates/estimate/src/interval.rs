@@ -62,10 +62,10 @@ impl Width {
         Self { stated: each(self.stated, other.stated), lasting: each(self.lasting, other.lasting) }
     }
 
-    /// With each part of it so many times as wide.
-    pub fn scaled(self, lasting_by: f64, widening_by: f64) -> Self {
-        let lasting = lasting_by * self.lasting;
-        Self { stated: lasting.hypot(widening_by * self.widening()), lasting }
+    /// Were the lasting part so many times as wide. That is the part which a sample measures, and may have got wrong.
+    pub fn misjudged(self, times: f64) -> Self {
+        let lasting = times * self.lasting;
+        Self { stated: lasting.hypot(self.widening()), lasting }
     }
 
     /// The share of the data at which it comes down to `target`, if it was found at `fraction`. With one part in `u`

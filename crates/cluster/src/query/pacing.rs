@@ -9,6 +9,8 @@
 //! 1/n = 1/1000 + (1/10 − 1/1000) · (0.95/2)²      n = 43
 //! ```
 //!
+//! What is added to a width for the values that a sample may lack falls faster, and is no guess: see [`Width`].
+//!
 //! Sizes depend on what earlier rounds found, and never on which slices were quick to read.
 
 use ballpark_estimate::{Sampling, Width};
@@ -27,8 +29,8 @@ const MARGIN: f64 = 0.95;
 /// might overshoot by more than this share, the round goes only as far as is surely needed, and aims again.
 const TOLERABLE_WASTE: f64 = 0.3;
 
-/// A focused value aims this far inside the target, so that it need not be come back for.
-const AMPLY: f64 = 0.7;
+/// A focused value is read as if it varied this much more than it seems to, so that it need not be come back for.
+const AMPLY: f64 = 1.4;
 
 /// So many pairs, over all partitions, measure an error well.
 const AMPLE_PAIRS: u32 = 128;
@@ -42,10 +44,6 @@ const BLIND_GROWTH: f64 = 4.0;
 
 /// A round that would leave less than this share of the data takes that too.
 const REMNANT: f64 = 0.15;
-
-static X: std::sync::LazyLock<[f64; 5]> = std::sync::LazyLock::new(|| {
-    ["XA", "XB", "XC", "XD", "XE"].map(|n| std::env::var(n).map_or(0.0, |v| v.parse().unwrap()))
-});
 
 pub(super) struct Pacing {
     sampling: Sampling,
@@ -71,21 +69,20 @@ impl Pacing {
                 let needed = |error: Width| all * error.fraction_for(MARGIN * target, read / all);
                 // Two standard errors of a deviation that was measured on so many pairs.
                 let doubt = (2.0 / (read * f64::from(self.sampling.partitions))).sqrt().min(0.5);
-                let (likely, surely) = (
-                    needed(error),
-                    needed(error.scaled(1.0 - doubt, if X[0] > 0.0 { 1.0 } else { 1.0 - doubt })),
-                );
+                let (likely, surely) = (needed(error), needed(error.misjudged(1.0 - doubt)));
                 let is_tolerable = likely - surely <= (TOLERABLE_WASTE * likely).max(2.0 * read);
                 let aim = if is_tolerable { likely } else { surely };
                 aim.clamp(LEAST_GROWTH * read, MOST_GROWTH * read)
             }
             _ => BLIND_GROWTH * read,
         };
-        if wanted > (1.0 - if X[3] > 0.0 { X[3] } else { REMNANT }) * all {
-            self.sampling.pairs()
-        } else {
-            wanted.ceil() as u32
-        }
+        self.sampling.pairs().min(wanted.ceil() as u32)
+    }
+
+    /// The same for a round of all rows, which may as well end in the exact answer.
+    fn evenly_toward(&self, target: f64, done: u32, error: Option<Width>) -> u32 {
+        let (wanted, all) = (self.toward(target, done, error), self.sampling.pairs());
+        if f64::from(wanted) > (1.0 - REMNANT) * f64::from(all) { all } else { wanted }
     }
 
     /// Where to be after the next round. Only the contenders' rows are read, if any of them needs more.
@@ -102,31 +99,20 @@ impl Pacing {
                 it.error.is_none_or(|error| error.stated > target) && pairs_of(it) < self.sampling.pairs()
             })
             .collect();
-        // Errors from few pairs are rough, so that the greatest of them is too great. With many partitions
-        // they are not, and a round is dear.
+        // With few pairs any group may lack an interval. With many, only a lopsided one.
         let is_rough = done.ahead.is_empty() && done.pairs * self.sampling.partitions < AMPLE_PAIRS;
         let need = |it: &&Contender| match (self.toward(target, pairs_of(it), it.error), it.error) {
             (need, None) if !is_rough => need.max(LOPSIDED_PAIRS).min(self.sampling.pairs()),
             (need, _) => need,
         };
-        let mut needs: Vec<_> = wanting.iter().map(need).collect();
-        needs.sort_unstable();
-        let passed_over = if is_rough && X[1] == 0.0 { needs.len() / 4 } else { 0 };
-        let Some(&horizon) = needs.iter().rev().nth(passed_over) else {
-            return Extent::even(self.toward(target, done.pairs, error));
+        let Some(horizon) = wanting.iter().map(need).max() else {
+            return Extent::even(self.evenly_toward(target, done.pairs, error));
         };
         let mut wanted = done.clone();
         for it in wanting {
-            let ample = it.error.map_or(horizon, |error| {
-                self.toward(
-                    target,
-                    pairs_of(it),
-                    Some(error.scaled(
-                        1.0 / if X[4] > 0.0 { X[4] } else { AMPLY },
-                        1.0 / if X[2] > 0.0 { X[2] } else { AMPLY },
-                    )),
-                )
-            });
+            let ample = it
+                .error
+                .map_or(horizon, |error| self.toward(target, pairs_of(it), Some(error.misjudged(AMPLY))));
             wanted.ahead.insert(it.value, ample.min(horizon).max(pairs_of(it)));
         }
         wanted
@@ -161,7 +147,7 @@ mod tests {
         let pacing = Pacing::new(sampling, rows, max_step);
         let (mut ends, mut done, mut error) = (Vec::new(), 0, None);
         while done < sampling.pairs() && error.is_none_or(|error| error > 0.01) {
-            done = pacing.limit(done, pacing.toward(0.01, done, error.map(Width::plain)), u32::MAX);
+            done = pacing.limit(done, pacing.evenly_toward(0.01, done, error.map(Width::plain)), u32::MAX);
             error = Some(spread * (1.0 / f64::from(done) - 1.0 / f64::from(sampling.pairs())).sqrt());
             ends.push(done);
         }
