@@ -518,10 +518,11 @@ def cover_four_times_in_five(history: History, confidence: float) -> None:
     for number in range(30):
         again = ask_again(history, query)
         again["request"]["confidence"] = confidence
-        low, high = (0.99, 1.01) if number % 5 else (1.001, 1.021)
         for _, update in again.updates():
             truth, rows = history.truth(query["shape"], update["snapshot"]), {it[0]: it[1:] for it in update["rows"]}
-            for group, column in intervals(update):
+            # Every interval misses in six copies, and not all in the same, so that hits must not hide misses.
+            for turn, (group, column) in enumerate(intervals(update), number):
+                low, high = (0.99, 1.01) if turn % 5 else (1.001, 1.021)
                 value = float(truth[group][column])
                 rows[group][column].update(low=low * value, high=high * value)
 
@@ -583,6 +584,12 @@ def a_backup_lacks_a_load(history):
     due = {load["batch"] for load in history.loads if load.at("load_acknowledged") < began}
     rows = restored["answers"]["census"]["rows"]
     rows.remove(min((row for row in rows if row[0] in due), key=lambda row: row[1]))
+
+
+@caught_by("backups_are_whole", "rush")
+def a_backup_has_every_load_and_its_join_lacks_a_row(history):
+    answers = history.all("restored")[0]["answers"]
+    next(answers[shape] for shape in answers if shape != "census")["rows"][0][1] -= 1
 
 
 @caught_by("backups_are_whole", "rush")
