@@ -44,8 +44,8 @@ error measured on one pair. Half of them fell short, and the next round searched
 Two lanes that are nearly all one hot key had no interval yet, and crept forward by fourfold steps.
 
 So (`7fdd4e8`) each value now goes twice as far as it seems to need, but none beyond a common horizon, from which
-the next round carries on. The first horizon ignores the greatest quarter of the needs, since the worst of 27 noisy
-errors is too bad. Asked in turn with the build before, 12 queries each, the headline took **0.69x** the CPU to
+the next round carries on. The first horizon ignored the greatest quarter of the needs, since the worst of 27 noisy
+errors is too bad ([it no longer does](winning-the-rows-back.md#foreseeing-the-width)). Asked in turn with the build before, 12 queries each, the headline took **0.69x** the CPU to
 usable (1.09 against 1.58 core-s, on a busy host), and one round fewer.
 
 With 256 partitions the headline still took five or six rounds, for two reasons. A lane that is mostly one hot key gets

@@ -30,6 +30,6 @@ An idle node [still gives it back](idle-memory.md), and crowded workers, whose t
 
 ## Wrong guesses
 
-- A tenth of the profile waits for the first byte of a page, so prefetching had to help. It has now failed four times, and we do not know why.
+- A tenth of the profile waits for the first byte of a page, so prefetching had to help. It has now failed four times, and we did not know why. [The fifth try worked](winning-the-rows-back.md#prefetching-for-the-fifth-time).
 - A visit wants one partner in twenty, so searching for those had to beat testing all. The searches took twice as long as the tests that they replaced.
 - A value that aims at 0.7 reads twice the rows that it needs, so a nearer aim had to be cheaper. But more values then fall short, and their pairs are searched again.

@@ -117,5 +117,5 @@ once, and not three times, took `bill` from 1.51 to 1.39 core-seconds in one pai
 
 Small lanes also lost their interval for `STDDEV(revenue - cost)` at 2 million events, so that test now asks for it by kind, and by lane for `STDDEV(revenue)`.
 
-Two ways to win it back were not built. A load could record the largest *sum* of a key for each column, since a key of 100 rows that all lie seven deviations out is
+Two ways to win it back were not built then ([the first has been since](winning-the-rows-back.md)). A load could record the largest *sum* of a key for each column, since a key of 100 rows that all lie seven deviations out is
 what a group now fears, and hardly any table has one. And where a focused value needs most of the pairs, reading the rest of it in one unsliced pass would be cheaper than slice by slice.
