@@ -29,6 +29,10 @@ Each writer commits one record of 1 MiB, all at once, on three real members (`CA
 | 64 | not run | 68 MiB |
 | 128 | not run | 167 MiB |
 
+Members that are all rolled back between two chunks lose the first and take the rest. So a chunk is put only if the one before it is there (`bec604e`).
+`a_record_that_lost_its_first_chunks_does_not_go_in_until_it_is_stored_again` deletes the first chunks from real members in the midst of a write, which is what a writer
+would see of that. Without the condition, the catalog can no longer be read.
+
 ## Three more sources, found by reading
 
 - 635 is more than the 528 that races explain. A slow put is also sent to the next member, and etcd kept each as a revision. A chunk is now put only if it is absent.

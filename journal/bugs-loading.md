@@ -109,3 +109,4 @@ And a cache that could not write kept nothing. See [a full disk](a-full-disk.md)
 
 **A dropped table stayed in a cache** for a day, where [the check](fifth-check.md#a-dropped-table-stayed-on-a-disk) found it. The documents had admitted that, and promised the opposite too.
 A worker's inventory now lists its cache, and the sweep evicts what no kept snapshot refers to (`1e9fc0c`).
+That made the set of all such segments anew for nearly every inventory. The history now adds to it with each entry, and makes it anew only at a checkpoint (`7dafe02`).
