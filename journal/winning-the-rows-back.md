@@ -70,6 +70,8 @@ Earlier tries had asked for one page ahead within a segment, or for everything a
 In the engine, four ahead across segments gave the headline 0.88 and 0.91, and the other queries 0.89 to 0.99 (`26de330`, `storage/format/ahead.rs`). Doing the same for tests of a column added nothing
 (0.90 and 0.88, `dc39581`), and was dropped.
 
+Compiling the two crates of a scan in one piece each, and reserving room for the runs that a cut will find, together gave the headline 0.93 and the other queries 0.95 to 0.99.
+
 ## What is left
 
 A lane with a margin of 54 still fears 27 events of a quote that costs 11,000, since nothing says that such quotes lie in other lanes. Only something that knows the *join* could say so: the range of a partner's

@@ -131,8 +131,9 @@ impl Runs {
             return Ok((rows, parts));
         };
         let mut cursor = starts.numbers.cursor(file);
-        let (mut runs, mut parts) = (Vec::with_capacity(ranges.len()), Vec::new());
-        let mut bounds = Decoded::with_capacity(0);
+        let (mut runs, mut parts) =
+            (Vec::with_capacity(ranges.len()), Vec::with_capacity(self.runs_in(ranges)));
+        let mut bounds = Decoded::with_capacity(self.runs_in(ranges) + 2 * PAGE_VALUES);
         for rows in ranges {
             if let Some(run) = self.pinned_around(rows) {
                 runs.push(run..run + 1);
@@ -182,6 +183,12 @@ impl Runs {
             }
         }
         Ok(found)
+    }
+
+    /// Seldom too few.
+    fn runs_in(&self, ranges: &[Range<u32>]) -> usize {
+        let rows: usize = ranges.iter().map(Range::len).sum();
+        ranges.len() + rows.min(rows * self.len() as usize / self.rows.max(1) as usize * 5 / 4)
     }
 
     fn pinned_around(&self, rows: &Range<u32>) -> Option<u32> {
