@@ -72,6 +72,11 @@ In the engine, four ahead across segments gave the headline 0.88 and 0.91, and t
 
 Compiling the two crates of a scan in one piece each, and reserving room for the runs that a cut will find, together gave the headline 0.93 and the other queries 0.95 to 0.99.
 
+## Against the first version
+
+`baseline` took so many times the CPU of `47d50e8` to a usable answer, at 400 million events, as medians of nine pairs: the headline 2.4, by month 1.8, **by region 0.87**, one lane 1.8,
+`top_carriers` 4.9, `price_against_market` 6.5, and `one_carriers_market` 4.2. The headline's figure was 2.6 to 5.3 before the intervals were widened. The baseline's intervals allow for none of those cases.
+
 ## What is left
 
 A lane with a margin of 54 still fears 27 events of a quote that costs 11,000, since nothing says that such quotes lie in other lanes. Only something that knows the *join* could say so: the range of a partner's
