@@ -48,6 +48,11 @@ impl Extent {
         self.ahead.values().copied().fold(self.pairs, u32::max)
     }
 
+    /// Whether no row of `goal` is left to read.
+    pub fn reaches(&self, goal: &Self) -> bool {
+        self.span(goal).is_empty()
+    }
+
     /// The pairs in which some rows lie between here and `to`.
     pub fn span(&self, to: &Self) -> Range<u32> {
         let moves = self.values(to).map(Some).chain([None]).map(|value| self.of(value)..to.of(value));

@@ -5,6 +5,7 @@ use ballpark_referee::{Client, Oracle, State, Update};
 use serde_json::{Value, json};
 
 use crate::harness::Harness;
+use crate::rounds::{assert_same_estimates, metric, read_until};
 
 /// Each joins `facts f` to `partners p` on their shard key, and can be focused.
 const QUERIES: [&str; 7] = [
@@ -137,6 +138,24 @@ fn a_query_is_resumed_in_mid_focus() -> Result<()> {
         let request = json!({"sql": sql, "resume": left.resume, "until": 0.01, "max_step": 0.03});
         let stopped = through(1)?.query(request)?.finish()?;
         assert!(stopped.state == State::Stopped && stopped.states_an_interval());
+    }
+    Ok(())
+}
+
+/// From before the focus, within it, and while the other groups catch up.
+#[test]
+fn a_replay_repeats_any_update_in_a_few_rounds() -> Result<()> {
+    let (harness, sql) = (start()?, format!("{} ORDER BY 1", QUERIES[2]));
+    let client = Client::new(harness.cluster.urls()?[..1].to_vec(), &harness.cluster.token()?)?;
+    let updates = all_updates(&client, json!({"sql": sql, "seed": 2, "max_step": 0.01}))?;
+    ensure!(focused(&updates).len() > 20, "hardly focused");
+    let running = updates.iter().filter(|it| it.state == State::Running && it.states_an_interval());
+    for left in running.step_by(15) {
+        let before = metric(&harness, "rounds_total")?;
+        let request = json!({"sql": sql, "resume": left.resume, "max_step": 0.01, "until": 0.99});
+        assert_same_estimates(&read_until(&mut client.query(request)?, Update::states_an_interval)?, left);
+        let rounds = metric(&harness, "rounds_total")? - before;
+        ensure!(rounds < 16, "{rounds} rounds to reach {:?}", left.inputs);
     }
     Ok(())
 }

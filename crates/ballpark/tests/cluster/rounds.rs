@@ -21,18 +21,18 @@ fn start(flags: &str) -> Result<Harness> {
     Ok(harness)
 }
 
-fn read_until(updates: &mut Updates, wanted: impl Fn(&Update) -> bool) -> Result<Update> {
+pub fn read_until(updates: &mut Updates, wanted: impl Fn(&Update) -> bool) -> Result<Update> {
     updates.find(|update| update.as_ref().map_or(true, &wanted)).context("the stream ended too soon")?
 }
 
 /// Zero for a counter that has not counted yet.
-fn metric(harness: &Harness, name: &str) -> Result<u64> {
+pub fn metric(harness: &Harness, name: &str) -> Result<u64> {
     let (metrics, prefix) = (harness.client().get("/metrics")?, format!("ballpark_{name} "));
     Ok(metrics.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap_or("0").parse()?)
 }
 
 /// Sums of floats depend on the order in which replies came, in their last digits.
-fn assert_same_estimates(a: &Update, b: &Update) {
+pub fn assert_same_estimates(a: &Update, b: &Update) {
     let bounds = |update: &Update| -> Vec<f64> {
         let intervals = update.table.rows.iter().flatten().filter_map(Interval::of);
         intervals.flat_map(|interval| [interval.low, interval.high]).collect()

@@ -14,6 +14,7 @@ mod publisher;
 mod registry;
 mod resume;
 mod ripple;
+mod route;
 mod run;
 mod statement;
 mod steer;

@@ -15,6 +15,7 @@ use uuid::Uuid;
 use super::analysis::Analysis;
 use super::pacing::Pacing;
 use super::ripple::Ripple;
+use super::route::Route;
 use super::run::{Ending, Run};
 use super::update::Technique;
 use crate::pool::Priority;
@@ -42,6 +43,8 @@ const STEP_WITHIN_A_KEY: f64 = 1.0 / 256.0;
 
 /// An analyst who keeps changing the focus must not make the test of a row grow without end.
 const MOST_AHEAD: usize = 256;
+/// Nor its token.
+const MOST_ON_ROUTE: usize = 4 * MOST_AHEAD;
 
 /// Seconds for each row read, until a round has shown better.
 const GUESSED_COST: f64 = 10e-9;
@@ -60,6 +63,7 @@ pub(super) struct Online<'a> {
     pub rows: Vec<u64>,
     read: Vec<u64>,
     pub done: Extent,
+    route: Route,
     /// Seconds for each row read, in the last round.
     pub cost: f64,
     /// The same, in the last round that read for only some groups.
@@ -92,6 +96,7 @@ impl<'a> Online<'a> {
             supplies: Arc::default(),
             read: vec![0; rows.len()],
             done: Extent::default(),
+            route: Route::default(),
             focused_cost: None,
             ripple: None,
             cost: GUESSED_COST,
@@ -121,21 +126,19 @@ impl<'a> Online<'a> {
 
         let target = self.run.request.until.unwrap_or(USABLE);
         let mut pacing = Pacing::new(self.sampling, self.sampled_rows(), self.run.request.max_step);
-        let mut replayed = self.run.publisher.bookmark().pairs;
-        if replayed > 0 && self.ripple.is_some() {
+        let mut replayed = self.run.publisher.bookmark().route.clone();
+        if !replayed.is_empty() && self.ripple.is_some() {
             // Each owner judges the heavy keys of its own range, so other owners may find other bounds in the
             // same rows. They are shown only once there is more behind them.
-            replayed = self.sampling.pairs().min(replayed + 1);
+            replayed = Route::even(self.sampling.pairs().min(replayed.pairs() + 1));
         }
-        let mut wanted =
-            if replayed > 0 { Extent::even(replayed) } else { pacing.aim(target, &self.done, None, &[]) };
+        let mut wanted = pacing.aim(target, &self.done, None, &[]);
         let mut was_within = false;
         loop {
-            let next = match self.done.pairs < replayed {
-                true => {
-                    Extent::even(replayed.min(self.done.pairs.saturating_add(self.affordable(false).max(1))))
-                }
-                false => pacing.step(&self.done, &wanted, self.affordable(!wanted.ahead.is_empty())),
+            let affordable = |goal: &Extent| self.affordable(!goal.ahead.is_empty());
+            let next = match replayed.leg_after(&self.done) {
+                Some(leg) => pacing.unseen().step(&self.done, leg, affordable(leg)),
+                None => pacing.step(&self.done, &wanted, affordable(&wanted)),
             };
             let (end, all) = (next.pairs, self.sampling.pairs());
             if end < all || self.plan.second_pass.is_none() {
@@ -143,7 +146,7 @@ impl<'a> Online<'a> {
             }
             if end == all {
                 return self.finish().await;
-            } else if end < replayed {
+            } else if replayed.leg_after(&self.done).is_some() {
                 continue;
             }
 
@@ -157,7 +160,7 @@ impl<'a> Online<'a> {
             } else if self.run.interest.lock().is_some() {
                 self.priority = self.run.urgent;
             }
-            if self.run.publisher.round(self.sampling.grain, end, &self.fractions(), answer) {
+            if self.run.publisher.round(self.sampling.grain, &self.route, &self.fractions(), answer) {
                 self.run.publisher.note_priority(self.priority);
                 if within(USABLE) {
                     self.run.note_usable(self.analysis);
@@ -184,7 +187,7 @@ impl<'a> Online<'a> {
             }
             if is_settled && let Some(pairs) = self.coarsen()? {
                 pacing = Pacing::new(self.sampling, self.sampled_rows(), None);
-                (replayed, wanted) = (pairs, Extent::even(self.sampling.pairs()));
+                (replayed, wanted) = (Route::even(pairs), Extent::even(self.sampling.pairs()));
             }
         }
     }
@@ -201,7 +204,7 @@ impl<'a> Online<'a> {
         }
         tracing::debug!(from = self.sampling.grain, to = coarse.grain, "beginning again with coarser slices");
         self.bulk *= u64::from(self.sampling.grain / coarse.grain);
-        self.sampling = coarse;
+        (self.sampling, self.route) = (coarse, Route::default());
         self.harvest = Harvest::new(&self.run.coordinator.queries.dispatcher, &self.plan.recipe)?;
         self.plan.recipe.rows.aligned_inputs().into_iter().for_each(|input| self.read[input] = 0);
         Ok(Some(std::mem::take(&mut self.done).furthest()))
@@ -245,6 +248,7 @@ impl<'a> Online<'a> {
         } else {
             (self.cost, self.bulk) = (cost, received / pairs.len() as u64);
         }
+        self.route.add_round(&self.done, &to);
         self.done = to;
         self.credit =
             self.credit.checked_sub(effort.cpu).filter(|&left| left > effort.cpu).unwrap_or_default();
@@ -315,7 +319,8 @@ impl<'a> Online<'a> {
                 self.harvest.read(self.rank(), answer).await?
             }
         };
-        contenders.retain(|_| self.run.request.uses(Technique::Focus) && self.done.ahead.len() < MOST_AHEAD);
+        let has_room = self.done.ahead.len() < MOST_AHEAD && self.route.values() < MOST_ON_ROUTE;
+        contenders.retain(|_| has_room && self.run.request.uses(Technique::Focus));
         Ok((answer, contenders))
     }
 

@@ -59,6 +59,11 @@ impl Pacing {
         Self { sampling, rows, step }
     }
 
+    /// For rounds that the client is not shown, whose steps it has no reason to limit.
+    pub fn unseen(&self) -> Self {
+        Self { step: u32::MAX, ..*self }
+    }
+
     /// The pairs to have read after the next round, to bring `error` down to `target`.
     fn toward(&self, target: f64, done: u32, error: Option<Width>) -> u32 {
         let (read, all) = (f64::from(done), f64::from(self.sampling.pairs()));

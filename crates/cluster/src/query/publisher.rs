@@ -19,6 +19,7 @@ use tokio::sync::broadcast::error::RecvError;
 use tokio_util::sync::CancellationToken;
 
 use super::resume::Bookmark;
+use super::route::Route;
 use super::run::Ending;
 use super::statement::Query;
 use super::{State, Update};
@@ -72,7 +73,7 @@ impl Publisher {
             answer: plain(RecordBatch::new_empty(schema.clone()), None),
             schema,
             estimated: query.estimated_columns(),
-            notice: (bookmark.pairs > 0).then(|| REPLAYING.into()),
+            notice: (!bookmark.route.is_empty()).then(|| REPLAYING.into()),
             error: None,
             rows_read: 0,
             bytes_moved: 0,
@@ -133,12 +134,12 @@ impl Publisher {
     }
 
     /// Takes a whole round for the next update. Returns false for one that is behind what the client has seen.
-    pub fn round(&mut self, grain: u32, pairs: u32, fractions: &[f64], answer: Answer) -> bool {
+    pub fn round(&mut self, grain: u32, route: &Route, fractions: &[f64], answer: Answer) -> bool {
         if !self.advance_to(fractions) {
             return false;
         }
         self.next.notice.take_if(|notice| notice == REPLAYING);
-        (self.bookmark.grain, self.bookmark.pairs) = (Some(grain), pairs);
+        (self.bookmark.grain, self.bookmark.route) = (Some(grain), route.clone());
         (self.next.state, self.next.unreachable) = (State::Running, Vec::new());
         if self.shows_estimates {
             self.next.answer = Arc::new(answer);

@@ -1,6 +1,6 @@
 //! A query's whole state, small enough for its client to carry to another coordinator.
 //!
-//! Rounds are a pure function of the snapshot, the seed and the grain, so those and a count of pairs are
+//! Rounds are a pure function of the snapshot, the seed and the grain, so those and the route are
 //! enough to rebuild the totals. The token is signed with a secret that only coordinators have, and is
 //! good only for the same SQL and the same owner.
 
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::QueryRequest;
+use super::route::Route;
 use crate::Caller;
 
 const SIGNATURE_BYTES: usize = 32;
@@ -25,7 +26,7 @@ pub(super) struct Bookmark {
     pub seed: u64,
     /// Known from the first round on.
     pub grain: Option<u32>,
-    pub pairs: u32,
+    pub route: Route,
     pub fractions: Vec<f64>,
     /// No analyst is waiting for it any more, so its replay, which may be of most of a table, is not urgent either.
     pub is_background: bool,
@@ -40,7 +41,7 @@ impl Bookmark {
             snapshot,
             seed: request.seed.unwrap_or_else(rand::random),
             grain: None,
-            pairs: 0,
+            route: Route::default(),
             fractions: Vec::new(),
             is_background: false,
         }
@@ -76,7 +77,7 @@ impl Bookmark {
 
 fn signer(secret: &[u8], body: &[u8]) -> Hmac<Sha256> {
     let signer = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
-    signer.chain_update(b"resume 2").chain_update(body)
+    signer.chain_update(b"resume 3").chain_update(body)
 }
 
 #[cfg(test)]
