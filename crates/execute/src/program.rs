@@ -33,6 +33,35 @@ enum Visit {
     For(Arc<Choice>),
 }
 
+impl Itinerary {
+    /// Gives `read` each slice that is due, with its partition and its place in that partition's order. The rows
+    /// that are read in full have no place, and come with the first pair.
+    pub fn each_slice(
+        &self,
+        step: &Step,
+        cuts: &[(u32, Cut)],
+        mut read: impl FnMut(&Slice, u32, Option<u32>) -> Result<()>,
+    ) -> Result<()> {
+        let Self { sampling, pairs, visits } = self;
+        for &(partition, ref cut) in cuts {
+            let order = sampling.order(partition);
+            for (pair, visit) in pairs.clone().zip(visits).filter(|(_, visit)| !matches!(visit, Visit::None))
+            {
+                let certain = (pair == 0).then_some(None);
+                for drawn in certain.into_iter().chain([Some(2 * pair), Some(2 * pair + 1)]) {
+                    let mut slice =
+                        drawn.map_or_else(|| Ok(cut.certain()), |at| cut.slice(order[at as usize]))?;
+                    if let Visit::For(choice) = visit {
+                        slice.narrow(step.driver(), choice);
+                    }
+                    read(&slice, partition, drawn)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
 pub struct Program {
     recipe: Arc<Recipe>,
     pub(crate) summed: Sources,
@@ -62,26 +91,39 @@ impl Program {
         &self.recipe
     }
 
-    /// Runs the recipe on what lies between two extents in some partitions. The result depends on nothing
-    /// but the arguments.
+    /// Runs the recipe in some partitions, on what lies between each extent of `path` and the next. The results
+    /// depend on nothing but the arguments.
     pub fn run(
         &self,
         sampling: Sampling,
-        (from, to): (&Extent, &Extent),
+        path: &[Extent],
         partitions: &[u32],
         segments: &Segments,
         stop: Stop,
+    ) -> Result<Vec<Partial>> {
+        let cuts = self.cuts(&self.recipe.rows, sampling, partitions, segments, stop)?;
+        let round =
+            |ends: &[Extent]| self.round(sampling, (&ends[0], &ends[1]), &cuts, self.runner(segments, stop));
+        path.windows(2).map(round).collect()
+    }
+
+    fn round(
+        &self,
+        sampling: Sampling,
+        (from, to): (&Extent, &Extent),
+        cuts: &[(u32, Cut)],
+        runner: Runner,
     ) -> Result<Partial> {
-        let (step, runner) = (&self.recipe.rows, self.runner(segments, stop));
+        let step = &self.recipe.rows;
         let (itinerary, mut totals) = (self.itinerary(sampling, from, to)?, Totals::new(&self.recipe)?);
         if to.pairs == sampling.pairs() {
             totals.keep_only_sums();
-            self.each_slice(step, &itinerary, partitions, segments, stop, |slice, _, _| {
+            itinerary.each_slice(step, cuts, |slice, _, _| {
                 runner.run(step, slice, &mut |frame| totals.add_rows(&self.recipe, &frame))
             })?;
         } else {
             let mut tally = Tally::new(&self.recipe, &mut totals);
-            self.each_slice(step, &itinerary, partitions, segments, stop, |slice, partition, drawn| {
+            itinerary.each_slice(step, cuts, |slice, partition, drawn| {
                 let is_fair = slice.chosen.as_ref().is_none_or(Chosen::is_last);
                 runner.run(step, slice, &mut |frame| tally.add(&frame, partition, drawn, is_fair))?;
                 tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
@@ -107,35 +149,16 @@ impl Program {
         })
     }
 
-    /// Gives `read` each slice that is due, with its partition and its place in that partition's order. The rows
-    /// that are read in full have no place, and come with the first pair.
-    pub(crate) fn each_slice(
+    pub(crate) fn cuts(
         &self,
         step: &Step,
-        Itinerary { sampling, pairs, visits }: &Itinerary,
-        partitions: &[u32],
+        Sampling { partitions, grain, .. }: Sampling,
+        which: &[u32],
         segments: &Segments,
         stop: Stop,
-        mut read: impl FnMut(&Slice, u32, Option<u32>) -> Result<()>,
-    ) -> Result<()> {
-        for &partition in partitions {
-            let place = (partition, sampling.partitions);
-            let cut = Cut::new(step, &self.summed, segments, place, sampling.grain, stop)?;
-            let order = sampling.order(partition);
-            for (pair, visit) in pairs.clone().zip(visits).filter(|(_, visit)| !matches!(visit, Visit::None))
-            {
-                let certain = (pair == 0).then_some(None);
-                for drawn in certain.into_iter().chain([Some(2 * pair), Some(2 * pair + 1)]) {
-                    let mut slice =
-                        drawn.map_or_else(|| Ok(cut.certain()), |at| cut.slice(order[at as usize]))?;
-                    if let Visit::For(choice) = visit {
-                        slice.narrow(step.driver(), choice);
-                    }
-                    read(&slice, partition, drawn)?;
-                }
-            }
-        }
-        Ok(())
+    ) -> Result<Vec<(u32, Cut)>> {
+        let cut = |partition| Cut::new(step, &self.summed, segments, (partition, partitions), grain, stop);
+        which.iter().map(|&partition| Ok((partition, cut(partition)?))).collect()
     }
 
     pub(crate) fn runner<'a>(&'a self, segments: &'a Segments, stop: Stop<'a>) -> Runner<'a> {

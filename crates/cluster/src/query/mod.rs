@@ -135,7 +135,7 @@ impl Coordinator {
         span.in_scope(|| {
             tracing::info!(owner = bookmark.owner, sql = request.sql, snapshot.version, "began")
         });
-        let (publisher, feed) = Publisher::new(bookmark, self.secret, &query, began);
+        let (publisher, feed) = Publisher::new(bookmark, self.secret, &query, &request, began);
         let interest = helm.interest.clone();
         let mut run = Run { coordinator: self.clone(), request, snapshot, urgent, publisher, interest };
         run.announce(&query);

@@ -2,9 +2,14 @@
 //!
 //! A round names the same pairs of slices in every partition, and is published only when every one of
 //! them is in. So a slow or lost worker makes an update late, and never makes it lean.
+//!
+//! Every stage waits in the workers' queues, however little it reads. So on a busy cluster, the small rounds of a
+//! client that limits their step are read several to a stage. They are estimated and published one by one, and are
+//! the same rounds as on an idle cluster.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
@@ -38,6 +43,9 @@ const URGENT_BUDGET: Duration = Duration::from_secs(2);
 const LONGEST_ROUND: Duration = Duration::from_millis(500);
 const LONGEST_TASK: Duration = Duration::from_millis(150);
 
+/// A stage reads one more small round for each such time that the last stage was kept waiting.
+const WAIT_FOR_A_ROUND: Duration = Duration::from_millis(25);
+
 /// A group in one partition has only that partition's pairs as evidence, so they must be many and small.
 const STEP_WITHIN_A_KEY: f64 = 1.0 / 256.0;
 
@@ -64,6 +72,11 @@ pub(super) struct Online<'a> {
     read: Vec<u64>,
     pub done: Extent,
     route: Route,
+    /// The ends of the rounds that have been named and are not yet in the totals, and how many of those have been read.
+    named: VecDeque<Extent>,
+    at_hand: usize,
+    /// How much longer the last stage took than its average task.
+    waited: Duration,
     /// Seconds for each row read, in the last round.
     pub cost: f64,
     /// The same, in the last round that read for only some groups.
@@ -97,6 +110,9 @@ impl<'a> Online<'a> {
             read: vec![0; rows.len()],
             done: Extent::default(),
             route: Route::default(),
+            named: VecDeque::new(),
+            at_hand: 0,
+            waited: Duration::ZERO,
             focused_cost: None,
             ripple: None,
             cost: GUESSED_COST,
@@ -133,16 +149,21 @@ impl<'a> Online<'a> {
             replayed = Route::even(self.sampling.pairs().min(replayed.pairs() + 1));
         }
         let mut wanted = pacing.aim(target, &self.done, None, &[]);
-        let mut was_within = false;
+        let (mut was_within, mut interest) = (false, None);
         loop {
-            let affordable = |goal: &Extent| self.affordable(!goal.ahead.is_empty());
-            let next = match replayed.leg_after(&self.done) {
-                Some(leg) => pacing.unseen().step(&self.done, leg, affordable(leg)),
-                None => pacing.step(&self.done, &wanted, affordable(&wanted)),
-            };
-            let (end, all) = (next.pairs, self.sampling.pairs());
-            if end < all || self.plan.second_pass.is_none() {
-                self.round(next).await?;
+            // A new focus does not wait for rounds that were named for the old one.
+            if std::mem::replace(&mut interest, self.run.asked().interest) != interest {
+                self.named.truncate(self.at_hand);
+            }
+            if self.named.is_empty() {
+                self.named = match replayed.leg_after(&self.done) {
+                    Some(leg) => self.steps(&pacing.unseen(), leg),
+                    None => self.steps(&pacing, &wanted),
+                };
+            }
+            let (end, all) = (self.named[0].pairs, self.sampling.pairs());
+            if self.is_to_be_read(&self.named[0]) {
+                self.round().await?;
             }
             if end == all {
                 return self.finish().await;
@@ -192,6 +213,19 @@ impl<'a> Online<'a> {
         }
     }
 
+    fn steps(&self, pacing: &Pacing, goal: &Extent) -> VecDeque<Extent> {
+        let mut steps = pacing.steps(&self.done, goal, self.affordable(!goal.ahead.is_empty()));
+        if self.ripple.is_some() {
+            steps.truncate(1);
+        }
+        steps
+    }
+
+    /// A second pass makes the last round needless.
+    fn is_to_be_read(&self, end: &Extent) -> bool {
+        end.pairs < self.sampling.pairs() || self.plan.second_pass.is_none()
+    }
+
     /// Fine slices keep the first rounds small where partitions are many, but cost half as much again on the way
     /// to exact. So a query that has read little begins again with coarse ones, like one that is resumed. Returns
     /// the pairs that it must have read before it publishes, which are as many as any group had.
@@ -226,12 +260,21 @@ impl<'a> Online<'a> {
         Ok(())
     }
 
-    async fn round(&mut self, to: Extent) -> Result<()> {
-        let (pairs, is_focused) = (self.done.span(&to), to.pairs == self.done.pairs);
+    /// Has the workers read the first round that is named, and as many more as are worth it.
+    async fn read_rounds(&mut self) -> Result<Effort> {
+        let is_focused = self.named[0].pairs == self.done.pairs;
+        let fits = |to: &&Extent| {
+            self.is_to_be_read(to) && self.done.span(to).len() <= self.affordable(is_focused) as usize
+        };
+        let worth = self.waited.div_duration_f64(WAIT_FOR_A_ROUND) as usize;
+        let rounds = 1 + self.named.iter().skip(1).take(worth).take_while(fits).count();
+        let to = self.named[rounds - 1].clone();
+        let (pairs, began) = (self.done.span(&to), Instant::now());
         let share = pairs.len() as f64 / f64::from(self.sampling.pairs());
         let (effort, growing) = match self.ripple.take() {
             None => {
-                let job = Job::Round { sampling: self.sampling, from: self.done.clone(), to: to.clone() };
+                let path = [&self.done].into_iter().chain(self.named.range(..rounds)).cloned().collect();
+                let job = Job::Rounds { sampling: self.sampling, path };
                 let effort = self.stage(job, self.cost_if(is_focused) * share).await?;
                 (effort, effort.cpu)
             }
@@ -248,10 +291,23 @@ impl<'a> Online<'a> {
         } else {
             (self.cost, self.bulk) = (cost, received / pairs.len() as u64);
         }
-        self.route.add_round(&self.done, &to);
-        self.done = to;
+        self.at_hand = rounds;
+        self.waited = began.elapsed().saturating_sub(effort.cpu / effort.tasks.max(1) as u32);
         self.credit =
             self.credit.checked_sub(effort.cpu).filter(|&left| left > effort.cpu).unwrap_or_default();
+        Ok(effort)
+    }
+
+    /// Adds the first round that is named to the totals.
+    async fn round(&mut self) -> Result<()> {
+        let effort = match self.at_hand {
+            0 => self.read_rounds().await?,
+            _ => self.harvest.advance(self.rank()).await.map(|()| Effort::default())?,
+        };
+        let to = self.named.pop_front().expect("a round was named");
+        let pairs = self.done.span(&to);
+        self.route.add_round(&self.done, &to);
+        (self.done, self.at_hand) = (to, self.at_hand - 1);
 
         let counts = self.harvest.read(self.rank(), |totals, _| Ok(totals.counts().to_vec())).await?;
         let recipe = &self.plan.recipe;
@@ -284,10 +340,10 @@ impl<'a> Online<'a> {
         self.credit = self.full_round(self.sampling);
     }
 
-    /// The priority of its next piece of work.
+    /// The priority of its next piece of work. Rounds that have been read are published without delay.
     pub fn rank(&self) -> Priority {
         match self.priority {
-            Priority::Background if !self.credit.is_zero() => Priority::urgent_from_now(),
+            Priority::Background if !self.credit.is_zero() || self.at_hand > 0 => Priority::urgent_from_now(),
             priority => priority,
         }
     }

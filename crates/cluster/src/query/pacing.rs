@@ -13,6 +13,9 @@
 //!
 //! Sizes depend on what earlier rounds found, and never on which slices were quick to read.
 
+use std::collections::VecDeque;
+use std::iter::successors;
+
 use ballpark_estimate::{Sampling, Width};
 use ballpark_execute::{Contender, Extent};
 
@@ -44,6 +47,9 @@ const BLIND_GROWTH: f64 = 4.0;
 
 /// A round that would leave less than this share of the data takes that too.
 const REMNANT: f64 = 0.15;
+
+/// Where the client's step keeps rounds small, so many are named at once. One stage may then read them all.
+pub(super) const MOST_STEPS: usize = 48;
 
 pub(super) struct Pacing {
     sampling: Sampling,
@@ -123,8 +129,14 @@ impl Pacing {
         wanted
     }
 
-    /// The next round on the way to `wanted`.
-    pub fn step(&self, done: &Extent, wanted: &Extent, affordable: u32) -> Extent {
+    /// The ends of the next rounds on the way to `wanted`: one, unless it is the client's step that limits them.
+    pub fn steps(&self, done: &Extent, wanted: &Extent, affordable: u32) -> VecDeque<Extent> {
+        let step = |done: &Extent| self.step(done, wanted, affordable);
+        let next = |done: &Extent| (self.step < affordable && !done.reaches(wanted)).then(|| step(done));
+        successors(Some(step(done)), next).take(MOST_STEPS).collect()
+    }
+
+    fn step(&self, done: &Extent, wanted: &Extent, affordable: u32) -> Extent {
         let is_even = wanted.ahead.is_empty();
         let pairs = if is_even { self.limit(done.pairs, wanted.pairs, affordable) } else { done.pairs };
         let mut next = Extent { pairs, ahead: done.ahead.clone() };
@@ -172,6 +184,20 @@ mod tests {
     fn small_or_hopeless_data_goes_straight_to_exact() {
         assert_eq!(rounds(32, 100_000, 1.0, None), [16]);
         assert_eq!(rounds(32, 20_000_000, 1.0, None), [1, 16]);
+    }
+
+    #[test]
+    fn only_small_steps_are_named_together_and_none_beyond_the_goal() {
+        let steps = |max_step, goal, affordable| {
+            let pacing = Pacing::new(Sampling { seed: 0, partitions: 32, grain: 256 }, 1 << 30, max_step);
+            Vec::from_iter(
+                pacing.steps(&Extent::even(10), &Extent::even(goal), affordable).iter().map(|it| it.pairs),
+            )
+        };
+        assert_eq!(steps(Some(0.02), 15, 90), [12, 14, 15]);
+        assert_eq!(steps(Some(0.02), 128, 90).len(), MOST_STEPS);
+        assert_eq!(steps(Some(0.5), 110, 20), [30]);
+        assert_eq!(steps(None, 110, u32::MAX), [110]);
     }
 
     #[test]

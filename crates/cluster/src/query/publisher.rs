@@ -18,11 +18,12 @@ use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 use tokio_util::sync::CancellationToken;
 
+use super::pacing::MOST_STEPS;
 use super::resume::Bookmark;
 use super::route::Route;
 use super::run::Ending;
 use super::statement::Query;
-use super::{State, Update};
+use super::{QueryRequest, State, Update};
 use crate::pool::Priority;
 
 /// Enough that a client which keeps up sees every round, even when several end in the same instant.
@@ -58,7 +59,13 @@ pub(super) struct Feed {
 
 impl Publisher {
     /// A resumed query starts from its bookmark's fractions, and shows no rows until it is back there.
-    pub fn new(mut bookmark: Bookmark, secret: [u8; 32], query: &Query, began: Instant) -> (Self, Feed) {
+    pub fn new(
+        mut bookmark: Bookmark,
+        secret: [u8; 32],
+        query: &Query,
+        request: &QueryRequest,
+        began: Instant,
+    ) -> (Self, Feed) {
         let (schema, aliases) = (query.schema(), query.aliases());
         bookmark.fractions.resize(aliases.len(), 0.0);
         let next = Update {
@@ -78,7 +85,7 @@ impl Publisher {
             rows_read: 0,
             bytes_moved: 0,
         };
-        let (updates, receiver) = broadcast::channel(BACKLOG);
+        let (updates, receiver) = broadcast::channel(BACKLOG + request.max_step.map_or(0, |_| MOST_STEPS));
         let latest = Arc::new(Mutex::new(next.clone()));
         let feed =
             Feed { updates: receiver, latest: latest.clone(), began, cancellation: Default::default() };

@@ -1,17 +1,18 @@
 //! Where accepted replies are merged, within a memory budget, and off the threads that serve the network.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ballpark_error::{Error, Result};
-use ballpark_execute::{Stop, Totals};
+use ballpark_execute::{Partial, Stop, Totals};
 use ballpark_plan::Recipe;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::shuffle::Findings;
-use super::{Dispatcher, Done, Effort, Job, Output, size};
+use super::{Dispatcher, Done, Effort, Job, Output, Stage, size};
 use crate::pool::{Pool, Priority};
 
 /// Every worker gets a copy of a gathered lookup, and indexes it.
@@ -76,6 +77,9 @@ pub struct Harvest {
 
 struct Crop {
     totals: Totals,
+    /// The replies for each further round of the stage, which wait until the one before has been estimated.
+    later: VecDeque<Vec<Partial>>,
+    later_bytes: usize,
     pieces: Vec<Bytes>,
     gathered_bytes: usize,
     findings: Findings,
@@ -88,6 +92,8 @@ impl Harvest {
     pub fn new(dispatcher: &Dispatcher, recipe: &Recipe) -> Result<Self> {
         let crop = Crop {
             totals: Totals::new(recipe)?,
+            later: VecDeque::new(),
+            later_bytes: 0,
             pieces: Vec::new(),
             gathered_bytes: 0,
             findings: Findings::default(),
@@ -100,6 +106,18 @@ impl Harvest {
 
     pub(super) async fn add(&self, done: Done, priority: Priority) -> Result<()> {
         self.work(priority, |crop, stop| crop.add(done, stop)).await
+    }
+
+    /// Adds the next round of the last stage to the totals.
+    pub async fn advance(&self, priority: Priority) -> Result<()> {
+        self.work(priority, |crop, stop| {
+            for partial in crop.later.pop_front().ok_or_else(|| Error::bug("that round was not read"))? {
+                crop.later_bytes -= size(&partial) as usize;
+                crop.totals.merge(partial, stop)?;
+            }
+            crop.reserve()
+        })
+        .await
     }
 
     /// Works on the pool. Dropping the future stops the work, which may leave a reply merged in part.
@@ -150,16 +168,20 @@ impl Harvest {
     }
 
     /// What a merging node answers.
-    pub(super) async fn into_output(self, job: &Job, priority: Priority) -> Result<Output> {
+    pub(super) async fn into_output(self, stage: &Stage) -> Result<Output> {
         let Self { pool, crop } = self;
         let crop = Arc::into_inner(crop).ok_or_else(|| Error::bug("a merge is still running"))?.into_inner();
-        match job {
+        match stage.job {
             Job::Gather { .. } => Ok(Output::Pieces(crop.pieces)),
             Job::Shuffle(_) => {
                 let counts = vec![crop.totals.counts().to_vec()];
                 Ok(Output::Shuffled(None, Box::new(Findings { counts, ..crop.findings })))
             }
-            Job::Round { .. } => pool.run(priority, || crop.totals.into_partial().map(Output::Totals)).await,
+            Job::Rounds { ref path, .. } => {
+                let (recipe, rounds) = (stage.recipe.clone(), path.len() - 1);
+                pool.run(stage.priority, move || crop.into_partials(&recipe, rounds).map(Output::Totals))
+                    .await
+            }
         }
     }
 }
@@ -170,7 +192,15 @@ impl Crop {
         self.effort += done.effort;
         self.received_bytes += size(&done.output);
         match done.output {
-            Output::Totals(partial) => self.totals.merge(partial, stop)?,
+            Output::Totals(mut partials) => {
+                let later = partials.split_off(1);
+                self.later.resize_with(later.len(), Vec::new);
+                for (round, partial) in self.later.iter_mut().zip(later) {
+                    self.later_bytes += size(&partial) as usize;
+                    round.push(partial);
+                }
+                self.totals.merge(partials.remove(0), stop)?;
+            }
             Output::Shuffled(partial, mut findings) => {
                 partial.map_or(Ok(()), |partial| self.totals.merge(partial, stop))?;
                 findings.counts.drain(..).for_each(|counts| self.totals.count(&counts));
@@ -185,7 +215,22 @@ impl Crop {
             let advice = "filter it more, or shard both tables by the join key";
             return Err(Error::user("too_large", format!("a side of a join is too large to copy; {advice}")));
         }
-        self.reservation.resize(self.totals.bytes() + self.gathered_bytes)
+        self.reserve()
+    }
+
+    fn reserve(&mut self) -> Result<()> {
+        self.reservation.resize(self.totals.bytes() + self.later_bytes + self.gathered_bytes)
+    }
+
+    /// One for each round, even if no reply came.
+    fn into_partials(mut self, recipe: &Recipe, rounds: usize) -> Result<Vec<Partial>> {
+        self.later.resize_with(rounds - 1, Vec::new);
+        let merged = |partials: Vec<Partial>| {
+            let mut totals = Totals::new(recipe)?;
+            partials.into_iter().try_for_each(|partial| totals.merge(partial, &|| Ok(())))?;
+            totals.into_partial()
+        };
+        [self.totals.into_partial()].into_iter().chain(self.later.into_iter().map(merged)).collect()
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a coordinator asks of workers for a query, and what they answer.
 //!
-//! A *stage* is one pass over all partitions: a round, the gathering of a lookup, or the sending of a shuffled
+//! A *stage* is one pass over all partitions: some rounds, the gathering of a lookup, or the sending of a shuffled
 //! join's rows. A *task* is a stage narrowed to some partitions. It says everything that is needed to do it, so any
 //! worker can, and a worker that has forgotten the query loses only time. Two things that may be large are left out:
 //! the rows of gathered lookups, and a long list of a lookup's segments. A worker that lacks either says so, and is
@@ -46,8 +46,15 @@ pub struct Stage {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
-    Gather { lookup: usize, partitions: u32 },
-    Round { sampling: Sampling, from: Extent, to: Extent },
+    Gather {
+        lookup: usize,
+        partitions: u32,
+    },
+    /// A round from each extent to the next.
+    Rounds {
+        sampling: Sampling,
+        path: Vec<Extent>,
+    },
     Shuffle(Errand),
 }
 
@@ -62,7 +69,7 @@ impl Job {
     pub fn inputs(&self, recipe: &Recipe) -> Vec<usize> {
         match self {
             Self::Gather { lookup, .. } => recipe.lookups[*lookup].rows.aligned_inputs(),
-            Self::Round { .. } => recipe.rows.aligned_inputs(),
+            Self::Rounds { .. } => recipe.rows.aligned_inputs(),
             Self::Shuffle(errand) => errand.inputs(recipe),
         }
     }
@@ -110,7 +117,8 @@ impl Done {
 
 #[derive(Serialize, Deserialize)]
 enum Output {
-    Totals(Partial),
+    /// For each round.
+    Totals(Vec<Partial>),
     Pieces(Vec<Bytes>),
     /// Only a meeting has totals.
     Shuffled(Option<Partial>, Box<Findings>),

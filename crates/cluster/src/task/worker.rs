@@ -163,8 +163,8 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
             Job::Gather { lookup, partitions } => {
                 Output::Pieces(vec![program.gather(lookup, partitions, &which, &segments, stop)?])
             }
-            Job::Round { sampling, from, to } => {
-                Output::Totals(program.run(sampling, (&from, &to), &which, &segments, stop)?)
+            Job::Rounds { sampling, path } => {
+                Output::Totals(program.run(sampling, &path, &which, &segments, stop)?)
             }
             Job::Shuffle(_) => unreachable!("errands have a workplace of their own"),
         };
@@ -206,7 +206,7 @@ async fn delegate(node: &Arc<WorkerNode>, run: &Run, task: Task, lease: Lease) -
     drop(fanout);
     let ailing = layout.workers().filter(|worker| dispatcher.is_ailing(worker)).cloned().collect();
     let mut effort = harvest.effort();
-    let mut output = harvest.into_output(&stage.job, stage.priority).await?;
+    let mut output = harvest.into_output(&stage).await?;
     if let (Job::Shuffle(errand), Output::Shuffled(_, findings)) = (&stage.job, &mut output) {
         let (shelf, program) = (run.shelf.clone(), run.program(&stage));
         let place =

@@ -84,46 +84,39 @@ impl Shuffle<'_> {
         let (mut waiting, mut bytes, mut turn) = (vec![Vec::new(); ranges + 1], 0, partition);
         let runner = self.runner();
         let itinerary = self.program.itinerary(sampling, from, to)?;
-        self.program.each_slice(
-            self.rows(side),
-            &itinerary,
-            &[partition],
-            self.segments,
-            self.stop,
-            |slice, _, drawn| {
-                self.read(side, &runner, slice, &mut |mut frame| {
-                    let mark = |at| {
-                        drawn.filter(|_| is_sample).map(|it| Mark::new(side as usize, at, partition, it))
-                    };
-                    frame
-                        .origins
-                        .iter_mut()
-                        .for_each(|origin| *origin = mark(*origin).unwrap_or(Mark::CERTAIN).0);
-                    let hashes = self.hashes(side, &frame)?;
-                    let routed = routing.route(side, &hashes, self.keeps_unmatched(side), &mut turn);
-                    for (range, mut rows) in routed.into_iter().enumerate() {
-                        let key = |row: &u32| hashes[*row as usize].map(fingerprint);
-                        if let Some(Some(summary)) = summaries.get(range) {
-                            sent.sifted[0] += rows.len() as u64;
-                            rows.retain(|row| key(row).is_some_and(|key| summary.may_hold(key)));
-                            sent.sifted[1] += rows.len() as u64;
-                        }
-                        if !rows.is_empty() {
-                            rows.iter().filter_map(key).for_each(|key| sent.keys.add(key, 1));
-                            let mut taken = frame.take(&rows.into())?;
-                            taken.columns = taken.columns.iter().map(compact).collect();
-                            bytes += taken.bytes();
-                            waiting[range].push(taken);
-                        }
+        let cuts = self.program.cuts(self.rows(side), sampling, &[partition], self.segments, self.stop)?;
+        itinerary.each_slice(self.rows(side), &cuts, |slice, _, drawn| {
+            self.read(side, &runner, slice, &mut |mut frame| {
+                let mark =
+                    |at| drawn.filter(|_| is_sample).map(|it| Mark::new(side as usize, at, partition, it));
+                frame
+                    .origins
+                    .iter_mut()
+                    .for_each(|origin| *origin = mark(*origin).unwrap_or(Mark::CERTAIN).0);
+                let hashes = self.hashes(side, &frame)?;
+                let routed = routing.route(side, &hashes, self.keeps_unmatched(side), &mut turn);
+                for (range, mut rows) in routed.into_iter().enumerate() {
+                    let key = |row: &u32| hashes[*row as usize].map(fingerprint);
+                    if let Some(Some(summary)) = summaries.get(range) {
+                        sent.sifted[0] += rows.len() as u64;
+                        rows.retain(|row| key(row).is_some_and(|key| summary.may_hold(key)));
+                        sent.sifted[1] += rows.len() as u64;
                     }
-                    if bytes >= MOST_WAITING.min(ranges * PARCEL_BYTES) {
-                        bytes = 0;
-                        flush(&mut waiting)?;
+                    if !rows.is_empty() {
+                        rows.iter().filter_map(key).for_each(|key| sent.keys.add(key, 1));
+                        let mut taken = frame.take(&rows.into())?;
+                        taken.columns = taken.columns.iter().map(compact).collect();
+                        bytes += taken.bytes();
+                        waiting[range].push(taken);
                     }
-                    Ok(())
-                })
-            },
-        )?;
+                }
+                if bytes >= MOST_WAITING.min(ranges * PARCEL_BYTES) {
+                    bytes = 0;
+                    flush(&mut waiting)?;
+                }
+                Ok(())
+            })
+        })?;
         sent.counts.push(runner.into_counts());
         flush(&mut waiting)
     }
@@ -132,8 +125,8 @@ impl Shuffle<'_> {
     pub fn survey(self, side: Side, sampling: Sampling, partitions: &[u32]) -> Result<Survey> {
         let (runner, mut survey) = (self.runner(), Survey::default());
         let first = self.program.itinerary(sampling, &Extent::default(), &Extent::even(1))?;
-        let Self { program, segments, stop, .. } = self;
-        program.each_slice(self.rows(side), &first, partitions, segments, stop, |slice, _, drawn| {
+        let cuts = self.program.cuts(self.rows(side), sampling, partitions, self.segments, self.stop)?;
+        first.each_slice(self.rows(side), &cuts, |slice, _, drawn| {
             self.read(side, &runner, slice, &mut |frame| {
                 survey.add(&self.hashes(side, &frame)?, drawn.map_or(1, |_| sampling.pairs().into()));
                 Ok(())

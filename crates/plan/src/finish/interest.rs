@@ -13,7 +13,7 @@ use super::{Finish, MOST_CONTENDERS, Output, View};
 use crate::{Scalar, widen};
 
 /// The groups in which a column of the answer has one of these values, written as text.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Interest {
     pub column: String,
     pub values: Vec<String>,
