@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ballpark_error::{Error, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -40,7 +40,11 @@ impl Priority {
     pub const FIRST: Self = Self::Urgent { since: 0 };
 
     pub fn urgent_from_now() -> Self {
-        Self::Urgent { since: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64 }
+        Self::urgent_from(SystemTime::now())
+    }
+
+    pub fn urgent_from(time: SystemTime) -> Self {
+        Self::Urgent { since: time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64 }
     }
 }
 

@@ -23,7 +23,7 @@ mod update;
 mod waiting;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
@@ -109,7 +109,7 @@ impl Coordinator {
         caller: &Caller,
         has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<BoxStream<'static, Update>> {
-        let (began, urgent) = (Instant::now(), Priority::urgent_from_now());
+        let (began, asked) = (Instant::now(), SystemTime::now());
         request.check()?;
         let admitted = self.queries.registry.admit().inspect_err(|_| self.queries.metrics.refused())?;
         let _arriving = self.queries.planner.arrive();
@@ -121,9 +121,10 @@ impl Coordinator {
             }
             None => {
                 let snapshot = self.newest_snapshot().await?;
-                (snapshot.clone(), Bookmark::new(&request, caller, snapshot.version))
+                (snapshot.clone(), Bookmark::new(&request, caller, asked, snapshot.version))
             }
         };
+        let urgent = Priority::urgent_from(bookmark.asked);
         let (avoided, sql, planned_on) = (request.avoided_sources(), request.sql.clone(), snapshot.clone());
         let plan = move || ballpark_plan::plan_avoiding(&avoided, &sql, &planned_on);
         let statement = self.queries.planner.plan(urgent, plan);

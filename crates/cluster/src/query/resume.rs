@@ -4,6 +4,8 @@
 //! enough to rebuild the totals. The token is signed with a secret that only coordinators have, and is
 //! good only for the same SQL and the same owner.
 
+use std::time::SystemTime;
+
 use ballpark_error::{Error, Result};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
@@ -22,6 +24,8 @@ pub(super) struct Bookmark {
     pub query_id: String,
     pub owner: String,
     sql: [u8; 32],
+    /// When it was first asked. It keeps its place in the queues wherever it is resumed.
+    pub asked: SystemTime,
     pub snapshot: u64,
     pub seed: u64,
     /// Known from the first round on.
@@ -33,11 +37,12 @@ pub(super) struct Bookmark {
 }
 
 impl Bookmark {
-    pub fn new(request: &QueryRequest, caller: &Caller, snapshot: u64) -> Self {
+    pub fn new(request: &QueryRequest, caller: &Caller, asked: SystemTime, snapshot: u64) -> Self {
         Self {
             query_id: format!("q-{:016x}", rand::random::<u64>()),
             owner: caller.name.clone(),
             sql: Sha256::digest(&request.sql).into(),
+            asked,
             snapshot,
             seed: request.seed.unwrap_or_else(rand::random),
             grain: None,
@@ -89,7 +94,7 @@ mod tests {
     fn a_token_opens_only_unaltered_for_its_owner_and_its_sql() {
         let caller = |name: &str, role| Caller { name: name.into(), role };
         let ann = caller("ann", Role::Reader);
-        let bookmark = Bookmark::new(&QueryRequest::new("SELECT 1"), &ann, 17);
+        let bookmark = Bookmark::new(&QueryRequest::new("SELECT 1"), &ann, SystemTime::now(), 17);
         let token = bookmark.seal(b"secret");
         let refusal =
             |token: &str, secret, sql, caller| Bookmark::open(token, secret, sql, caller).unwrap_err().code;

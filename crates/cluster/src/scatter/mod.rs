@@ -36,6 +36,9 @@ pub trait Work {
 
     fn priority(&self) -> Priority;
 
+    /// How long ago its query was asked.
+    fn age(&self) -> Duration;
+
     /// For the attempts that are yet to be made.
     fn set_priority(&mut self, priority: Priority);
 
@@ -136,7 +139,7 @@ impl<W: Work> Scatter<W> {
     pub fn new(crew: &Arc<Crew>, work: W) -> Self {
         let reserve = crew.reserve.clone().filter(|_| work.priority() == Priority::Background);
         Self {
-            next_turn: reserve.map_or_else(|| pending().boxed(), |reserve| reserve.turn().boxed()),
+            next_turn: reserve.map_or_else(|| pending().boxed(), |reserve| reserve.turn(work.age()).boxed()),
             turn: None,
             schedule: Schedule::new(work.costs(), work.patience()),
             work,

@@ -3,6 +3,9 @@
 //! Background tasks get what urgent ones leave, which on a saturated cluster may be next to nothing. So a
 //! background stage that has waited long takes a *turn*: what is left of it is sent again, ahead of everything.
 //! A coordinator gives one turn at a time, in order of asking, and rests after each.
+//!
+//! Most saturation is brief, as after an outage, and a turn taken then keeps every analyst in the backlog waiting
+//! for longer. So a query gets none while it is young.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +15,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// Several times what a round is sized to take.
 const STARVED_AFTER: Duration = Duration::from_secs(3);
-/// The rest is so many times as long as the turn was, which leaves analysts nine tenths of the time.
+/// Longer than most backlogs last, and a small part of the minute in which an exact answer is due.
+const OLD_AFTER: Duration = Duration::from_secs(15);
+/// The rest is so many times as long as the turn was, so that one coordinator's turns take a tenth of the time.
 const REST: u32 = 9;
 const LONGEST_REST: Duration = Duration::from_secs(10);
 
@@ -33,9 +38,9 @@ impl Default for Reserve {
 }
 
 impl Reserve {
-    /// For a stage that begins now.
-    pub async fn turn(self) -> Turn {
-        sleep(STARVED_AFTER).await;
+    /// For a stage that begins now, of a query that was asked `age` ago.
+    pub async fn turn(self, age: Duration) -> Turn {
+        sleep(STARVED_AFTER.max(OLD_AFTER.saturating_sub(age))).await;
         let next = self.0.lock_owned().await;
         sleep_until(*next).await;
         Turn { next, began: Instant::now() }
@@ -70,6 +75,10 @@ mod tests {
             self.0
         }
 
+        fn age(&self) -> Duration {
+            OLD_AFTER
+        }
+
         fn set_priority(&mut self, priority: Priority) {
             self.0 = priority;
         }
@@ -92,6 +101,16 @@ mod tests {
             } else {
                 ready(Ok(())).boxed()
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_young_query_waits_for_its_turn_behind_an_old_one_that_starved_later() {
+        let reserve = Reserve::default();
+        tokio::select! {
+            biased;
+            _ = reserve.clone().turn(Duration::ZERO) => panic!("the young one went first"),
+            _ = sleep(STARVED_AFTER / 10).then(|()| reserve.turn(OLD_AFTER)) => {}
         }
     }
 

@@ -160,6 +160,10 @@ impl Work for Assignment {
         self.stage.priority
     }
 
+    fn age(&self) -> Duration {
+        self.stage.age
+    }
+
     fn set_priority(&mut self, priority: Priority) {
         Arc::make_mut(&mut self.stage).priority = priority;
     }

@@ -40,6 +40,8 @@ pub struct Stage {
     pub recipe: Arc<Recipe>,
     pub job: Job,
     pub priority: Priority,
+    /// The query's, when the stage began.
+    pub age: Duration,
     /// The seconds that this stage should take for each row that a partition holds, read or not.
     pub cost_per_row: f64,
 }

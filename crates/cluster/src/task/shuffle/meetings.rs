@@ -134,6 +134,10 @@ impl Work for Appointments {
         self.stages.first().map_or(Priority::Background, |stage| stage.priority)
     }
 
+    fn age(&self) -> Duration {
+        self.stages.first().map_or(Duration::ZERO, |stage| stage.age)
+    }
+
     fn set_priority(&mut self, priority: Priority) {
         self.stages.iter_mut().for_each(|stage| Arc::make_mut(stage).priority = priority);
     }
