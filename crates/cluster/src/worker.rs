@@ -10,6 +10,7 @@ use ballpark_catalog::Mirror;
 use ballpark_error::Result;
 use ballpark_storage::{Cache, Store};
 use ballpark_transport::{Credentials, Peers, Router};
+use futures::future::join;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -101,7 +102,7 @@ impl WorkerNode {
         router = exact::routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
-            () = self.scrub() => Ok(()),
+            ((), ()) = join(self.warm_up(), self.scrub()) => Ok(()),
             () = self.trim_cache() => Ok(()),
             () = self.tasks.tidy() => Ok(()),
         }
