@@ -56,6 +56,31 @@ fn faults_do_not_change_an_estimate() -> Result<()> {
     harness.check(SQL)
 }
 
+/// A pause keeps the first stage waiting, so that the second reads many rounds.
+#[test]
+fn small_rounds_that_are_read_together_give_the_same_updates() -> Result<()> {
+    let harness = start("--workers 3 --copies 3")?;
+    let ask = || harness.client().query(json!({"sql": SQL, "seed": 5, "max_step": 0.02}));
+    let calm: Vec<Update> = ask()?.collect::<Result<_>>()?;
+
+    let workers = ["worker-0", "worker-1", "worker-2"];
+    workers.iter().try_for_each(|worker| harness.cluster.pause(worker))?;
+    let (before, mut updates) = (metric(&harness, "rounds_read_ahead_total")?, ask()?);
+    read_until(&mut updates, |update| update.state == State::Waiting)?;
+    workers.iter().try_for_each(|worker| harness.cluster.resume(worker))?;
+    let held: Vec<Update> = updates.collect::<Result<_>>()?;
+    assert!(metric(&harness, "rounds_read_ahead_total")? > before);
+
+    let [calm, held] = [calm, held].map(|mut updates| {
+        updates.retain(|update| update.state != State::Exact && update.states_an_interval());
+        updates.dedup_by(|a, b| a.inputs == b.inputs);
+        updates
+    });
+    assert!(calm.len() > 50 && calm.len() == held.len(), "{} and {} updates", calm.len(), held.len());
+    calm.iter().zip(&held).for_each(|(a, b)| assert_same_estimates(a, b));
+    Ok(())
+}
+
 /// Stops a query in its middle by pausing all workers but one, and then lets it finish.
 fn sit_out_an_outage(harness: &Harness, workers: usize) -> Result<()> {
     let away: Vec<String> = (1..workers).map(|n| format!("worker-{n}")).collect();

@@ -21,6 +21,7 @@ pub(super) struct Metrics {
     queries: Family<[(&'static str, &'static str); 1], Counter>,
     rounds: Counter,
     urgent_rounds: Counter,
+    pub rounds_read_ahead: Counter,
     rows_read: Counter,
     bytes_moved: Counter,
 }
@@ -29,13 +30,14 @@ impl Default for Metrics {
     fn default() -> Self {
         // From 10 ms to 11 minutes, with a bound at 5 s.
         let seconds = || Histogram::new(exponential_buckets(5.0 / 512.0, 2.0, 17));
-        let [rounds, urgent_rounds, rows_read, bytes_moved] = Default::default();
+        let [rounds, urgent_rounds, rounds_read_ahead, rows_read, bytes_moved] = Default::default();
         Self {
             to_usable: seconds(),
             to_exact: seconds(),
             queries: Family::default(),
             rounds,
             urgent_rounds,
+            rounds_read_ahead,
             rows_read,
             bytes_moved,
         }
@@ -68,8 +70,16 @@ impl Metrics {
 
 impl Coordinator {
     pub fn register_query_metrics(&self, registry: &mut prometheus_client::registry::Registry) {
-        let Metrics { to_usable, to_exact, queries, rounds, urgent_rounds, rows_read, bytes_moved } =
-            &self.queries.metrics;
+        let Metrics {
+            to_usable,
+            to_exact,
+            queries,
+            rounds,
+            urgent_rounds,
+            rounds_read_ahead,
+            rows_read,
+            bytes_moved,
+        } = &self.queries.metrics;
         let crew = &self.queries.dispatcher.crew;
         registry.register(
             "time_to_usable_seconds",
@@ -81,6 +91,7 @@ impl Coordinator {
         for (name, help, counter) in [
             ("rounds", "Rounds committed", rounds),
             ("urgent_rounds", "Rounds that an analyst was waiting for", urgent_rounds),
+            ("rounds_read_ahead", "Small rounds that were read with the one before", rounds_read_ahead),
             ("rows_read", "Rows read by queries that have ended", rows_read),
             ("query_bytes_moved", "Bytes sent between nodes by queries that have ended", bytes_moved),
             ("tasks", "Tasks sent", &crew.tasks),

@@ -292,6 +292,7 @@ impl<'a> Online<'a> {
             (self.cost, self.bulk) = (cost, received / pairs.len() as u64);
         }
         self.at_hand = rounds;
+        self.run.coordinator.queries.metrics.rounds_read_ahead.inc_by(rounds as u64 - 1);
         self.waited = began.elapsed().saturating_sub(effort.cpu / effort.tasks.max(1) as u32);
         self.credit =
             self.credit.checked_sub(effort.cpu).filter(|&left| left > effort.cpu).unwrap_or_default();
