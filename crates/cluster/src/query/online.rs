@@ -344,7 +344,7 @@ impl<'a> Online<'a> {
     /// The priority of its next piece of work. Rounds that have been read are published without delay.
     pub fn rank(&self) -> Priority {
         match self.priority {
-            Priority::Background if !self.credit.is_zero() || self.at_hand > 0 => Priority::urgent_from_now(),
+            Priority::Background if !self.credit.is_zero() || self.at_hand > 0 => self.run.urgent,
             priority => priority,
         }
     }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 /// Several times what a round is sized to take.
 const STARVED_AFTER: Duration = Duration::from_secs(3);
 /// Longer than most backlogs last, and a small part of the minute in which an exact answer is due.
-const OLD_AFTER: Duration = Duration::from_secs(15);
+const OLD_AFTER: Duration = Duration::from_secs(10);
 /// The rest is so many times as long as the turn was, so that one coordinator's turns take a tenth of the time.
 const REST: u32 = 9;
 const LONGEST_REST: Duration = Duration::from_secs(10);
