@@ -10,7 +10,6 @@ use ballpark_catalog::Mirror;
 use ballpark_error::Result;
 use ballpark_storage::{Cache, Store};
 use ballpark_transport::{Credentials, Peers, Router};
-use futures::future::join;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -102,7 +101,7 @@ impl WorkerNode {
         router = exact::routes(router, self);
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
-            ((), ()) = join(self.warm_up(), self.scrub()) => Ok(()),
+            () = self.scrub() => Ok(()),
             () = self.trim_cache() => Ok(()),
             () = self.tasks.tidy() => Ok(()),
         }

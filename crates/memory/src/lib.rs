@@ -65,11 +65,6 @@ pub fn is_plentiful() -> bool {
     free(held().unwrap_or(0)) > total() / 3
 }
 
-/// Whether files can be read ahead of need, and push nothing out of the page cache.
-pub fn is_mostly_unused() -> bool {
-    system::machine_unused().zip(system::machine_total()).is_some_and(|(unused, all)| unused > all / 2)
-}
-
 /// What this thread does from now on is another piece of work.
 pub fn begin_work() {
     WORK.take();

@@ -16,11 +16,6 @@ pub fn machine_total() -> Option<usize> {
     field("/proc/meminfo", "MemTotal:").map(|kibibytes| kibibytes << 10)
 }
 
-/// Not even by the page cache.
-pub fn machine_unused() -> Option<usize> {
-    field("/proc/meminfo", "MemFree:").map(|kibibytes| kibibytes << 10)
-}
-
 pub fn machine_free() -> Option<usize> {
     field("/proc/meminfo", "MemAvailable:").map(|kibibytes| kibibytes << 10)
 }

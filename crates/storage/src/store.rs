@@ -9,7 +9,6 @@
 //! Every call may block on the disk.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -145,12 +144,6 @@ impl Store {
         let segment = Arc::new(named(id, Segment::map(&file))?);
         self.open.insert(id, segment.clone());
         Ok(Some(segment))
-    }
-
-    /// Brings a kept segment into the page cache.
-    pub fn read_ahead(&self, id: SegmentId) -> Result<()> {
-        let mut file = BufReader::with_capacity(1 << 20, File::open(self.path(id))?);
-        Ok(io::copy(&mut file, &mut io::sink()).map(drop)?)
     }
 
     pub fn keeps(&self, id: SegmentId) -> bool {

@@ -52,18 +52,6 @@ impl WorkerNode {
         Ok(segments.into_iter().flatten().collect())
     }
 
-    /// After a loss of power, the first queries would fault the disk in page by page, on threads that a backlog of
-    /// others is waiting for. A worker starts before they come, so it reads its copies then, if they fit in memory with ease.
-    pub(crate) async fn warm_up(self: &Arc<Self>) {
-        let kept = self.on_disk(|node| node.store.list()).await.unwrap_or_default();
-        if kept.iter().map(|copy| copy.bytes).sum::<u64>() > ballpark_memory::total() as u64 / 4 {
-            return;
-        }
-        for copy in kept.into_iter().take_while(|_| ballpark_memory::is_mostly_unused()) {
-            _ = self.on_disk(move |node| node.store.read_ahead(copy.id)).await;
-        }
-    }
-
     /// Never blocks.
     pub(super) fn opened(&self, id: SegmentId) -> Option<Arc<Segment>> {
         self.store.opened(id).or_else(|| self.cache.opened(id))
