@@ -105,11 +105,11 @@ SELECT g, AVG(amount) AS mean FROM slighter WHERE g IS NOT NULL GROUP BY g
 -- Keys at the very end of a range that lie whole in one group, where the rest are spread over all
 SELECT g, AVG(amount) AS mean FROM bunched WHERE g IS NOT NULL GROUP BY g
 
--- Keys whose rows lie further out than any other key's in each of 6 loads, though single rows lie further still
+-- Keys whose rows lie further out than any other key's in each of 6 loads, though single rows lie further still; cluster --partitions 2
 SELECT g, AVG(amount) AS mean, AVG(1000 * ABS(amount - 90)) AS scaled, AVG(CASE WHEN amount > 101 THEN 1 ELSE 0 END + amount / 100) AS stepped,
   AVG(EXP(amount - 100)) AS "EXP" FROM swaying WHERE g IS NOT NULL GROUP BY g
 
--- The same, times a partner's column: cached
+-- The same, times a partner's column: cached; cluster --partitions 2
 SELECT s.g, AVG((s.amount - 100) * t.fee) AS mean FROM swaying s JOIN tariffs t ON t.tariff = s.tariff WHERE s.g IS NOT NULL GROUP BY s.g
 
 -- Keys at the very end of a range that are large on both sides of a join

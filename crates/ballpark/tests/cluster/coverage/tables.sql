@@ -120,7 +120,7 @@ FROM range(8000) r(i), range(40) s(j)
 
 -- swaying --shard-key id --time-column day, loads: 6
 SELECT i AS id, DATE '2026-01-01' AS day, IF(i < 20000, i % 40, NULL) AS g, (i % 20000)::INTEGER AS tariff,
-  CASE WHEN i < 480 THEN 102 WHEN i < 20000 THEN 100 + normal(i, 1) / 100 WHEN (i + j) % 200 = 0 THEN 104.5
+  CASE WHEN i < 160 THEN 102 WHEN i < 20000 THEN 100 + normal(i, 1) / 100 WHEN (i + j) % 200 = 0 THEN 104.5
     ELSE 98.5 + 3 * uniform((i * 10 + j) * 10 + $load, 2) END AS amount
 FROM range(52000) r(i), range(8) s(j)
 
