@@ -164,7 +164,9 @@ impl Exposure<'_> {
         let Some(DriverKey { rows, loose_rows }) = self.warnings.driver_key else { return f64::INFINITY };
         let (central, sampled) = (self.reach(|it| Some(it.central)), self.reach(|it| Some(it.sampled)));
         let sways = self.used().filter_map(|(_, it, slope)| Some(slope.abs() * it.values?.sway));
-        central + (sways.fold(0.0, f64::max) + loose_rows * (sampled - central)) / rows
+        // A centre may lie outside the range that the query keeps.
+        let loose = loose_rows * (sampled - central).max(0.0);
+        central + (sways.fold(0.0, f64::max) + loose) / rows
     }
 
     /// To the extremes that the sample of all groups is watched for.

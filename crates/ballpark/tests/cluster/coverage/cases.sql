@@ -112,6 +112,9 @@ SELECT g, AVG(amount) AS mean, AVG(1000 * ABS(amount - 90)) AS scaled, AVG(CASE 
 -- The same, times a partner's column: cached; cluster --partitions 2
 SELECT s.g, AVG((s.amount - 100) * t.fee) AS mean FROM swaying s JOIN tariffs t ON t.tariff = s.tariff WHERE s.g IS NOT NULL GROUP BY s.g
 
+-- A range that leaves out its column's centre, after a small load
+SELECT g, AVG(amount) AS mean FROM topped_up WHERE amount <= 1000 GROUP BY g
+
 -- Keys at the very end of a range that are large on both sides of a join
 SELECT AVG(a.amount) AS mean FROM doubled a JOIN doubled b ON b.id = a.id WHERE a.g = 1
 

@@ -124,6 +124,11 @@ SELECT i AS id, DATE '2026-01-01' AS day, IF(i < 20000, i % 40, NULL) AS g, (i %
     ELSE 98.5 + 3 * uniform((i * 10 + j) * 10 + $load, 2) END AS amount
 FROM range(52000) r(i), range(8) s(j)
 
+-- topped_up --shard-key id, loads: 2
+SELECT $load * 1000000 + i AS id, i % 40 AS g,
+  CASE WHEN i < 640 THEN 1000 WHEN i < 40000 THEN pick(i, 1, 4) ELSE 1200 + pick(i, 2, 6800) END AS amount
+FROM range(1000 * $load, IF($load = 0, 450000, 1100)) r(i)
+
 -- doubled --shard-key id
 SELECT i AS id, IF(i < 200000, i % 40, NULL) AS g,
   CASE WHEN i < 480 THEN 1000 WHEN i < 200000 THEN 1 + normal(i, 1) / 5 ELSE 1000 * uniform(i, 2) END AS amount
