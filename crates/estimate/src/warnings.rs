@@ -197,10 +197,13 @@ impl Exposure<'_> {
             let is_of_a_mean = self.used().any(|(_, it, _)| it.values.is_some_and(|it| it.count == measure));
             return if is_of_a_mean { 0.0 } else { 0.5 };
         };
-        // A row with no value leaves a mean as it is, but is a zero to a sum.
-        let has_zeros = count != 0 && self.gradient[count] == 0.0;
-        let range = if has_zeros { high.max(0.0) - low.min(0.0) } else { high - low };
+        let range = if self.has_zeros(count) { high.max(0.0) - low.min(0.0) } else { high - low };
         hot_deviation.max(range / 2.0)
+    }
+
+    /// A row with no value leaves a mean as it is, but is a zero to a sum.
+    fn has_zeros(&self, count: usize) -> bool {
+        count != 0 && self.gradient[count] == 0.0
     }
 
     fn to_heavy(&self, &HeavyKeys { side, fan_out, is_unmet, .. }: &HeavyKeys) -> f64 {
@@ -235,7 +238,15 @@ impl Exposure<'_> {
     fn reach(&self, ends: impl Fn(&Values) -> Option<Ends>) -> f64 {
         let each = self.used().filter_map(|(measure, warning, slope)| {
             let values = warning.values?;
-            let (mean, (low, high)) = ((self.total)(measure) / (self.total)(values.count), ends(&values)?);
+            let (mut rows, (mut low, mut high)) = (values.count, ends(&values)?);
+            if self.has_zeros(values.count) {
+                rows = 0;
+                // To a sum alone, a zero is the same as no row.
+                if self.used().count() > 1 {
+                    (low, high) = (low.min(0.0), high.max(0.0));
+                }
+            }
+            let mean = (self.total)(measure) / (self.total)(rows);
             Some(slope.abs() * f64::max(high - mean, mean - low))
         });
         each.fold(0.0, f64::max)

@@ -206,8 +206,8 @@ impl Reckoner<'_> {
         let first = || self.ends(&arguments[0]);
         match (function, arguments) {
             ("coalesce", _) => self.each(arguments, either),
-            ("greatest", _) => self.each(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
-            ("least", _) => self.each(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
+            ("greatest", _) => self.picked(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
+            ("least", _) => self.picked(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
             ("nullif" | "round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", _) => first(),
             ("labelled", [value, _]) | ("date_trunc", [_, value]) => self.ends(value),
             ("date_part", [part, time]) => self.part_of(part, time).unwrap_or(UNBOUNDED),
@@ -239,6 +239,16 @@ impl Reckoner<'_> {
 
     fn each<'e>(self, values: impl IntoIterator<Item = &'e Expr>, pick: fn(Ends, Ends) -> Ends) -> Ends {
         values.into_iter().map(|value| self.ends(value)).reduce(pick).unwrap_or(NULL)
+    }
+
+    /// GREATEST and LEAST pass over NULLs, so the pick may be among only those that never are.
+    fn picked(self, values: &[Expr], pick: fn(Ends, Ends) -> Ends) -> Ends {
+        let each: Vec<_> = values.iter().map(|it| (self.ends(it), self.scope.may_be_null(it))).collect();
+        let sure = each.iter().filter(|it| !it.1).map(|it| it.0).reduce(pick);
+        each.iter()
+            .map(|it| sure.map_or(it.0, |sure| either(sure, pick(sure, it.0))))
+            .reduce(either)
+            .unwrap_or(NULL)
     }
 
     fn part_of(self, part: &Expr, time: &Expr) -> Option<Ends> {

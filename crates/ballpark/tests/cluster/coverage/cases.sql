@@ -112,6 +112,13 @@ SELECT g, AVG(amount) AS mean, AVG(1000 * ABS(amount - 90)) AS scaled, AVG(CASE 
 -- The same, times a partner's column: cached; cluster --partitions 2
 SELECT s.g, AVG((s.amount - 100) * t.fee) AS mean FROM swaying s JOIN tariffs t ON t.tariff = s.tariff WHERE s.g IS NOT NULL GROUP BY s.g
 
+-- Keys with no values, among keys that have all
+SELECT g, AVG(GREATEST(paid, 0)) AS "GREATEST", SUM(paid) / COUNT(*) AS "total per row", SUM(paid) / SUM(level) AS ratio
+FROM gappy WHERE g IS NOT NULL GROUP BY g
+
+-- Keys with all their values, among keys that have one
+SELECT g, SUM(billed) AS total, SUM(price) FILTER (WHERE is_billed) AS "FILTER" FROM gappy WHERE g IS NOT NULL GROUP BY g
+
 -- A range that leaves out its column's centre, after a small load
 SELECT g, AVG(amount) AS mean FROM topped_up WHERE amount <= 1000 GROUP BY g
 

@@ -124,6 +124,13 @@ SELECT i AS id, DATE '2026-01-01' AS day, IF(i < 20000, i % 40, NULL) AS g, (i %
     ELSE 98.5 + 3 * uniform((i * 10 + j) * 10 + $load, 2) END AS amount
 FROM range(52000) r(i), range(8) s(j)
 
+-- gappy --shard-key id
+SELECT i AS id, IF(i < 20000, i % 40, NULL) AS g, j = 0 OR i < 640 AS is_billed,
+  IF(i >= 20000 AND j = 0, 200 * uniform(i, 1), 100 + normal(i * 16 + j, 2) / 100) AS price,
+  IF(i < 640, NULL, price) AS paid, IF(is_billed, price, NULL) AS billed,
+  CASE WHEN i < 640 THEN 0.999 WHEN i < 20000 THEN 1.001 ELSE 0.999 + uniform(i, 3) / 500 END AS level
+FROM range(40000) r(i), range(16) s(j)
+
 -- topped_up --shard-key id, loads: 2
 SELECT $load * 1000000 + i AS id, i % 40 AS g,
   CASE WHEN i < 640 THEN 1000 WHEN i < 40000 THEN pick(i, 1, 4) ELSE 1200 + pick(i, 2, 6800) END AS amount
