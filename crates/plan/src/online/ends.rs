@@ -123,9 +123,13 @@ impl Reckoner<'_> {
             }
             Expr::Cast(Cast { expr: value, .. }) | Expr::TryCast(TryCast { expr: value, .. }) => {
                 let units = self.seconds_in_a_unit(value).zip(self.seconds_in_a_unit(expr));
+                let ends = || map(self.ends(value), |end| end * units.map_or(1.0, |(from, to)| from / to));
                 match self.scope.type_of(value) {
                     DataType::Boolean => (0.0, 1.0),
-                    _ => map(self.ends(value), |end| end * units.map_or(1.0, |(from, to)| from / to)),
+                    _ if self.rounds(expr, value) => {
+                        rounded(ends(), scale_of(&self.scope.type_of(expr)).unwrap_or(0).into())
+                    }
+                    _ => ends(),
                 }
             }
             Expr::Negative(value) => map(self.ends(value), |end| -end),
@@ -208,10 +212,13 @@ impl Reckoner<'_> {
             ("coalesce", _) => self.each(arguments, either),
             ("greatest", _) => self.picked(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
             ("least", _) => self.picked(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
-            ("nullif" | "round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", _) => first(),
+            ("nullif", _) => first(),
+            ("round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", [_, places @ ..]) => {
+                rounded(first(), places.first().map_or(0.0, |places| self.ends(places).0))
+            }
             ("labelled", [value, _]) | ("date_trunc", [_, value]) => self.ends(value),
-            ("date_part", [part, time]) => self.part_of(part, time).unwrap_or(UNBOUNDED),
-            ("quotient", [left, right]) => self.combined(left, Operator::Divide, right),
+            ("date_part", [part, time]) => self.part_of(part, time).map_or(UNBOUNDED, |it| rounded(it, 0.0)),
+            ("quotient", [left, right]) => rounded(self.combined(left, Operator::Divide, right), 0.0),
             ("character_length" | "octet_length" | "strpos", [text, ..]) => {
                 self.longest(text).map_or(UNBOUNDED, |bytes| (0.0, bytes.into()))
             }
@@ -320,6 +327,7 @@ impl Reckoner<'_> {
             (_, Some((a, Operator::Divide, b))) => self.nearest_zero(a) / size(span(b)),
             (Expr::ScalarFunction(call), _) => match call.name() {
                 "nullif" | "abs" | "labelled" => self.nearest_zero(&call.args[0]),
+                "floor" | "ceil" | "nearest" => 1.0,
                 "sqrt" => self.nearest_zero(&call.args[0]).sqrt(),
                 "coalesce" | "greatest" | "least" => least(call.args.iter().collect()),
                 _ => 0.0,
@@ -362,6 +370,12 @@ fn either(a: Ends, b: Ends) -> Ends {
 
 fn map((low, high): Ends, function: impl Fn(f64) -> f64) -> Ends {
     hull([function(low), function(high)])
+}
+
+/// Whichever way, to so many places after the point.
+fn rounded((low, high): Ends, places: f64) -> Ends {
+    let unit = 10f64.powf(places);
+    hull([(low * unit).floor() / unit, (high * unit).ceil() / unit])
 }
 
 fn size((low, high): Ends) -> f64 {

@@ -119,6 +119,10 @@ FROM gappy WHERE g IS NOT NULL GROUP BY g
 -- Keys with all their values, among keys that have one
 SELECT g, SUM(billed) AS total, SUM(price) FILTER (WHERE is_billed) AS "FILTER" FROM gappy WHERE g IS NOT NULL GROUP BY g
 
+-- Keys that are rounded the other way
+SELECT g, AVG(FLOOR(level) + price / 1000) AS "FLOOR", AVG(ROUND(level - 0.5) + price / 1000) AS "ROUND",
+  AVG((level - 0.5)::INTEGER + price / 1000) AS "cast" FROM gappy WHERE g IS NOT NULL GROUP BY g
+
 -- A range that leaves out its column's centre, after a small load
 SELECT g, AVG(amount) AS mean FROM topped_up WHERE amount <= 1000 GROUP BY g
 
