@@ -166,7 +166,7 @@ impl Exposure<'_> {
         let sways = self.used().filter_map(|(_, it, slope)| Some(slope.abs() * it.values?.sway));
         // A centre may lie outside the range that the query keeps.
         let loose = loose_rows * (sampled - central).max(0.0);
-        central + (sways.fold(0.0, f64::max) + loose) / rows
+        central + (sways.sum::<f64>() + loose) / rows
     }
 
     /// To the extremes that the sample of all groups is watched for.
@@ -234,7 +234,8 @@ impl Exposure<'_> {
         estimate.abs() / (self.total)(0)
     }
 
-    /// The most that a row within these ends can move the estimate, beside a usual row of the group.
+    /// The most that a row within these ends can move the estimate, beside a usual row of the group. It may be
+    /// high in one measure and low in another.
     fn reach(&self, ends: impl Fn(&Values) -> Option<Ends>) -> f64 {
         let each = self.used().filter_map(|(measure, warning, slope)| {
             let values = warning.values?;
@@ -249,7 +250,7 @@ impl Exposure<'_> {
             let mean = (self.total)(measure) / (self.total)(rows);
             Some(slope.abs() * f64::max(high - mean, mean - low))
         });
-        each.fold(0.0, f64::max)
+        each.sum()
     }
 
     /// The joined rows of a usual key.

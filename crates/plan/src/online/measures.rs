@@ -155,7 +155,7 @@ impl Sums {
                 let value = centred.value.times(&passed).ok_or_else(too_long)?;
                 let (count, squares) =
                     (self.sum(centred.present.times(&passed))?, self.sum(value.times(&value))?);
-                let squared_about = Some(offset(argument, scope));
+                let (sum, squared_about) = (self.sum(Some(value))?, Some(offset(argument, scope)));
                 let summed = Summed {
                     value: argument,
                     scale: scale.unwrap_or(0),
@@ -163,10 +163,15 @@ impl Sums {
                     is_filtered: filter.is_some(),
                 };
                 self.values.insert(squares, summed.values(count, chain.driver, scope));
+                // Squares cannot tell a value from its opposite.
+                if scope.span(argument).is_none_or(|(low, high)| low < 0.0 && high > 0.0) {
+                    let plain = Summed { squared_about: None, ..summed };
+                    self.values.insert(sum, plain.values(count, chain.driver, scope));
+                }
                 Ok(Aggregate::Variance {
                     count,
                     squares,
-                    sum: self.sum(Some(value))?,
+                    sum,
                     scale,
                     of_sample: !name.ends_with("_pop"),
                     root: name.starts_with("stddev"),

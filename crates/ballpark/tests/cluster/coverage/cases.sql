@@ -123,6 +123,12 @@ SELECT g, SUM(billed) AS total, SUM(price) FILTER (WHERE is_billed) AS "FILTER" 
 SELECT g, AVG(FLOOR(level) + price / 1000) AS "FLOOR", AVG(ROUND(level - 0.5) + price / 1000) AS "ROUND",
   AVG((level - 0.5)::INTEGER + price / 1000) AS "cast" FROM gappy WHERE g IS NOT NULL GROUP BY g
 
+-- Keys that are high in one sum and low in another
+SELECT g, SUM(revenue) / SUM(cost) AS ratio, AVG(revenue) - AVG(cost) AS difference FROM opposed WHERE g IS NOT NULL GROUP BY g
+
+-- Keys at the other end of a range from their group
+SELECT g, VAR_POP(balance) AS variance FROM opposed WHERE g IS NOT NULL GROUP BY g
+
 -- A range that leaves out its column's centre, after a small load
 SELECT g, AVG(amount) AS mean FROM topped_up WHERE amount <= 1000 GROUP BY g
 

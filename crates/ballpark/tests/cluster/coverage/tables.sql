@@ -131,6 +131,13 @@ SELECT i AS id, IF(i < 20000, i % 40, NULL) AS g, j = 0 OR i < 640 AS is_billed,
   CASE WHEN i < 640 THEN 0.999 WHEN i < 20000 THEN 1.001 ELSE 0.999 + uniform(i, 3) / 500 END AS level
 FROM range(40000) r(i), range(16) s(j)
 
+-- opposed --shard-key id
+SELECT i AS id, IF(i < 20000, i % 40, NULL) AS g,
+  CASE WHEN i < 640 THEN 102 WHEN i < 20000 THEN 100 + normal(i, 1) / 100 ELSE 98 + 4 * uniform(i, 2) END AS revenue,
+  CASE WHEN i < 640 THEN 98 WHEN i < 20000 THEN 100 + normal(i, 3) / 100 ELSE 98 + 4 * uniform(i, 4) END AS cost,
+  CASE WHEN i < 640 THEN 2 WHEN i < 20000 THEN 2 * uniform(i, 5) - 2 ELSE 4 * uniform(i, 6) - 2 END AS balance
+FROM range(80000) r(i), range(4) s(j)
+
 -- topped_up --shard-key id, loads: 2
 SELECT $load * 1000000 + i AS id, i % 40 AS g,
   CASE WHEN i < 640 THEN 1000 WHEN i < 40000 THEN pick(i, 1, 4) ELSE 1200 + pick(i, 2, 6800) END AS amount
