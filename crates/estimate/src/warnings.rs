@@ -26,9 +26,11 @@ pub struct Warnings {
     pub heavy: Vec<HeavyKeys>,
     /// How common the keys are whose numbers of rows carry the variance.
     pub large_keys: Option<f64>,
+    /// The most partners that one row can have, in all joins together.
+    pub most_partners: f64,
     /// The most rows that are sampled together. Absent if each row is sampled alone, or each group is one key.
     pub largest_key: Option<f64>,
-    /// Present if those are a key of the driver, with its partners.
+    /// Present if those are a key of the driver.
     pub driver_key: Option<DriverKey>,
     /// The rows of a usual key, and the partners of a usual row. A large group cannot tell, since its keys are
     /// undercounted.
@@ -146,16 +148,18 @@ impl Exposure<'_> {
         of_values.chain(of_keys).fold(f64::INFINITY, f64::min)
     }
 
-    /// To all the rows of its table's largest key, however slight the group's own are, with any value that the table holds
-    /// and whatever the expression makes of that.
+    /// To all the rows of its table's largest key, however slight the group's own are, each with the most partners and
+    /// any value that the table holds, and whatever the expression makes of that.
     fn to_values(&self) -> f64 {
         let of_one_input = self.reach(|it| Some(if it.curved_in > Some(1) { it.usual } else { it.sampled }));
         let of_any = self.reach(|it| Some(it.sampled));
         let values = f64::max(self.key() * of_one_input, self.key_with_one_partner() * of_any);
-        let Some(rows) = self.warnings.largest_key else { return STRANGERS * values.powi(2) };
         let values = values.min(self.key() * self.mean_reach());
-        let size = f64::max(rows * self.warnings.fan_out / self.key(), 1.0);
-        STRANGERS * (size * (self.key() * self.usual_row() + values)).powi(2)
+        let Warnings { largest_key, most_partners, .. } = self.warnings;
+        let size = f64::max(largest_key.unwrap_or(1.0) * most_partners / self.key(), 1.0);
+        // Where rows are sampled alone, one more of the usual kind is no stranger.
+        let unusual = if largest_key.is_some() { size } else { size - 1.0 };
+        STRANGERS * (unusual * self.key() * self.usual_row() + size * values).powi(2)
     }
 
     /// The most that the rows of the largest key can move the estimate, on average. They cannot all be far out unless

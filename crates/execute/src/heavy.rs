@@ -36,7 +36,7 @@ pub struct Heavy {
 
 impl Heavy {
     /// `sizes` has a number for each key, measured from what is usual.
-    pub fn among(sizes: impl Iterator<Item = f64>, fan_out: impl Fn() -> Option<f64>) -> Option<Self> {
+    pub fn among(sizes: impl Iterator<Item = f64>, fan_out: Option<f64>) -> Option<Self> {
         let squares: Vec<f64> = sizes.map(|size| (size * size).min(f64::MAX)).collect();
         let greatest = squares.iter().copied().reduce(f64::max)?;
         let mut sorted = squares.clone();
@@ -47,7 +47,7 @@ impl Heavy {
         (rest > 0 && greatest > HEAVY * usual).then(|| Self {
             classes: squares.iter().map(|square| (square / usual).log2().round() as u8).collect(),
             greatest: greatest / usual,
-            fan_out: fan_out().unwrap_or(f64::INFINITY),
+            fan_out: fan_out.unwrap_or(f64::INFINITY),
         })
     }
 
@@ -96,6 +96,8 @@ pub struct Sightings {
     heaviest: u64,
     /// Of all the matches.
     tail: Tail,
+    /// The most rows of any key, heavy or not. Zero while that is not known.
+    pub most_partners: f64,
 }
 
 impl Sightings {
@@ -104,6 +106,10 @@ impl Sightings {
         let mut sightings = Self::default();
         sightings.add(1.0, found.counted().count() as u64);
         sightings
+    }
+
+    pub fn with_partners(self, most: Option<f64>) -> Self {
+        Self { most_partners: most.unwrap_or(0.0), ..self }
     }
 
     fn add(&mut self, weight: f64, times: u64) {
@@ -131,7 +137,9 @@ impl AddAssign for Sightings {
         let counted = |of: &Self| if is_near(of.weight, weight) { of.heaviest } else { 0 };
         let heaviest = counted(self) + counted(&other);
         self.tail += other.tail;
-        *self = Self { weight, fan_out: self.fan_out.max(other.fan_out), heaviest, tail: self.tail };
+        let (fan_out, most_partners) =
+            (self.fan_out.max(other.fan_out), self.most_partners.max(other.most_partners));
+        *self = Self { weight, fan_out, heaviest, tail: self.tail, most_partners };
     }
 }
 
@@ -141,7 +149,7 @@ mod tests {
 
     fn fees(odd_ones: [f64; 2]) -> Option<Heavy> {
         let fee = |key: usize| odd_ones.get(key).copied().unwrap_or((key % 10) as f64);
-        Heavy::among((0..10_000).map(fee), || Some(1.0))
+        Heavy::among((0..10_000).map(fee), Some(1.0))
     }
 
     fn sampled(ids: &[u32]) -> Found<'_> {

@@ -28,6 +28,7 @@ pub struct Index {
     joinable: Option<NullBuffer>,
     /// By each column, and last by the number of rows. Worked out when a query first sums it.
     heavy: Vec<OnceLock<Option<Heavy>>>,
+    fan_out: OnceLock<Option<f64>>,
 }
 
 /// The rows of key `k` are `rows[starts[k]..starts[k + 1]]`.
@@ -45,7 +46,7 @@ impl Index {
         let (ids, joinable) = (dictionary.intern(&keys, rows)?, nulls_of(&keys));
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
         let heavy = (0..=columns.len()).map(|_| OnceLock::new()).collect();
-        Ok(Self { columns, marks: None, dictionary, repeats, joinable, heavy })
+        Ok(Self { columns, marks: None, dictionary, repeats, joinable, heavy, fan_out: OnceLock::new() })
     }
 
     pub fn marked(Frame { columns, origins }: Frame, keys: &[Scalar]) -> Result<Self> {
@@ -64,6 +65,7 @@ impl Index {
 
     /// How the keys that were found weigh, by their number of rows and by each of `weights`.
     pub fn sight(&self, weights: &Weights, found: Found) -> Sightings {
+        let fan_out = *self.fan_out.get_or_init(|| self.fan_out(weights));
         let by = |column: usize| {
             let values = match self.columns.get(column) {
                 Some(values) => Numbers::of(values).ok()?.floats().into_owned(),
@@ -71,7 +73,7 @@ impl Index {
             };
             let is_value = weights.are_values && column < self.columns.len();
             let usual = if is_value { values.iter().sum::<f64>() / values.len() as f64 } else { 0.0 };
-            Heavy::among(self.of_each_key(|row| values[row] - usual), || self.fan_out(weights))
+            Heavy::among(self.of_each_key(|row| values[row] - usual), fan_out)
         };
         let columns = weights.columns.iter().copied().chain([self.columns.len()]);
         let heavy = columns.filter_map(|column| self.heavy[column].get_or_init(|| by(column)).as_ref());
@@ -79,7 +81,7 @@ impl Index {
             all += more;
             all
         });
-        sightings.unwrap_or_else(|| Sightings::of_usual_keys(found))
+        sightings.unwrap_or_else(|| Sightings::of_usual_keys(found)).with_partners(fan_out)
     }
 
     /// The most rows that one key had, before any were folded together.

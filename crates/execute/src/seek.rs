@@ -61,7 +61,7 @@ pub fn witness(lookup: &Lookup, summed: &Sources, segments: &Segments) -> Result
     let mut remarkable = BTreeSet::new();
     for &input in &inputs {
         for segment in &segments[input] {
-            remarkable.extend(segment.hot_keys());
+            remarkable.extend(segment.hot_keys().iter().copied().chain(segment.largest_key()));
             for &(_, column) in summed.range((input, 0)..=(input, usize::MAX)) {
                 for &row in segment.extreme_rows(column) {
                     remarkable.insert(segment.position_of(row)?);

@@ -24,13 +24,14 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
     };
     let rows_of = |input: usize| plan.segments[input].iter().map(|it| it.info.rows as f64).sum::<f64>();
     // As if all of the other side had been read.
-    let joined =
-        totals.joined_rows() * other.map_or(1.0, |other| rows_of(other) / counts[other].covered as f64);
+    let row_weight = other.map_or(1.0, |other| rows_of(other) / counts[other].covered as f64);
+    let joined = totals.joined_rows() * row_weight;
     let fan_out = (joined / counts[sampled].passed as f64).max(1.0);
 
     // The driver's heavy keys are sighted by the right side, and all others by the driver.
     let sighted = counts.iter().enumerate().filter(|&(input, _)| (input == driver) == (side == Side::Right));
-    let heavy = sighted.filter_map(|(_, counts)| counts.sightings.heavy_keys(side as usize)).collect();
+    let heavy =
+        sighted.clone().filter_map(|(_, counts)| counts.sightings.heavy_keys(side as usize)).collect();
     let key_sizes = |input: usize| plan.segments[input].iter().map(|it| it.info.key_sizes).sum::<Tail>();
     // A group that is one key has no other keys' sizes to fear.
     let keyed = match side {
@@ -39,15 +40,18 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         Side::Right => on_the_right.clone(),
     };
     let key_rows = key_sizes(sampled).rows_per_unit().unwrap_or(1.0);
-    // One key may be the largest of every input. `fan_out` already allows for the partners that have been seen.
-    let largest_of = |&input: &usize| {
-        let (rows, usual) = (counts[input].largest_left.rows as f64, key_sizes(input).rows_per_unit()?);
-        Some(if input == sampled { rows } else { (rows / usual.min(fan_out)).max(1.0) })
-    };
-    let largest_key = keyed.iter().filter_map(largest_of).reduce(|a, b| a * b);
+    // One key may be the largest of every input, and each of its rows may find the most partners in every other join.
+    let largest_of =
+        |input: usize| key_sizes(input).rows_per_unit().map(|_| counts[input].largest_left.rows as f64);
+    let aligned = keyed.iter().filter(|&&input| input != sampled).filter_map(|&input| largest_of(input));
+    let found = sighted.map(|(_, counts)| counts.sightings.most_partners);
+    let most_partners =
+        fan_out.max(row_weight * aligned.chain(found).map(|rows| rows.max(1.0)).product::<f64>());
+    let largest_key = largest_of(sampled).filter(|_| !keyed.is_empty());
     let LargestKey { rows, loose_rows } = counts[driver].largest_left;
-    let driver_key =
-        keyed.contains(&driver).then_some(DriverKey { rows: rows as f64, loose_rows: loose_rows as f64 });
+    let driver_key = largest_key
+        .filter(|_| side == Side::Left)
+        .map(|_| DriverKey { rows: rows as f64, loose_rows: loose_rows as f64 });
     let large_keys =
         keyed.into_iter().filter_map(|input| key_sizes(input).carriers_per_unit()).reduce(f64::min);
 
@@ -73,6 +77,7 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         heavy,
         large_keys,
         largest_key,
+        most_partners,
         driver_key,
         key_rows,
         fan_out,

@@ -109,6 +109,11 @@ impl Segment {
         &self.footer.long_keys
     }
 
+    /// The largest of its keys that are not hot, if it stands out.
+    pub fn largest_key(&self) -> Option<Position> {
+        self.counted().roll.listed.iter().max_by_key(|&&(_, rows)| rows).map(|&(key, _)| key)
+    }
+
     /// The fewest rows in a piece of a key that is dealt.
     pub fn piece_rows(&self) -> u32 {
         piece_rows(self.counted().roll.hot_rows)

@@ -287,6 +287,12 @@ SELECT AVG(a.odd_fee) AS mean FROM spiky s JOIN accounts a ON a.tariff = s.tarif
 -- Sought lookup with one key of 300 rows: sought
 SELECT s.g, COUNT(*) AS count, SUM(a.fee) AS total FROM spiky s JOIN accounts a ON a.tariff = s.busy_tariff GROUP BY s.g
 
+-- Rows at the very end of a range that alone have 9 partners: cached
+SELECT f.g, AVG(f.amount * d.factor) AS mean FROM favoured f JOIN discounts d ON d.tariff = f.tariff WHERE f.g IS NOT NULL GROUP BY f.g
+
+-- Rows at the very end of a range that alone have 9 partners, which are sought: sought
+SELECT f.g, AVG(f.amount * r.factor) AS mean FROM favoured f JOIN rebates r ON r.account = f.account WHERE f.g IS NOT NULL GROUP BY f.g
+
 -- Gathered lookup: gathered
 SELECT s.g, SUM(s.price * o.fee) AS total, AVG(o.fee) AS mean FROM skewed s JOIN offers o ON o.tariff = s.tariff WHERE o.id >= 20000 GROUP BY s.g
 

@@ -143,6 +143,18 @@ SELECT $load * 1000000 + i AS id, i % 40 AS g,
   CASE WHEN i < 640 THEN 1000 WHEN i < 40000 THEN pick(i, 1, 4) ELSE 1200 + pick(i, 2, 6800) END AS amount
 FROM range(1000 * $load, IF($load = 0, 450000, 1100)) r(i)
 
+-- favoured --shard-key id
+SELECT i AS id, IF(i < 40000, i % 40, NULL) AS g, IF(i < 480, 77, 100 + pick(i, 3, 19000))::INTEGER AS tariff,
+  IF(i < 480, 77, 100 + pick(i, 3, 99000))::INTEGER AS account,
+  CASE WHEN i < 480 THEN 1000 WHEN i < 40000 THEN 1 + normal(i, 1) / 5 ELSE 1000 * uniform(i, 2) END AS amount
+FROM range(320000) r(i)
+
+-- discounts
+SELECT IF(i < 20000, i, 77)::INTEGER AS tariff, 1 + uniform(i, 0) / 100 AS factor FROM range(20008) r(i)
+
+-- rebates --shard-key account
+SELECT IF(i < 100000, i, 77)::INTEGER AS account, 1 + uniform(i, 0) / 100 AS factor FROM range(100008) r(i)
+
 -- doubled --shard-key id
 SELECT i AS id, IF(i < 200000, i % 40, NULL) AS g,
   CASE WHEN i < 480 THEN 1000 WHEN i < 200000 THEN 1 + normal(i, 1) / 5 ELSE 1000 * uniform(i, 2) END AS amount
