@@ -30,6 +30,26 @@ another. The planner multiplies it by the steepest slope of the summed expressio
 
 That is all that they had lost. **Larkspur gains nothing**: its keys' rows really are far out together. Nor does a table whose keys lie in few of many segments.
 
+### What an attack on it found
+
+The bound was given to somebody else to break, and **it had three holes**. The search also turned up four that were older. Each is now a case of [the table](../docs/coverage.md). Figures are of the first interval, in 100 runs or more.
+
+| Case | Before the new bound | With it | Mended |
+|---|---|---|---|
+| A `WHERE` that leaves out the column's centre, in a table with a small load | 100% | **87%** | 100% |
+| A sum over NULLs or a `FILTER`, where a few keys have all their values | 100% | **92%** | 100% |
+| `GREATEST`, which passes over NULLs | 100% | **87%** | 100% |
+| A rounding, or a cast to an integer, was taken to change no value | **90%** | | 100% |
+| `AVG(a) - AVG(b)`: a row was feared in one measure at a time | **87%** | | 100% |
+| A variance of a column that spans zero | **72%** | | 97.5% |
+| Far rows that alone have 9 partners, which is too few to make a hub | | **78%** | 100% |
+
+The last had been so before too, by reading. A stranger's rows now each find the most partners in every join. Together the mends cost `margin_share_by_region` 7% more rows, `price_against_market` 4%, and the rest nothing.
+
+My own case for the bound **could not fail**: compaction merged its six loads, so that a maximum did as well as a sum. It now has two partitions, and covers 85% with that mistake planted.
+
+Suspected and not shown: `date_trunc` and casts to a short float are still taken to change no value, and a sought table's largest key is missed if its rows came in loads that raced.
+
 ## The largest key of other times
 
 The rounds' log showed what the headline pays for. After the first round one lane stood at ±71%, of which its own rows explained about 2%. Working back gave a key of 33 rows, and the keys of the

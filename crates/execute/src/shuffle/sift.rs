@@ -80,9 +80,10 @@ impl Shuffle<'_> {
         keys.sort();
         let by_key = || keys.chunk_by(|a, b| a >> 32 == b >> 32);
         let sizes = by_key().map(|rows| rows.iter().map(|&row| (1_u64 << (row % 64)) as f64).sum());
-        let heavy = Heavy::among(sizes, by_key().map(|rows| rows.len() as f64).reduce(f64::max));
+        let fan_out = by_key().map(|rows| rows.len() as f64).reduce(f64::max);
         let nobody = Found { ids: &[], is_outer: false };
-        Ok(heavy.map_or_else(Sightings::default, |heavy| heavy.sight(nobody)))
+        let sightings = Heavy::among(sizes, fan_out).map(|heavy| heavy.sight(nobody));
+        Ok(sightings.unwrap_or_default().with_partners(fan_out))
     }
 
     /// Sorted within each parcel.
