@@ -94,6 +94,12 @@ Every query of the test again runs to its end. The only difference from d42dbd0 
 refusal comes only after an eighth of the machine's disk. A reviewer pointed out that no large spill was then merged, so
 another test does that, with the usual share. A smaller default would fail large queries that could have been answered.
 
+## A large spill, refused once
+
+That other test was refused with `out_of_memory` once, on a busy host. Its workers may hold 512 MiB of their 1,024 before that, and in 20 runs at once their peaks were 312 to 478.
+My first guess was that the refusal rested on memory which had just been freed. A second look, after a pause and a tidying, changed nothing: with 720 MiB, 7 runs of 24 failed without it and 8 with it.
+The memory was in use, by batches on their way between operators. On a node of under 2 GiB those are now smaller, and the peaks were 280 to 372.
+
 ## Not covered
 
 - A page of 256 texts is decoded whole, and an online scan does not shorten its frames for long texts that differ. So a

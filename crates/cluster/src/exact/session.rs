@@ -39,6 +39,8 @@ const BUFFER_BYTES: usize = 8 << 20;
 const BATCH_ROWS: usize = 8192;
 /// DataFusion does not count the batches on their way between operators, dozens to a stream.
 const BATCH_BYTES: usize = 4 << 20;
+/// So on a small node they are smaller.
+const BATCHES_IN_MEMORY: usize = 512;
 /// A batch has at least one row, so a node must be able to hold this many of the widest.
 const ROWS_IN_MEMORY: usize = 64;
 
@@ -72,9 +74,10 @@ impl Setting {
         distributed.worker_connection_buffer_budget_bytes = BUFFER_BYTES;
         // It would give a union's branches different tasks, away from their rows.
         distributed.children_isolator_unions = false;
+        let batch_bytes = BATCH_BYTES.min(ballpark_memory::total() / BATCHES_IN_MEMORY);
         let mut config = SessionConfig::new()
             .with_target_partitions(STREAMS)
-            .with_batch_size((BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS))
+            .with_batch_size((batch_bytes / row_bytes.max(1)).clamp(1, BATCH_ROWS))
             .with_extension(reader.clone())
             .with_distributed_option_extension(distributed)
             .with_distributed_user_codec(ScanCodec)
