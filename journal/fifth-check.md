@@ -62,7 +62,7 @@ waited at a paused coordinator, and its query had reached exact meanwhile.
 ## The run at 1e9fc0c
 
 The whole check was repeated, unchanged, after two changes to the engine: dropped tables are swept out of the caches, and scans use a little less CPU.
-Nothing was aimed at the other failures. [Three runs failed](../docs/promises.md#what-failed), on four rules, and none was run again.
+Nothing was aimed at the other failures. [Three runs failed](the-check-at-1e9fc0c.md#what-failed), on four rules, and none was run again.
 
 ### The dropped tables went
 

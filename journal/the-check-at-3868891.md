@@ -1,6 +1,6 @@
 # The check at 3868891
 
-The full run before [the latest](../docs/promises.md#the-last-full-run), as it was reported.
+The full run before [that at `1e9fc0c`](the-check-at-1e9fc0c.md), as it was reported.
 
 The engine and the suite at `3868891`, each scenario once with seed 1: 194 faults, 4,829 loads and 32,628 queries.
 **No load was lost, no answer was wrong, and no interval was short. But [four runs of 24 failed](#what-failed).**
