@@ -56,7 +56,7 @@ pub enum Outcome {
 impl Attempt<'_> {
     pub async fn run(&self, joins: Joins, allowance: Allowance) -> Result<Outcome> {
         let id = Uuid::new_v4();
-        let sandbox = Sandbox::open(allowance)?;
+        let sandbox = Sandbox::open(allowance).await?;
         let reader = Reader::new(self.peers, None);
         let row_bytes = self.plan.row_bytes;
         let planner =

@@ -92,9 +92,7 @@ pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
 }
 
 async fn host(node: Arc<WorkerNode>, Host { attempt, row_bytes, members }: Host) -> Result<String> {
-    let allowance = node.exact.allowance.clone();
-    let sandbox = tokio::task::spawn_blocking(move || Sandbox::open(allowance));
-    let sandbox = sandbox.await.map_err(Error::bug)??;
+    let sandbox = Sandbox::open(node.exact.allowance.clone()).await?;
     let reader = Reader::new(&node.peers, Some(node.clone()));
     let worker = Setting::new(attempt, row_bytes, &node.peers, &reader, &sandbox)?.into_worker();
 

@@ -11,6 +11,7 @@
 use std::cell::OnceCell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once, OnceLock};
+use std::thread;
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
@@ -18,7 +19,6 @@ use ballpark_memory::Watch;
 use datafusion::execution::runtime_env::RuntimeEnv;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::allowance::{Allowance, Spill};
 use crate::pool::give_way;
@@ -48,13 +48,18 @@ impl Condition {
         }
     }
 
-    /// For what DataFusion does not count, such as the rows that a window holds, and for the disk.
-    async fn close_once_outgrown(self: Arc<Self>, spill: Spill) {
+    /// For what DataFusion does not count, such as the rows that a window holds, and for the disk. It holds on to the
+    /// spill's folder until a moment after the end, so that no network thread is left to remove that.
+    fn close_once_outgrown(&self, spill: Spill) {
         let mut growth = Watch::default();
-        while growth.check(0).and_then(|()| spill.check()).map_err(|error| self.outgrown.set(error)).is_ok() {
-            tokio::time::sleep(WEIGH_EVERY).await;
+        while !self.closed.load(Relaxed) {
+            if let Err(error) = growth.check(0).and_then(|()| spill.check()) {
+                self.outgrown.get_or_init(|| error);
+                self.close();
+            }
+            thread::sleep(WEIGH_EVERY);
         }
-        self.close();
+        thread::sleep(WEIGH_EVERY);
     }
 }
 
@@ -62,11 +67,15 @@ pub struct Sandbox {
     pub handle: Handle,
     pub environment: Arc<RuntimeEnv>,
     condition: Arc<Condition>,
-    _guard: AbortOnDropHandle<()>,
 }
 
 impl Sandbox {
-    pub fn open(allowance: Allowance) -> Result<Self> {
+    /// It makes a folder, which on a disk that is busy syncing can take seconds.
+    pub async fn open(allowance: Allowance) -> Result<Self> {
+        tokio::task::spawn_blocking(|| Self::open_here(allowance)).await.map_err(Error::bug)?
+    }
+
+    fn open_here(allowance: Allowance) -> Result<Self> {
         record_panics();
         let (environment, spill) = allowance.grant()?;
         let condition = Arc::new(Condition::default());
@@ -83,8 +92,9 @@ impl Sandbox {
             .build()?;
         let handle = runtime.handle().clone();
         *condition.runtime.lock() = Some(runtime);
-        let guard = AbortOnDropHandle::new(tokio::spawn(condition.clone().close_once_outgrown(spill)));
-        Ok(Self { handle, environment, condition, _guard: guard })
+        let sandbox = Self { handle, environment, condition: condition.clone() };
+        thread::Builder::new().name("weigh".into()).spawn(move || condition.close_once_outgrown(spill))?;
+        Ok(sandbox)
     }
 
     /// Whether the attempt may go on, and the streams that have ended here can be believed to be whole.
@@ -130,7 +140,7 @@ mod tests {
     #[tokio::test]
     async fn a_panic_that_nobody_awaits_spoils_its_own_sandbox_only() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Sandbox::open(Allowance::new(dir.path(), 1, ExactLimits::default())).unwrap();
+        let open = || Sandbox::open_here(Allowance::new(dir.path(), 1, ExactLimits::default())).unwrap();
         let (spoilt, sound) = (open(), open());
         let (stream, ended) = tokio::sync::oneshot::channel::<()>();
         spoilt.handle.spawn(async move {
