@@ -118,7 +118,10 @@ impl Server {
         let options = SockRef::from(&socket);
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(DEAF / 3).with_interval(DEAF / 10))?;
         #[cfg(target_os = "linux")]
-        options.set_tcp_user_timeout(Some(DEAF))?;
+        {
+            options.set_tcp_user_timeout(Some(DEAF))?;
+            retry_each_second(&socket);
+        }
 
         let earshot = Earshot(options.try_clone()?.into());
         let mut first = [0xff];
@@ -136,6 +139,20 @@ impl Server {
             (TcpStream::from_std(earshot.0.try_clone()?.into())?, tokio::io::sink());
         timeout(LINGER, tokio::io::copy(&mut unread, &mut nowhere)).await?.map(drop)
     }
+}
+
+/// TCP doubles its wait after each try, so a stream that was held up for three seconds can stay silent for three more,
+/// and its client would move. Linux can limit that from 6.15 on. An older one refuses, and no harm is done.
+#[cfg(target_os = "linux")]
+fn retry_each_second(socket: &TcpStream) {
+    use std::os::fd::AsRawFd;
+
+    use nix::libc::{IPPROTO_TCP, c_int, setsockopt};
+    const TCP_RTO_MAX_MS: c_int = 44;
+    let milliseconds: c_int = 1000;
+    let (value, len) = ((&raw const milliseconds).cast(), size_of::<c_int>() as _);
+    // SAFETY: the socket is open, and the value outlives the call.
+    unsafe { setsockopt(socket.as_raw_fd(), IPPROTO_TCP, TCP_RTO_MAX_MS, value, len) };
 }
 
 async fn serve_http(
