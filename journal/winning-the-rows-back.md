@@ -92,6 +92,20 @@ In the engine, four ahead across segments gave the headline 0.88 and 0.91, and t
 
 Compiling the two crates of a scan in one piece each, and reserving room for the runs that a cut will find, together gave the headline 0.93 and the other queries 0.95 to 0.99.
 
+## All of it together
+
+On a quiet 32-core machine, `1c99d14` and `f6af7db` were restarted in turn on 400 million events of a new seed (77), three times each. Core-seconds to usable, medians of 11; the exact answers agreed.
+
+| | `1c99d14` | `f6af7db` |
+|---|---|---|
+| The headline | 1.56, 1.79, 2.10 | 1.69, 1.80, 1.77 |
+| `price_against_market` | 2.89, 3.35, 3.32 | 2.70, 3.14, 2.91 |
+| `one_carriers_market` | 1.08, 1.22, 1.19 | 0.98, 1.13, 0.91 |
+| `margin_share_by_region` | 0.59, 0.70, 0.72 | 0.62, 0.86, 0.75 |
+| The mix, by its weights | 1.02, 1.18, 1.32 | 1.06, 1.21, 1.15 |
+
+**That shows no gain for the headline or the mix**, where the pairs above promised a quarter. The acceptance harness, on its own data, went from 24.9x and 25.8x to 28.4x.
+
 ## Against the first version
 
 `baseline` took so many times the CPU of `47d50e8` to a usable answer, at 400 million events, as medians of nine pairs: the headline 2.4, by month 1.8, **by region 0.87**, one lane 1.8,
