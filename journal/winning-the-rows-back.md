@@ -104,7 +104,8 @@ On a quiet 32-core machine, `1c99d14` and `f6af7db` were restarted in turn on 40
 | `margin_share_by_region` | 0.59, 0.70, 0.72 | 0.62, 0.86, 0.75 |
 | The mix, by its weights | 1.02, 1.18, 1.32 | 1.06, 1.21, 1.15 |
 
-**That shows no gain for the headline or the mix**, where the pairs above promised a quarter. The acceptance harness, on its own data, went from 24.9x and 25.8x to 28.4x.
+**That shows no gain for the headline or the mix**, where the pairs above promised a quarter. The old build drifted by a third within that run, and the seed matters: asked in pairs, that data gave
+0.88, in two rounds where it took four. The acceptance harness, on its own data, went from 24.9x and 25.8x to 28.4x. So a tenth is the most that can be claimed for Larkspur.
 
 ## Against the first version
 
