@@ -21,6 +21,8 @@ Hosts may share a disk too, as in a local cluster, so a round that is refused al
 The plan alone is not enough either. With the guard taken out, three hosts that each saw the same 2 MiB of room went into the reserve, and
 `compaction_stops_at_the_reserve_and_goes_on_when_there_is_room` failed.
 
+**A refused round waits for its other builds.** At first it dropped them, and in 1 run of 36 one of those still wrote its file, which nobody then knew of until the sweep. The test saw a segment on one host.
+
 **A refused merge does not go elsewhere**, as a load does. It would end on strangers or with two copies, and repair would then make the third inside the reserve.
 The price is that one disk at its reserve stops the compaction of every partition that it is home to, and a retirement that needs it. This was argued, not built.
 

@@ -15,6 +15,7 @@
 //! to its reserve ends it, since going on would scatter the partition or leave it short of a copy.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use ballpark_catalog::{Change, Definition, Holder, Placed, Receipt, Snapshot, Worker};
@@ -97,12 +98,23 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     /// Steps 1 and 2. When it returns, the builds' sources are no longer needed.
     pub async fn build_all(&self, builds: Vec<Build>) -> Result<()> {
+        let failure = OnceLock::new();
+        let builds = builds.into_iter().take_while(|_| failure.get().is_none());
         let parcels = stream::iter(builds).map(|build| async move {
             let parcel = self.patiently(|| self.build_and_spread(&build)).await?;
             self.parcels.lock().push(parcel);
             Ok(())
         });
-        parcels.buffer_unordered(PARCELS_AT_ONCE).try_collect().await
+        let mut parcels = parcels.buffer_unordered(PARCELS_AT_ONCE);
+        while let Some(outcome) = parcels.next().await {
+            match outcome {
+                // Nobody waits for it, so it sees the builds under way to their end. One that was given up would leave a
+                // file that only the sweep can find, just when the disk is short of room.
+                Err(error) if self.is_optional => _ = failure.set(error),
+                outcome => outcome?,
+            }
+        }
+        failure.get().cloned().map_or(Ok(()), Err)
     }
 
     /// How many segments have been built and spread.
