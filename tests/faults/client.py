@@ -33,6 +33,7 @@ class Client:
 
     def send(self, coordinator: str, method: str, path: str, body, token: str | None, timeout: float):
         connection = HTTPConnection(self.cluster.urls()[coordinator].removeprefix("http://"), timeout=timeout)
+        connection.connect()
         # A refusal may come, and close the connection, before the body has all been sent.
         with suppress(BrokenPipeError, ConnectionResetError):
             connection.request(method, path, body, {} if token is None else {"Authorization": f"Bearer {token}"})
