@@ -1,6 +1,6 @@
 # Sixty-four loaders fill the catalog
 
-Found at `721aa98`, and mended in `1fac499`. The load from 64 machines was not repeated.
+Found at `721aa98`, and mended in `1fac499`. The load from 64 machines was not repeated. From 32, at `f6af7db`, a member's folder reached 315 MiB.
 
 To load 16 billion events faster, 64 machines each ran a coordinator and loaded at once, where 32 had before. Within three minutes
 etcd said `database space exceeded`, with 2.6 GB in a member's folder, and took no more writes. About a tenth of the rows had been committed. The rest of the

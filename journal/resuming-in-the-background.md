@@ -26,3 +26,5 @@ A replay has none until it has caught up. So a third of the runs to exact, each 
 | Until all eight were exact | 6.0, 6.1, 7.3 s | 7.6, 7.6, 9.5 s |
 
 The eight take longer because four times as many analysts' queries got in between. "After" also has [two small savings](the-cost-of-searching.md).
+
+**It was not enough at 16 billion.** At `f6af7db` that cluster [did not recover at all](../docs/separate-machines.md#why-16-billion-is-missed) from the loss of a coordinator.
