@@ -179,7 +179,7 @@ impl Catalog {
         let gone = || {
             Error::user("snapshot_gone", format!("snapshot {version} is no longer kept; run the query again"))
         };
-        self.history.lock().at(version).ok_or_else(gone)
+        self.history.lock().recall(version).ok_or_else(gone)
     }
 
     /// Appends the change if the rules allow it on the state that it lands on, and returns the snapshot

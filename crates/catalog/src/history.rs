@@ -20,6 +20,8 @@ use crate::{Change, Snapshot};
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
 const FORMAT: u32 = 5;
 const KEEP_EVERY: u64 = 64;
+/// Besides those, so many of the versions that were asked for are kept.
+const MOST_RECALLED: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -139,6 +141,20 @@ impl History {
         while snapshot.version < version {
             let entry = self.entry(snapshot.version + 1)?;
             Arc::make_mut(&mut snapshot).apply(&entry.change);
+        }
+        Some(snapshot)
+    }
+
+    /// The same, and it is not rebuilt again. When a coordinator dies, all its queries come for a few versions, and
+    /// replaying up to one can take a pass over a large table's segments for each entry.
+    pub fn recall(&mut self, version: u64) -> Option<Arc<Snapshot>> {
+        let snapshot = self.at(version)?;
+        if version < self.latest.version {
+            self.kept.insert(version, snapshot.clone());
+            let recalled = self.kept.keys().skip(1).filter(|&&kept| kept % KEEP_EVERY != 0);
+            if let Some(&oldest) = recalled.rev().nth(MOST_RECALLED) {
+                self.kept.remove(&oldest);
+            }
         }
         Some(snapshot)
     }

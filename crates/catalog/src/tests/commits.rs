@@ -146,6 +146,21 @@ async fn a_commit_that_hears_no_reply_finds_out_and_counts_once() {
     assert_eq!(rows(&catalog).await, 15);
 }
 
+#[tokio::test]
+async fn an_old_snapshot_is_rebuilt_once_and_only_so_many_are_kept() {
+    let (_dir, catalog) = cluster().await;
+    let start = catalog.latest().await.unwrap().version;
+    for _ in 0..50 {
+        catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap();
+    }
+    let first = catalog.at(start + 1).await.unwrap();
+    assert!(Arc::ptr_eq(&first, &catalog.at(start + 1).await.unwrap()));
+    for loads in (1..=50).chain(1..=50) {
+        assert_eq!(catalog.at(start + loads).await.unwrap().tables["t"].rows(), loads);
+    }
+    assert!(!Arc::ptr_eq(&first, &catalog.at(start + 1).await.unwrap()));
+}
+
 /// Answers each read with the next tail that it is sent.
 struct Scripted(Mutex<mpsc::UnboundedReceiver<Tail>>);
 
