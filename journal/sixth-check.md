@@ -32,7 +32,7 @@ A reviewer then staggered the planted misses, so that hits cannot hide them, and
 
 ## The run at f6af7db
 
-[Three runs failed](../docs/promises.md#what-failed), each on one event. None was run again.
+[Three runs failed](the-check-at-f6af7db.md#what-failed), each on one event. None was run again.
 
 ### The faults on separate machines
 
@@ -76,3 +76,28 @@ On loopback, six streams that were left unread for 3 s, with buffers from 32 KB 
 
 Its last interval covered 89.6% of 96 runs in `outages`, which is two misses short of failing. Its analyst draws the same seeds in every storm, so the storms are not separate evidence.
 With 2,000 fresh seeds on the opening rows, its nine cells covered 95.9% to 97.1% at `f6af7db`, and 95.9% to 96.8% at `1c99d14`.
+
+## The run at faf36eb
+
+Two mends followed, one for each stalled stream. Another checker then repeated the whole check once, with the same scenarios, seeds and schedule.
+The destroyed machine's replacement started at 325 s. The clients' machines had 4 cores; their size at `f6af7db` was not kept.
+[One run failed](../docs/promises.md#what-failed), and it was not run again. No stream stalled.
+
+### The suite's client crashed
+
+In `old_catalog`, the second rollback began at 102.80 s, and two analysts sent a query at 102.83 s. Both threads died of an `AttributeError`, for a connection that had no socket.
+The client ignores a reset while it sends, since a refusal may come first. That also hid a reset while it connected. The judge reported the two crashes, and the two queries that never ended.
+No other rule was broken, but `ruler` and `aligned` had no analyst for the last five faults.
+
+### Workers woke after the cancel again
+
+Cores that each worker used, by seconds since the cancel, with two cut off.
+
+| | 0 to 1 | 1 to 1.5 | 1.5 to 2.5 | 2.5 to 7 |
+|---|---|---|---|---|
+| Workers 1 and 3 | 1.7 and 1.9 | 0.5 and 0.6 | **0.19 and 0.18** | 0.01 |
+| The two that were cut off | 1.7 | 0.02 at most | 0.02 at most | 0.01 |
+| The other three | 1.1 to 1.8 | 0.1 to 0.4 | 0.02 at most | 0.01 |
+
+From 2 s to 3 s they used 0.083 and 0.073, under the limit of 0.1. It is the same fifth of a core for about a second as at `f6af7db`, and ended a little sooner.
+The three bursts without a cut left at most 0.05 in all, both times. The cause is still not known.

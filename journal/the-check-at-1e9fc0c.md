@@ -1,6 +1,6 @@
 # The check at 1e9fc0c
 
-The full run before [the latest](../docs/promises.md#the-last-full-run), as it was reported.
+The full run before [that at `f6af7db`](the-check-at-f6af7db.md), as it was reported.
 
 The engine and the suite at `1e9fc0c`, each scenario once with seed 1: 194 faults, 4,597 loads and 32,391 queries.
 **No load was lost, no answer was wrong, and no interval was short. But [three runs of 24 failed](#what-failed)**, all on separate machines.
