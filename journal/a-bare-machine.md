@@ -49,3 +49,6 @@ one cluster test of 100 met [a race in loading](bugs-loading.md#a-parcel-whose-t
 
 At 174e57e, whose engine is that of the last check, both worked from cold on 32 quiet cores: `make demo` in about 7 minutes, and then `make test` in 474 s.
 The toolchain was lent, as before.
+
+At e56bd1c `make demo` worked in 422 s. `make test` lacked no tool, but **failed** one clients' test of 107, and so did not reach the fault suite. In a rolling restart, a client was refused
+by the first coordinator just before it came back, and by the second just after. `cluster restart` now waits a second between them. The trial was not repeated.

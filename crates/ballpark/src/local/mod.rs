@@ -28,6 +28,8 @@ const START_WITHIN: Duration = Duration::from_secs(5);
 /// For one that is waiting for stopped nodes, to fail if it is going to. Whoever called us has yet to start
 /// those, so to wait until it serves would only hold them up.
 const FAIL_WITHIN: Duration = Duration::from_millis(200);
+/// For a client that one coordinator has just refused, to get to the next before that is stopped too.
+const CLIENTS_MOVE_WITHIN: Duration = Duration::from_secs(1);
 /// For a process that was just killed to let go of its files.
 const DEATH_TAKES: Duration = Duration::from_secs(5);
 
@@ -293,6 +295,9 @@ async fn restart(dir: &Path) -> Result<()> {
         process::drain(&cluster, node).await?;
         start(dir, &node.name, UP_WITHIN).await?;
         eprintln!("{} is back.", node.name);
+        if node.role == Role::Coordinator {
+            tokio::time::sleep(CLIENTS_MOVE_WITHIN).await;
+        }
     }
     Ok(())
 }
