@@ -21,7 +21,7 @@ pub use moments::{Moments, Pairs};
 pub use paired::PairedSample;
 pub use sampling::Sampling;
 pub use tail::Tail;
-pub use warnings::{DriverKey, Ends, HeavyKeys, Values, Warning, Warnings};
+pub use warnings::{Ends, HeavyKeys, Values, Warning, Warnings};
 
 /// What a sample says about each group's totals. A query has a few *measures*, each a plain sum over
 /// joined rows; every aggregate and every expression over aggregates is a function of them.

@@ -30,8 +30,8 @@ pub struct Warnings {
     pub most_partners: f64,
     /// The most rows that are sampled together. Absent if each row is sampled alone, or each group is one key.
     pub largest_key: Option<f64>,
-    /// Present if those are a key of the driver.
-    pub driver_key: Option<DriverKey>,
+    /// How many of those [`Values::sway`] may not have counted. Absent unless they are the driver's.
+    pub loose_rows: Option<f64>,
     /// The rows of a usual key, and the partners of a usual row. A large group cannot tell, since its keys are
     /// undercounted.
     pub key_rows: f64,
@@ -40,14 +40,6 @@ pub struct Warnings {
     pub dealt_rows: f64,
     /// The rows of all groups that were watched for values which only an expression makes.
     pub pooled_rows: f64,
-}
-
-/// The largest key that is left to sampling.
-#[derive(Clone, Copy, Debug)]
-pub struct DriverKey {
-    pub rows: f64,
-    /// How many of them [`Values::sway`] may not have counted.
-    pub loose_rows: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -165,7 +157,9 @@ impl Exposure<'_> {
     /// The most that the rows of the largest key can move the estimate, on average. They cannot all be far out unless
     /// some key's are.
     fn mean_reach(&self) -> f64 {
-        let Some(DriverKey { rows, loose_rows }) = self.warnings.driver_key else { return f64::INFINITY };
+        let Some((rows, loose_rows)) = self.warnings.largest_key.zip(self.warnings.loose_rows) else {
+            return f64::INFINITY;
+        };
         let (central, sampled) = (self.reach(|it| Some(it.central)), self.reach(|it| Some(it.sampled)));
         let sways = self.used().filter_map(|(_, it, slope)| Some(slope.abs() * it.values?.sway));
         // A centre may lie outside the range that the query keeps.

@@ -6,12 +6,11 @@
 //! - the sample of all groups together, of how rare the values are that only an expression makes;
 //! - the planner, of how large one row can be.
 
-use ballpark_estimate::{DriverKey, Tail, Warning, Warnings};
+use ballpark_estimate::{Tail, Warning, Warnings};
 use ballpark_plan::{Measure, OnlinePlan, Side};
 
 use crate::Totals;
 use crate::lineage::summed_by;
-use crate::slices::LargestKey;
 
 /// For sampling one side, which is the left unless the join is shuffled.
 pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
@@ -48,10 +47,7 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
     let most_partners =
         fan_out.max(row_weight * aligned.chain(found).map(|rows| rows.max(1.0)).product::<f64>());
     let largest_key = largest_of(sampled).filter(|_| !keyed.is_empty());
-    let LargestKey { rows, loose_rows } = counts[driver].largest_left;
-    let driver_key = largest_key
-        .filter(|_| side == Side::Left)
-        .map(|_| DriverKey { rows: rows as f64, loose_rows: loose_rows as f64 });
+    let loose_rows = (side == Side::Left).then_some(counts[driver].largest_left.loose_rows as f64);
     let large_keys =
         keyed.into_iter().filter_map(|input| key_sizes(input).carriers_per_unit()).reduce(f64::min);
 
@@ -78,7 +74,7 @@ pub fn warnings(plan: &OnlinePlan, totals: &Totals, side: Side) -> Warnings {
         large_keys,
         largest_key,
         most_partners,
-        driver_key,
+        loose_rows,
         key_rows,
         fan_out,
         dealt_rows: counts[sampled].dealt as f64,

@@ -131,9 +131,9 @@ impl Runs {
             return Ok((rows, parts));
         };
         let mut cursor = starts.numbers.cursor(file);
-        let (mut runs, mut parts) =
-            (Vec::with_capacity(ranges.len()), Vec::with_capacity(self.runs_in(ranges)));
-        let mut bounds = Decoded::with_capacity(self.runs_in(ranges) + 2 * PAGE_VALUES);
+        let likely = self.runs_in(ranges);
+        let (mut runs, mut parts) = (Vec::with_capacity(ranges.len()), Vec::with_capacity(likely));
+        let mut bounds = Decoded::with_capacity(likely + 2 * PAGE_VALUES);
         for rows in ranges {
             if let Some(run) = self.pinned_around(rows) {
                 runs.push(run..run + 1);
