@@ -15,12 +15,17 @@ LONG_TESTS := coverage:: random:: sql::intervals::
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
-.PHONY: build tools lint test build-tests test-long test-short test-clients test-faults bare-machine
+.PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-faults bare-machine
 .PHONY: faults coverage demo bench bench-joins bench-load bench-lookup bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
 	cargo build $(CARGO_FLAGS)
+
+# The Python client and the binary as one file, in target/wheels.
+wheel:
+	@scripts/install-tools build wheel
+	.tools/wheel/bin/maturin build --release
 
 tools:
 	@scripts/install-tools build test python

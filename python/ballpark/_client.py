@@ -13,12 +13,16 @@ from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
+from datetime import date, datetime, timezone
+from decimal import Decimal
+from functools import cache
 from typing import Any
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 
 from ._connection import Coordinators, Error
+from ._embedded import Embedded
 from ._update import Update
 
 #: A live coordinator writes at least once a second.
@@ -36,7 +40,7 @@ LAPS = 3
 EVERY_GROUP = 2**31
 BATCH_BYTES = 8 << 20
 #: Such a statement may have taken effect though its reply was lost, so it is never sent twice.
-CHANGES_TABLES = re.compile(r"(\s|--.*\n|/\*([^*]|\*(?!/))*\*/)*(create|drop)\b", re.IGNORECASE)
+CHANGES_TABLES = re.compile(r"(\s|--.*\n|/\*([^*]|\*(?!/))*\*/)*(create|drop|alter|grant|revoke)\b", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -48,19 +52,37 @@ class Loaded:
 
 
 class Client:
-    """A cluster. The arguments default to BALLPARK_URL, BALLPARK_TOKEN and BALLPARK_CA."""
+    """A cluster. The arguments default to BALLPARK_URL, BALLPARK_TOKEN and BALLPARK_CA.
+
+    With neither a URL nor a token it is the embedded cluster, whose queries may read files. That starts now, and
+    stops once its last client is closed or gone.
+    """
 
     def __init__(
         self, url: str | Sequence[str] | None = None, token: str | None = None, *, ca: str | None = None
     ) -> None:
         url = url or os.environ.get("BALLPARK_URL", "")
-        urls = [one.strip() for one in (url.split(",") if isinstance(url, str) else url)]
         token = token or os.environ.get("BALLPARK_TOKEN", "")
+        self._embedded = None if url or token else Embedded()
+        if self._embedded:
+            url, token = self._embedded.url, self._embedded.token
+        urls = [one.strip() for one in (url.split(",") if isinstance(url, str) else url)]
         self._coordinators = Coordinators(urls, token, ca or os.environ.get("BALLPARK_CA"))
+
+    def close(self) -> None:
+        if self._embedded:
+            self._embedded.release()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
 
     def query(
         self,
         sql: str,
+        parameters: Sequence[object] = (),
         *,
         confidence: float = 0.95,
         seed: int | None = None,
@@ -70,19 +92,22 @@ class Client:
     ) -> Query:
         """A query, which runs when it is iterated or asked for an answer.
 
+        `parameters` are the values of `$1`, `$2` and so on. A list stands for its items, as in `IN $1`.
+
         `max_rows` is how many groups an estimate carries: by default 1,000 when iterating, and all of them
         for `until`. `max_step` is the largest share of an input to read between two updates. `focus`, such as
         `("lane_id", [417, 9])`, names groups to read first, which then decide `until` in place of the largest.
         """
         fields = {
             "sql": sql,
+            "parameters": [_parameter(value) for value in parameters] or None,
             "confidence": confidence,
             "seed": seed,
             "max_rows": max_rows,
             "max_step": max_step,
             "focus": focus and {"column": focus[0], "values": [str(value) for value in focus[1]]},
         }
-        return Query(self._coordinators, {name: value for name, value in fields.items() if value is not None})
+        return Query(self, {name: value for name, value in fields.items() if value is not None})
 
     def load(
         self,
@@ -126,9 +151,20 @@ class Client:
                 time.sleep(0.5 * failures)
 
 
+def query(sql: str, parameters: Sequence[object] = (), **options: Any) -> Query:
+    """`Client().query`, on one client that lasts as long as this process."""
+    return _default_client().query(sql, parameters, **options)
+
+
+@cache
+def _default_client() -> Client:
+    return Client()
+
+
 class Query:
-    def __init__(self, coordinators: Coordinators, request: dict[str, Any]) -> None:
-        self._coordinators = coordinators
+    def __init__(self, client: Client, request: dict[str, Any]) -> None:
+        self._coordinators = client._coordinators
+        self._embedded = client._embedded
         self._request = request
 
     def __iter__(self) -> Generator[Update, None, None]:
@@ -173,6 +209,8 @@ class Query:
         return last
 
     def _updates(self, request: dict[str, Any]) -> Generator[Update, None, None]:
+        if self._embedded:
+            request = {**request, "sql": self._embedded.load_files_of(request["sql"])}
         repeatable = not CHANGES_TABLES.match(request["sql"])
         last: dict[str, Any] = {}
         give_up_at, failures = None, 0
@@ -217,6 +255,23 @@ class Query:
                 if hopeless or not (error.transient and repeatable):
                     raise
                 time.sleep(0.2 if laps else 0)
+
+
+def _parameter(value: Any) -> Any:
+    """JSON cannot tell a date, a decimal or a large integer from other things, so each value has its SQL type."""
+    if isinstance(value, (str, type(None), bool)):
+        return value
+    if isinstance(value, datetime):
+        naive = value.astimezone(timezone.utc).replace(tzinfo=None) if value.tzinfo else value
+        return {"type": "TIMESTAMP", "value": naive.isoformat()}
+    for kind, sql_type in [(int, "BIGINT"), (float, "DOUBLE"), (Decimal, "DECIMAL"), (date, "DATE")]:
+        if isinstance(value, kind):
+            return {"type": sql_type, "value": f"{value:f}" if kind is Decimal else str(value)}
+    if isinstance(value, (list, tuple, set, frozenset, range)):
+        return [_parameter(item) for item in value]
+    if hasattr(value, "tolist"):  # NumPy's numbers and arrays, and pandas' columns
+        return _parameter(value.tolist())
+    raise TypeError(f"a parameter cannot be a {type(value).__name__}; give text, a number, a date, or a list")
 
 
 def _arrow_stream(rows: pa.Table) -> Iterator[bytes]:

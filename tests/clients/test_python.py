@@ -152,3 +152,15 @@ def test_the_types_check(tmp_path):
     subprocess.run(
         [sys.executable, "-m", "mypy", "--cache-dir", tmp_path, "ballpark"], cwd=ROOT / "python", check=True
     )
+
+
+def test_every_type_can_be_a_parameter(client, reference):
+    names = [name for name, *_ in reference("DESCRIBE kinds")]
+    sql = "SELECT id FROM kinds WHERE " + " AND ".join(f"{name} = ${at}" for at, name in enumerate(names, 1))
+    for row in reference(KINDS)[:2]:
+        assert client.query(sql, row).exact().rows == [(row[0],)]
+    among = "SELECT COUNT(*) FROM sales WHERE id IN $1"
+    for ids in (range(3000), pd.Series([7, 8]), []):
+        assert client.query(among, [ids]).exact().rows == [(len(ids),)]
+    with pytest.raises(ballpark.Error, match="takes 1 parameters"):
+        client.query(among, [1, 2]).exact()

@@ -144,3 +144,17 @@ def test_a_reply_that_comes_before_the_upload_ends_is_heard(cluster):
     assert "nowhere" in cluster.run("load", "early", *files, "--shard-key", "nowhere", check=False)
     cluster.run("load", "early", files[0], "--load-id", "one")
     assert "already" in cluster.run("load", "early", *files, "--load-id", "one")
+
+
+def test_the_shell_completes_tables_and_columns(cluster, tmp_path):
+    shell = Terminal(cluster, tmp_path, "query")
+    shell.shows("ballpark>$")
+
+    def completes():
+        shell.program.send("\x15SELECT COUNT(*) FROM kin\t WHERE lab\t = '' AND")
+        return "FROM kinds WHERE label" in shell.shows("AND$")
+
+    eventually(completes)
+    shell.program.send(" s\t\t")
+    # `shop` begins so too, but it is another table's.
+    shell.shows("AND small$")

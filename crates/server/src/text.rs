@@ -56,6 +56,12 @@ pub fn literal(value: Option<&str>, sql_type: Option<&str>) -> String {
     }
 }
 
+/// The narrowest decimal type that holds a number written in plain digits.
+pub fn decimal_type(digits: &str) -> String {
+    let scale = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    format!("DECIMAL({}, {scale})", digits.len().min(38))
+}
+
 fn parameters(sql: &str) -> Vec<(usize, Range<usize>)> {
     let numbered = |(token, place)| match token {
         Token::Placeholder(name) => Some((name.strip_prefix('$')?.parse::<u16>().ok()?.into(), place)),

@@ -17,6 +17,7 @@ use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
 use super::update::{Failure, Query, State, Update};
+use crate::local::Embedded;
 
 /// A live coordinator writes at least once a second.
 const SILENCE: Duration = Duration::from_millis(1500);
@@ -32,6 +33,7 @@ pub struct Client {
     http: reqwest::Client,
     token: Arc<str>,
     coordinators: Arc<[Coordinator]>,
+    pub(super) embedded: Option<Arc<Embedded>>,
 }
 
 pub(super) struct Coordinator {
@@ -82,8 +84,14 @@ impl Doubt {
 }
 
 impl Client {
-    /// Reads `BALLPARK_URL` (one URL, or several with commas) and `BALLPARK_TOKEN`.
+    /// Reads `BALLPARK_URL` (one URL, or several with commas) and `BALLPARK_TOKEN`. With neither, it uses the
+    /// embedded cluster.
     pub fn from_env() -> Result<Self> {
+        if ["BALLPARK_URL", "BALLPARK_TOKEN"].iter().all(|name| std::env::var_os(name).is_none()) {
+            let embedded = Embedded::start()?;
+            let client = Self::new(std::slice::from_ref(&embedded.address.url), &embedded.address.token)?;
+            return Ok(Self { embedded: Some(embedded.into()), ..client });
+        }
         let variable = |name| {
             let advice = "`ballpark cluster up` prints it, and keeps it in cluster.json";
             std::env::var(name).map_err(|_| Error::user("bad_request", format!("set {name}: {advice}")))
@@ -109,7 +117,17 @@ impl Client {
             let pem = std::fs::read(&path).map_err(|error| Error::from(error).during(&path))?;
             http = http.add_root_certificate(reqwest::Certificate::from_pem(&pem).map_err(Error::bug)?);
         }
-        Ok(Self { http: http.build().map_err(Error::bug)?, token: token.into(), coordinators })
+        Ok(Self {
+            http: http.build().map_err(Error::bug)?,
+            token: token.into(),
+            coordinators,
+            embedded: None,
+        })
+    }
+
+    /// For a task that may never end, and so must not keep the embedded cluster up.
+    pub(super) fn without_hold(&self) -> Self {
+        Self { embedded: None, ..self.clone() }
     }
 
     /// A query's updates, carried on through other coordinators if need be. Dropping the stream cancels the

@@ -29,7 +29,19 @@ pub struct Options {
     load_id: Option<String>,
 }
 
+impl Options {
+    pub fn plain(table: &str, files: Vec<PathBuf>, load_id: &str) -> Self {
+        Self { table: table.into(), files, shard_key: None, time_column: None, load_id: Some(load_id.into()) }
+    }
+}
+
 pub async fn run(client: &Client, options: Options) -> Result<()> {
+    println!("{}", load(client, options).await?);
+    Ok(())
+}
+
+/// Returns a sentence that says what was done.
+pub async fn load(client: &Client, options: Options) -> Result<String> {
     let Options { table, files, shard_key, time_column, load_id } = options;
     let schema = match client.schema(&table).await? {
         Some(schema) => schema,
@@ -62,11 +74,10 @@ pub async fn run(client: &Client, options: Options) -> Result<()> {
     let Loaded { rows, repeated, .. } = outcome?;
     let rows = thousands(rows);
     if repeated && load.load_id.is_some() {
-        println!("This load's {rows} rows are already in {table}; nothing was added twice.");
+        Ok(format!("This load's {rows} rows are already in {table}; nothing was added twice."))
     } else {
-        println!("Loaded {rows} rows into {table} in {:.1} s.", bar.elapsed().as_secs_f64());
+        Ok(format!("Loaded {rows} rows into {table} in {:.1} s.", bar.elapsed().as_secs_f64()))
     }
-    Ok(())
 }
 
 struct Files {

@@ -1,8 +1,10 @@
 //! The client of the HTTP interface, and the commands that people run through it.
 
 mod backup;
+mod completion;
 mod connection;
 mod digits;
+mod files;
 mod load;
 mod query;
 mod shell;
@@ -23,11 +25,16 @@ pub use upload::{Load, Loaded, Source};
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run SQL and watch it converge; with no SQL, open a shell
+    ///
+    /// Without BALLPARK_URL it runs on an embedded cluster, and may read files: FROM 'events/*.parquet'
     Query {
         sql: Option<String>,
         #[command(flatten)]
         options: query::Options,
     },
+    /// Load the files that the SQL on standard input names into the embedded cluster, and print it with their tables
+    #[command(hide = true)]
+    LoadFilesOf,
     /// Append Parquet or CSV files to a table, as one atomic load
     Load(load::Options),
     /// Show the nodes, the tables and their copies, and the running queries
@@ -64,7 +71,18 @@ impl Command {
                 query::show(&Client::from_env()?, &sql, &options).await
             }
             Self::Query { sql: None, options } => shell::run(&Client::from_env()?, options).await,
-            Self::Load(options) => load::run(&Client::from_env()?, options).await,
+            Self::LoadFilesOf => {
+                let sql = std::io::read_to_string(std::io::stdin())?;
+                Ok(stdout().write_all(files::load_named(&Client::from_env()?, &sql).await?.as_bytes())?)
+            }
+            Self::Load(options) => {
+                let client = Client::from_env()?;
+                if let Some(embedded) = &client.embedded {
+                    let dir = embedded.address.dir.display();
+                    eprintln!("BALLPARK_URL is not set, so this goes to the embedded cluster in {dir}.");
+                }
+                load::run(&client, options).await
+            }
             Self::Status { json } => {
                 let status = Client::from_env()?.status().await?;
                 let text = match json {

@@ -8,6 +8,7 @@ use futures::TryStreamExt;
 use serde_json::Value;
 
 use super::connection::Client;
+use super::files;
 use super::table::{Screen, frame};
 use super::update::{Cell, Query, State, Update};
 
@@ -45,6 +46,10 @@ pub enum Format {
 
 /// Shows a query until it ends, or until Ctrl-C cancels it.
 pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
+    let sql = tokio::select! {
+        sql = files::load_named(client, sql) => sql?,
+        _ = tokio::signal::ctrl_c() => return Err(Error::user("cancelled", "the load was cancelled")),
+    };
     let on_terminal = stdout().is_terminal();
     let format = options.format.unwrap_or(if on_terminal { Format::Table } else { Format::Ndjson });
     let mut screen = (on_terminal && format == Format::Table).then(Screen::new);

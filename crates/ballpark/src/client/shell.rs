@@ -5,13 +5,15 @@ use std::io::IsTerminal;
 use ballpark_error::{Error, Result};
 use clap::ValueEnum;
 use console::style;
-use rustyline::DefaultEditor;
 use rustyline::error::ReadlineError;
+use rustyline::history::DefaultHistory;
+use rustyline::{CompletionType, Config, Editor};
 
+use super::completion::Names;
 use super::connection::Client;
 use super::query::{Format, Options, show};
 
-const HELP: &str = r"End a statement with a semicolon. Ctrl-C cancels it.
+const HELP: &str = r"End a statement with a semicolon. Ctrl-C cancels it. Tab completes names.
   \d [TABLE]      list the tables, or one table's columns
   \until 1%|off   stop each query once it is this close
   \format NAME    table, ndjson or csv
@@ -19,7 +21,10 @@ const HELP: &str = r"End a statement with a semicolon. Ctrl-C cancels it.
 
 pub async fn run(client: &Client, mut options: Options) -> Result<()> {
     let interactive = std::io::stdin().is_terminal();
-    let mut editor = DefaultEditor::new().map_err(Error::bug)?;
+    let config = Config::builder().completion_type(CompletionType::List).build();
+    let mut editor = Editor::<Names, DefaultHistory>::with_config(config).map_err(Error::bug)?;
+    let names = Names::default();
+    editor.set_helper(interactive.then(|| names.clone()));
     let history = std::env::home_dir().filter(|_| interactive).map(|home| home.join(".ballpark_history"));
     if let Some(history) = &history {
         // A missing or read-only history is no reason to refuse a shell.
@@ -28,6 +33,9 @@ pub async fn run(client: &Client, mut options: Options) -> Result<()> {
     }
     let mut pending = String::new();
     loop {
+        if interactive && pending.is_empty() {
+            names.refresh(client).await;
+        }
         let prompt = if pending.is_empty() { "ballpark> " } else { "       -> " };
         let (line, ended) = match editor.readline(if interactive { prompt } else { "" }) {
             Ok(line) => (line, false),

@@ -3,6 +3,7 @@
 //! Nothing stays behind to supervise. Each command reads `cluster.json`, starts or stops some processes
 //! with the flags that an operator would give them, and writes down what it did.
 
+mod embedded;
 mod manifest;
 mod ports;
 mod process;
@@ -18,6 +19,7 @@ use futures::future::try_join_all;
 use tokio::time::timeout;
 
 use crate::node::CredentialsCommand;
+pub use embedded::Embedded;
 use manifest::{Manifest, Node, Role};
 use ports::Claims;
 
@@ -56,6 +58,8 @@ pub enum ClusterCommand {
     },
     /// Stop every node at once. The data stays
     Down(Folder),
+    /// Keep the embedded cluster up until standard input closes, and print its address. Clients do this themselves
+    Hold,
 }
 
 #[derive(clap::Args)]
@@ -112,7 +116,13 @@ enum CatalogKind {
 impl ClusterCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::Up(up) => up.run().await,
+            Self::Up(up) => {
+                if Manifest::read(&up.folder.dir).is_ok() {
+                    eprintln!("Starting the cluster that is in {}, as it was made.", up.folder.dir.display());
+                }
+                up.start().await.map(|cluster| report(&cluster))
+            }
+            Self::Hold => embedded::hold().await,
             Self::Start(OneNode { folder, name }) => {
                 let cluster = Manifest::read(&folder.dir)?;
                 let within =
@@ -143,15 +153,13 @@ impl ClusterCommand {
 }
 
 impl Up {
-    async fn run(self) -> Result<()> {
+    async fn start(self) -> Result<Manifest> {
         let dir = &self.folder.dir;
         fs::create_dir_all(dir)?;
         let lock = manifest::lock(dir)?;
         let mut cluster = match Manifest::read(dir) {
             Err(error) if error.code == "no_cluster" => self.describe()?,
-            found => found.inspect(|_| {
-                eprintln!("Starting the cluster that is in {}, as it was made.", dir.display())
-            })?,
+            found => found?,
         };
         let is_stopped = |&node: &usize| !process::is_running(&cluster, &cluster.nodes[node]);
         let stopped: Vec<_> = (0..cluster.nodes.len()).filter(is_stopped).collect();
@@ -160,8 +168,7 @@ impl Up {
                 .await?;
             return Err(error);
         }
-        report(&cluster);
-        Ok(())
+        Ok(cluster)
     }
 
     fn describe(&self) -> Result<Manifest> {

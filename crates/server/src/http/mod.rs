@@ -2,6 +2,7 @@
 
 mod console;
 mod load;
+mod parameters;
 mod render;
 
 use std::convert::Infallible;
@@ -73,6 +74,13 @@ async fn greet(
     }
 }
 
+#[derive(serde::Deserialize)]
+struct QueryBody {
+    #[serde(flatten)]
+    request: QueryRequest,
+    parameters: Option<Vec<Value>>,
+}
+
 async fn query(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
@@ -83,8 +91,11 @@ async fn query(
     let Ok(Ok(body)) = body else {
         return Err(Error::user("too_large", "the request's body is too long, or did not arrive").into());
     };
-    let request: QueryRequest = serde_json::from_slice(&body)
+    let QueryBody { mut request, parameters } = serde_json::from_slice(&body)
         .map_err(|error| Error::user("bad_request", format!("the body is not a query in JSON: {error}")))?;
+    if let Some(values) = parameters {
+        request.sql = parameters::bind(&request.sql, &values)?;
+    }
     let lines = render::lines(gateway.query(request, &caller, earshot).await?);
     let headers = [
         (header::CONTENT_TYPE, "application/x-ndjson"),

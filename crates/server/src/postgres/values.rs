@@ -151,9 +151,7 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
         Type::FLOAT4 | Type::FLOAT8 => Some("DOUBLE"),
         Type::NUMERIC if value.is_some_and(|text| text.contains(['e', 'E'])) => Some("DOUBLE"),
         Type::NUMERIC => {
-            let text = value.unwrap_or("0");
-            let scale = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-            decimal = format!("DECIMAL({}, {scale})", text.len().min(38));
+            decimal = text::decimal_type(value.unwrap_or("0"));
             Some(decimal.as_str())
         }
         Type::DATE => Some("DATE"),
