@@ -150,6 +150,9 @@ impl Snapshot {
             table.last_loads.rotate_right(1);
             table.last_loads[0] = first.info.id.as_u128() as u64;
         }
+        for stored in &segments {
+            table.distinct.iter_mut().zip(&stored.info.columns).for_each(|(all, its)| all.merge(&its.sketch));
+        }
         table.segments.extend(segments);
     }
 

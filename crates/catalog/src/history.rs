@@ -18,7 +18,7 @@ use crate::mirror::Lineage;
 use crate::{Change, Snapshot};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 const KEEP_EVERY: u64 = 64;
 /// Besides those, so many of the versions that were asked for are kept.
 const MOST_RECALLED: usize = 32;

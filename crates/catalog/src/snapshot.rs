@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_storage::SegmentInfo;
+use ballpark_storage::{DistinctSketch, SegmentInfo};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
@@ -40,6 +40,8 @@ pub struct Table {
     /// A random mark of each of its last loads, newest first, and then zeros. A mark stands for all the rows up to
     /// that load. Unlike a version or a count, it never comes to mean other rows after a rollback of the catalog.
     pub last_loads: [u64; 32],
+    /// For each column, the sketches of all its loads merged, so that no planner need walk the segments.
+    pub distinct: Vec<DistinctSketch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,7 +114,8 @@ impl Table {
     }
 
     pub fn new(id: u64, Definition { name, schema, shard_key, time_column }: Definition) -> Self {
-        Self { id, name, schema, shard_key, time_column, segments: Vec::new(), last_loads: [0; 32] }
+        let distinct = vec![DistinctSketch::default(); schema.fields().len()];
+        Self { id, name, schema, shard_key, time_column, segments: Vec::new(), last_loads: [0; 32], distinct }
     }
 
     pub fn definition(&self) -> Definition {

@@ -31,6 +31,7 @@ fn snapshot() -> Snapshot {
         time_column: None,
         segments,
         last_loads: [0; 32],
+        distinct: vec![Default::default(); 3],
     };
     Snapshot { tables: [("t".into(), Arc::new(table))].into(), ..Snapshot::default() }
 }

@@ -7,6 +7,8 @@ use ballpark_error::{Error, Result};
 use ballpark_estimate::{Ends, Tail};
 use serde::{Deserialize, Serialize};
 
+use crate::DistinctSketch;
+
 /// Drawn at random, so that any node can name a segment without asking another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId([u8; 16]);
@@ -70,6 +72,8 @@ pub struct ColumnStats {
     pub float_range: Option<(f64, f64)>,
     /// An estimate, good to a few percent. NULL is not counted.
     pub distinct: u64,
+    /// The same more roughly, but it can be merged with those of other segments.
+    pub sketch: DistinctSketch,
     /// In bytes. Zero for any other type.
     pub longest_text: u32,
     /// Of the numbers that are not listed as extreme, and that only sampling can find.

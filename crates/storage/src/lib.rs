@@ -21,6 +21,7 @@ mod position;
 mod rows;
 mod schema;
 mod segment;
+mod sketch;
 mod store;
 
 pub use build::{Layout, MOST_PIECE_ROWS, build_segments};
@@ -34,4 +35,5 @@ pub use position::{Position, partition_of, positions, positions_agree, positions
 pub use rows::{KeyRuns, Rows};
 pub use schema::{conform, find_column, normalize, stored_schema};
 pub use segment::Segment;
+pub use sketch::DistinctSketch;
 pub use store::{Kept, Store};

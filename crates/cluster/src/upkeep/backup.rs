@@ -28,7 +28,7 @@ pub struct BackedUpTable {
 }
 
 impl Backup {
-    pub const FORMAT: u32 = 3;
+    pub const FORMAT: u32 = 4;
 }
 
 impl BackedUpTable {

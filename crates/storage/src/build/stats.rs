@@ -5,9 +5,9 @@ use arrow::compute::{max, min};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 
 use super::extremes::Extremes;
-use crate::ColumnStats;
 use crate::format::stored_integers;
 use crate::position::hash_values;
+use crate::{ColumnStats, DistinctSketch};
 
 /// `values` holds every value of the column, but perhaps not as often as the column does.
 pub(super) fn describe(values: &dyn Array, nulls: u64, extremes: &Extremes) -> ColumnStats {
@@ -23,11 +23,13 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, extremes: &Extremes) -> C
         }
         _ => None,
     };
+    let (distinct, sketch) = count_distinct(values);
     ColumnStats {
         nulls,
         range: integers.and_then(|integers| min(&integers).zip(max(&integers))),
         float_range: float_range.filter(|(least, greatest)| !least.is_nan() && !greatest.is_nan()),
-        distinct: count_distinct(values),
+        distinct,
+        sketch,
         longest_text: values.as_string_view_opt().and_then(|texts| texts.lengths().max()).unwrap_or(0),
         tail: extremes.tail,
         bulk: extremes.bulk,
@@ -36,10 +38,14 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, extremes: &Extremes) -> C
 }
 
 /// Linear counting: `d` distinct values leave a share `exp(-d / bits)` of a bitmap unset.
-fn count_distinct(values: &dyn Array) -> u64 {
+fn count_distinct(values: &dyn Array) -> (u64, DistinctSketch) {
     let bits = (2 * values.len()).next_power_of_two().max(4096);
     let mut bitmap = vec![0u64; bits / 64];
-    let mut set = |hash: u64| bitmap[(hash as usize & (bits - 1)) / 64] |= 1 << (hash % 64);
+    let mut sketch = DistinctSketch::default();
+    let mut set = |hash: u64| {
+        bitmap[(hash as usize & (bits - 1)) / 64] |= 1 << (hash % 64);
+        sketch.add(hash);
+    };
     let hashes = hash_values(values);
     match values.nulls() {
         Some(nulls) => nulls.valid_indices().for_each(|row| set(hashes[row])),
@@ -47,5 +53,5 @@ fn count_distinct(values: &dyn Array) -> u64 {
     }
     let unset: u32 = bitmap.iter().map(|word| word.count_zeros()).sum();
     let estimate = bits as f64 * (bits as f64 / f64::from(unset)).ln();
-    (estimate.round() as u64).min((values.len() - values.null_count()) as u64)
+    ((estimate.round() as u64).min((values.len() - values.null_count()) as u64), sketch)
 }

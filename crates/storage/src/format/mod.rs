@@ -35,7 +35,7 @@ use crate::keys::Counted;
 use crate::{Position, SegmentInfo};
 
 const MAGIC: [u8; 8] = *b"BALLPARK";
-const VERSION: u32 = 7;
+const VERSION: u32 = 8;
 const TRAILER_BYTES: usize = 24;
 
 /// Bounds the memory that building or compacting one segment takes, and the cost of copying it.
