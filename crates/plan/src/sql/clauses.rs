@@ -56,7 +56,7 @@ pub fn limit_offset(subquery: &mut Query) {
     }
 }
 
-fn one_column(item: &SelectItem) -> Option<&Expr> {
+pub fn one_column(item: &SelectItem) -> Option<&Expr> {
     match item {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
         _ => None,

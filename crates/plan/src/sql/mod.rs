@@ -9,6 +9,7 @@ mod correlated;
 mod definitions;
 mod duplicates;
 mod errors;
+mod grouping;
 mod library;
 pub(crate) mod null_keys;
 mod order;

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
-use super::{clauses, errors, shorthand, times, unsupported, using};
+use super::{clauses, errors, grouping, shorthand, times, unsupported, using};
 use crate::dialect::within_limit;
 
 /// Words and operators. Values and commas are not counted, so IN lists may be long.
@@ -223,6 +223,7 @@ impl VisitorMut for Prepare {
     /// Only now is its WHERE known to be shallow enough to walk.
     fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Error> {
         using::qualify_merged(select);
+        flow(grouping::spell_out(select))?;
         flow(unsupported::in_select(select))
     }
 

@@ -20,7 +20,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
-use super::{bulk, correlated, duplicates, errors, order, unknowns};
+use super::{bulk, correlated, duplicates, errors, grouping, order, unknowns};
 use crate::{Edition, ExactPlan, Input, Source, Statement, dialect, online};
 
 /// One use of a table in a query.
@@ -108,7 +108,7 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
         return plan_err!("a query cannot write; to add rows, use `ballpark load`");
     }
     bulk::check(&plan)?;
-    let plan = correlated::admit(order::settle(plan)?)?;
+    let plan = correlated::admit(order::settle(grouping::compute_keys_first(plan)?)?)?;
     let plan = unknowns::spell_out(plan)?;
     // That has copied subqueries.
     bulk::check(&plan)?;

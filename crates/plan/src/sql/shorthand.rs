@@ -10,7 +10,8 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
-const RENAMED: [(&str, &str); 9] = [
+const RENAMED: [(&str, &str); 10] = [
+    ("grouping_id", "grouping"),
     ("variance", "var_samp"),
     ("ceiling", "ceil"),
     ("count_if", "sum"),
@@ -180,7 +181,7 @@ fn template(name: &str, args: &[&Expr]) -> Option<String> {
     })
 }
 
-fn arguments(call: &Function) -> Option<Vec<&Expr>> {
+pub fn arguments(call: &Function) -> Option<Vec<&Expr>> {
     let FunctionArguments::List(list) = &call.args else { return None };
     let each = list.args.iter().map(|arg| match arg {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),

@@ -52,9 +52,25 @@ SELECT mode, SUM(price) / SUM(SUM(price)) OVER (), AVG(COUNT(*)) OVER (ORDER BY 
 
 -- exact: ROLLUP
 SELECT mode, returned, SUM(quantity) FROM lines GROUP BY ROLLUP (mode, returned);
+SELECT mode, returned, SUM(quantity) FROM lines GROUP BY ROLLUP (1, 2);
+SELECT quantity % 3 AS k, returned, COUNT(*), GROUPING(k), GROUPING_ID(k, returned) FROM lines GROUP BY CUBE (k, 2);
+SELECT quantity % 3 AS quantity, COUNT(*) FROM lines GROUP BY ROLLUP (1) ORDER BY 1, 2;
+SELECT quantity + 1, price / 2 > 9, SUM(quantity + 1), GROUPING(quantity + 1) FROM lines GROUP BY ROLLUP (quantity + 1, 2);
+SELECT quantity + 1, mode, COUNT(*) FROM lines GROUP BY quantity + 1, ROLLUP (mode) ORDER BY GROUPING(mode), 1, 2;
+SELECT CAST(price AS INTEGER) % 2 AS k, COUNT(*) FROM lines GROUP BY ROLLUP (1) HAVING GROUPING(CAST(price AS INTEGER) % 2) = 0;
+SELECT mode, returned, COUNT(*) FROM lines GROUP BY GROUPING SETS ((1, 2), (1), 2, (), 1);
+SELECT mode, returned, COUNT(*) FROM lines GROUP BY 1, ROLLUP (2);
+SELECT mode, returned, quantity, COUNT(*) FROM lines GROUP BY ROLLUP ((1, 2), 3);
+SELECT mode, returned, quantity, COUNT(*) FROM lines GROUP BY CUBE (mode, (returned, quantity));
+SELECT mode, returned, COUNT(*) FROM lines GROUP BY GROUPING SETS (ROLLUP (1, 2), CUBE (2));
+SELECT 'all', 7, mode, COUNT(*) FROM lines GROUP BY ROLLUP (1, 2, 3);
+SELECT mode, COUNT(*) FROM lines WHERE quantity % 2 = 5 GROUP BY ROLLUP (1);
 
 -- exact: not a number
 SELECT mode, CASE WHEN SUM(price) > 1e6 THEN 'many' ELSE 'few' END FROM lines GROUP BY 1;
 
 -- exact: value of a subquery
 SELECT COUNT(*) FROM lines WHERE price > (SELECT AVG(price) FROM lines);
+
+-- error: no such column
+SELECT mode, COUNT(*) FROM lines GROUP BY ROLLUP (1, 3);
