@@ -4,11 +4,23 @@ import java.util.ArrayList;
 
 /** Does what a BI tool does, and prints what it sees. test_postgres.py says what that should be. */
 public class Jdbc {
+    static String all(ResultSet rows, String column) throws SQLException {
+        var values = new java.util.TreeSet<String>();
+        while (rows.next()) values.add(rows.getString(column));
+        return String.join(" ", values);
+    }
+
     public static void main(String[] arguments) throws SQLException {
         var url = "jdbc:postgresql://127.0.0.1:" + arguments[0] + "/ballpark";
         try (var db = DriverManager.getConnection(url, "analyst", arguments[1])) {
             var tables = db.getMetaData().getTables(null, "public", "sal%", new String[] {"TABLE"});
             while (tables.next()) System.out.println("tables: " + tables.getString("TABLE_NAME"));
+            var about = db.getMetaData();
+            System.out.println("schemas: " + all(about.getSchemas(), "TABLE_SCHEM"));
+            System.out.println("types: " + all(about.getTypeInfo(), "TYPE_NAME").replaceAll("bigserial |serial |smallserial ", ""));
+            System.out.println("keys and indexes: none" + all(about.getPrimaryKeys(null, "public", "sales"), "COLUMN_NAME")
+                + all(about.getImportedKeys(null, "public", "sales"), "FK_NAME")
+                + all(about.getIndexInfo(null, "public", "sales", false, true), "INDEX_NAME"));
             var columns = db.getMetaData().getColumns(null, "public", "sales", "%");
             var described = new ArrayList<String>();
             while (columns.next()) described.add(columns.getString("COLUMN_NAME") + " " + columns.getString("TYPE_NAME"));

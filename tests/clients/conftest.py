@@ -44,6 +44,10 @@ def eventually(condition):
     return outcome
 
 
+def address(cluster, token=None):
+    return f"postgres://analyst:{token or cluster.token}@127.0.0.1:{cluster.port}/ballpark"
+
+
 class Cluster:
     def __init__(self, folder):
         self.folder = folder

@@ -8,11 +8,7 @@ import pandas as pd
 import psycopg
 import pytest
 import sqlalchemy
-from conftest import BY_REGION, KINDS, eventually, require_estimate
-
-
-def address(cluster, token=None):
-    return f"postgres://analyst:{token or cluster.token}@127.0.0.1:{cluster.port}/ballpark"
+from conftest import BY_REGION, KINDS, address, eventually, require_estimate
 
 
 def psql(cluster, *commands):
@@ -175,6 +171,9 @@ def test_jdbc(cluster):
     done = subprocess.run([*program, str(cluster.port), cluster.token], capture_output=True, text=True)
     assert done.stdout.splitlines() == [
         "tables: sales",
+        "schemas: pg_catalog public",
+        "types: bool date float4 float8 int2 int4 int8 numeric text timestamp",
+        "keys and indexes: none",
         "columns: id int8, shop int4, region text, amount numeric",
         *["row: 9007199254740993 -12345.60 2026-04-01 2026-04-01 08:30:00.25 true"] * 8,
         "fetched: 20000",

@@ -2,7 +2,7 @@
 //!
 //! Nothing is kept between calls: a ticket, and a prepared statement's handle, is the SQL itself. So any
 //! coordinator can serve it, and it is worth nothing without a token. A query runs within `DoGet`, and ending
-//! that call cancels it. The headers `ballpark-until` and `ballpark-confidence` ask for an estimate.
+//! that call cancels it. Headers such as `ballpark-until` ask for an estimate.
 
 use std::sync::Arc;
 
@@ -33,8 +33,9 @@ use tonic::{Code, Request, Response, Status};
 
 use crate::earshot::Earshot;
 use crate::gateway::Gateway;
-use crate::text::{self, parse_share};
-use crate::whole::{Precision, Whole, widely_known};
+use crate::precision::{Precision, SETTINGS};
+use crate::text;
+use crate::whole::{Whole, widely_known};
 
 const CATALOG: &str = "ballpark";
 const SCHEMA: &str = "public";
@@ -236,10 +237,11 @@ impl FlightSqlService for Flight {
 }
 
 fn precision(headers: &MetadataMap) -> Result<Precision, Status> {
-    let share =
-        |name| headers.get(name).map(|value| parse_share(value.to_str().unwrap_or_default())).transpose();
-    let confidence = share("ballpark-confidence").map_err(status)?.unwrap_or(Precision::default().confidence);
-    Ok(Precision { until: share("ballpark-until").map_err(status)?, confidence })
+    let set = |precision: Precision, name: &&str| match headers.get(format!("ballpark-{name}")) {
+        Some(value) => precision.with(name, value.to_str().unwrap_or_default()),
+        None => Ok(precision),
+    };
+    SETTINGS.iter().try_fold(Precision::default(), set).map_err(status)
 }
 
 fn literal(value: &dyn Array) -> Result<String, Status> {

@@ -13,10 +13,12 @@ mod http;
 mod listen;
 mod metrics;
 mod postgres;
+mod precision;
 mod status;
 mod text;
 mod tokens;
 mod whole;
+mod wrapper;
 
 pub use ballpark_cluster::Role;
 pub use listen::{Tls, serve};

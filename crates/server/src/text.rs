@@ -80,6 +80,16 @@ pub fn parse_share(text: &str) -> Result<f64> {
     share.ok_or_else(|| Error::user("bad_request", format!("'{text}' is not a share like 1% or 0.01")))
 }
 
+/// Which token closes the parenthesis at `open`, if there is one.
+pub fn closing(tokens: &[(Token, Range<usize>)], open: usize) -> Option<usize> {
+    let mut depth = 0;
+    let closes = |at: &usize| {
+        depth += i32::from(tokens[*at].0 == Token::LParen) - i32::from(tokens[*at].0 == Token::RParen);
+        depth == 0
+    };
+    (open..tokens.len()).find(closes).filter(|close| *close > open && tokens[open].0 == Token::LParen)
+}
+
 /// The tokens other than white space and comments, and the bytes that each covers.
 pub fn tokens(sql: &str) -> Option<Vec<(Token, Range<usize>)>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;

@@ -1,8 +1,9 @@
 //! A query as one table, for protocols that have no way to replace a result once it is sent.
 //!
 //! By default that table is the exact answer. With `until` it is the first usable one, in which each estimated
-//! column `x` is a DOUBLE followed by `x_low` and `x_high`. Clients ask for the columns before the query runs,
-//! so they depend on the plan alone: a query that reaches exact first has them too, with bounds equal to `x`.
+//! column `x` is a DOUBLE, and `x_low` and `x_high` are added. They come after all the query's own columns, since
+//! BI tools take those by position. Clients ask for the columns before the query runs, so they depend on the plan
+//! alone: a query that reaches exact first has them too, with bounds equal to `x`.
 
 use std::sync::Arc;
 
@@ -11,24 +12,15 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use ballpark_cluster::{Caller, QueryRequest, State, Update};
 use ballpark_error::{Error, Result};
-use ballpark_plan::Statement;
+use ballpark_plan::{ExactPlan, Statement};
 use futures::StreamExt;
+use tokio::task::spawn_blocking;
 
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, check_length};
+use crate::precision::Precision;
 use crate::text::changes_tables;
-
-#[derive(Clone, Copy)]
-pub struct Precision {
-    pub until: Option<f64>,
-    pub confidence: f64,
-}
-
-impl Default for Precision {
-    fn default() -> Self {
-        Self { until: None, confidence: QueryRequest::default().confidence }
-    }
-}
+use crate::wrapper::{self, Wrapper};
 
 pub struct Whole {
     pub rows: RecordBatch,
@@ -40,13 +32,16 @@ impl Gateway {
     /// The columns that [`Self::whole`] will give: none for a statement without rows.
     pub async fn describe(&self, sql: &str, precision: Precision) -> Result<SchemaRef> {
         check_length(sql)?;
+        if let Some((_, plan)) = self.wrapper(sql).await? {
+            return Ok(columns(&plan.schema, &[], false));
+        }
         Ok(match self.coordinator.plan(sql).await? {
             Statement::Online(plan) if precision.until.is_some() => {
-                with_bounds(&plan.schema, &plan.finish.estimated_columns())
+                columns(&plan.schema, &plan.finish.estimated_columns(), precision.bounds)
             }
-            Statement::Online(plan) => with_bounds(&plan.schema, &[]),
-            Statement::Exact(plan) => with_bounds(&plan.schema, &[]),
-            Statement::Listing(rows) => with_bounds(&rows.schema(), &[]),
+            Statement::Online(plan) => columns(&plan.schema, &[], false),
+            Statement::Exact(plan) => columns(&plan.schema, &[], false),
+            Statement::Listing(rows) => columns(&rows.schema(), &[], false),
             Statement::ExplainAnalyze(_) => {
                 Schema::new(vec![Field::new("analysis", DataType::Utf8, true)]).into()
             }
@@ -61,7 +56,55 @@ impl Gateway {
         caller: &Caller,
         earshot: Earshot,
     ) -> Result<Whole> {
-        let Precision { until, confidence } = precision;
+        check_length(sql)?;
+        let Some((Wrapper { subquery, .. }, plan)) = self.wrapper(sql).await? else {
+            let last = self.last_update(sql, precision, caller, earshot).await?;
+            let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
+            let rows = match changes_tables(sql) {
+                true => RecordBatch::new_empty(Schema::empty().into()),
+                false => table(&last, estimated, precision.bounds)?,
+            };
+            return Ok(Whole { rows, notice: notice(&last, precision) });
+        };
+        let precision = Precision { bounds: true, ..precision };
+        let last = self.last_update(&subquery, precision, caller, earshot).await?;
+        let rows = wrapper::run(&plan, table(&last, &last.estimated, true)?).await?;
+        let rows = cast_to(columns(&plan.schema, &[], false), rows.columns(), rows.num_rows())?;
+        Ok(Whole { rows, notice: notice(&last, precision) })
+    }
+
+    /// The SQL's wrapper and its plan, if it names a subquery's bounds and so has no plan as it stands.
+    async fn wrapper(&self, sql: &str) -> Result<Option<(Wrapper, ExactPlan)>> {
+        let lower = sql.to_lowercase();
+        let lacks_column = |error: Error| error.code == "unknown_column";
+        if !(lower.contains("_low") || lower.contains("_high"))
+            || !self.coordinator.plan(sql).await.is_err_and(lacks_column)
+        {
+            return Ok(None);
+        }
+        for wrapper in Wrapper::candidates(sql) {
+            let Ok(Statement::Online(subquery)) = self.coordinator.plan(&wrapper.subquery).await else {
+                continue;
+            };
+            let estimated = subquery.finish.estimated_columns();
+            let mut fields = subquery.schema.fields().iter().zip(&estimated);
+            if fields.any(|(field, is_estimated)| *is_estimated && wrapper.names_bounds_of(field.name())) {
+                let columns = columns(&subquery.schema, &estimated, true);
+                let planning =
+                    spawn_blocking(move || wrapper.plan(columns).map(|plan| Some((wrapper, plan))));
+                return planning.await.map_err(Error::bug)?;
+            }
+        }
+        Ok(None)
+    }
+
+    async fn last_update(
+        &self,
+        sql: &str,
+        Precision { until, confidence, .. }: Precision,
+        caller: &Caller,
+        earshot: Earshot,
+    ) -> Result<Update> {
         // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
         let max_rows = if until.is_some() { usize::MAX } else { 1 };
         let updates = self.query(
@@ -71,49 +114,48 @@ impl Gateway {
         );
         let last = updates.await?.fold(None, async |_, update| Some(update)).await;
         let last = last.ok_or_else(|| Error::bug("a query gave no update"))?;
-        let estimated = if until.is_some() { &last.estimated[..] } else { &[] };
-        let notice = match last.state {
-            State::Exact if estimated.contains(&true) => Some("this result is exact".into()),
-            State::Exact => last.notice.clone().filter(|_| until.is_some()),
-            State::Stopped => Some(caveat(&last, confidence)),
-            _ => {
-                return Err(last
-                    .error
-                    .unwrap_or_else(|| Error::user("cancelled", "the query was cancelled")));
-            }
-        };
-
-        if changes_tables(sql) {
-            return Ok(Whole { rows: RecordBatch::new_empty(Schema::empty().into()), notice });
+        match last.state {
+            State::Exact | State::Stopped => Ok(last),
+            _ => Err(last.error.unwrap_or_else(|| Error::user("cancelled", "the query was cancelled"))),
         }
-        let mut arrays: Vec<ArrayRef> = Vec::new();
-        for (at, values) in last.answer.rows.columns().iter().enumerate() {
-            arrays.push(values.clone());
-            match last.answer.bounds.get(at).and_then(Option::as_ref) {
-                Some(bounds) => {
-                    arrays.extend([&bounds.low, &bounds.high].map(|side| Arc::new(side.clone()) as _))
-                }
-                None if estimated.get(at) == Some(&true) => arrays.extend([values.clone(), values.clone()]),
-                None => {}
-            }
-        }
-        let schema = with_bounds(&last.schema, estimated);
-        let arrays = arrays.iter().zip(schema.fields()).map(|(array, field)| cast(array, field.data_type()));
-        let arrays = arrays.collect::<Result<_, _>>()?;
-        let options = RecordBatchOptions::new().with_row_count(Some(last.answer.rows.num_rows()));
-        Ok(Whole { rows: RecordBatch::try_new_with_options(schema, arrays, &options)?, notice })
     }
 }
 
-fn with_bounds(schema: &Schema, estimated: &[bool]) -> SchemaRef {
-    let fields = schema.fields().iter().enumerate().flat_map(|(at, field)| match estimated.get(at) {
-        Some(true) => {
-            let named = |suffix| Field::new(format!("{}{suffix}", field.name()), DataType::Float64, true);
-            ["", "_low", "_high"].map(named).into()
+/// An update's rows, under [`columns`].
+fn table(update: &Update, estimated: &[bool], has_bounds: bool) -> Result<RecordBatch> {
+    let rows = &update.answer.rows;
+    let mut arrays = rows.columns().to_vec();
+    for at in (0..estimated.len()).filter(|at| has_bounds && estimated[*at]) {
+        arrays.extend(match update.answer.bounds.get(at).and_then(Option::as_ref) {
+            Some(bounds) => [&bounds.low, &bounds.high].map(|side| Arc::new(side.clone()) as ArrayRef),
+            None => [rows.column(at).clone(), rows.column(at).clone()],
+        });
+    }
+    cast_to(columns(&update.schema, estimated, has_bounds), &arrays, rows.num_rows())
+}
+
+fn cast_to(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
+    let arrays = arrays.iter().zip(schema.fields()).map(|(array, field)| cast(array, field.data_type()));
+    let arrays = arrays.collect::<Result<_, _>>()?;
+    Ok(RecordBatch::try_new_with_options(
+        schema,
+        arrays,
+        &RecordBatchOptions::new().with_row_count(Some(rows)),
+    )?)
+}
+
+fn columns(schema: &Schema, estimated: &[bool], has_bounds: bool) -> SchemaRef {
+    let (mut own, mut bounds) = (Vec::new(), Vec::new());
+    for (at, field) in schema.fields().iter().enumerate() {
+        let double = |suffix| Field::new(format!("{}{suffix}", field.name()), DataType::Float64, true);
+        if estimated.get(at) == Some(&true) {
+            own.push(double(""));
+            bounds.extend(["_low", "_high"].map(double).into_iter().filter(|_| has_bounds));
+        } else {
+            own.push(Field::new(field.name(), widely_known(field.data_type()), true));
         }
-        _ => vec![Field::new(field.name(), widely_known(field.data_type()), true)],
-    });
-    Schema::new(fields.collect::<Vec<_>>()).into()
+    }
+    Schema::new([own, bounds].concat()).into()
 }
 
 /// The newer Arrow types are unknown to many clients.
@@ -127,12 +169,21 @@ pub fn widely_known(kind: &DataType) -> DataType {
     }
 }
 
-fn caveat(update: &Update, confidence: f64) -> String {
-    let read = update.inputs.iter().map(|(alias, fraction)| format!("{:.1}% of {alias}", fraction * 100.0));
-    format!(
-        "this result is an estimate, from {}. The _low and _high columns bound each value with {}% \
-         confidence; NULL means unbounded. Rare groups may be missing",
-        read.collect::<Vec<_>>().join(", "),
-        (confidence * 1e6).round() / 1e4,
-    )
+fn notice(last: &Update, precision: Precision) -> Option<String> {
+    precision.until?;
+    if last.state == State::Exact {
+        return if last.estimated.contains(&true) {
+            Some("this result is exact".into())
+        } else {
+            last.notice.clone()
+        };
+    }
+    let read = last.inputs.iter().map(|(alias, fraction)| format!("{:.1}% of {alias}", fraction * 100.0));
+    let confidence = (precision.confidence * 1e6).round() / 1e4;
+    let bounds = match precision.bounds {
+        true => format!("The _low and _high columns bound each value with {confidence}% confidence; NULL means unbounded"),
+        false => "Only its largest groups are as close as was asked; ballpark.bounds = on shows how close the rest are".into(),
+    };
+    let read = read.collect::<Vec<_>>().join(", ");
+    Some(format!("this result is an estimate, from {read}. {bounds}. Rare groups may be missing"))
 }

@@ -4,6 +4,8 @@
 //! a client has pipelined a message, which every driver does, so a disconnect would not cancel; and it keeps
 //! messages and prepared statements of any size and number.
 
+mod copy;
+mod cursor;
 mod pg_catalog;
 mod session;
 mod values;
@@ -20,6 +22,7 @@ use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
 use futures::FutureExt;
 use pgwire::api::{ConnectionHandle, ConnectionManager};
+use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT,
@@ -35,8 +38,9 @@ use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::listen::GREETING;
 use crate::text;
+use cursor::Cursor;
 use session::{Reply, Session};
-use wire::Wire;
+use wire::{Greeted, Wire};
 
 /// How many prepared statements, and how many portals, a connection may keep.
 const MAX_STATEMENTS: usize = 1024;
@@ -65,11 +69,11 @@ impl Postgres {
         earshot: Earshot,
     ) -> io::Result<()> {
         let greeting = timeout(GREETING, wire::greet(socket, tls, self, visitor));
-        let Some((wire, token, key)) = greeting.await?? else { return Ok(()) };
+        let Some(Greeted { wire, token, key, options }) = greeting.await?? else { return Ok(()) };
         let (cancels, _registered) = self.connections.register(key.pid, key.secret_key);
         let conversation = Conversation {
             wire,
-            session: Session::new(self.gateway.clone(), earshot, token),
+            session: Session::new(self.gateway.clone(), earshot, token, options),
             cancels,
             statements: HashMap::new(),
             portals: HashMap::new(),
@@ -180,7 +184,9 @@ impl Conversation {
         }
         for sql in statements {
             let reply = self.run(sql).await?;
-            if let Some(rows) = &reply.rows {
+            if let (Some(rows), Some(format)) = (&reply.rows, reply.copy) {
+                self.copy_out(rows, format).await?;
+            } else if let Some(rows) = &reply.rows {
                 self.wire.send(Out::RowDescription(values::describe(&rows.schema(), &[]))).await?;
                 self.send_rows(rows, &[]).await?;
             }
@@ -228,16 +234,29 @@ impl Conversation {
         let prepared = find(&mut self.statements, name)?;
         let nulls = prepared.parameter_types.iter().map(|&oid| values::literal(None, oid, false));
         let sql = text::bind(&prepared.sql, &nulls.collect::<Result<Vec<_>>>()?)?;
-        prepared.described = self.session.describe(&sql).await?;
         let types = prepared.parameter_types.iter().map(|&oid| values::or_text(oid)).collect();
+        let described = self.describe(&sql).await?;
         self.wire.send(Out::ParameterDescription(ParameterDescription::new(types))).await?;
-        Ok(description(prepared.described.as_ref(), &[]))
+        find(&mut self.statements, name)?.described.clone_from(&described);
+        Ok(description(described.as_ref(), &[]))
     }
 
     async fn describe_portal(&mut self, name: &str) -> Result<Out> {
+        let sql = find(&mut self.portals, name)?.sql.clone();
+        let described = self.describe(&sql).await?;
         let portal = find(&mut self.portals, name)?;
-        portal.described = self.session.describe(&portal.sql).await?;
+        portal.described = described;
         Ok(description(portal.described.as_ref(), &portal.formats))
+    }
+
+    async fn describe(&mut self, sql: &str) -> Result<Option<SchemaRef>> {
+        match Cursor::of(sql)? {
+            Some(Cursor::Fetch { name, .. }) => {
+                self.session.describe(&find(&mut self.portals, &name)?.sql).await
+            }
+            Some(_) => Ok(None),
+            None => self.session.describe(sql).await,
+        }
     }
 
     async fn execute(&mut self, name: &str, max_rows: i32) -> Result<Out> {
@@ -252,6 +271,11 @@ impl Conversation {
             None => self.run(&sql).await?,
         };
         let mut outcome = Out::CommandComplete(CommandComplete::new(reply.tag.clone()));
+        if let Some(format) = reply.copy
+            && let Some(rows) = reply.rows.take()
+        {
+            self.copy_out(&rows, format).await?;
+        }
         if let Some(rows) = &mut reply.rows {
             let describe = |schema: &SchemaRef| values::describe(schema, &formats);
             if described.is_some_and(|described| describe(&described) != describe(&rows.schema())) {
@@ -269,8 +293,44 @@ impl Conversation {
         Ok(outcome)
     }
 
-    /// Runs a statement until it ends, or is cancelled, or the client goes away.
     async fn run(&mut self, sql: &str) -> Result<Reply> {
+        match Cursor::of(sql)? {
+            Some(cursor) => self.obey(cursor).await,
+            None => self.run_in_session(sql).await,
+        }
+    }
+
+    /// A cursor is a portal that SQL names.
+    async fn obey(&mut self, cursor: Cursor<'_>) -> Result<Reply> {
+        Ok(match cursor {
+            Cursor::Declare { name, query } => {
+                let portal = Portal { sql: query.into(), formats: Vec::new(), described: None, reply: None };
+                keep(&mut self.portals, name, portal, MAX_PORTALS)?;
+                Reply::tag("DECLARE CURSOR")
+            }
+            Cursor::Fetch { name, count } => {
+                let portal = find(&mut self.portals, &name)?;
+                let (sql, begun) = (portal.sql.clone(), portal.reply.take());
+                let mut reply = match begun {
+                    Some(reply) => reply,
+                    None => self.run_in_session(&sql).await?,
+                };
+                let rows =
+                    reply.rows.take().ok_or_else(|| Error::user("bad_sql", "a cursor takes a query"))?;
+                let count = count.min(rows.num_rows());
+                reply.rows = Some(rows.slice(count, rows.num_rows() - count));
+                find(&mut self.portals, &name)?.reply = Some(reply);
+                Reply { rows: Some(rows.slice(0, count)), ..Reply::tag(&format!("FETCH {count}")) }
+            }
+            Cursor::Close { name } => {
+                self.portals.remove(&name);
+                Reply::tag("CLOSE CURSOR")
+            }
+        })
+    }
+
+    /// Runs a statement until it ends, or is cancelled, or the client goes away.
+    async fn run_in_session(&mut self, sql: &str) -> Result<Reply> {
         let cancelled = self.cancels.start_query().await;
         let mut reply = tokio::select! {
             reply = self.session.run(sql) => reply?,
@@ -289,15 +349,38 @@ impl Conversation {
     }
 
     async fn send_rows(&mut self, rows: &RecordBatch, formats: &[i16]) -> Result<()> {
-        const ROWS_AT_A_TIME: usize = 1024;
-        for start in (0..rows.num_rows()).step_by(ROWS_AT_A_TIME) {
-            for row in values::rows(&rows.slice(start, ROWS_AT_A_TIME.min(rows.num_rows() - start)), formats)?
-            {
+        for piece in pieces(rows) {
+            for row in values::rows(&piece, formats)? {
                 self.wire.send(Out::DataRow(row)).await?;
             }
         }
         Ok(())
     }
+
+    /// The head travels with the first row, as PostgreSQL sends it and drivers expect.
+    async fn copy_out(&mut self, rows: &RecordBatch, format: copy::Format) -> Result<()> {
+        let (code, columns) = (format.code(), rows.num_columns());
+        let response = CopyOutResponse::new(code as i8, columns as i16, vec![code; columns]);
+        self.wire.send(Out::CopyOutResponse(response)).await?;
+        let mut head = format.head(rows.schema_ref().fields().iter().map(|field| field.name()));
+        let mut message = |data: &[u8]| [&std::mem::take(&mut head)[..], data].concat();
+        for piece in pieces(rows) {
+            for row in values::rows(&piece, &[code])? {
+                self.wire.send(Out::CopyData(CopyData::new(message(&format.row(&row)).into()))).await?;
+            }
+        }
+        let last = message(&format.tail());
+        if !last.is_empty() {
+            self.wire.send(Out::CopyData(CopyData::new(last.into()))).await?;
+        }
+        Ok(self.wire.send(Out::CopyDone(CopyDone::new())).await?)
+    }
+}
+
+fn pieces(rows: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
+    const ROWS_AT_A_TIME: usize = 1024;
+    let starts = (0..rows.num_rows()).step_by(ROWS_AT_A_TIME);
+    starts.map(|start| rows.slice(start, ROWS_AT_A_TIME.min(rows.num_rows() - start)))
 }
 
 fn description(schema: Option<&SchemaRef>, formats: &[i16]) -> Out {

@@ -4,6 +4,7 @@
 //! Transactions are accepted because drivers open them unasked, but they hold nothing: each query reads the
 //! latest snapshot, and CREATE and DROP take effect at once.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
@@ -11,19 +12,21 @@ use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::pg_catalog;
 use super::wire::SERVER_VERSION;
+use super::{copy, pg_catalog};
 use crate::earshot::Earshot;
 use crate::gateway::Gateway;
-use crate::text::{self, parse_share};
-use crate::whole::{Precision, Whole};
+use crate::precision::{Precision, unknown_setting};
+use crate::text;
+use crate::whole::Whole;
 
 /// Settings that cannot be changed, and the values that describe Ballpark.
-const FIXED: [(&str, &str); 9] = [
+pub const FIXED: [(&str, &str); 10] = [
     ("client_encoding", "UTF8"),
     ("datestyle", "ISO, YMD"),
     ("extra_float_digits", "3"),
     ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
     ("search_path", "public"),
     ("server_version", SERVER_VERSION),
     ("standard_conforming_strings", "on"),
@@ -31,12 +34,32 @@ const FIXED: [(&str, &str); 9] = [
     ("transaction_isolation", "read committed"),
 ];
 
+pub fn fixed_setting(name: &str) -> Option<&'static str> {
+    FIXED.iter().find(|(fixed, _)| *fixed == name).map(|(_, value)| *value)
+}
+
+pub type Settings = BTreeMap<String, String>;
+
+/// Ballpark's settings among a connection's `options`, which libpq takes from PGOPTIONS.
+pub fn startup_settings(options: &str) -> Result<Settings> {
+    let words = options.split_whitespace().map(|word| word.trim_start_matches("-c").trim_start_matches("--"));
+    let mut settings = Settings::new();
+    for setting in words.filter_map(|word| word.strip_prefix("ballpark.")) {
+        let (name, value) = setting.split_once('=').unwrap_or((setting, ""));
+        Precision::default().with(name, value)?;
+        settings.insert(name.into(), value.into());
+    }
+    Ok(settings)
+}
+
 pub struct Session {
     gateway: Arc<Gateway>,
     earshot: Earshot,
     /// Checked for each statement, so that revoking it reaches open connections.
     token: String,
-    precision: Precision,
+    /// Ballpark's own settings, without their prefix: those that came with the connection, and those set since.
+    options: Settings,
+    settings: Settings,
     pub in_transaction: bool,
 }
 
@@ -47,10 +70,12 @@ pub struct Reply {
     pub notice: Option<String>,
     /// A prepared statement to forget, or `all`.
     pub forgets: Option<String>,
+    /// The rows are to be sent as COPY sends them.
+    pub copy: Option<copy::Format>,
 }
 
 impl Reply {
-    fn tag(tag: &str) -> Self {
+    pub fn tag(tag: &str) -> Self {
         Self { tag: tag.into(), ..Self::default() }
     }
 
@@ -69,6 +94,7 @@ enum Command {
     Show(String),
     Deallocate(String),
     Discard,
+    Copy,
     Catalog,
     Planned,
 }
@@ -100,6 +126,7 @@ impl Command {
             ["show", name] if *name != "tables" => Self::Show(name.to_string()),
             ["deallocate", .., name] => Self::Deallocate(name.to_string()),
             ["discard", "all"] => Self::Discard,
+            ["copy", ..] => Self::Copy,
             _ if pg_catalog::is_asked_by(sql) => Self::Catalog,
             _ => Self::Planned,
         }
@@ -107,8 +134,13 @@ impl Command {
 }
 
 impl Session {
-    pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String) -> Self {
-        Self { gateway, earshot, token, precision: Precision::default(), in_transaction: false }
+    pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String, options: Settings) -> Self {
+        Self { gateway, earshot, token, options, settings: Settings::new(), in_transaction: false }
+    }
+
+    fn precision(&self) -> Result<Precision> {
+        let mut settings = self.options.iter().chain(&self.settings);
+        settings.try_fold(Precision::default(), |precision, (name, value)| precision.with(name, value))
     }
 
     /// The columns that running the statement would give, if it gives rows.
@@ -117,7 +149,7 @@ impl Session {
         let schema = match Command::of(sql) {
             Command::Show(name) => self.show(&name)?.schema(),
             Command::Catalog => self.ask_catalog(sql).await?.schema(),
-            Command::Planned if !sql.is_empty() => self.gateway.describe(sql, self.precision).await?,
+            Command::Planned if !sql.is_empty() => self.gateway.describe(sql, self.precision()?).await?,
             _ => return Ok(None),
         };
         Ok(Some(schema).filter(|schema| !schema.fields().is_empty()))
@@ -141,12 +173,24 @@ impl Session {
             Command::Show(name) => Reply::rows(self.show(&name)?),
             Command::Deallocate(name) => Reply { forgets: Some(name), ..Reply::tag("DEALLOCATE") },
             Command::Discard => {
-                self.precision = Precision::default();
+                self.settings.clear();
                 Reply { forgets: Some("all".into()), ..Reply::tag("DISCARD ALL") }
+            }
+            Command::Copy => {
+                let (query, format) = copy::parse(sql)?;
+                let is_query = matches!(
+                    text::verb(query).as_str(),
+                    "SELECT" | "WITH" | "SHOW" | "EXPLAIN" | "DESCRIBE" | "VALUES" | "("
+                );
+                if !is_query {
+                    return Err(Error::user("unsupported", "COPY takes a query"));
+                }
+                let reply = Box::pin(self.run(query)).await?;
+                Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }
             }
             Command::Catalog => Reply::rows(self.ask_catalog(sql).await?),
             Command::Planned => {
-                match self.gateway.whole(sql, self.precision, &caller, self.earshot.clone()).await? {
+                match self.gateway.whole(sql, self.precision()?, &caller, self.earshot.clone()).await? {
                     Whole { rows, notice } if rows.num_columns() > 0 => Reply { notice, ..Reply::rows(rows) },
                     Whole { .. } => Reply {
                         notice: self
@@ -165,35 +209,29 @@ impl Session {
 
     /// Returns a notice if the setting is one that Ballpark ignores.
     fn set(&mut self, name: &str, value: Option<&str>) -> Result<Option<String>> {
-        let share = || {
-            value.filter(|value| !matches!(*value, "default" | "off" | "exact")).map(parse_share).transpose()
-        };
-        match name {
-            "all" => self.precision = Precision::default(),
-            "ballpark.until" => self.precision.until = share()?,
-            "ballpark.confidence" => {
-                self.precision.confidence = share()?.unwrap_or(Precision::default().confidence)
+        match (name, name.strip_prefix("ballpark."), value.filter(|value| *value != "default")) {
+            ("all", ..) => self.settings.clear(),
+            (_, Some(own), Some(value)) => {
+                Precision::default().with(own, value)?;
+                self.settings.insert(own.into(), value.into());
             }
-            _ if name.contains("ballpark") => return Err(unknown(name)),
-            "application_name" | "extra_float_digits" => {}
+            (_, Some(own), None) if Precision::default().show(own).is_some() => {
+                drop(self.settings.remove(own))
+            }
+            _ if name.contains("ballpark") => return Err(unknown_setting(name)),
+            ("application_name" | "extra_float_digits", ..) => {}
+            (.., Some(value)) if fixed_setting(name).is_some_and(|it| it.eq_ignore_ascii_case(value)) => {}
             _ => return Ok(Some(format!("{name} has no effect in Ballpark"))),
         }
         Ok(None)
     }
 
     fn show(&self, name: &str) -> Result<RecordBatch> {
-        let value = match name {
-            "ballpark.until" => self.precision.until.map_or("exact".into(), |until| until.to_string()),
-            "ballpark.confidence" => self.precision.confidence.to_string(),
-            _ => FIXED.iter().find(|(fixed, _)| *fixed == name).ok_or_else(|| unknown(name))?.1.into(),
+        let value = match name.strip_prefix("ballpark.") {
+            Some(own) => self.precision()?.show(own),
+            None => fixed_setting(name).map(String::from),
         };
+        let value = value.ok_or_else(|| unknown_setting(name))?;
         Ok(RecordBatch::try_from_iter([(name, Arc::new(StringArray::from(vec![value])) as ArrayRef)])?)
     }
-}
-
-fn unknown(name: &str) -> Error {
-    Error::user(
-        "bad_request",
-        format!("there is no setting {name}; try ballpark.until or ballpark.confidence"),
-    )
 }

@@ -18,6 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::codec::{Decoder, Encoder, Framed};
 
 use super::Postgres;
+use super::session::{Settings, startup_settings};
 use crate::door::Visitor;
 use crate::earshot::HEARTBEAT;
 use crate::gateway::MAX_SQL_BYTES;
@@ -33,25 +34,35 @@ pub struct Wire {
     early: VecDeque<In>,
 }
 
-/// Authenticates a client, and returns its token and the key that will cancel its queries. `None` if it was
-/// refused, or came only to cancel a query.
+pub struct Greeted {
+    pub wire: Wire,
+    pub token: String,
+    /// What will cancel its queries.
+    pub key: CancelRequest,
+    pub options: Settings,
+}
+
+/// Authenticates a client. `None` if it was refused, or came only to cancel a query.
 pub async fn greet(
     socket: TcpStream,
     tls: Option<TlsAcceptor>,
     server: &Postgres,
     visitor: &Visitor,
-) -> io::Result<Option<(Wire, String, CancelRequest)>> {
+) -> io::Result<Option<Greeted>> {
     let must_be_secure = tls.is_some();
     let Some(mut client) = negotiate_tls::<()>(socket, tls).await? else { return Ok(None) };
-    match client.next().await.transpose()? {
-        Some(In::Startup(startup)) => protocol_negotiation(&mut client, &startup).await?,
+    let options = match client.next().await.transpose()? {
+        Some(In::Startup(startup)) => {
+            protocol_negotiation(&mut client, &startup).await?;
+            startup_settings(startup.parameters.get("options").map_or("", String::as_str))
+        }
         // Most clients send these in the clear, whatever the connection that they cancel.
         Some(In::CancelRequest(request)) => {
             server.connections.cancel(request.pid, &request.secret_key).await;
             return Ok(None);
         }
         _ => return Ok(None),
-    }
+    };
     if must_be_secure && !client.is_secure() {
         let refusal =
             Error::user("unauthenticated", "this server needs TLS: set sslmode=require or stricter");
@@ -63,9 +74,10 @@ pub async fn greet(
     let mut client = client.map_codec(|codec| Bounded(codec, MAX_PASSWORD_BYTES));
     let Some(In::PasswordMessageFamily(password)) = client.next().await.transpose()? else { return Ok(None) };
     let token = password.into_password()?.password;
-    if let Err(refusal) = server.gateway.authenticate(&token).and_then(|_| visitor.welcome()) {
-        return client.send(error("FATAL", &refusal)).await.map(|()| None);
-    }
+    let options = match server.gateway.authenticate(&token).and_then(|_| visitor.welcome()).and(options) {
+        Ok(options) => options,
+        Err(refusal) => return client.send(error("FATAL", &refusal)).await.map(|()| None),
+    };
 
     let mut client = client.map_codec(|Bounded(codec, _)| codec);
     let (_, secret) = RandomPidSecretKeyGenerator::default().generate(&client);
@@ -76,7 +88,7 @@ pub async fn greet(
     parameters.is_superuser = false;
     finish_authentication(&mut client, &parameters).await?;
     let framed = client.map_codec(|codec| Bounded(codec, 2 * MAX_SQL_BYTES));
-    Ok(Some((Wire { framed, early: VecDeque::new() }, token, key)))
+    Ok(Some(Greeted { wire: Wire { framed, early: VecDeque::new() }, token, key, options }))
 }
 
 impl Wire {

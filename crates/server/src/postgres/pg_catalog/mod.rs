@@ -3,21 +3,23 @@
 //! They ask in SQL, so the catalog is a few views of the snapshot, which DataFusion queries right here. Their
 //! SQL is first made `plain`.
 
+mod absent;
 mod plain;
 
+use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DataType, Int64Type, SchemaRef};
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
 use datafusion::prelude::{SessionConfig, SessionContext};
-use datafusion::sql::sqlparser::ast::{Query, Statement, VisitMut};
+use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Statement, Visit, VisitMut, Visitor};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -30,6 +32,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use self::plain::{MakePlain, constant};
+use super::session::FIXED;
 use super::values::pg_type;
 use crate::text;
 
@@ -37,6 +40,7 @@ use crate::text;
 const MAX_SQL_BYTES: usize = 16 << 10;
 /// Each `||` may double a string.
 const MAX_DOUBLINGS: usize = 4;
+const MAX_DEPTH: usize = 100;
 const BATCH_ROWS: usize = 32;
 const MAX_MEMORY: usize = 64 << 20;
 const MAX_TIME: Duration = Duration::from_secs(5);
@@ -45,6 +49,28 @@ const FIRST_OID: i64 = 16_384;
 
 static TURNS: Semaphore = Semaphore::const_new(2);
 static VIEWS: LazyLock<Vec<&str>> = LazyLock::new(|| text::statements(include_str!("views.sql")));
+
+/// A table, as PostgreSQL would list it.
+struct Relation {
+    oid: i64,
+    name: String,
+    kind: String,
+    rows: i64,
+    schema: SchemaRef,
+}
+
+impl Relation {
+    fn all(snapshot: &Snapshot) -> Vec<Self> {
+        let tables = snapshot.tables.values().map(|table| Self {
+            oid: FIRST_OID + table.id as i64,
+            name: table.name.clone(),
+            kind: "r".into(),
+            rows: table.rows() as i64,
+            schema: table.schema.clone(),
+        });
+        tables.collect()
+    }
+}
 
 pub fn is_asked_by(sql: &str) -> bool {
     let tokens = text::tokens(sql).unwrap_or_default();
@@ -56,20 +82,36 @@ pub fn is_asked_by(sql: &str) -> bool {
     (0..tokens.len()).any(|at| match word(at).as_str() {
         "pg_catalog" | "information_schema" => true,
         "from" | "join" => has_view(&word(at + 1)),
+        "current_schema" => true,
         name => is_call(at) && constant(name).is_some(),
     })
 }
 
 pub async fn answer(sql: &str, snapshot: Arc<Snapshot>) -> Result<RecordBatch> {
     let too_large = || Error::user("too_large", "this is too much to ask of the PostgreSQL catalog");
-    if sql.len() > MAX_SQL_BYTES || may_multiply(sql) {
+    if sql.len() > MAX_SQL_BYTES {
         return Err(too_large());
+    }
+    // With nothing in `pg_stat_activity`, these would seem to succeed.
+    if ["pg_cancel_backend", "pg_terminate_backend"].iter().any(|name| sql.contains(name)) {
+        return Err(Error::user("unsupported", "to stop another connection's query, use `ballpark cancel`"));
     }
     let sql = sql.to_owned();
     let asking = async move {
-        let mut query = parse(&sql)?;
-        let _ = VisitMut::visit(&mut query, &mut MakePlain);
-        let mut rows = context(&snapshot).await?.sql(&query.to_string()).await?.execute_stream().await?;
+        // The planner's limits on size hold at once. What it does not support may yet be rewritten away.
+        ballpark_plan::check_limits(&sql)
+            .or_else(|error| (error.code == "unsupported").then_some(()).ok_or(error))?;
+        let (mut query, relations) = (parse(&sql)?, Relation::all(&snapshot));
+        if Visit::visit(&query, &mut Depth(0)).is_break() {
+            return Err(too_large());
+        }
+        let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&relations));
+        let plain = query.to_string();
+        ballpark_plan::check_limits(&plain)?;
+        if may_multiply(&plain) {
+            return Err(too_large());
+        }
+        let mut rows = context(&relations).await?.sql(&plain).await?.execute_stream().await?;
         let (mut batches, mut bytes) = (Vec::new(), 0);
         while let Some(batch) = rows.try_next().await? {
             let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
@@ -90,7 +132,7 @@ pub async fn answer(sql: &str, snapshot: Arc<Snapshot>) -> Result<RecordBatch> {
     timeout(2 * MAX_TIME, aside).await.map_err(|_| too_large())?
 }
 
-/// A WITH can use each of its tables twice in the next, or recur. psql and JDBC have no need of one.
+/// A WITH can use each of its tables twice in the next, or recur. Clients have one only over `absent` catalogs.
 fn may_multiply(sql: &str) -> bool {
     let doublings = |(token, _): (Token, _)| match token {
         Token::Word(word) if word.keyword == Keyword::WITH => MAX_DOUBLINGS + 1,
@@ -99,9 +141,25 @@ fn may_multiply(sql: &str) -> bool {
     text::tokens(sql).into_iter().flatten().map(doublings).sum::<usize>() > MAX_DOUBLINGS
 }
 
+/// Stops at an expression that is too deep to copy or print.
+struct Depth(usize);
+
+impl Visitor for Depth {
+    type Break = ();
+
+    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.0 += 1;
+        if self.0 > MAX_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+        self.0 -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
 /// Only a query is let through: DataFusion's other statements read and write files.
 fn parse(sql: &str) -> Result<Query> {
-    ballpark_plan::check_limits(sql)?;
     let statements =
         Parser::parse_sql(&PostgreSqlDialect {}, sql).map_err(|error| Error::user("bad_sql", error))?;
     match <[_; 1]>::try_from(statements) {
@@ -110,7 +168,7 @@ fn parse(sql: &str) -> Result<Query> {
     }
 }
 
-async fn context(snapshot: &Snapshot) -> Result<SessionContext> {
+async fn context(tables: &[Relation]) -> Result<SessionContext> {
     let config = SessionConfig::new()
         .with_target_partitions(1)
         .with_batch_size(BATCH_ROWS)
@@ -128,27 +186,30 @@ async fn context(snapshot: &Snapshot) -> Result<SessionContext> {
     ["generate_series", "range"].into_iter().for_each(|name| context.deregister_udtf(name));
     context.register_udf(format_type());
 
-    let oid = |id: u64| FIRST_OID + id as i64;
-    let tables: Vec<_> = snapshot.tables.values().collect();
     let rows = [
-        ("oid", numbers(tables.iter().map(|table| oid(table.id)))),
+        ("oid", numbers(tables.iter().map(|table| table.oid))),
         ("name", names(tables.iter().map(|table| &table.name))),
-        ("row_count", numbers(tables.iter().map(|table| table.rows() as i64))),
+        ("kind", names(tables.iter().map(|table| &table.kind))),
+        ("row_count", numbers(tables.iter().map(|table| table.rows))),
     ];
     context.register_batch("ballpark_tables", RecordBatch::try_from_iter(rows)?)?;
     let columns = tables
         .iter()
-        .flat_map(|table| (1..).zip(table.schema.fields()).map(|(at, field)| (table.id, at, field)));
+        .flat_map(|table| (1..).zip(table.schema.fields()).map(|(at, field)| (table.oid, at, field)));
     let columns: Vec<_> = columns.collect();
     let types = || columns.iter().map(|(.., field)| pg_type(field.data_type()));
     let rows = [
-        ("table_oid", numbers(columns.iter().map(|(table, ..)| oid(*table)))),
+        ("table_oid", numbers(columns.iter().map(|(table, ..)| *table))),
         ("place", numbers(columns.iter().map(|(_, at, _)| *at))),
         ("name", names(columns.iter().map(|(.., field)| field.name()))),
         ("type_oid", numbers(types().map(|(kind, _)| kind.oid().into()))),
         ("type_modifier", numbers(types().map(|(_, modifier)| modifier.into()))),
     ];
     context.register_batch("ballpark_columns", RecordBatch::try_from_iter(rows)?)?;
+    let (setting, value): (Vec<_>, Vec<_>) = FIXED.into_iter().unzip();
+    let rows = [("name", setting), ("setting", value)]
+        .map(|(name, texts)| (name, Arc::new(StringArray::from(texts)) as _));
+    context.register_batch("ballpark_settings", RecordBatch::try_from_iter(rows)?)?;
     for view in VIEWS.iter() {
         context.sql(view).await?;
     }
@@ -191,6 +252,12 @@ fn format_type() -> ScalarUDF {
         Volatility::Immutable,
         Arc::new(function),
     )
+}
+
+/// The name under which a relation or function is known here.
+fn plain_name(name: &ObjectName) -> String {
+    let name = name.to_string().to_lowercase().replace('"', "");
+    name.trim_start_matches("pg_catalog.").replace("information_schema.", "information_schema_")
 }
 
 fn has_view(name: &str) -> bool {

@@ -1,22 +1,21 @@
 //! Rewriting what only PostgreSQL understands.
 //!
-//! Casts to object ids and collations go, functions about owners and visibility become constants, and a query
-//! over a catalog in which Ballpark has nothing (indexes, triggers, policies) is known to be empty without being
-//! understood.
+//! Casts to object ids and collations go, functions about owners and visibility become constants, and whatever
+//! depends on an `absent` catalog becomes empty or NULL.
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, Expr, Ident, JoinOperator, ObjectName, Query, SelectItem, SetExpr, TableFactor,
-    Value, VisitorMut,
+    self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
+    ObjectName, Query, SelectItem, SetExpr, Value, VisitorMut,
 };
 
-use super::{has_view, parse};
+use super::{Relation, absent, parse, plain_name};
+use crate::postgres::session::fixed_setting;
 use crate::postgres::wire::SERVER_VERSION;
 
 /// The value of a function that is the same for everything in Ballpark.
 pub fn constant(function: &str) -> Option<Value> {
-    let text = |text: &str| Value::SingleQuotedString(text.into());
     Some(match function {
         "pg_table_is_visible" | "pg_type_is_visible" | "has_table_privilege" | "has_schema_privilege" => {
             Value::Boolean(true)
@@ -26,40 +25,43 @@ pub fn constant(function: &str) -> Option<Value> {
         "pg_encoding_to_char" => text("UTF8"),
         "version" => text(&format!("PostgreSQL {SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"))),
         "array_to_string" => text(""),
-        "pg_get_expr" | "obj_description" | "col_description" | "pg_size_pretty" | "to_regtype" => {
-            Value::Null
-        }
+        "pg_my_temp_schema" | "pg_backend_pid" => Value::Number("0".into(), false),
+        "pg_get_expr" | "obj_description" | "col_description" | "pg_size_pretty" | "to_regtype"
+        | "current_schemas" | "current_setting" | "pg_get_viewdef" => Value::Null,
         _ => return None,
     })
 }
 
-/// The name under which a relation or function is known here.
-fn plain_name(name: &ObjectName) -> String {
-    let name = name.to_string().to_lowercase().replace('"', "");
-    name.trim_start_matches("pg_catalog.").replace("information_schema.", "information_schema_")
+fn text(text: &str) -> Value {
+    Value::SingleQuotedString(text.into())
 }
 
-/// Whether every row of the query needs a row of a catalog in which Ballpark has nothing.
-fn is_empty(body: &SetExpr) -> bool {
-    let is_absent = |relation: &TableFactor| match relation {
-        TableFactor::Table { name, args: None, .. } => {
-            let name = plain_name(name);
-            (name.starts_with("pg_") || name.starts_with("information_schema_")) && !has_view(&name)
-                || ["pg_attrdef", "pg_description", "pg_index"].contains(&name.as_str())
+fn string(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Value(literal) => literal.value.clone().into_string(),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => string(inner),
+        _ => None,
+    }
+}
+
+fn is_null(expr: &Expr) -> bool {
+    match expr {
+        Expr::Value(literal) => literal.value == Value::Null,
+        Expr::Nested(inner) => is_null(inner),
+        _ => false,
+    }
+}
+
+/// The items of `ARRAY['a', 'b']` or of `'{a,b}'`.
+fn items(array: &Expr) -> Option<Vec<Expr>> {
+    match array {
+        Expr::Array(values) => Some(values.elem.clone()),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => items(inner),
+        literal => {
+            let list = string(literal)?;
+            let list = list.strip_prefix('{')?.strip_suffix('}')?.split(',');
+            Some(list.map(|item| Expr::value(text(item.trim().trim_matches('"')))).collect())
         }
-        TableFactor::Derived { subquery, .. } => is_empty(&subquery.body),
-        _ => false,
-    };
-    let is_inner =
-        |join: &&ast::Join| matches!(join.join_operator, JoinOperator::Join(_) | JoinOperator::Inner(_));
-    match body {
-        SetExpr::Select(select) => select.from.iter().any(|from| {
-            is_absent(&from.relation)
-                || from.joins.iter().filter(is_inner).any(|join| is_absent(&join.relation))
-        }),
-        SetExpr::SetOperation { left, right, .. } => is_empty(left) && is_empty(right),
-        SetExpr::Query(query) => is_empty(&query.body),
-        _ => false,
     }
 }
 
@@ -91,20 +93,142 @@ fn name_columns(body: &mut SetExpr) -> Vec<Ident> {
     names
 }
 
-pub struct MakePlain;
+/// DataFusion runs a correlated subquery for a value only if it is an aggregate. Of one row, the greatest will do.
+fn aggregate(query: &mut Query) {
+    if let SetExpr::Select(select) = &mut *query.body
+        && let [SelectItem::ExprWithAlias { expr, .. }] = &mut select.projection[..]
+        && !matches!(expr, Expr::Function(_))
+        && query.limit_clause.is_none()
+        && select.group_by == GroupByExpr::Expressions(Vec::new(), Vec::new())
+        && let Ok(greatest) = parse(&format!("SELECT max({expr})"))
+        && let SetExpr::Select(greatest) = *greatest.body
+    {
+        select.projection = greatest.projection;
+    }
+}
 
-impl VisitorMut for MakePlain {
+pub struct MakePlain<'a> {
+    relations: &'a [Relation],
+    /// For each query that is being visited, the tables that were removed from it.
+    removed: Vec<Vec<String>>,
+}
+
+impl<'a> MakePlain<'a> {
+    pub fn new(relations: &'a [Relation]) -> Self {
+        Self { relations, removed: Vec::new() }
+    }
+
+    /// The id of a table that is given by name. Clients also ask this of PostgreSQL's own catalogs, which have none.
+    fn oid(&self, name: &str) -> Value {
+        let last = name.strip_prefix("public.").or(name.strip_prefix("\"public\".")).unwrap_or(name);
+        let name = if last.starts_with('"') { last.trim_matches('"').into() } else { last.to_lowercase() };
+        let found = self.relations.iter().find(|relation| relation.name == name);
+        found.map_or(Value::Null, |relation| Value::Number(relation.oid.to_string(), false))
+    }
+
+    fn plain(&self, expr: &mut Expr) -> Option<Expr> {
+        let null = || Expr::value(Value::Null);
+        match expr {
+            Expr::CompoundIdentifier(parts) => {
+                if parts.len() == 3 && ["pg_catalog", "information_schema"].contains(&parts[0].value.as_str())
+                {
+                    let table = plain_name(&parts.drain(..2).collect::<Vec<_>>().into());
+                    parts.insert(0, Ident::new(table));
+                }
+                self.removed
+                    .iter()
+                    .flatten()
+                    .any(|table| parts[0].value.eq_ignore_ascii_case(table))
+                    .then(null)
+            }
+            Expr::Identifier(name) if name.value.eq_ignore_ascii_case("current_schema") => {
+                constant("current_schema").map(Expr::value)
+            }
+            Expr::Cast { expr: inner, data_type: ast::DataType::Regclass, .. } => {
+                Some(string(inner).map_or_else(|| (**inner).clone(), |name| Expr::value(self.oid(&name))))
+            }
+            Expr::Collate { expr: inner, .. }
+            | Expr::Cast { expr: inner, data_type: ast::DataType::Custom(..), .. } => Some((**inner).clone()),
+            Expr::BinaryOp { op, .. } if op.to_string() == "OPERATOR(pg_catalog.~)" => {
+                *op = BinaryOperator::PGRegexMatch;
+                None
+            }
+            // A function is known here by its name. As an id, it is never 0.
+            Expr::BinaryOp { left, op: BinaryOperator::NotEq, right }
+                if ["typreceive", "typsend"].contains(&left.to_string().as_str())
+                    && right.to_string() == "0" =>
+            {
+                Some(Expr::value(Value::Boolean(true)))
+            }
+            // DataFusion's only escape is the backslash.
+            Expr::Like { pattern, escape_char: escape @ Some(_), .. } => {
+                let escape = escape.take()?.value.into_string().filter(|escape| !escape.is_empty())?;
+                let _ = ast::visit_expressions_mut(pattern, |part| {
+                    if let (Expr::Value(_), Some(old)) = (&*part, string(part)) {
+                        *part = Expr::value(text(&old.replace(&escape, "\\")));
+                    }
+                    ControlFlow::<()>::Continue(())
+                });
+                None
+            }
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
+                Some(Expr::InList { expr: left.clone(), list: items(right)?, negated: false })
+            }
+            Expr::CompoundFieldAccess { root, .. } if is_null(root) => Some(null()),
+            Expr::Case { conditions, else_result, .. } => {
+                let mut results = conditions.iter().map(|when| &when.result).chain(else_result.as_deref());
+                results.all(is_null).then(null)
+            }
+            Expr::Subquery(query) => {
+                aggregate(query);
+                None
+            }
+            Expr::Function(call) => {
+                let name = plain_name(&call.name);
+                call.name = Ident::new(&name).into();
+                let first = match &call.args {
+                    FunctionArguments::List(list) => list.args.first(),
+                    _ => None,
+                };
+                let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(first))) = first else {
+                    return constant(&name).map(Expr::value);
+                };
+                let setting =
+                    || fixed_setting(&string(first)?.to_lowercase()).filter(|_| name == "current_setting");
+                let is_strict = !["coalesce", "count"].contains(&name.as_str());
+                let known = setting().map(text).or(constant(&name)).map(Expr::value);
+                known.or_else(|| (is_strict && is_null(first)).then(null))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl VisitorMut for MakePlain<'_> {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
         let names = name_columns(&mut query.body);
-        if is_empty(&query.body) {
+        if absent::is_empty(query, &[]) {
             let columns: Vec<_> = names.iter().map(|name| format!("NULL AS {name}")).collect();
             let columns = if columns.is_empty() { "NULL".into() } else { columns.join(", ") };
             if let Ok(nothing) = parse(&format!("SELECT {columns} WHERE false")) {
                 *query = nothing;
             }
         }
+        self.removed.push(Vec::new());
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<()> {
+        if let Some(removed) = self.removed.last_mut() {
+            *removed = absent::remove_outer_joins(select);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.removed.pop();
         ControlFlow::Continue(())
     }
 
@@ -114,41 +238,19 @@ impl VisitorMut for MakePlain {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        if matches!(expr, Expr::Subquery(query) if is_empty(&query.body)) {
-            *expr = Expr::value(Value::Null);
+        match expr {
+            Expr::Subquery(query) if absent::is_empty(query, &[]) => *expr = Expr::value(Value::Null),
+            Expr::Exists { subquery, negated } if absent::is_empty(subquery, &[]) => {
+                *expr = Expr::value(Value::Boolean(*negated));
+            }
+            _ => {}
         }
         ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        match expr {
-            Expr::Cast { expr: name, data_type: ast::DataType::Regclass, .. }
-                if matches!(**name, Expr::Value(_)) =>
-            {
-                // The id of a table that is given by name. Clients ask this of PostgreSQL's own catalogs.
-                *expr = Expr::value(Value::Null);
-            }
-            Expr::Collate { expr: inner, .. }
-            | Expr::Cast {
-                expr: inner,
-                data_type: ast::DataType::Custom(..) | ast::DataType::Regclass,
-                ..
-            } => {
-                *expr = (**inner).clone();
-            }
-            Expr::BinaryOp { op, .. } if op.to_string() == "OPERATOR(pg_catalog.~)" => {
-                *op = BinaryOperator::PGRegexMatch;
-            }
-            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
-                if let Expr::Array(values) = &**right {
-                    *expr = Expr::InList { expr: left.clone(), list: values.elem.clone(), negated: false };
-                }
-            }
-            Expr::Function(call) => match constant(&plain_name(&call.name)) {
-                Some(value) => *expr = Expr::value(value),
-                None => call.name = Ident::new(plain_name(&call.name)).into(),
-            },
-            _ => {}
+        if let Some(plain) = self.plain(expr) {
+            *expr = plain;
         }
         ControlFlow::Continue(())
     }

@@ -1,5 +1,5 @@
 -- As much of PostgreSQL's catalog as clients read in order to list tables and columns. These are views of
--- ballpark_tables and ballpark_columns. A catalog that is not here is one in which Ballpark has nothing.
+-- ballpark_tables and its like. A catalog that is not here is one in which Ballpark has nothing.
 
 CREATE VIEW pg_namespace AS
 SELECT * FROM (VALUES (11, 'pg_catalog', 10), (2200, 'public', 10)) AS n (oid, nspname, nspowner);
@@ -9,11 +9,11 @@ SELECT 1 AS oid, 'ballpark' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datc
        CAST(NULL AS TEXT) AS daticulocale, 'c' AS datlocprovider, true AS datallowconn, false AS datistemplate;
 
 CREATE VIEW pg_class AS
-SELECT oid, name AS relname, 2200 AS relnamespace, 'r' AS relkind, 10 AS relowner, 0 AS relam,
+SELECT oid, name AS relname, 2200 AS relnamespace, kind AS relkind, 10 AS relowner, 0 AS relam,
        CAST(row_count AS DOUBLE) AS reltuples, 0 AS relchecks, 0 AS reltablespace, 0 AS reloftype,
        0 AS reltoastrelid, 'p' AS relpersistence, 'd' AS relreplident, false AS relhasindex,
        false AS relhasrules, false AS relhastriggers, false AS relrowsecurity, false AS relforcerowsecurity,
-       false AS relispartition
+       false AS relispartition, CAST(NULL AS TEXT) AS reloptions
 FROM ballpark_tables;
 
 CREATE VIEW pg_attribute AS
@@ -25,23 +25,23 @@ FROM ballpark_columns;
 
 CREATE VIEW pg_type AS
 SELECT oid, typname, 11 AS typnamespace, 'b' AS typtype, false AS typnotnull, -1 AS typtypmod,
-       0 AS typbasetype, 0 AS typcollation, 0 AS typelem, 0 AS typarray, ',' AS typdelim
-FROM (VALUES (16, 'bool'), (20, 'int8'), (21, 'int2'), (23, 'int4'), (25, 'text'), (700, 'float4'),
-             (701, 'float8'), (1082, 'date'), (1114, 'timestamp'), (1700, 'numeric')) AS t (oid, typname);
+       0 AS typbasetype, 0 AS typcollation, 0 AS typelem, 0 AS typarray, 0 AS typrelid, ',' AS typdelim,
+       CAST(NULL AS TEXT) AS typdefault, prefix || 'in' AS typinput, prefix || 'recv' AS typreceive,
+       prefix || 'send' AS typsend
+FROM (VALUES (16, 'bool', 'bool'), (20, 'int8', 'int8'), (21, 'int2', 'int2'), (23, 'int4', 'int4'),
+             (25, 'text', 'text'), (700, 'float4', 'float4'), (701, 'float8', 'float8'), (1082, 'date', 'date_'),
+             (1114, 'timestamp', 'timestamp_'), (1700, 'numeric', 'numeric_')) AS t (oid, typname, prefix);
+
+CREATE VIEW pg_settings AS SELECT * FROM ballpark_settings;
 
 CREATE VIEW pg_tables AS
-SELECT 'public' AS schemaname, name AS tablename, 'ballpark' AS tableowner FROM ballpark_tables;
-
--- Empty, but outer joins name their columns.
-CREATE VIEW pg_am AS SELECT 0 AS oid, '' AS amname WHERE false;
-CREATE VIEW pg_index AS SELECT 0 AS indexrelid, 0 AS indrelid WHERE false;
-CREATE VIEW pg_attrdef AS SELECT 0 AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
-CREATE VIEW pg_description AS SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false;
+SELECT 'public' AS schemaname, name AS tablename, 'ballpark' AS tableowner FROM ballpark_tables WHERE kind = 'r';
 
 CREATE VIEW information_schema_schemata AS SELECT 'ballpark' AS catalog_name, 'public' AS schema_name;
 
 CREATE VIEW information_schema_tables AS
-SELECT 'ballpark' AS table_catalog, 'public' AS table_schema, name AS table_name, 'BASE TABLE' AS table_type
+SELECT 'ballpark' AS table_catalog, 'public' AS table_schema, name AS table_name,
+       CASE kind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type
 FROM ballpark_tables;
 
 CREATE VIEW information_schema_columns AS

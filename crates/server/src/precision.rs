@@ -1,0 +1,53 @@
+//! How exact an answer must be, for the protocols whose requests have no place to say so.
+//!
+//! The same three settings come as PostgreSQL's `SET` and start-up options, and as Flight SQL's headers.
+
+use ballpark_cluster::QueryRequest;
+use ballpark_error::{Error, Result};
+
+use crate::text::parse_share;
+
+pub const SETTINGS: [&str; 3] = ["until", "confidence", "bounds"];
+
+#[derive(Clone, Copy)]
+pub struct Precision {
+    pub until: Option<f64>,
+    pub confidence: f64,
+    /// Some tools fail on a column that they did not ask for.
+    pub bounds: bool,
+}
+
+impl Default for Precision {
+    fn default() -> Self {
+        Self { until: None, confidence: QueryRequest::default().confidence, bounds: true }
+    }
+}
+
+impl Precision {
+    pub fn with(mut self, name: &str, value: &str) -> Result<Self> {
+        match (name, value.to_lowercase().as_str()) {
+            ("until", "off" | "exact") => self.until = None,
+            ("until", share) => self.until = Some(parse_share(share)?),
+            ("confidence", share) => self.confidence = parse_share(share)?,
+            ("bounds", "on" | "true") => self.bounds = true,
+            ("bounds", "off" | "false") => self.bounds = false,
+            ("bounds", _) => return Err(Error::user("bad_request", "ballpark.bounds is on or off")),
+            _ => return Err(unknown_setting(&format!("ballpark.{name}"))),
+        }
+        Ok(self)
+    }
+
+    pub fn show(&self, name: &str) -> Option<String> {
+        Some(match name {
+            "until" => self.until.map_or("exact".into(), |until| until.to_string()),
+            "confidence" => self.confidence.to_string(),
+            "bounds" => if self.bounds { "on" } else { "off" }.into(),
+            _ => return None,
+        })
+    }
+}
+
+pub fn unknown_setting(name: &str) -> Error {
+    let known = SETTINGS.map(|known| format!("ballpark.{known}")).join(", ");
+    Error::user("bad_request", format!("there is no setting {name}; there are {known}"))
+}

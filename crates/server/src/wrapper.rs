@@ -1,0 +1,141 @@
+//! SQL that selects the bounds of a subquery, as a BI tool writes around its analyst's:
+//!
+//! ```sql
+//! SELECT lane, MAX(margin_low) FROM (SELECT lane, AVG(x) AS margin FROM events GROUP BY 1) AS dataset GROUP BY 1
+//! ```
+//!
+//! Bounds belong to an update and not to a table, so no plan can name them. Instead the subquery runs by itself, as
+//! far as was asked, and the wrapper is then computed here from its rows, as from a table.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use arrow::datatypes::SchemaRef;
+use ballpark_catalog::{Definition, Snapshot, Table};
+use ballpark_error::{Error, Result};
+use ballpark_plan::ExactPlan;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::datasource::{MemTable, provider_as_source};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::execute_stream;
+use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use futures::TryStreamExt;
+
+use crate::text;
+
+const TABLE: &str = "ballpark_estimates";
+/// Each is planned to see whether it is the one.
+const MOST_CANDIDATES: usize = 8;
+/// For the wrapper's operators, and again for its result. It runs outside the scheduler.
+const MAX_MEMORY: usize = 256 << 20;
+const BATCH_BYTES: usize = 4 << 20;
+
+pub struct Wrapper {
+    pub subquery: String,
+    /// With [`TABLE`] in the subquery's place.
+    around: String,
+    /// The words in `around`.
+    words: HashSet<String>,
+}
+
+impl Wrapper {
+    /// Each way to see the SQL as a subquery and a wrapper that may name its bounds, outermost first.
+    pub fn candidates(sql: &str) -> Vec<Self> {
+        let tokens = text::tokens(sql).unwrap_or_default();
+        let word = |at: usize| match tokens.get(at) {
+            Some((Token::Word(word), _)) => Some(word.value.to_lowercase()),
+            _ => None,
+        };
+        let cut = |open: usize| {
+            let close = text::closing(&tokens, open)?;
+            let (start, end) = (tokens[open].1.end, tokens[close].1.start);
+            // By itself, a subquery would take the name of an earlier WITH table for that of a stored one.
+            let names_table =
+                |at: &usize| word(at + 1).is_some_and(|it| it == "as") || tokens[at + 1].0 == Token::LParen;
+            let has_with = (0..open).filter_map(word).any(|word| word == "with");
+            let earlier: HashSet<_> =
+                (0..open.saturating_sub(2)).filter(names_table).filter_map(word).collect();
+            let follows_from = |at: &usize| word(at - 1).is_some_and(|it| it == "from" || it == "join");
+            if has_with
+                && (open + 1..close).filter(follows_from).filter_map(word).any(|it| earlier.contains(&it))
+            {
+                return None;
+            }
+            Some(Self {
+                subquery: sql[start..end].into(),
+                around: format!("{}SELECT * FROM {TABLE}{}", &sql[..start], &sql[end..]),
+                words: (0..open).chain(close..tokens.len()).filter_map(word).collect(),
+            })
+        };
+        let opens_query = |at: &usize| {
+            tokens[*at].0 == Token::LParen && word(at + 1).is_some_and(|it| it == "select" || it == "with")
+        };
+        (0..tokens.len()).filter(opens_query).take(MOST_CANDIDATES).filter_map(cut).collect()
+    }
+
+    pub fn names_bounds_of(&self, column: &str) -> bool {
+        ["low", "high"].iter().any(|side| self.words.contains(&format!("{}_{side}", column.to_lowercase())))
+    }
+
+    /// `columns` are the subquery's, with their bounds.
+    pub fn plan(&self, columns: SchemaRef) -> Result<ExactPlan> {
+        let table = Definition { name: TABLE.into(), schema: columns, shard_key: None, time_column: None };
+        let tables = [(TABLE.into(), Arc::new(Table::new(0, table)))].into();
+        let snapshot = Snapshot { tables, partitions: 1, ..Snapshot::default() };
+        let alone = || {
+            let message =
+                "a query that selects a subquery's bounds can read nothing else; join inside the subquery";
+            Error::user("unsupported", message)
+        };
+        let plan = ballpark_plan::plan_exactly(&self.around, &snapshot, "it selects bounds");
+        let plan = plan.map_err(|error| if error.code == "unknown_table" { alone() } else { error })?;
+        // These could multiply rows, with nothing here to stop them.
+        let mut multiplies = false;
+        plan.logical.apply_with_subqueries(|node| {
+            multiplies |= matches!(node, LogicalPlan::Join(_) | LogicalPlan::RecursiveQuery(_));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        if multiplies { Err(alone()) } else { Ok(plan) }
+    }
+}
+
+pub async fn run(plan: &ExactPlan, rows: RecordBatch) -> Result<RecordBatch> {
+    let batch_rows = (BATCH_BYTES / plan.row_bytes.max(1)).clamp(1, 8192);
+    let batches = (0..rows.num_rows()).step_by(batch_rows);
+    let batches = batches.map(|start| rows.slice(start, batch_rows.min(rows.num_rows() - start)));
+    let source = provider_as_source(Arc::new(MemTable::try_new(rows.schema(), vec![batches.collect()])?));
+    let logical = plan.logical.clone().transform_up_with_subqueries(|node| match node {
+        LogicalPlan::TableScan(mut scan) => {
+            // The filter above it does the work.
+            (scan.source, scan.filters) = (source.clone(), Vec::new());
+            Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
+        }
+        other => Ok(Transformed::no(other)),
+    })?;
+
+    let mut config = SessionConfig::new().with_target_partitions(1).with_batch_size(batch_rows);
+    let options = config.options_mut();
+    // As on the exact-only path, and for the same faults in DataFusion.
+    options.execution.skip_physical_aggregate_schema_check = true;
+    (options.optimizer.enable_window_limits, options.optimizer.enable_topk_aggregation) = (false, false);
+    let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+    let runtime = RuntimeEnvBuilder::new().with_memory_limit(MAX_MEMORY, 1.0).with_disk_manager_builder(disk);
+    let session = SessionContext::new_with_config_rt(config, runtime.build_arc()?).state();
+    let physical = session.query_planner().create_physical_plan(&logical.data, &session).await?;
+
+    let (mut stream, mut batches, mut bytes) = (execute_stream(physical, session.task_ctx())?, Vec::new(), 0);
+    while let Some(batch) = stream.try_next().await? {
+        let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+        bytes += sizes.sum::<Result<usize, _>>()?;
+        if bytes > MAX_MEMORY {
+            return Err(Error::user("too_large", "too much is selected from this subquery; add a LIMIT"));
+        }
+        batches.push(batch);
+    }
+    Ok(concat_batches(&stream.schema(), &batches)?)
+}
