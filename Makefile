@@ -16,7 +16,7 @@ EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
 .PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-faults bare-machine
-.PHONY: faults coverage demo bench bench-joins bench-load bench-lookup bench-trickle bench-workers fuzz
+.PHONY: faults coverage demo bench bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
@@ -86,6 +86,10 @@ bench-load: build tools
 
 bench-lookup: build tools
 	.tools/venv/bin/python tests/bench_lookup.py 5e6 --workers 64 --hosts 4 --partitions 512
+
+# Needs root, and 20 GB of memory.
+bench-segments: build tools
+	unshare --mount .tools/venv/bin/python tests/bench_segments.py $(SEGMENTS)
 
 # It takes an hour.
 bench-trickle: build tools

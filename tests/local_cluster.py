@@ -37,7 +37,8 @@ class LocalCluster:
         done = subprocess.run(command, capture_output=True, text=True)
         assert done.returncode == 0, done.stderr
         described = json.loads((self.folder / "cluster.json").read_text())
-        self.url, self.token, self.nodes = described["urls"][0], described["token"], described["nodes"]
+        self.urls, self.token, self.nodes = described["urls"], described["token"], described["nodes"]
+        self.url = self.urls[0]
 
     def load(self, table: str, select: str, flags: str = "") -> None:
         file = self.folder / f"{table}.parquet"

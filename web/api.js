@@ -41,7 +41,7 @@ export async function* updates(query, signal) {
         // While a coordinator replays, what has been shown is still the newest answer.
         const isReplay = update.resume === resume && !update.rows.length && update.state !== 'exact';
         last = isReplay ? { ...last, state: update.state, unreachable: update.unreachable } : update;
-        [heardAt, patience] = [Date.now(), SILENCE_MS];
+        [heardAt, patience] = [Date.now(), isReplay ? patience : SILENCE_MS];
         yield last;
         if (isFinal(update)) return;
       }
@@ -51,7 +51,7 @@ export async function* updates(query, signal) {
       if (hopeless || signal.aborted) throw error;
       yield { ...last, state: 'waiting', disconnected: true };
       patience = Math.min(patience * 1.5, OUTAGE_MS / 4);
-      await new Promise((wake) => setTimeout(wake, 250));
+      await new Promise((wake) => setTimeout(wake, (patience / 10) * (1 + Math.random())));
     }
   }
 }

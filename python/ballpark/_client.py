@@ -5,6 +5,7 @@ from __future__ import annotations
 import io
 import json
 import os
+import random
 import re
 import sys
 import time
@@ -31,8 +32,6 @@ SILENCE = 1.5
 GLANCE = 0.3
 #: Sending a load again is dear, and a busy cluster takes it slowly.
 LOAD_SILENCE = 30.0
-#: An older query stays with a coordinator that answers, since another may no longer have its snapshot.
-YOUNG = 60.0
 #: How long a query that has begun waits for some coordinator to carry it on.
 OUTAGE = 60.0
 #: How often each coordinator is tried before concluding that the cluster is not there.
@@ -148,7 +147,7 @@ class Client:
                 if failures >= LAPS * len(self._coordinators):
                     advice = f"To be sure that it lands once, repeat it with load_id={options['load_id']!r}"
                     raise Error(error.code, f"{error}. {advice}", transient=True) from error
-                time.sleep(0.5 * failures)
+                time.sleep(_pause(failures + 1, error))
 
 
 def query(sql: str, parameters: Sequence[object] = (), **options: Any) -> Query:
@@ -214,10 +213,6 @@ class Query:
         repeatable = not CHANGES_TABLES.match(request["sql"])
         last: dict[str, Any] = {}
         give_up_at, failures = None, 0
-        # A query that waits may be with a coordinator that is itself cut off from the workers, so it is
-        # worth trying another. Only once, since in a true outage each move throws work away.
-        may_move, waiting_since = repeatable and len(self._coordinators) > 1, None
-        asked = time.monotonic()
         while True:
             laps = failures // len(self._coordinators)
             # Patience grows while nobody answers, so that a busy cluster is not asked over and over.
@@ -237,13 +232,10 @@ class Query:
                         yield Update(fields, request["confidence"], request.get("until") is not None)
                         if fields["state"] not in ("running", "waiting"):
                             return
-                        last, give_up_at, failures = fields, time.monotonic() + OUTAGE, 0
-                        waits = fields["state"] == "waiting"
-                        waiting_since = (waiting_since or time.monotonic()) if waits else None
-                        may_move &= time.monotonic() - asked < YOUNG
-                        if may_move and waiting_since and time.monotonic() - waiting_since > SILENCE:
-                            may_move = False
-                            raise ConnectionError("it reaches no copy of some partitions")
+                        last, give_up_at = fields, time.monotonic() + OUTAGE
+                        # Only progress ends the backoff. A slow coordinator may well manage a first line.
+                        if fields["resume"] != resume:
+                            failures = 0
                     raise ConnectionError("it closed the connection")
             except Error as error:
                 failures += 1
@@ -254,7 +246,8 @@ class Query:
                 )
                 if hopeless or not (error.transient and repeatable):
                     raise
-                time.sleep(0.2 if laps else 0)
+                if failures % len(self._coordinators) == 0:
+                    time.sleep(_pause(failures // len(self._coordinators), error))
 
 
 def _parameter(value: Any) -> Any:
@@ -272,6 +265,11 @@ def _parameter(value: Any) -> Any:
     if hasattr(value, "tolist"):  # NumPy's numbers and arrays, and pandas' columns
         return _parameter(value.tolist())
     raise TypeError(f"a parameter cannot be a {type(value).__name__}; give text, a number, a date, or a list")
+
+
+def _pause(failures: int, error: Error) -> float:
+    """It doubles, and varies, so that clients who failed together do not come back together."""
+    return (error.code == "overloaded") + min(0.2 * 2.0 ** min(failures - 1, 4), 2) * random.uniform(1, 2)
 
 
 def _arrow_stream(rows: pa.Table) -> Iterator[bytes]:

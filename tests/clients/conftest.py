@@ -103,6 +103,12 @@ class Cluster:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
 
+    def seem_cut_off(self, query_id):
+        """With the workers paused, pauses the other coordinator too, until the query's own has sent it away."""
+        own = self.coordinator_of(query_id)
+        with self.paused({"coordinator-0": "coordinator-1", "coordinator-1": "coordinator-0"}[own]):
+            eventually(lambda: any(query_id in line and "cut off" in line for line in self.log(own).splitlines()))
+
     @contextmanager
     def expecting_a_cancel(self):
         with self.paused("worker"):

@@ -1,6 +1,7 @@
 import subprocess
 import sys
 from contextlib import ExitStack
+from itertools import islice
 
 import ballpark
 import nbclient
@@ -92,9 +93,17 @@ def test_a_query_outlives_its_coordinator(cluster, client, means):
     eventually(lambda: not cluster.queries())
 
 
-def test_a_query_that_waits_tries_another_coordinator(cluster, client, means):
+def test_a_query_waits_out_an_outage_where_it_is(cluster, client, means):
     with cluster.paused("worker"):
         updates = iter(client.query(BY_REGION))
+        waiting = list(islice((update for update in updates if update.state == "waiting"), 5))
+    assert list(updates)[-1].rows == means and len(cluster.coordinators_of(waiting[0].query_id)) == 1
+
+
+def test_a_query_leaves_a_coordinator_that_is_cut_off(cluster, client, means):
+    with cluster.paused("worker"):
+        updates = iter(client.query(BY_REGION))
+        cluster.seem_cut_off(next(updates).query_id)
         eventually(lambda: len(cluster.coordinators_of(next(updates).query_id)) == 2)
     assert list(updates)[-1].rows == means
 

@@ -107,12 +107,15 @@ def test_a_query_outlives_its_coordinator(cluster, means):
     eventually(lambda: not cluster.queries())
 
 
-def test_a_query_that_waits_tries_another_coordinator(cluster, means):
+def test_a_query_leaves_a_coordinator_that_is_cut_off(cluster, means):
     with cluster.paused("worker"):
         program = subprocess.Popen(
             [BINARY, "query", BY_REGION], env=cluster.environment, stdout=subprocess.PIPE
         )
         first = json.loads(program.stdout.readline())
+        psutil.Process(program.pid).suspend()
+        cluster.seem_cut_off(first["query_id"])
+        psutil.Process(program.pid).resume()
         eventually(lambda: len(cluster.coordinators_of(first["query_id"])) == 2)
     assert list(map(tuple, json.loads(program.stdout.readlines()[-1])["rows"])) == means
 

@@ -40,6 +40,7 @@ WAYS = {
     "by disconnecting, unheard": (None, ("unplug_clients", ["coordinator-0"])),
 }
 WINDOW = 1
+AFTERMATH_SECONDS, GLANCE = 10, 0.4
 
 
 def run(scene: Scene) -> None:
@@ -59,6 +60,32 @@ def run(scene: Scene) -> None:
         if not wait_for(lambda: max(_cores(cluster, 0.3).values()) < 0.2, 3):
             cluster.kill(cluster.names("worker"))
             cluster.start(cluster.names("worker"))
+
+
+def aftermath(scene: Scene) -> None:
+    """A worker that has stopped must stay so. All the analysts' queries are cancelled, with two workers cut off."""
+    cluster = scene.start("--workers 7 --coordinators 2 --worker-flag=--threads=2")
+    for name in cluster.names():
+        cluster.equip(name)
+    client, faults = Client(cluster, scene.record), Faults(cluster, scene.record, scene.dice)
+    prepare(client, Data(scene.seed, []))
+    workers = cluster.names("worker")
+    for _ in range(4):
+        queries = [client.query(plan, ["coordinator-0"], sql) for plan, sql in SQL.items() for _ in range(50)]
+        with ThreadPoolExecutor(len(queries)) as pool:
+            for query in queries:
+                pool.submit(query.run)
+            time.sleep(scene.dice.uniform(4, 12))
+            with faults.strike("cut", scene.dice.sample(workers, 2)):
+                sent = time.monotonic()
+                for query in queries:
+                    query.hang_up()
+                time.sleep(sent + CANCEL_SECONDS - time.monotonic())
+                glances = {}
+                while (after := time.monotonic() - sent) < AFTERMATH_SECONDS:
+                    glances[round(after, 1)] = _cores(cluster, GLANCE)
+        peaks = {name: max((cores[name], after) for after, cores in glances.items()) for name in workers}
+        scene.record("aftermath_measured", peaks={name: dict(zip(("cores", "after"), it)) for name, it in peaks.items()})
 
 
 def prepare(client: Client, data: Data) -> None:

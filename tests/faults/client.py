@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import random
 import socket
 import time
@@ -116,13 +117,20 @@ class Query:
         self._coordinators = itertools.cycle(coordinators)
         self.number = number
         self.last: dict | None = None
-        self._cancelled = False
+        self._cancelled, self._refusals = False, 0
         self._socket: socket.socket | None = None
 
     def run(
-        self, react: Callable[[dict], str | None] = lambda update: None, patience: float = PATIENCE, by: str = ""
+        self,
+        react: Callable[[dict], str | None] = lambda update: None,
+        patience: float = PATIENCE,
+        by: str = "",
+        refusals: float = math.inf,
     ) -> None:
-        """`react` sees each update, and may answer "move" to another coordinator, or "disconnect"."""
+        """`react` sees each update, and may answer "move" to another coordinator, or "disconnect".
+
+        After so many `refusals` for overload, the client leaves.
+        """
         self._record("asked", shape=self._shape, request=self._request, by=by)
         deadline = time.monotonic() + patience
         while time.monotonic() < deadline:
@@ -140,6 +148,8 @@ class Query:
                         break
             if self._cancelled:
                 return
+            if self._refusals >= refusals:
+                return self._record("disconnected")
             time.sleep(0.05)
         self._record("given_up", patience=patience)
 
@@ -175,6 +185,7 @@ class Query:
                 self._socket = connection.sock
                 with connection.getresponse() as response:
                     if response.status != 200:
+                        self._refusals += response.status == 429
                         return self._record("refused", status=response.status, reply=response.read().decode())
                     for line in response:
                         update = json.loads(line)

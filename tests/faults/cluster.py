@@ -16,9 +16,12 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
+from datetime import datetime
 from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
+from urllib.request import Request, urlopen
 
+LIBRARY_ROOTS = (Path(__file__).parents[2] / ".tools/debian", Path("/"))
 FIREWALL = """
 table inet faults {
     chain label { type filter hook output priority 0; }
@@ -27,9 +30,9 @@ table inet faults {
 """
 
 
-def shell(*command, stdin: str | None = None, group: int | None = None) -> str:
+def shell(*command, stdin: str | None = None, **options) -> str:
     words = [str(word) for word in command]
-    done = subprocess.run(words, input=stdin or "", group=group, capture_output=True, text=True, timeout=120)
+    done = subprocess.run(words, input=stdin or "", capture_output=True, text=True, timeout=120, **options)
     if done.returncode:
         raise RuntimeError(f"{' '.join(words)}: {done.stderr.strip()}")
     return done.stdout
@@ -48,6 +51,7 @@ class Cluster:
     def __init__(self, binary: Path, folder: Path, flags: str) -> None:
         self.binary, self.folder = binary, folder
         self._groups: dict[str, int] = {}
+        self._environments: dict[str, dict] = {}
         # Two commands at once could each write back a stale cluster.json.
         self._managing = threading.Lock()
         self.manage("up", *flags.split())
@@ -56,9 +60,9 @@ class Cluster:
         self.manage("down")
         shutil.rmtree(self.folder)
 
-    def manage(self, verb: str, *words: str, group: int | None = None) -> str:
+    def manage(self, verb: str, *words: str, **options) -> str:
         with self._managing:
-            return shell(self.binary, "cluster", verb, "--dir", self.folder, *words, group=group)
+            return shell(self.binary, "cluster", verb, "--dir", self.folder, *words, **options)
 
     def manifest(self) -> dict:
         return json.loads((self.folder / "cluster.json").read_text())
@@ -123,6 +127,32 @@ class Cluster:
         shell("nft", "-f", "-", stdin=f"{FIREWALL}{label}\n")
         self.start([name])
 
+    def give_clock(self, name: str) -> None:
+        """Restarts a node with a wall clock of its own, by libfaketime. Its steady clock stays the machine's."""
+        library, *_ = (it for root in LIBRARY_ROOTS for it in root.glob("usr/lib/*/faketime/libfaketimeMT.so.1"))
+        self.set_clock(name, 0)
+        self._environments[name] = os.environ | {
+            "LD_PRELOAD": str(library),
+            "FAKETIME_TIMESTAMP_FILE": str(self.folder / f"{name}.clock"),
+            "FAKETIME_NO_CACHE": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "NO_FAKE_STAT": "1",
+        }
+        self.kill([name])
+        self.start([name])
+
+    def set_clock(self, name: str, seconds_ahead: int) -> None:
+        (self.folder / "next.clock").write_text(f"{seconds_ahead:+}")
+        (self.folder / "next.clock").rename(self.folder / f"{name}.clock")
+
+    def read_clock(self, coordinator: str) -> float:
+        """From the line that it logs for a statement."""
+        headers = {"Authorization": f"Bearer {self.manifest()['token']}"}
+        asked = Request(f"{self.urls()[coordinator]}/v1/query", b'{"sql": "SHOW TABLES"}', headers)
+        urlopen(asked, timeout=10).close()
+        *_, last = (it for it in (self.folder / f"logs/{coordinator}.log").open() if "SHOW TABLES" in it)
+        return datetime.fromisoformat(json.loads(last)["timestamp"]).timestamp()
+
     def pids(self, names: Iterable[str]) -> list[int]:
         return [pid for pid in (self.node(name)["pid"] for name in names) if pid and _runs(pid)]
 
@@ -138,7 +168,7 @@ class Cluster:
     def start(self, names: Iterable[str]) -> None:
         for name in names:
             if not self.is_running(name):
-                self.manage("start", name, group=self._groups.get(name))
+                self.manage("start", name, group=self._groups.get(name), env=self._environments.get(name))
 
     def members_that(self, metric: str) -> list[str]:
         """The catalog members for which etcd says `is_leader`, or `has_leader`."""

@@ -90,7 +90,7 @@ class Batches:
 class Data:
     def __init__(self, seed: int, shapes: list[str]) -> None:
         self.questions = {shape: SHAPES[shape] for shape in shapes}
-        self._batches = Batches(seed)
+        self.batches = Batches(seed)
 
     def opening(self) -> list[Batch]:
         return [self.quotes(), self.lanes(), self.events(1_200_000)]
@@ -104,10 +104,10 @@ class Data:
     def quotes(self, rows: int = QUOTES) -> Batch:
         select = """SELECT i AS quote, floor(600000 * u(i, 1))::BIGINT AS route, (i % 50)::INTEGER AS carrier,
             CASE WHEN u(i, 2) < 0.002 THEN i ELSE 0 END AS tag, (50 * pow(u(i, 3), -0.2))::DECIMAL(12, 2) AS cost"""
-        return self._batches.make("quotes", BY_KEY, select, rows, self._sampling("quotes"))
+        return self.batches.make("quotes", BY_KEY, select, rows, self._sampling("quotes"))
 
     def lanes(self) -> Batch:
-        return self._batches.make("lanes", "", "SELECT i::INTEGER AS lane, (3 * i)::DECIMAL(12, 2) AS toll", LANES, {})
+        return self.batches.make("lanes", "", "SELECT i::INTEGER AS lane, (3 * i)::DECIMAL(12, 2) AS toll", LANES, {})
 
     def events(self, rows: int, quote: str | None = None, lane: str | None = None, price: int = 100) -> Batch:
         """By default a tenth of the rows have one of three quotes, and a quarter are in one lane.
@@ -120,7 +120,7 @@ class Data:
             floor(600000 * u(i, 4))::BIGINT AS route,
             ({price} * pow(u(i, 5), -0.3) + hash(quote) % 40)::DECIMAL(12, 2) AS revenue,
             CASE WHEN i = 0 THEN $stamp END AS stamp"""
-        return self._batches.make("events", BY_KEY, select, rows, self._sampling("events"))
+        return self.batches.make("events", BY_KEY, select, rows, self._sampling("events"))
 
     def _sampling(self, table: str) -> dict[str, Shape]:
         return {name: shape for name, shape in self.questions.items() if shape.source.startswith(table)}

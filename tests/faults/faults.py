@@ -102,6 +102,28 @@ class Faults:
 
         return meanwhile(stutter)
 
+    def _hour_fast(self, nodes: list[str]):
+        return self._clocks_ahead(nodes, 3600)
+
+    def _day_fast(self, nodes: list[str]):
+        return self._clocks_ahead(nodes, 86_400)
+
+    def _day_slow(self, nodes: list[str]):
+        return self._clocks_ahead(nodes, -86_400)
+
+    @contextmanager
+    def _clocks_ahead(self, nodes: list[str], seconds: int):
+        self._set_clocks(nodes, seconds)
+        yield
+        self._set_clocks(nodes, 0)
+
+    def _set_clocks(self, nodes: list[str], seconds_ahead: int) -> None:
+        for node in nodes:
+            self._cluster.set_clock(node, seconds_ahead)
+        for node in set(nodes) & set(self._cluster.urls()):
+            ahead = self._cluster.read_clock(node) - time.time()
+            self._record("clock_read", node=node, ahead=round(ahead), wanted=seconds_ahead)
+
     @contextmanager
     def _unplug_clients(self, nodes: list[str]):
         for node in nodes:
@@ -112,6 +134,10 @@ class Faults:
     # In the other cuts clients are spared: a coordinator that has lost the cluster but still has clients is the danger.
     def _cut(self, nodes: list[str]):
         return self._dropping((nodes, self._others(nodes)), (self._others(nodes), nodes))
+
+    def _cut_from_workers(self, nodes: list[str]):
+        workers = self._cluster.names("worker")
+        return self._dropping((nodes, workers), (workers, nodes))
 
     def _deaf(self, nodes: list[str]):
         return self._dropping((self._others(nodes), nodes))

@@ -20,7 +20,10 @@ from functools import partial
 from pathlib import Path
 
 import cancels
+import clocks
+import cut_off
 import old_catalog
+import overload
 import pile_ups
 import record
 import rush
@@ -50,13 +53,18 @@ SCENARIOS = {
     "stragglers": partial(stragglers.run, contracts=4),
     "every_copy_slow": partial(stragglers.run, contracts=1),
     "strangers": strangers.run,
+    "cut_off": partial(cut_off.run, catalog="etcd"),
+    "cut_off_embedded": partial(cut_off.run, catalog="embedded"),
+    "clocks": clocks.run,
     "cancels": cancels.run,
+    "after_cancels": cancels.aftermath,
+    "overload": overload.run,
     "brief": storm.brief,
 }
 FULL = [name for name in SCENARIOS if name != "brief"]
 SHORT = ["brief", "rush", "every_copy_slow", "strangers", "cancels"]
-# Uses every core, so it would starve the others.
-ALONE = "cancels"
+# These use every core, or measure what their cores can do.
+ALONE = ("cancels", "after_cancels", "overload")
 # A scenario is ended after so long, and so many times `--hold`.
 LIMIT_SECONDS, HOLDS = 900, 130
 
@@ -144,8 +152,8 @@ def main() -> int:
         reports = [judge(record.read(options.out / name / "record.jsonl.gz")) for name in names]
         print(*reports, sep="\n\n")
         return any(report.violations for report in reports)
-    verdicts = {name: verdict(name, options) for name in names if name == ALONE}
-    others = [name for name in names if name != ALONE]
+    verdicts = {name: verdict(name, options) for name in names if name in ALONE}
+    others = [name for name in names if name not in ALONE]
     with ThreadPoolExecutor(options.jobs) as pool:
         verdicts |= zip(others, pool.map(partial(verdict, options=options), others))
     failed = [name for name, done in verdicts.items() if done.returncode]

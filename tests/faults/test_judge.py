@@ -19,6 +19,7 @@ from judge import RULES, judge
 from judge.analysts import ENOUGH_QUERIES, SEEN
 from judge.coverage import intervals_cover
 from judge.history import Fault, History, Load, Query, intervals
+from judge.overload import overload_is_borne
 from judge.promises import cancel_is_not_denied, no_narrowing_on_missing_data, says_that_it_waits
 from meters import HEADLINE
 
@@ -456,6 +457,64 @@ def a_cut_off_worker_goes_on(history):
     trial["after"]["worker-0"] = trial["before"]["worker-0"]
 
 
+@caught_by("cancel_stops_the_work", "cancels")
+def a_worker_wakes_again(history):
+    peaks = {"worker-0": {"cores": 0.2, "after": 5}}
+    history.events.append(history.events[-1] | {"event": "aftermath_measured", "peaks": peaks})
+
+
+@caught_by("served_elsewhere")
+def a_cut_off_coordinator_keeps_its_client(history):
+    (cut,) = (fault for fault in history.faults if str(fault) == "cut coordinator")
+    query = next(query for query in history.queries if query.updates() and not query.all("cancel_sent"))
+    for event in query.events:
+        event.update(at=cut.at("fault_holds"), coordinator=cut["nodes"][0])
+    query.events[-1]["at"] += 3.5
+
+
+def flood(history: History, **changes: dict) -> None:
+    """Makes the record one of overload that is borne well, but for the changes to each phase."""
+    base, events, begins = history.events[0], [], 0
+    phases = {
+        "measure": {"seconds": 20, "rate": 10},
+        "burst": {"seconds": 1, "rate": 200},
+        "normal": {"seconds": 30, "rate": 5},
+        "overload": {"seconds": 60, "rate": 30, "served": 3},
+        "recovered": {"seconds": 30, "rate": 5},
+    }
+    for phase, usual in phases.items():
+        given = {"served": 1, "wait": 0.2} | usual | changes.get(phase, {})
+        seconds, rate, served, wait = (given[name] for name in ("seconds", "rate", "served", "wait"))
+        events += [{"at": begins, "event": "phase_begins", "phase": phase}]
+        events += [{"at": begins + seconds, "event": "phase_ends", "phase": phase}]
+        for number in range(seconds * rate):
+            asked = {"at": begins + number / rate, "event": "asked", "query": f"{phase}/{number}", "by": phase}
+            answer = {"event": "update", "update": {"state": "exact", "rows": []}, "at": asked["at"] + wait}
+            events += [asked, asked | ({"event": "refused", "status": 429} if number % served else answer)]
+        begins += seconds + 15
+    history.events[1:] = [base | {"shape": "bill"} | event for event in events]
+
+
+@caught_by("overload_is_borne", "strangers")
+def an_overloaded_cluster_finishes_little(history):
+    flood(history, overload={"served": 5})
+
+
+@caught_by("overload_is_borne", "strangers")
+def a_backlog_outlasts_the_overload(history):
+    flood(history, recovered={"wait": 0.5})
+
+
+@caught_by("overload_is_borne", "strangers")
+def one_of_the_analysts_is_refused(history):
+    flood(history, burst={"served": 2})
+
+
+@caught_by("overload_is_borne", "strangers")
+def the_overload_was_none(history):
+    flood(history, overload={"rate": 10, "served": 1})
+
+
 @caught_by("a_line_each_second")
 def a_stream_falls_silent(history):
     until_exact(history)[4]["event"] = "silence"
@@ -652,6 +711,12 @@ def test_bounds_for_80_percent_may_miss_one_time_in_five():
     history = History(pickle.loads(original("rush")[0]))
     cover_four_times_in_five(history, confidence=0.8)
     assert not judge(history.events, [intervals_cover]).violations
+
+
+def test_overload_may_be_shed():
+    history = History(pickle.loads(original("strangers")[0]))
+    flood(history)
+    assert not list(overload_is_borne(History(history.events)))
 
 
 def test_a_cancel_that_comes_too_late_may_be_answered_404():

@@ -2,7 +2,7 @@
 //!
 //! Applying never fails: `rules` has passed a change before it enters the log.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
@@ -102,16 +102,6 @@ pub struct HolderChange {
     pub lost: Vec<String>,
 }
 
-impl Change {
-    /// The segments that this change brings into the catalog.
-    pub(crate) fn added(&self) -> &[Placed] {
-        match self {
-            Self::Load { segments: added, .. } | Self::Replace { added, .. } => added,
-            _ => &[],
-        }
-    }
-}
-
 impl Snapshot {
     /// Moves on to the next version. Only the parts that other snapshots share, and that change, are copied.
     pub(crate) fn apply(&mut self, change: &Change) {
@@ -158,10 +148,10 @@ impl Snapshot {
 
     fn replace(&mut self, table_id: u64, removed: &[SegmentId], added: &[Placed]) {
         let added = self.stored(added);
-        let removed: HashSet<_> = removed.iter().collect();
-        if let Some(table) = self.tables.values_mut().find(|table| table.id == table_id) {
+        let name = self.tables.values().find(|table| table.id == table_id).map(|table| table.name.clone());
+        if let Some(table) = name.and_then(|name| self.tables.get_mut(&name)) {
             let segments = &mut Arc::make_mut(table).segments;
-            segments.retain(|stored| !removed.contains(&stored.info.id));
+            removed.iter().for_each(|&id| segments.remove(id));
             segments.extend(added);
         }
     }
@@ -175,9 +165,11 @@ impl Snapshot {
     }
 
     fn change_holders(&mut self, changes: &[HolderChange]) {
-        let changes: HashMap<_, _> = changes.iter().map(|change| (change.segment, change)).collect();
-        let before = self.clone();
-        self.rewrite_holders(|stored| Some(before.holders_after(stored, changes.get(&stored.info.id)?)));
+        for change in changes {
+            if let Some(stored) = self.segment(change.segment) {
+                self.set_holders(change.segment, self.holders_after(stored, change));
+            }
+        }
     }
 
     pub(crate) fn holders_after(&self, stored: &Stored, change: &HolderChange) -> Vec<String> {
@@ -203,22 +195,21 @@ impl Snapshot {
             workers.insert(worker.name.clone(), Worker { retiring, joined: self.version, ..worker.clone() });
         }
         if !emptied.is_empty() {
-            self.rewrite_holders(|stored| {
+            for stored in self.clone().segments() {
                 let kept = stored.holders.iter().filter(|name| !emptied.contains(name));
-                (kept.clone().count() < stored.holders.len()).then(|| kept.cloned().collect())
-            });
+                if kept.clone().count() < stored.holders.len() {
+                    self.set_holders(stored.info.id, kept.cloned().collect());
+                }
+            }
         }
         self.place();
     }
 
-    /// Gives new holders to each segment for which `holders` returns some.
-    fn rewrite_holders(&mut self, holders: impl Fn(&Stored) -> Option<Vec<String>>) {
-        for table in self.tables.values_mut() {
-            for index in 0..table.segments.len() {
-                if let Some(holders) = holders(&table.segments[index]) {
-                    Arc::make_mut(&mut Arc::make_mut(table).segments[index]).holders = holders;
-                }
-            }
+    fn set_holders(&mut self, id: SegmentId, holders: Vec<String>) {
+        let table = self.tables.values().find(|table| table.segments.get(id).is_some());
+        if let Some(table) = table.map(|table| table.name.clone()).and_then(|name| self.tables.get_mut(&name))
+        {
+            Arc::make_mut(table).segments.set_holders(id, holders);
         }
     }
 

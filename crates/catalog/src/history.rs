@@ -1,14 +1,18 @@
 //! The versions that can still be read: one coordinator's copy of the log since its checkpoint.
 //!
-//! Keeping every snapshot would cost a list of segments for each small load. So only every 64th is
-//! kept, and one between is made again from the entries.
+//! Snapshots share what they have in common, so all are kept, and an old one costs no more to get than the latest.
+//! A history never changes either: reading the log makes another.
+//!
+//! No wall clock decides how old a version is, since one may jump, or differ between machines. A version is at least
+//! as old as this coordinator's knowledge of it. Each entry also says how long its writer had known the one before,
+//! which carries ages across a restart. Both can only fall short, and that merely keeps files for longer.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
+use imbl::{HashMap, OrdMap, Vector};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -18,24 +22,15 @@ use crate::mirror::Lineage;
 use crate::{Change, Snapshot};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 6;
-const KEEP_EVERY: u64 = 64;
-/// Besides those, so many of the versions that were asked for are kept.
-const MOST_RECALLED: usize = 32;
+const FORMAT: u32 = 7;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
     /// Lets a writer that heard no reply recognise its own entry.
     pub nonce: u128,
-    /// On the writer's clock. It decides only how long history is kept.
-    pub written: SystemTime,
+    /// The latest version that its writer knew, and for how long it had.
+    pub after: (u64, Duration),
     pub change: Change,
-}
-
-impl Entry {
-    fn added(&self) -> impl Iterator<Item = SegmentId> {
-        self.change.added().iter().map(|placed| placed.info.id)
-    }
 }
 
 /// What a load with an id did.
@@ -52,62 +47,108 @@ pub(crate) struct Lasting {
     pub secret: [u8; 32],
     pub lineage: Lineage,
     /// By table id and the hash of the load's id.
-    receipts: BTreeMap<(u64, u128), Receipt>,
+    receipts: OrdMap<(u64, u128), Receipt>,
 }
 
-pub(crate) struct History {
-    pub lasting: Lasting,
-    /// Never empty: the first is the oldest version that can be read.
-    kept: BTreeMap<u64, Arc<Snapshot>>,
-    /// All the entries after the oldest version.
-    entries: VecDeque<Entry>,
-    latest: Arc<Snapshot>,
-    /// The segments of all these versions.
-    pub referenced: Arc<HashSet<SegmentId>>,
+impl Lasting {
+    fn retain_receipts(&mut self, keep: impl Fn(u64, &Receipt) -> bool) {
+        self.receipts =
+            self.receipts.clone().into_iter().filter(|(key, receipt)| keep(key.0, receipt)).collect();
+    }
+}
+
+#[derive(Clone)]
+struct Version {
+    snapshot: Arc<Snapshot>,
+    /// Of the entry that made it. A checkpoint has none.
+    nonce: Option<u128>,
+    known_since: Instant,
+    /// The version before is older by at least this much.
+    gap: Duration,
+}
+
+#[derive(Clone)]
+pub struct History {
+    pub(crate) lasting: Lasting,
+    /// Never empty: the first is the oldest that can be read.
+    versions: Vector<Version>,
+    /// The segments that have left the catalog, each with the last version that has it.
+    departed: HashMap<SegmentId, u64>,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self::starting_at(Arc::default(), Lasting::default())
+    }
 }
 
 impl History {
-    pub fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
-        let kept = BTreeMap::from([(snapshot.version, snapshot.clone())]);
-        let entries = VecDeque::new();
-        Self { lasting, kept, referenced: referenced(&snapshot, &entries), entries, latest: snapshot }
+    fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
+        let version = Version { snapshot, nonce: None, known_since: Instant::now(), gap: Duration::ZERO };
+        Self { lasting, versions: Vector::unit(version), departed: HashMap::new() }
     }
 
-    pub fn latest(&self) -> &Arc<Snapshot> {
-        &self.latest
+    /// Whether any snapshot that can still be read has the segment.
+    pub fn contains(&self, id: &SegmentId) -> bool {
+        self.departed.contains_key(id) || self.latest().segment(*id).is_some()
     }
 
-    pub fn oldest(&self) -> u64 {
-        self.latest.version - self.entries.len() as u64
+    fn last(&self) -> &Version {
+        self.versions.back().expect("a history is never empty")
     }
 
-    pub fn entry(&self, version: u64) -> Option<&Entry> {
-        self.entries.get(version.checked_sub(self.oldest() + 1)? as usize)
+    pub(crate) fn latest(&self) -> &Arc<Snapshot> {
+        &self.last().snapshot
     }
 
-    pub fn receipt(&self, table: &str, load_id: &str) -> Option<Receipt> {
-        let key = (self.latest.tables.get(table)?.id, xxh3_128(load_id.as_bytes()));
+    pub(crate) fn oldest(&self) -> u64 {
+        self.versions[0].snapshot.version
+    }
+
+    fn version(&self, version: u64) -> Option<&Version> {
+        self.versions.get(version.checked_sub(self.oldest())? as usize)
+    }
+
+    /// `None` for a version that is too old, or not yet known.
+    pub(crate) fn at(&self, version: u64) -> Option<Arc<Snapshot>> {
+        self.version(version).map(|version| version.snapshot.clone())
+    }
+
+    /// Of the entry that made a version.
+    pub(crate) fn nonce(&self, version: u64) -> Option<u128> {
+        self.version(version)?.nonce
+    }
+
+    pub(crate) fn next_entry(&self, change: Change) -> Entry {
+        let after = (self.latest().version, self.last().known_since.elapsed());
+        Entry { nonce: rand::random(), after, change }
+    }
+
+    pub(crate) fn receipt(&self, table: &str, load_id: &str) -> Option<Receipt> {
+        let key = (self.latest().tables.get(table)?.id, xxh3_128(load_id.as_bytes()));
         self.lasting.receipts.get(&key).copied()
     }
 
-    /// Takes in what was read from the log. Reads overlap, so some of it may be known already.
-    pub fn absorb(&mut self, tail: &Tail) -> Result<()> {
-        if let Some(bytes) = tail.checkpoint.as_ref().filter(|_| tail.oldest > self.latest.version) {
-            let (snapshot, lasting) = decode(bytes)?;
-            *self = Self::starting_at(snapshot, lasting);
-        }
+    /// This history, and what has been read from the log since.
+    pub(crate) fn followed_by(&self, tail: &Tail) -> Result<Self> {
+        let mut history = match tail.checkpoint.as_ref().filter(|_| tail.oldest > self.latest().version) {
+            Some(bytes) => decode(bytes).map(|(snapshot, lasting)| Self::starting_at(snapshot, lasting))?,
+            None => self.clone(),
+        };
         for (version, bytes) in &tail.entries {
-            if *version == self.latest.version + 1 {
-                self.push(decode(bytes)?);
+            if *version == history.latest().version + 1 {
+                history.push(decode(bytes)?);
             }
         }
-        self.forget_before(tail.oldest);
-        Ok(())
+        history.forget_before(tail.oldest);
+        Ok(history)
     }
 
     fn push(&mut self, entry: Entry) {
-        Arc::make_mut(&mut self.latest).apply(&entry.change);
-        let Snapshot { version, tables, .. } = self.latest.as_ref();
+        let before = self.latest().clone();
+        let mut snapshot = Snapshot::clone(&before);
+        snapshot.apply(&entry.change);
+        let Snapshot { version, tables, .. } = &snapshot;
         if matches!(entry.change, Change::Found { .. } | Change::Coordinator { .. }) {
             self.lasting.lineage.0.push((*version, entry.nonce));
         }
@@ -120,70 +161,47 @@ impl History {
                     Receipt { rows: segments.iter().map(|placed| placed.info.rows).sum(), version: *version };
                 self.lasting.receipts.insert((tables[&table.name].id, xxh3_128(id.as_bytes())), receipt);
             }
-            Change::DropTable { .. } => {
-                self.lasting.receipts.retain(|(id, _), _| tables.values().any(|table| table.id == *id));
+            Change::DropTable { name } => {
+                self.lasting.retain_receipts(|id, _| tables.values().any(|table| table.id == id));
+                let segments = before.tables.get(name).into_iter().flat_map(|table| table.segments.iter());
+                self.departed.extend(segments.map(|stored| (stored.info.id, before.version)));
+            }
+            Change::Replace { removed, .. } => {
+                self.departed.extend(removed.iter().map(|&id| (id, before.version)))
             }
             _ => {}
         }
-        if version % KEEP_EVERY == 0 {
-            self.kept.insert(*version, self.latest.clone());
-        }
-        Arc::make_mut(&mut self.referenced).extend(entry.added());
-        self.entries.push_back(entry);
-    }
-
-    /// `None` for a version that is too old, or not yet known.
-    pub fn at(&self, version: u64) -> Option<Arc<Snapshot>> {
-        if version >= self.latest.version {
-            return (version == self.latest.version).then(|| self.latest.clone());
-        }
-        let mut snapshot = self.kept.range(..=version).next_back()?.1.clone();
-        while snapshot.version < version {
-            let entry = self.entry(snapshot.version + 1)?;
-            Arc::make_mut(&mut snapshot).apply(&entry.change);
-        }
-        Some(snapshot)
-    }
-
-    /// The same, and it is not rebuilt again. When a coordinator dies, all its queries come for a few versions, and
-    /// replaying up to one can take a pass over a large table's segments for each entry.
-    pub fn recall(&mut self, version: u64) -> Option<Arc<Snapshot>> {
-        let snapshot = self.at(version)?;
-        if version < self.latest.version {
-            self.kept.insert(version, snapshot.clone());
-            let recalled = self.kept.keys().skip(1).filter(|&&kept| kept % KEEP_EVERY != 0);
-            if let Some(&oldest) = recalled.rev().nth(MOST_RECALLED) {
-                self.kept.remove(&oldest);
-            }
-        }
-        Some(snapshot)
+        let gap = if entry.after.0 == before.version { entry.after.1 } else { Duration::ZERO };
+        let (snapshot, nonce) = (Arc::new(snapshot), Some(entry.nonce));
+        self.versions.push_back(Version { snapshot, nonce, known_since: Instant::now(), gap });
     }
 
     fn forget_before(&mut self, version: u64) {
-        if version > self.oldest()
-            && let Some(snapshot) = self.at(version)
-        {
-            self.entries.drain(..(version - self.oldest()) as usize);
-            self.referenced = referenced(&snapshot, &self.entries);
-            self.kept = self.kept.split_off(&version);
-            self.kept.insert(version, snapshot);
+        if version > self.oldest() && version <= self.latest().version {
+            // Slicing would keep the forgotten versions that share a chunk with the rest alive.
+            let kept = self.versions.iter().skip((version - self.oldest()) as usize);
+            self.versions = kept.cloned().collect();
+            self.departed.retain(|_, last| *last >= version);
         }
     }
 
-    /// A checkpoint of the version that was the latest at `time`, unless that is the oldest already.
-    pub fn checkpoint_at(&self, time: SystemTime) -> Option<(Arc<Snapshot>, Lasting)> {
-        let aged = self.entries.iter().take_while(|entry| entry.written <= time).count() as u64;
-        let snapshot = self.at(self.oldest() + aged).filter(|_| aged > 0)?;
+    /// A checkpoint of the newest version that is certainly `age` old, unless that is the oldest already.
+    pub(crate) fn checkpoint(&self, age: Duration) -> Option<(Arc<Snapshot>, Lasting)> {
+        let mut least_age = Duration::ZERO;
+        let is_old = |version: &&Version| {
+            let its_age = least_age.max(version.known_since.elapsed());
+            least_age = its_age + version.gap;
+            its_age >= age
+        };
+        let snapshot = self.versions.iter().rev().find(is_old)?.snapshot.clone();
+        if snapshot.version == self.oldest() {
+            return None;
+        }
         let mut lasting = self.lasting.clone();
-        lasting.receipts.retain(|_, receipt| receipt.version <= snapshot.version);
+        lasting.retain_receipts(|_, receipt| receipt.version <= snapshot.version);
         lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
         Some((snapshot, lasting))
     }
-}
-
-fn referenced(oldest: &Snapshot, since: &VecDeque<Entry>) -> Arc<HashSet<SegmentId>> {
-    let oldest = oldest.segments().map(|stored| stored.info.id);
-    Arc::new(oldest.chain(since.iter().flat_map(Entry::added)).collect())
 }
 
 /// A record is its format (4 bytes), the checksum of the rest (8 bytes), and the value in postcard.

@@ -7,25 +7,28 @@
 //! writer was paused, and nothing here needs a lock, a lease or a leader.
 //!
 //! - `change`: what can happen, and `rules`: when it may.
-//! - `snapshot`, `placement`: what is true at one version.
-//! - `history`: the versions that can still be read, and their encoding.
+//! - `snapshot`, `segments`, `placement`: what is true at one version.
+//! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
 
 mod catalog;
 mod change;
+mod follower;
 mod history;
 mod log;
 mod mirror;
 mod placement;
 mod rules;
+mod segments;
 mod snapshot;
 #[cfg(test)]
 mod tests;
 
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, Placed};
-pub use history::Receipt;
+pub use history::{History, Receipt};
 pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};
+pub use segments::{Segments, Summary};
 pub use snapshot::{Snapshot, Stored, Table, Worker};

@@ -1,7 +1,7 @@
 //! When a change may enter the log. These are the promises that do not depend on anyone's good timing:
 //! each is checked against the very snapshot that the change lands on.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
@@ -89,8 +89,7 @@ fn durable(now: &Snapshot, segments: &[Placed]) -> Result<()> {
 fn same_rows(now: &Snapshot, table_id: u64, removed: &[SegmentId], added: &[Placed]) -> Result<()> {
     let removed: HashSet<_> = removed.iter().collect();
     let table = now.tables.values().find(|table| table.id == table_id);
-    let segments = table.iter().flat_map(|table| &table.segments);
-    let found: Vec<_> = segments.filter(|stored| removed.contains(&stored.info.id)).collect();
+    let found: Vec<_> = removed.iter().filter_map(|&&id| table?.segments.get(id)).collect();
     if table.is_none() || found.len() < removed.len() {
         return Err(Error::transient("conflict", "some of the segments to replace are already gone"));
     }
@@ -104,11 +103,9 @@ fn same_rows(now: &Snapshot, table_id: u64, removed: &[SegmentId], added: &[Plac
 
 /// A move is chosen on a view that may have aged. It is refused if by now it would leave the segment on too few hosts.
 fn moves_lose_nothing(now: &Snapshot, changes: &[HolderChange]) -> Result<()> {
-    let moves = changes.iter().filter(|change| !change.lost.is_empty());
-    let moves: HashMap<_, _> = moves.map(|change| (change.segment, change)).collect();
     let hosts = |names: &[String]| count_hosts(names.iter().filter_map(|name| now.workers.get(name)));
-    for stored in now.segments() {
-        let Some(change) = moves.get(&stored.info.id) else { continue };
+    for change in changes.iter().filter(|change| !change.lost.is_empty()) {
+        let Some(stored) = now.segment(change.segment) else { continue };
         if hosts(&now.holders_after(stored, change)) < hosts(&stored.holders).min(now.hosts_needed()) {
             let message = format!("moving segment {} would leave it on too few hosts", stored.info.id);
             return Err(Error::transient("conflict", message));

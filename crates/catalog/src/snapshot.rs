@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_storage::{DistinctSketch, SegmentInfo};
+use ballpark_storage::{DistinctSketch, SegmentId, SegmentInfo};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
-use crate::{Definition, Holder};
+use crate::{Definition, Holder, Segments};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -19,7 +20,7 @@ pub struct Snapshot {
     pub partitions: u32,
     /// How many copies of each segment to aim for.
     pub copies: u32,
-    pub tables: BTreeMap<String, Arc<Table>>,
+    pub tables: OrdMap<String, Arc<Table>>,
     pub workers: Arc<BTreeMap<String, Worker>>,
     /// Each coordinator's name, and the address at which other nodes reach it.
     pub coordinators: Arc<BTreeMap<String, String>>,
@@ -36,7 +37,7 @@ pub struct Table {
     pub schema: SchemaRef,
     pub shard_key: Option<usize>,
     pub time_column: Option<usize>,
-    pub segments: Vec<Arc<Stored>>,
+    pub segments: Segments,
     /// A random mark of each of its last loads, newest first, and then zeros. A mark stands for all the rows up to
     /// that load. Unlike a version or a count, it never comes to mean other rows after a rollback of the catalog.
     pub last_loads: [u64; 32],
@@ -77,9 +78,20 @@ impl Snapshot {
         })
     }
 
+    /// The same tables, with no rows.
+    pub fn emptied(&self) -> Self {
+        let emptied =
+            |table: &Arc<Table>| (table.name.clone(), Arc::new(Table::new(table.id, table.definition())));
+        Self { tables: self.tables.values().map(emptied).collect(), ..self.clone() }
+    }
+
     /// Every segment of every table.
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Stored>> {
-        self.tables.values().flat_map(|table| &table.segments)
+        self.tables.values().flat_map(|table| table.segments.iter())
+    }
+
+    pub fn segment(&self, id: SegmentId) -> Option<&Arc<Stored>> {
+        self.tables.values().find_map(|table| table.segments.get(id))
     }
 
     /// Where the partition's copies belong while only the `available` workers can take them: at most
@@ -110,12 +122,21 @@ impl Snapshot {
 impl Table {
     /// Of one copy.
     pub fn bytes(&self) -> u64 {
-        self.segments.iter().map(|stored| stored.info.bytes).sum()
+        self.segments.bytes()
     }
 
     pub fn new(id: u64, Definition { name, schema, shard_key, time_column }: Definition) -> Self {
         let distinct = vec![DistinctSketch::default(); schema.fields().len()];
-        Self { id, name, schema, shard_key, time_column, segments: Vec::new(), last_loads: [0; 32], distinct }
+        Self {
+            id,
+            name,
+            schema,
+            shard_key,
+            time_column,
+            segments: Segments::default(),
+            last_loads: [0; 32],
+            distinct,
+        }
     }
 
     pub fn definition(&self) -> Definition {
@@ -124,7 +145,7 @@ impl Table {
     }
 
     pub fn rows(&self) -> u64 {
-        self.segments.iter().map(|stored| stored.info.rows).sum()
+        self.segments.rows()
     }
 }
 

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_catalog::{Backend, Catalog, Change, Settings, Stored};
-use ballpark_error::Result;
-use ballpark_transport::{Credentials, Peers, Router};
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Backoff, Credentials, Peers, Router};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::{exact, load, membership, query, upkeep, witness};
+use crate::{exact, load, membership, query, reachability, upkeep, witness};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
@@ -51,6 +52,7 @@ pub struct Coordinator {
     pub(crate) allow_one_host: bool,
     pub(crate) arrivals: membership::Arrivals,
     pub(crate) witnesses: witness::Witnesses,
+    pub(crate) reachability: reachability::Reachability,
     /// Cancelled once the catalog has caught up with the workers.
     catching_up: CancellationToken,
     pub(crate) loads: load::Loads,
@@ -88,6 +90,7 @@ impl Coordinator {
             allow_one_host: *allow_one_host,
             arrivals: membership::Arrivals::default(),
             witnesses: witness::Witnesses::new(*trust_catalog),
+            reachability: reachability::Reachability::default(),
             catching_up: CancellationToken::new(),
             loads: load::Loads::default(),
             upkeep: upkeep::Upkeep::new(*upkeep),
@@ -106,6 +109,7 @@ impl Coordinator {
         let mut router = Router::new();
         router = membership::routes(router, self);
         router = load::coordinator_routes(router, self);
+        router = reachability::routes(router, self);
         router = upkeep::routes(router, self);
         router = query::coordinator_routes(router, self);
         tokio::select! {
@@ -122,7 +126,7 @@ impl Coordinator {
         self.catching_up.is_cancelled()
     }
 
-    async fn work(&self) -> Result<()> {
+    async fn work(self: &Arc<Self>) -> Result<()> {
         self.catch_up().await?;
         let here = Change::Coordinator { name: self.name.clone(), address: self.address.clone() };
         patiently(|| self.catalog.commit(here.clone())).await?;
@@ -132,8 +136,17 @@ impl Coordinator {
             () = self.follow_catalog() => Ok(()),
             () = self.bound_history() => Ok(()),
             () = self.repeat_cancels() => Ok(()),
-            () = self.keep_up() => Ok(()),
+            () = self.compare_backlogs() => Ok(()),
+            failed = self.keep_up_apart() => failed,
         }
+    }
+
+    /// Upkeep makes passes over every segment. On a thread of its own, they hold up no client and no query.
+    async fn keep_up_apart(self: &Arc<Self>) -> Result<()> {
+        let (coordinator, runtime, stop) = (self.clone(), Handle::current(), CancellationToken::new());
+        let _stopping = stop.clone().drop_guard();
+        let upkeep = move || _ = runtime.block_on(stop.run_until_cancelled(coordinator.keep_up()));
+        tokio::task::spawn_blocking(upkeep).await.map_err(Error::bug)
     }
 
     /// A query waits out an outage, but files that have been removed will never come back.
@@ -161,13 +174,13 @@ impl Coordinator {
         }
     }
 
-    /// Anyone could do this, since a checkpoint is the same whoever writes it. But each is the size of the catalog.
+    /// Anyone could do this, since a checkpoint is the same whoever writes it. But each is the size of the catalog,
+    /// so the others step in only for a leader that keeps restarting, and so never learns how old its history is.
     async fn bound_history(&self) {
         loop {
             sleep(self.history / 8).await;
-            if self.upkeep.leads()
-                && let Err(error) = self.catalog.forget_older_than(self.history).await
-            {
+            let age = if self.upkeep.leads() { self.history } else { 2 * self.history };
+            if let Err(error) = self.catalog.forget_older_than(age).await {
                 tracing::warn!(%error, "could not checkpoint the catalog");
             }
         }
@@ -177,11 +190,12 @@ impl Coordinator {
 /// Nodes may start in any order, so a catalog that is not there yet is no reason to give up.
 pub(crate) async fn patiently<T, A: Future<Output = Result<T>>>(attempt: impl Fn() -> A) -> Result<T> {
     const WORTH_WAITING: [&str; 3] = ["catalog_unavailable", "catalog_full", "outcome_unknown"];
+    let mut backoff = Backoff::new(Duration::from_millis(100), Duration::from_millis(500));
     loop {
         match attempt().await {
             Err(error) if WORTH_WAITING.contains(&error.code.as_str()) => {
                 tracing::warn!(%error, "waiting for the catalog");
-                sleep(Duration::from_millis(200)).await;
+                sleep(backoff.next_pause()).await;
             }
             outcome => return outcome,
         }

@@ -8,6 +8,7 @@ mod load;
 mod membership;
 mod pool;
 mod query;
+mod reachability;
 mod scatter;
 mod task;
 mod upkeep;

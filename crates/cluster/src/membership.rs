@@ -15,14 +15,15 @@ use std::time::Duration;
 use ballpark_catalog::{Change, Snapshot, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_storage::replace_file;
-use ballpark_transport::{Request, Router};
+use ballpark_transport::{Backoff, Request, Router};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{Coordinator, WorkerNode};
 
 const CLUSTER_FILE: &str = "cluster-id";
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 struct Join {
@@ -110,7 +111,7 @@ impl WorkerNode {
             retiring: false,
         };
         let join = Join { worker, cluster: self.cluster.get().copied() };
-        let mut pause = Duration::from_millis(20);
+        let mut backoff = Backoff::new(FIRST_PAUSE, LONGEST_PAUSE);
         for address in coordinators.iter().cycle().skip(rand::random::<u8>().into()) {
             match self.peers.call(address, &join).await {
                 Ok(_) if join.cluster.is_some() => return Ok(()),
@@ -118,8 +119,7 @@ impl WorkerNode {
                 Err(error) if error.is_transient() => tracing::warn!(address, %error, "could not join yet"),
                 Err(error) => return Err(error),
             }
-            tokio::time::sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            tokio::time::sleep(backoff.next_pause()).await;
         }
         Err(Error::user("bad_settings", "a worker needs the address of a coordinator"))
     }

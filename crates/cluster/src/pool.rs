@@ -14,12 +14,12 @@
 
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::oneshot;
 
 const MAX_QUEUED: usize = 16_384;
@@ -28,24 +28,44 @@ const IDLE_LIFE: Duration = Duration::from_secs(10);
 /// Sorts in the order of service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
-    /// An analyst has been waiting since this many microseconds after 1970.
+    /// An analyst has been waiting since this many microseconds on this process's own clock. It is sent as an age,
+    /// so that no node's queries gain or lose by what its wall clock says.
     Urgent {
-        since: u64,
+        #[serde(serialize_with = "to_age", deserialize_with = "from_age")]
+        since: i64,
     },
     Background,
 }
 
 impl Priority {
     /// For a job that others wait on.
-    pub const FIRST: Self = Self::Urgent { since: 0 };
+    pub const FIRST: Self = Self::Urgent { since: i64::MIN };
 
-    pub fn urgent_from_now() -> Self {
-        Self::urgent_from(SystemTime::now())
+    pub fn urgent_for(age: Duration) -> Self {
+        Self::Urgent { since: now() - age.as_micros() as i64 }
     }
 
-    pub fn urgent_from(time: SystemTime) -> Self {
-        Self::Urgent { since: time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64 }
+    /// For how long the analyst has been waiting, if one is.
+    pub fn age(self) -> Duration {
+        match self {
+            Self::Urgent { since } => Duration::from_micros(now().saturating_sub(since).max(0) as u64),
+            Self::Background => Duration::ZERO,
+        }
     }
+}
+
+fn now() -> i64 {
+    static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
+    EPOCH.elapsed().as_micros() as i64
+}
+
+/// Always in as many bytes, since a message is measured a moment before it is written.
+fn to_age<S: Serializer>(since: &i64, serializer: S) -> Result<S::Ok, S::Error> {
+    now().saturating_sub(*since).to_le_bytes().serialize(serializer)
+}
+
+fn from_age<'de, D: Deserializer<'de>>(deserializer: D) -> Result<i64, D::Error> {
+    Deserialize::deserialize(deserializer).map(|age| now().saturating_sub(i64::from_le_bytes(age)))
 }
 
 pub struct Pool {
@@ -202,6 +222,17 @@ mod tests {
         drop(release);
         join_all(jobs).await;
         assert_eq!(*order.lock(), [1, 3, 4]);
+    }
+
+    #[test]
+    fn a_priority_travels_as_an_age() {
+        let hour = Duration::from_secs(3600);
+        let sent = postcard::to_stdvec(&Priority::urgent_for(hour)).unwrap();
+        let (_variant, micros): (u8, [u8; 8]) = postcard::from_bytes(&sent).unwrap();
+        let received: Priority = postcard::from_bytes(&sent).unwrap();
+        for age in [Duration::from_micros(u64::from_le_bytes(micros)), received.age()] {
+            assert!((hour..2 * hour).contains(&age));
+        }
     }
 
     #[tokio::test]

@@ -35,7 +35,8 @@ const PROMISES_LAST: Duration = Duration::from_millis(200);
 /// Taking freed memory back from the allocator slows every query, so it is done only on a node that is filling up.
 const TIDY_EVERY: Duration = Duration::from_millis(50);
 
-const KEEP_FREED: Duration = Duration::from_secs(10);
+/// As good as for ever. An allocator that is told never to give memory back does not do so when asked, either.
+const KEEP_FREED: Duration = Duration::from_secs(7 * 86_400);
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
@@ -141,9 +142,8 @@ fn free(held: usize) -> usize {
     [system::machine_free(), in_container(), own].into_iter().flatten().min().unwrap_or(usize::MAX)
 }
 
-/// Has the allocator keep what is freed from one query until the next, which would otherwise pay for having it
-/// cleared and mapped again. It is still given back by a node that is idle, or is filling up.
-pub fn keep_between_queries() {
+/// Has the allocator keep what is freed until [`give_back`] is called, and not choose a moment of its own.
+pub fn keep_until_given_back() {
     // SAFETY: it is one of the allocator's options, which may be set at any time.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, KEEP_FREED.as_millis() as _) };
 }

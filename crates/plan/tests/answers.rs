@@ -21,7 +21,7 @@ fn snapshot() -> Snapshot {
         columns,
         key_sizes: Default::default(),
     };
-    let segments = vec![Arc::new(Stored { info, holders: Vec::new() })];
+    let segments = [Arc::new(Stored { info, holders: Vec::new() })].into_iter().collect();
     let schema = Arc::new(Schema::new(fields.to_vec()));
     let table = Table {
         id: 1,
@@ -33,7 +33,7 @@ fn snapshot() -> Snapshot {
         last_loads: [0; 32],
         distinct: vec![Default::default(); 3],
     };
-    Snapshot { tables: [("t".into(), Arc::new(table))].into(), ..Snapshot::default() }
+    Snapshot { tables: [("t", Arc::new(table))].into_iter().collect(), ..Snapshot::default() }
 }
 
 /// For each group, each measure's total and half-width. Measures are independent.

@@ -26,6 +26,9 @@ pub struct Refusal {
     pub status: Option<u16>,
     pub code: String,
     pub message: String,
+    /// Another coordinator, or a later attempt, may succeed.
+    #[serde(default)]
+    pub transient: bool,
 }
 
 impl fmt::Display for Refusal {
@@ -197,18 +200,27 @@ impl Updates {
             if refused || !self.client.resumes {
                 return Err(error);
             }
-            self.lines = None;
-            self.url = (self.url + 1) % self.client.urls.len();
-            thread::sleep(Duration::from_millis(20));
+            self.move_on();
         }
     }
 
+    /// It hardly pauses, so that a cluster is judged without the help of its clients' manners.
+    fn move_on(&mut self) {
+        self.lines = None;
+        self.url = (self.url + 1) % self.client.urls.len();
+        thread::sleep(Duration::from_millis(20));
+    }
+
     fn next_update(&mut self) -> Result<Update> {
-        let update: Update = self.next_line()?.parse()?;
-        update.check()?;
-        if let Some(refusal) = update.error {
-            return Err(refusal.into());
-        }
+        let update = loop {
+            let update: Update = self.next_line()?.parse()?;
+            update.check()?;
+            match update.error {
+                Some(refusal) if refusal.transient && self.client.resumes => self.move_on(),
+                Some(refusal) => return Err(refusal.into()),
+                None => break update,
+            }
+        };
         if let Some(before) = self.before.replace(update.progress()) {
             before.must_precede(&update)?;
         }

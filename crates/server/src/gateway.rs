@@ -60,7 +60,7 @@ impl Gateway {
         caller: &Caller,
     ) -> Result<Loaded> {
         let (began, table, caller) = (Instant::now(), request.table.clone(), &caller.name);
-        let outcome = self.coordinator.load(request, batches).await;
+        let outcome = self.coordinator.unless_cut_off(self.coordinator.load(request, batches)).await;
         match &outcome {
             Ok(loaded @ Loaded { rows, snapshot, repeated }) => {
                 self.metrics.loaded(loaded, began.elapsed());

@@ -143,7 +143,7 @@ impl TableStatus {
             short_of_copies: 0,
             unreachable: 0,
         };
-        for stored in &table.segments {
+        for stored in table.segments.iter() {
             let copies = stored.holders.iter().filter(|holder| up.contains(holder.as_str())).count();
             status.short_of_copies += usize::from(copies < wanted);
             status.unreachable += usize::from(copies == 0);

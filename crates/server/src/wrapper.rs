@@ -85,7 +85,7 @@ impl Wrapper {
     /// `columns` are the subquery's, with their bounds.
     pub fn plan(&self, columns: SchemaRef) -> Result<ExactPlan> {
         let table = Definition { name: TABLE.into(), schema: columns, shard_key: None, time_column: None };
-        let tables = [(TABLE.into(), Arc::new(Table::new(0, table)))].into();
+        let tables = [(TABLE, Arc::new(Table::new(0, table)))].into_iter().collect();
         let snapshot = Snapshot { tables, partitions: 1, ..Snapshot::default() };
         let alone = || {
             let message =

@@ -140,7 +140,9 @@ impl Cache {
             if entry.file_name().to_string_lossy().ends_with(SUFFIX)
                 && let Some(file) = unless_missing(entry.metadata())?
             {
-                files.push((file.modified()?.elapsed().unwrap_or_default(), file.len(), entry.path()));
+                // One that was stamped while the clock was fast must not pass for the newest until that time comes.
+                let unused = file.modified()?.elapsed().unwrap_or_else(|ahead| ahead.duration());
+                files.push((unused, file.len(), entry.path()));
             }
         }
         files.sort_unstable();

@@ -14,6 +14,7 @@
 //!
 //! Nothing here retries. Only the caller knows which other node could answer.
 
+mod backoff;
 mod credentials;
 mod lease;
 mod link;
@@ -23,6 +24,7 @@ mod server;
 mod stages;
 mod wire;
 
+pub use backoff::Backoff;
 pub use credentials::Credentials;
 pub use lease::Lease;
 pub use link::Traffic;

@@ -20,8 +20,8 @@ def usable_in_time(history: History):
     if len(queries) < ENOUGH_QUERIES:
         return
     for name, seconds in _waits(history).items():
-        if not _percentile(seconds, 0.99) < USABLE_SECONDS:
-            yield history.events[-1], f"the p99 of {name} is {_percentile(seconds, 0.99):.2f} s"
+        if not percentile(seconds, 0.99) < USABLE_SECONDS:
+            yield history.events[-1], f"the p99 of {name} is {percentile(seconds, 0.99):.2f} s"
     if _rate(queries) < QUERIES_A_SECOND:
         yield history.events[-1], f"only {_rate(queries):.1f} queries a second were asked"
 
@@ -65,7 +65,7 @@ def figures(history: History) -> list[str]:
     backlog = max(accumulate(step for _, step in steps), default=0)
     lines = [f"analysts: {_rate(queries):.1f} queries a second, at most {backlog} running on to exact"]
     for name, seconds in _waits(history).items():
-        p50, p99 = (_percentile(seconds, share) for share in (0.5, 0.99))
+        p50, p99 = (percentile(seconds, share) for share in (0.5, 0.99))
         lines += [f"  {name}: {len(seconds)} usable in p50 {p50:.2f} s, p99 {p99:.2f} s, at worst {seconds[-1]:.2f} s"]
     return lines
 
@@ -88,7 +88,7 @@ def _waits(history: History) -> dict[str, list[float]]:
     return {name: sorted(seconds) for name, seconds in waits.items()}
 
 
-def _percentile(ordered: list[float], share: float) -> float:
+def percentile(ordered: list[float], share: float) -> float:
     return ordered[math.ceil(share * len(ordered)) - 1]
 
 

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from itertools import chain, pairwise
+from itertools import chain, pairwise, product
 
 from .history import Fault, History, Query, close, estimate, half_width, intervals, number
 
@@ -14,6 +14,8 @@ BUSY_CORES = 0.3
 IN_FLIGHT_SECONDS = 1
 # By when a query must have said that it is waiting.
 NOTICE_SECONDS = 3
+ELSEWHERE_SECONDS = 3
+CLOCK_SLACK_SECONDS = 600
 # What a replay must repeat of an update, besides its rows.
 REPRODUCED = ("state", "snapshot", "unreachable", "inputs", "groups")
 LARGE_GROUPS = 20
@@ -237,6 +239,21 @@ def says_that_it_waits(history: History):
                     break
 
 
+def served_elsewhere(history: History):
+    """When a coordinator is cut off from the workers, another is serving its clients within 3 seconds."""
+    cuts = [it for it in history.faults if it["kind"] in ("cut", "cut_from_workers") and str(it).endswith("coordinator")]
+    for cut, query in product(cuts, history.queries):
+        heard = [event for event in query.events if event["event"] in ("sent", "update")]
+        there = [event["at"] for event in heard if event["coordinator"] in cut["nodes"] and event["at"] >= cut["at"]]
+        if not there or query.all("cancel_sent") or query.all("focus_sent"):
+            continue
+        since = max([cut.at("fault_holds")] + [it["at"] for it in query.all("sent") if it["at"] <= there[0]])
+        moved = [it["at"] for it, _ in query.updates() if it["at"] > there[0] and it["coordinator"] not in cut["nodes"]]
+        due, served = since + ELSEWHERE_SECONDS, min(moved, default=query.events[-1]["at"])
+        if served > due and cut.spans(since, due) and history.faults_during(since, due) == [cut]:
+            yield query.events[-1], f"{query} was left with {cut['nodes']} for {served - since:.1f} s"
+
+
 def cancel_ends_the_stream(history: History):
     """A cancel, through any coordinator, ends the query within 2 seconds."""
     for query in history.queries:
@@ -267,6 +284,9 @@ def cancel_stops_the_work(history: History):
         busy = {node: cores for node, cores in trial["after"].items() if cores > IDLE_CORES}
         if busy:
             yield trial, f"cancelled {trial['way']}, yet these cores were in use from 2 s to 3 s after: {busy}"
+    for trial in history.all("aftermath_measured"):
+        if busy := {node: peak for node, peak in trial["peaks"].items() if peak["cores"] > IDLE_CORES}:
+            yield trial, f"these woke again, so many seconds after the cancel: {busy}"
 
 
 def a_line_each_second(history: History):
@@ -321,6 +341,9 @@ def the_test_was_real(history: History):
         held = (query for query, outages in _blinding(history).items() if outage in outages and _is_held(query, outage))
         if all(_outran(history, query, outage) for query in held):
             yield outage.events[0], "the outage held up no interval"
+    for event in history.all("clock_read"):
+        if abs(event["ahead"] - event["wanted"]) > CLOCK_SLACK_SECONDS:
+            yield event, f"the clock of {event['node']} is {event['ahead']} s ahead, and not {event['wanted']}"
     for event in history.all("packets_lost"):
         if not event["packets"]:
             yield event, "the cut lost no packet"
@@ -459,6 +482,7 @@ RULES = [
     fractions_are_true,
     no_narrowing_on_missing_data,
     says_that_it_waits,
+    served_elsewhere,
     cancel_ends_the_stream,
     cancel_is_not_denied,
     cancel_stops_the_work,

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use arrow_schema::SchemaRef;
 use async_stream::try_stream;
 use ballpark_error::{Error, Result};
+use ballpark_transport::Backoff;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
@@ -26,6 +27,9 @@ const GLANCE: Duration = Duration::from_millis(300);
 /// How long work that has begun waits for some coordinator to carry it on.
 pub(super) const OUTAGE: Duration = Duration::from_secs(60);
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// What an overloaded coordinator asks for.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 const PASS_OVER: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
@@ -57,29 +61,6 @@ impl Coordinator {
     pub(super) fn broken(&self, error: reqwest::Error) -> Error {
         let cause = anyhow::Error::new(error);
         Error::transient("unreachable", format!("cannot reach {}: {}", self.url, cause.root_cause()))
-    }
-}
-
-/// A query that waits may be with a coordinator that is itself cut off from the workers, so it is worth trying
-/// another. Only once, since in a true outage each move throws work away. And only while it is young, since
-/// another coordinator may no longer have an old query's snapshot.
-struct Doubt {
-    asked: Instant,
-    waiting_since: Option<Instant>,
-}
-
-impl Doubt {
-    const YOUNG: Duration = Duration::from_secs(60);
-
-    fn new() -> Self {
-        Self { asked: Instant::now(), waiting_since: None }
-    }
-
-    fn is_ripe(&mut self, state: State) -> bool {
-        self.waiting_since =
-            (state == State::Waiting).then(|| self.waiting_since.unwrap_or_else(Instant::now));
-        self.waiting_since.is_some_and(|since| since.elapsed() > SILENCE)
-            && self.asked.elapsed() < Self::YOUNG
     }
 }
 
@@ -138,7 +119,7 @@ impl Client {
         let repeatable = !ballpark_server::changes_tables(&query.sql);
         Box::pin(try_stream! {
             let (mut heard_at, mut failures, mut last) = (None, 0, None::<Vec<u8>>);
-            let mut doubt = (repeatable && client.coordinators.len() > 1).then(Doubt::new);
+            let mut backoff = retry_backoff();
             loop {
                 let coordinator = client.choose_alive(if repeatable { GLANCE } else { SILENCE }).await;
                 // Patience grows while nobody answers, so that a busy cluster is not asked over and over.
@@ -149,7 +130,11 @@ impl Client {
                 let error = loop {
                     match updates.next().await {
                         Some(Ok(update)) => {
-                            (heard_at, failures) = (Some(Instant::now()), 0);
+                            heard_at = Some(Instant::now());
+                            // Only progress ends the backoff. A slow coordinator may well manage a first line.
+                            if update.resume != resumed_from && failures > 0 {
+                                (failures, backoff) = (0, retry_backoff());
+                            }
                             // While a coordinator replays, what has been shown is still the newest answer.
                             let is_replay = update.resume == resumed_from
                                 && update.rows.is_empty()
@@ -161,11 +146,7 @@ impl Client {
                             };
                             // Nothing follows a final update, and an exact one can be of any size.
                             last = (!update.state.is_final()).then(|| update.line.clone());
-                            let is_stuck = doubt.take_if(|doubt| doubt.is_ripe(update.state)).is_some();
                             yield update;
-                            if is_stuck {
-                                break coordinator.silent();
-                            }
                         }
                         Some(Err(error)) => break error,
                         None => return,
@@ -179,11 +160,12 @@ impl Client {
                 if error.is_transient() {
                     coordinator.note_failure();
                 }
+                let least_pause = if error.code == "overloaded" { RETRY_AFTER } else { Duration::ZERO };
                 if !error.is_transient() || !repeatable || hopeless {
                     Err(error)?;
                 }
                 if failures % client.coordinators.len() == 0 {
-                    sleep(RETRY_PAUSE).await;
+                    sleep(least_pause + backoff.next_pause()).await;
                 }
             }
         })
@@ -294,6 +276,11 @@ impl Client {
         let url = coordinator.url.join("healthz").expect("a plain path");
         self.http.get(url).timeout(patience).send().await.is_ok()
     }
+}
+
+/// For the pause after every coordinator has been tried.
+fn retry_backoff() -> Backoff {
+    Backoff::new(RETRY_PAUSE, LONGEST_RETRY_PAUSE)
 }
 
 /// Sends a request, and turns a refusal into the error that it carries.

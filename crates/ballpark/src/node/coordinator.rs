@@ -11,6 +11,7 @@ use ballpark_server::{Tls, Tokens};
 use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
+use super::idle::KEEP_FREED;
 use super::{
     AddressFlags, MemoryFlags, NodeFlags, announce_ready, catalog_access, cores, listen, occupy,
     start_logging, until_stopped,
@@ -76,7 +77,6 @@ impl CoordinatorCommand {
     pub async fn run(self) -> Result<()> {
         start_logging(&self.node.name);
         self.memory.apply();
-        ballpark_memory::keep_between_queries();
         let _folder = occupy(&self.node.data_dir)?;
         let credentials = Credentials::load(&self.node.credentials)?;
         let tokens = Tokens::open(&self.tokens.clone().unwrap_or(self.node.credentials.join("tokens")))?;
@@ -104,7 +104,10 @@ impl CoordinatorCommand {
             }
         };
         let serving_nodes = coordinator.run(nodes, &credentials, drained.clone());
-        until_stopped(&shutdown, async { tokio::try_join!(serving_clients, serving_nodes).map(drop) }).await
+        until_stopped(&shutdown, KEEP_FREED, async {
+            tokio::try_join!(serving_clients, serving_nodes).map(drop)
+        })
+        .await
     }
 
     fn options(&self, address: String) -> Result<CoordinatorOptions> {

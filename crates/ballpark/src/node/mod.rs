@@ -13,6 +13,7 @@ use std::fs::File;
 use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ballpark_cluster::ExactLimits;
 use ballpark_error::{Error, Result};
@@ -129,12 +130,16 @@ fn announce_ready() {
 }
 
 /// Runs a node to its end. SIGTERM or Ctrl-C cancels `shutdown`, which the node must heed.
-async fn until_stopped(shutdown: &CancellationToken, node: impl Future<Output = Result<()>>) -> Result<()> {
+async fn until_stopped(
+    shutdown: &CancellationToken,
+    keep_freed: Duration,
+    node: impl Future<Output = Result<()>>,
+) -> Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut node = std::pin::pin!(node);
     tokio::select! {
         ended = &mut node => return ended,
-        never = idle::return_memory() => match never {},
+        never = idle::return_memory(keep_freed) => match never {},
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }

@@ -7,6 +7,7 @@ use ballpark_error::Result;
 use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
+use super::idle::{KEEP_FREED, KEEP_FREED_IF_CROWDED};
 use super::{
     AddressFlags, MemoryFlags, NodeFlags, announce_ready, cores, occupy, start_logging, until_stopped,
 };
@@ -50,9 +51,6 @@ impl WorkerCommand {
         let Self { node, addresses, memory, host, join, cache_dir, threads, crowded, shuffle_memory } = self;
         start_logging(&node.name);
         memory.apply();
-        if !crowded {
-            ballpark_memory::keep_between_queries();
-        }
         let _folder = occupy(&node.data_dir)?;
         let credentials = Credentials::load(&node.credentials)?;
         let (listener, address) = addresses.bind(7702)?;
@@ -73,6 +71,7 @@ impl WorkerCommand {
         let joining = async { worker.join(&join).await.map(|()| announce_ready()) };
         let joining = async { shutdown.run_until_cancelled(joining).await.unwrap_or(Ok(())) };
         let serving = worker.run(listener, &credentials, shutdown.clone());
-        until_stopped(&shutdown, async { tokio::try_join!(serving, joining).map(drop) }).await
+        let keep_freed = if crowded { KEEP_FREED_IF_CROWDED } else { KEEP_FREED };
+        until_stopped(&shutdown, keep_freed, async { tokio::try_join!(serving, joining).map(drop) }).await
     }
 }

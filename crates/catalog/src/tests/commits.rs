@@ -147,18 +147,28 @@ async fn a_commit_that_hears_no_reply_finds_out_and_counts_once() {
 }
 
 #[tokio::test]
-async fn an_old_snapshot_is_rebuilt_once_and_only_so_many_are_kept() {
+async fn no_old_snapshot_has_to_be_made_again() {
     let (_dir, catalog) = cluster().await;
-    let start = catalog.latest().await.unwrap().version;
-    for _ in 0..50 {
-        catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap();
+    let mut made = Vec::new();
+    for _ in 0..100 {
+        made.push(catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap());
     }
-    let first = catalog.at(start + 1).await.unwrap();
-    assert!(Arc::ptr_eq(&first, &catalog.at(start + 1).await.unwrap()));
-    for loads in (1..=50).chain(1..=50) {
-        assert_eq!(catalog.at(start + loads).await.unwrap().tables["t"].rows(), loads);
+    for (snapshot, loads) in made.iter().zip(1..) {
+        assert!(Arc::ptr_eq(snapshot, &catalog.at(snapshot.version).await.unwrap()));
+        assert_eq!(snapshot.tables["t"].rows(), loads);
     }
-    assert!(!Arc::ptr_eq(&first, &catalog.at(start + 1).await.unwrap()));
+}
+
+#[tokio::test]
+async fn a_coordinator_that_has_just_started_knows_from_the_log_what_is_old() {
+    let (dir, catalog) = cluster().await;
+    let age = Duration::from_secs(1);
+    let old = catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap();
+    tokio::time::sleep(age).await;
+    catalog.commit(load(&catalog, None, &segment(1, &[0, 2]))).await.unwrap();
+    let restarted = open(&dir).await.unwrap();
+    restarted.forget_older_than(age).await.unwrap();
+    assert!(restarted.oldest() >= old.version);
 }
 
 /// Answers each read with the next tail that it is sent.
@@ -189,10 +199,26 @@ async fn a_crowd_shares_one_read_but_not_one_that_began_before_it_came() {
 
     let (replies, script) = mpsc::unbounded_channel();
     let reader = Catalog::over(Box::new(Scripted(script.into())));
-    let mut readers = join_all((0..20).map(|_| reader.latest_shared()));
+    let mut readers = join_all((0..20).map(|_| reader.latest()));
     assert!((&mut readers).now_or_never().is_none());
     [before, after].into_iter().for_each(move |tail| assert!(replies.send(tail).is_ok()));
     assert!(readers.await.into_iter().skip(1).all(|seen| seen.unwrap().version == made.version));
+}
+
+#[tokio::test]
+async fn a_slow_read_is_not_joined_by_more_and_outlives_those_who_gave_up() {
+    let (dir, writer) = cluster().await;
+    let log = Embedded::open(&dir.path().join("log")).unwrap();
+    let (replies, script) = mpsc::unbounded_channel();
+    let reader = Catalog::over(Box::new(Scripted(script.into())));
+    assert!(reader.latest().now_or_never().is_none());
+    let mut readers = join_all((0..20).map(|_| reader.latest()));
+    assert!(tokio::time::timeout(Duration::from_millis(1500), &mut readers).await.is_err());
+    for after in [0, writer.known().version] {
+        assert!(replies.send(log.read(after).await.unwrap()).is_ok());
+    }
+    drop(replies);
+    assert!(readers.await.iter().all(Result::is_ok));
 }
 
 #[tokio::test]
@@ -205,10 +231,10 @@ async fn a_load_needs_two_hosts_with_the_disks_that_it_wrote_to() {
     let under_way = load(&catalog, None, &segment(1, &[0, 2]));
     let wiped =
         catalog.commit(Change::Join(vec![Worker { disk: "new".into(), ..worker(2, 2) }])).await.unwrap();
-    assert_eq!(wiped.tables["t"].segments[0].holders, ["worker-0"]);
+    assert_eq!(wiped.tables["t"].segments.of_partition(None)[0].holders, ["worker-0"]);
     assert_eq!(refusal(&catalog, under_way).await, "too_few_copies");
     let three = catalog.commit(load(&catalog, None, &segment(1, &[0, 2, 3]))).await.unwrap();
-    assert_eq!(three.tables["t"].segments[1].holders, ["worker-0", "worker-3"]);
+    assert_eq!(three.tables["t"].segments.of_partition(None)[1].holders, ["worker-0", "worker-3"]);
 }
 
 #[tokio::test]
@@ -258,7 +284,7 @@ async fn a_worker_leaves_only_once_its_copies_have_moved() {
     assert_eq!(refusal(&catalog, move_to(1)).await, "conflict");
     catalog.commit(move_to(3)).await.unwrap();
     let after = catalog.commit(Change::Remove { worker: "worker-2".into() }).await.unwrap();
-    assert_eq!(after.tables["t"].segments[0].holders, ["worker-0", "worker-3"]);
+    assert_eq!(after.tables["t"].segments.of_partition(None)[0].holders, ["worker-0", "worker-3"]);
     assert_eq!(after.homes_among(0, |_| true).len(), 2);
 }
 

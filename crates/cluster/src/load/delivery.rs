@@ -23,6 +23,7 @@ use ballpark_error::{Error, Result};
 use ballpark_storage::{Layout, NO_ROOM, SegmentId, SegmentInfo};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::build::Built;
@@ -84,9 +85,10 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn order(&self, partition: Option<u32>, source: Source, replacing: &[SegmentId]) -> Build {
         let snapshot = self.fleet.catalog().known();
         let may_share_keys = |other: Option<u32>| other.is_none() || other == partition;
-        let stored = snapshot.tables.get(&self.table.name).into_iter().flat_map(|table| &table.segments);
-        let stored =
-            stored.filter(|old| may_share_keys(old.info.partition) && !replacing.contains(&old.info.id));
+        let table = snapshot.tables.get(&self.table.name).into_iter();
+        let sharing = [None, partition].into_iter().dedup();
+        let stored = table.cartesian_product(sharing).flat_map(|(table, of)| table.segments.of_partition(of));
+        let stored = stored.filter(|old| !replacing.contains(&old.info.id));
         let mut earlier: Vec<_> = stored.map(|stored| Located::of(stored, &snapshot)).collect();
         for parcel in self.parcels.lock().iter().filter(|parcel| may_share_keys(parcel.partition)) {
             earlier.extend(parcel.located(&snapshot));

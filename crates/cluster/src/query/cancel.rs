@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
-use super::{RunningQuery, steer};
+use super::{RunningQuery, admission, steer};
 use crate::{Caller, Coordinator};
 
 /// How long a client waits for the other coordinators.
@@ -105,6 +105,7 @@ impl Obeyed {
 pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
     let (to_cancel, to_list) = (coordinator.queries.registry.clone(), coordinator.queries.registry.clone());
     let obeyed = Arc::new(Obeyed::default());
+    let router = admission::routes(router, coordinator);
     steer::routes(router, coordinator)
         .call(move |Cancel { id, query_id, caller }| {
             ready(Ok(obeyed.once(id, || to_cancel.cancel(&query_id, &caller))))
@@ -186,7 +187,7 @@ impl Coordinator {
         Some(timeout(PATIENCE, select_ok(relayed.chain([direct]))).await.ok()?.ok()?.0)
     }
 
-    pub(super) fn others(&self) -> Vec<String> {
+    pub(crate) fn others(&self) -> Vec<String> {
         self.catalog.known().coordinators.values().filter(|other| **other != self.address).cloned().collect()
     }
 }

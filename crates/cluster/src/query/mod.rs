@@ -4,6 +4,7 @@
 //! runs as one task, which the stream of updates owns: [`online`] for rounds, or the exact-only path.
 //! Dropping that task drops every request it has out, and so stops the work on every worker.
 
+mod admission;
 mod analysis;
 mod cancel;
 mod metrics;
@@ -23,25 +24,29 @@ mod update;
 mod waiting;
 
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
 use ballpark_plan::Statement;
 use ballpark_transport::Peers;
+use futures::FutureExt;
+use futures::future::Either;
 use futures::stream::BoxStream;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
+use self::admission::{Admission, Ticket};
 use self::cancel::Undelivered;
 pub(crate) use self::cancel::{coordinator_routes, worker_routes};
 use self::metrics::Metrics;
 use self::planner::Planner;
 use self::publisher::Publisher;
-use self::registry::Registry;
+use self::registry::{Admitted, Registry};
 use self::resume::Bookmark;
 use self::ripple::Ended;
 use self::run::Run;
+use self::statement::{Query, Reading};
 pub use self::update::{QueryRequest, RunningQuery, State, Update};
 use crate::pool::Priority;
 use crate::scatter::Crew;
@@ -50,6 +55,7 @@ use crate::{Caller, Coordinator};
 
 /// What the queries of one coordinator share.
 pub(crate) struct Queries {
+    admission: Arc<Admission>,
     planner: Planner,
     dispatcher: Dispatcher,
     registry: Arc<Registry>,
@@ -64,6 +70,7 @@ impl Queries {
         // Half the cores, so that merging can never starve the threads that answer clients.
         let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2).max(2);
         Self {
+            admission: Arc::default(),
             planner: Planner::new(threads),
             dispatcher: Dispatcher::new(
                 peers,
@@ -77,6 +84,11 @@ impl Queries {
             metrics: Metrics::default(),
             ended_shuffles: Ended::default(),
         }
+    }
+
+    fn admit(&self, is_resumed: bool) -> Result<(Ticket, Admitted)> {
+        let ticket = if is_resumed { Ok(self.admission.readmit()) } else { self.admission.admit() };
+        ticket.and_then(|ticket| Ok((ticket, self.registry.admit()?))).inspect_err(|_| self.metrics.refused())
     }
 
     /// Whether a worker has lately been far slower than the others.
@@ -93,11 +105,11 @@ impl Queries {
 impl Coordinator {
     /// Plans a statement without running it. It is admitted, and waits its turn, like any query.
     pub async fn plan(&self, sql: &str) -> Result<Statement> {
-        let _admitted = self.queries.registry.admit()?;
+        let _admitted = self.queries.admit(false)?;
         let (snapshot, sql) = (self.newest_snapshot().await?, sql.to_owned());
         self.queries
             .planner
-            .plan(Priority::urgent_from_now(), move || ballpark_plan::plan(&sql, &snapshot))
+            .plan(Priority::urgent_for(Duration::ZERO), move || ballpark_plan::plan(&sql, &snapshot))
             .await
     }
 
@@ -111,24 +123,25 @@ impl Coordinator {
     ) -> Result<BoxStream<'static, Update>> {
         let (began, asked) = (Instant::now(), SystemTime::now());
         request.check()?;
-        let admitted = self.queries.registry.admit().inspect_err(|_| self.queries.metrics.refused())?;
+        let open = |token: &String| Bookmark::open(token, &self.secret, &request.sql, caller);
+        let resumed = request.resume.as_ref().map(open).transpose()?;
+        let (ticket, admitted) = self.queries.admit(resumed.is_some())?;
         let _arriving = self.queries.planner.arrive();
 
-        let (snapshot, bookmark) = match &request.resume {
-            Some(token) => {
-                let bookmark = Bookmark::open(token, &self.secret, &request.sql, caller)?;
-                (self.catalog.at(bookmark.snapshot).await?, bookmark)
-            }
+        let (snapshot, bookmark) = match resumed {
+            Some(bookmark) => (self.catalog.at(bookmark.snapshot).await?, bookmark),
             None => {
                 let snapshot = self.newest_snapshot().await?;
                 (snapshot.clone(), Bookmark::new(&request, caller, asked, snapshot.version))
             }
         };
-        let urgent = Priority::urgent_from(bookmark.asked);
-        let (avoided, sql, planned_on) = (request.avoided_sources(), request.sql.clone(), snapshot.clone());
-        let plan = move || ballpark_plan::plan_avoiding(&avoided, &sql, &planned_on);
-        let statement = self.queries.planner.plan(urgent, plan);
-        let query = self.prepare(statement.await?, caller).await?;
+        let urgent = Priority::urgent_for(bookmark.age());
+        let mut planning = self.clone().plan_query(&request, &snapshot, urgent, caller).boxed();
+        let (query, planning) = tokio::select! {
+            biased;
+            query = &mut planning => (query?, None),
+            Some(outline) = self.outline(&request, &snapshot), if request.may_leave => (outline, Some(planning)),
+        };
         let helm = steer::Helm::of(&query);
         helm.turn(request.focus.clone())?;
 
@@ -136,19 +149,54 @@ impl Coordinator {
         span.in_scope(|| {
             tracing::info!(owner = bookmark.owner, sql = request.sql, snapshot.version, "began")
         });
-        let (publisher, feed) = Publisher::new(bookmark, self.secret, &query, &request, began);
-        let interest = helm.interest.clone();
-        let mut run = Run { coordinator: self.clone(), request, snapshot, urgent, publisher, interest };
-        run.announce(&query);
+        let (publisher, feed) = Publisher::new(bookmark, self.secret, &query, &request, ticket, began);
+        let (interest, layouts) = (helm.interest.clone(), Default::default());
+        let mut run =
+            Run { coordinator: self.clone(), request, snapshot, urgent, publisher, interest, layouts };
+        let query = match planning {
+            None => {
+                run.announce(&query);
+                Either::Left(query)
+            }
+            Some(planning) => {
+                run.publisher.publish();
+                Either::Right(planning)
+            }
+        };
 
         let listed = admitted.list(run.publisher.owner(), &run.request.sql, &feed, helm);
         let task = tokio::spawn(run.finish(query, feed.cancellation(), has_client).instrument(span));
         Ok(feed.into_stream((listed, AbortOnDropHandle::new(task))))
     }
 
+    fn plan_query(
+        self: Arc<Self>,
+        request: &QueryRequest,
+        snapshot: &Arc<Snapshot>,
+        urgent: Priority,
+        caller: &Caller,
+    ) -> impl Future<Output = Result<Query>> + use<> {
+        let (avoided, sql, snapshot, caller) =
+            (request.avoided_sources(), request.sql.clone(), snapshot.clone(), caller.clone());
+        let plan = move || ballpark_plan::plan_avoiding(&avoided, &sql, &snapshot);
+        async move { self.prepare(self.queries.planner.plan(urgent, plan).await?, &caller).await }
+    }
+
+    /// Enough for a first line. Only a query that reads rows has an outline.
+    async fn outline(&self, request: &QueryRequest, snapshot: &Arc<Snapshot>) -> Option<Query> {
+        let (sql, snapshot) = (request.sql.clone(), snapshot.clone());
+        let outline = self.queries.planner.outline(move || ballpark_plan::plan(&sql, &snapshot.emptied()));
+        let reading = match outline.await.ok()? {
+            Statement::Online(plan) => Reading::Online(Arc::new(plan)),
+            Statement::Exact(plan) if request.focus.is_none() => Reading::Exact(Box::new(plan)),
+            _ => return None,
+        };
+        Some(Query::Reads { reading, analyze: false })
+    }
+
     /// A catalog that has lost its disk looks just like a new one, until a worker joins it or refuses to.
     async fn newest_snapshot(&self) -> Result<Arc<Snapshot>> {
-        let snapshot = self.catalog.latest_shared().await?;
+        let snapshot = self.catalog.latest().await?;
         if snapshot.workers.is_empty() && snapshot.tables.is_empty() {
             let advice = "start one, or if this cluster had data, put its catalog back as the runbook says";
             return Err(Error::transient(

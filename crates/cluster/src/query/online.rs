@@ -355,7 +355,7 @@ impl<'a> Online<'a> {
             run: self.id,
             recipe: Arc::new(self.plan.recipe.clone()),
             priority: self.rank(),
-            age: self.run.publisher.bookmark().asked.elapsed().unwrap_or_default(),
+            age: self.run.urgent.age(),
             job,
             cost_per_row,
         })

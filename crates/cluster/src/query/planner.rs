@@ -3,12 +3,18 @@
 //! A first line is due at once, and needs a snapshot and a plan. When hundreds of queries come together, the rounds
 //! of the first would take the cores from the last, and from a catalog member on the same machine. So no query
 //! begins to read while many others are still *arriving*: on their way to a first line.
+//!
+//! A client that has no first line in time asks elsewhere, where its query is planned again. So slow plans would make
+//! for more plans, and in the end none would be of use. A query whose plan is slow therefore gets its first line from
+//! an *outline*: the plan that it would have if its tables were empty, which costs the same whatever their size. And
+//! in the queue for outlines, one that is already late stands aside for those that can still be in time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_error::Result;
-use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::pool::{Pool, Priority};
 
@@ -16,9 +22,17 @@ use crate::pool::{Pool, Priority};
 const FEW: usize = 8;
 /// The longest that a query gives way. By then a client that has no first line has gone elsewhere.
 const COURTESY: Duration = Duration::from_millis(1500);
+const OUTLINE_AFTER: Duration = Duration::from_millis(400);
+/// From then.
+const LATE_AFTER: Duration = Duration::from_millis(600);
 
 pub(super) struct Planner {
     pool: Pool,
+    outlines: Pool,
+    /// One for each of its threads.
+    outliners: Arc<Semaphore>,
+    /// Held by the one late query that is queueing for an outline among the others.
+    late: Mutex<()>,
     arriving: watch::Sender<usize>,
 }
 
@@ -27,7 +41,14 @@ pub(super) struct Arriving<'a>(&'a Planner);
 
 impl Planner {
     pub fn new(threads: usize) -> Self {
-        Self { pool: Pool::new(threads), arriving: watch::Sender::new(0) }
+        let (pool, outliners) = (Pool::new(threads), Arc::new(Semaphore::new(threads)));
+        Self {
+            pool,
+            outlines: Pool::new(threads),
+            outliners,
+            late: Mutex::default(),
+            arriving: watch::Sender::new(0),
+        }
     }
 
     pub fn arrive(&self) -> Arriving<'_> {
@@ -41,6 +62,29 @@ impl Planner {
         plan: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.pool.run(priority, plan).await
+    }
+
+    /// To be raced against the plan. It begins only once that is slow.
+    pub async fn outline<T: Send + 'static>(
+        &self,
+        outline: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        sleep(OUTLINE_AFTER).await;
+        let thread = self.outliner().await;
+        let outlining = move || {
+            let _thread = thread;
+            outline()
+        };
+        self.outlines.run(Priority::FIRST, outlining).await
+    }
+
+    async fn outliner(&self) -> OwnedSemaphorePermit {
+        let queue = async || self.outliners.clone().acquire_owned().await.expect("it is never closed");
+        if let Ok(thread) = timeout(LATE_AFTER, queue()).await {
+            return thread;
+        }
+        let _first_of_the_late = self.late.lock().await;
+        queue().await
     }
 
     /// Returns at once except in a burst.
@@ -66,8 +110,33 @@ impl Drop for Arriving<'_> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use futures::future::join_all;
 
     use super::*;
+
+    #[tokio::test]
+    async fn an_outline_does_not_wait_for_plans() {
+        let (planner, (release, held)) = (Planner::new(1), std::sync::mpsc::channel::<()>());
+        tokio::select! {
+            _ = planner.plan(Priority::FIRST, move || Ok(held.recv())) => unreachable!(),
+            outline = planner.outline(|| Ok(7)) => assert_eq!(outline, Ok(7)),
+        }
+        drop(release);
+    }
+
+    #[tokio::test]
+    async fn a_fresh_query_is_outlined_before_a_queue_of_late_ones_which_are_not_forgotten() {
+        let planner = Planner::new(1);
+        let (busy, order) = (planner.outliner().await, parking_lot::Mutex::new(Vec::new()));
+        let outline = |name| planner.outliner().map(move |_| name).map(|name| order.lock().push(name));
+        let mut late = join_all(["late"; 3].map(outline));
+        assert!(timeout(2 * LATE_AFTER, &mut late).await.is_err());
+        let mut fresh = outline("fresh").boxed();
+        assert!((&mut fresh).now_or_never().is_none());
+        drop(busy);
+        tokio::join!(late, fresh);
+        assert_eq!(*order.lock(), ["late", "fresh", "late", "late"]);
+    }
 
     #[tokio::test]
     async fn a_query_gives_way_to_a_burst_but_not_to_a_few_and_not_for_ever() {

@@ -18,6 +18,7 @@ use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 use tokio_util::sync::CancellationToken;
 
+use super::admission::{Class, Ticket};
 use super::pacing::MOST_STEPS;
 use super::resume::Bookmark;
 use super::route::Route;
@@ -42,7 +43,10 @@ pub(super) struct Publisher {
     next: Update,
     bookmark: Bookmark,
     secret: [u8; 32],
+    ticket: Ticket,
     began: Instant,
+    /// How old the query was when it began here.
+    age_at_start: Duration,
     published: Instant,
     shows_estimates: bool,
     updates: broadcast::Sender<Update>,
@@ -64,6 +68,7 @@ impl Publisher {
         secret: [u8; 32],
         query: &Query,
         request: &QueryRequest,
+        ticket: Ticket,
         began: Instant,
     ) -> (Self, Feed) {
         let (schema, aliases) = (query.schema(), query.aliases());
@@ -89,14 +94,40 @@ impl Publisher {
         let latest = Arc::new(Mutex::new(next.clone()));
         let feed =
             Feed { updates: receiver, latest: latest.clone(), began, cancellation: Default::default() };
-        (
-            Self { next, bookmark, secret, began, published: began, shows_estimates: true, updates, latest },
-            feed,
-        )
+        let (age_at_start, published, shows_estimates) =
+            (bookmark.age().saturating_sub(began.elapsed()), began, true);
+        let mut publisher = Self {
+            next,
+            bookmark,
+            secret,
+            ticket,
+            began,
+            age_at_start,
+            published,
+            shows_estimates,
+            updates,
+            latest,
+        };
+        if publisher.bookmark.is_background {
+            publisher.ticket.move_to(Class::Background);
+        }
+        (publisher, feed)
+    }
+
+    /// Puts what the plan says in place of what its outline did.
+    pub fn describe(&mut self, query: &Query) {
+        (self.next.schema, self.next.estimated) = (query.schema(), query.estimated_columns());
+        self.next.answer = plain(RecordBatch::new_empty(query.schema()), None);
     }
 
     pub fn latest(&self) -> &Update {
         &self.next
+    }
+
+    /// Whether the last update said so, for as long as the result lives.
+    pub fn is_waiting(&self) -> impl Fn() -> bool + use<> {
+        let latest = self.latest.clone();
+        move || latest.lock().state == State::Waiting
     }
 
     pub fn bookmark(&self) -> &Bookmark {
@@ -146,6 +177,8 @@ impl Publisher {
             return false;
         }
         self.next.notice.take_if(|notice| notice == REPLAYING);
+        self.ticket.note_answer();
+        self.bookmark.age_at_round = self.age_at_start + self.elapsed();
         (self.bookmark.grain, self.bookmark.route) = (Some(grain), route.clone());
         (self.next.state, self.next.unreachable) = (State::Running, Vec::new());
         if self.shows_estimates {
@@ -157,9 +190,18 @@ impl Publisher {
     /// For whoever resumes from the next update.
     pub fn note_priority(&mut self, priority: Priority) {
         self.bookmark.is_background = priority == Priority::Background;
+        self.ticket.move_to(if self.bookmark.is_background { Class::Background } else { Class::Urgent });
+    }
+
+    /// The exact-only path runs in the background.
+    pub fn note_exact_only(&mut self) {
+        self.ticket.move_to(Class::Background);
     }
 
     pub fn end(&mut self, ending: Result<Ending>) {
+        if ending.is_ok() {
+            self.ticket.note_answer();
+        }
         self.next.unreachable.clear();
         self.next.notice.take_if(|notice| notice == REPLAYING);
         match ending {
@@ -174,6 +216,7 @@ impl Publisher {
     }
 
     pub fn publish(&mut self) {
+        self.ticket.set_held_up(self.next.state == State::Waiting);
         self.next.resume = self.bookmark.seal(&self.secret);
         self.published = Instant::now();
         *self.latest.lock() = self.next.clone();

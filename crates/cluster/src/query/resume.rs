@@ -4,7 +4,7 @@
 //! enough to rebuild the totals. The token is signed with a secret that only coordinators have, and is
 //! good only for the same SQL and the same owner.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use ballpark_error::{Error, Result};
 use base64::Engine;
@@ -18,6 +18,8 @@ use super::route::Route;
 use crate::Caller;
 
 const SIGNATURE_BYTES: usize = 32;
+/// The most that wall clocks are believed about the time since a token's last round.
+const LONGEST_MOVE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Bookmark {
@@ -25,7 +27,9 @@ pub(super) struct Bookmark {
     pub owner: String,
     sql: [u8; 32],
     /// When it was first asked. It keeps its place in the queues wherever it is resumed.
-    pub asked: SystemTime,
+    asked: SystemTime,
+    /// How old it was at its last round, by clocks that cannot jump.
+    pub age_at_round: Duration,
     pub snapshot: u64,
     pub seed: u64,
     /// Known from the first round on.
@@ -43,6 +47,7 @@ impl Bookmark {
             owner: caller.name.clone(),
             sql: Sha256::digest(&request.sql).into(),
             asked,
+            age_at_round: Duration::ZERO,
             snapshot,
             seed: request.seed.unwrap_or_else(rand::random),
             grain: None,
@@ -50,6 +55,10 @@ impl Bookmark {
             fractions: Vec::new(),
             is_background: false,
         }
+    }
+
+    pub fn age(&self) -> Duration {
+        self.asked.elapsed().unwrap_or_default().clamp(self.age_at_round, self.age_at_round + LONGEST_MOVE)
     }
 
     pub fn seal(&self, secret: &[u8]) -> String {
@@ -82,13 +91,23 @@ impl Bookmark {
 
 fn signer(secret: &[u8], body: &[u8]) -> Hmac<Sha256> {
     let signer = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
-    signer.chain_update(b"resume 3").chain_update(body)
+    signer.chain_update(b"resume 4").chain_update(body)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Role;
+
+    #[test]
+    fn a_clock_that_is_a_day_out_hardly_changes_a_resumed_querys_age() {
+        let (caller, day) = (Caller { name: "ann".into(), role: Role::Reader }, Duration::from_secs(86_400));
+        for asked in [SystemTime::now() - day, SystemTime::now() + day] {
+            let bookmark = Bookmark::new(&QueryRequest::new("SELECT 1"), &caller, asked, 17);
+            let bookmark = Bookmark { age_at_round: Duration::from_secs(30), ..bookmark };
+            assert!((30..=40).contains(&bookmark.age().as_secs()));
+        }
+    }
 
     #[test]
     fn a_token_opens_only_unaltered_for_its_owner_and_its_sql() {

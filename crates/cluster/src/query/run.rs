@@ -11,6 +11,7 @@ use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::Asked;
 use ballpark_plan::ExactPlan;
 use futures::FutureExt;
+use futures::future::{BoxFuture, Either};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -19,11 +20,14 @@ use super::online::Online;
 use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
 use super::steer::SharedInterest;
+use super::waiting::Layouts;
 use super::{QueryRequest, State};
 use crate::pool::Priority;
+use crate::reachability::Verdict;
 use crate::{Coordinator, exact};
 
 const LOOK_FOR_CLIENT_EVERY: Duration = Duration::from_millis(50);
+const LEAST_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) struct Run {
     pub coordinator: Arc<Coordinator>,
@@ -33,6 +37,7 @@ pub(super) struct Run {
     pub urgent: Priority,
     pub publisher: Publisher,
     pub interest: SharedInterest,
+    pub layouts: Layouts,
 }
 
 pub(super) enum Ending {
@@ -60,17 +65,33 @@ impl Run {
         self.publisher.publish();
     }
 
+    /// `query` has been announced, unless it is still being planned.
     pub async fn finish(
         mut self,
-        query: Query,
+        query: Either<Query, BoxFuture<'static, Result<Query>>>,
         cancellation: CancellationToken,
         has_client: impl Fn() -> bool,
     ) {
-        let Query::Reads { reading, analyze } = query else { return };
-        let reading = AssertUnwindSafe(self.read_while(has_client, &reading, analyze)).catch_unwind();
-        if let Some(ending) = cancellation.run_until_cancelled(reading).await {
-            self.publisher
-                .end(ending.unwrap_or_else(|panic| Err(Error::panicked("the query's coordinator", panic))));
+        let running = async {
+            let query = match query {
+                Either::Left(query) => query,
+                Either::Right(planning) => {
+                    let query = planning.await?;
+                    self.publisher.describe(&query);
+                    self.announce(&query);
+                    query
+                }
+            };
+            let Query::Reads { reading, analyze } = query else { return Ok(None) };
+            self.read_while(has_client, &reading, analyze).await.map(Some)
+        };
+        let Some(ending) = cancellation.run_until_cancelled(AssertUnwindSafe(running).catch_unwind()).await
+        else {
+            return;
+        };
+        let ending = ending.unwrap_or_else(|panic| Err(Error::panicked("the query's coordinator", panic)));
+        if let Some(ending) = ending.transpose() {
+            self.publisher.end(ending);
         }
     }
 
@@ -83,9 +104,14 @@ impl Run {
         analyze: bool,
     ) -> Result<Ending> {
         self.coordinator.queries.planner.give_way().await;
+        let (coordinator, says_that_it_waits) = (self.coordinator.clone(), self.publisher.is_waiting());
+        // An exact-only query may be queueing behind others that wait, and does not find out for itself.
+        let is_waiting =
+            || says_that_it_waits() || matches!(reading, Reading::Exact(_)) && coordinator.is_isolated();
         loop {
             tokio::select! {
                 ending = self.read(reading, analyze) => return ending,
+                error = until_better_elsewhere(&coordinator, &is_waiting) => return Err(error),
                 () = until(|| !has_client()) => tracing::info!("its client is out of reach"),
             }
             until(&has_client).await;
@@ -136,6 +162,7 @@ impl Run {
 
     /// Runs the exact-only path. A second pass reads the inputs again, and so leaves the fractions alone.
     pub async fn exactly(&mut self, plan: &ExactPlan, is_first_pass: bool) -> Result<RecordBatch> {
+        self.publisher.note_exact_only();
         let (progress, mut news) = watch::channel(exact::Progress::default());
         let mut running = std::pin::pin!(exact::run(&self.coordinator, plan, &self.snapshot, &progress));
         loop {
@@ -153,6 +180,17 @@ impl Run {
                     self.publisher.unreachable(unreachable);
                 }
             }
+        }
+    }
+}
+
+/// A query waits here for a moment even if the verdict is known, in case its client has nowhere else to go.
+async fn until_better_elsewhere(coordinator: &Coordinator, is_waiting: impl Fn() -> bool) -> Error {
+    loop {
+        until(&is_waiting).await;
+        let (verdict, ()) = tokio::join!(coordinator.verdict(), tokio::time::sleep(LEAST_WAIT));
+        if verdict != Verdict::Stay && is_waiting() {
+            return coordinator.cut_off("resume the query on another");
         }
     }
 }

@@ -3,52 +3,128 @@
 //! A small cluster needs no limit, since a worker is sent only as many tasks as it has threads. Under a merge
 //! tree no node sees all that a worker is sent. With every waiting query's round out at once, workers answer too
 //! late, are taken for dead, and their work is done again, so that an overloaded cluster finishes less and less.
-//! Rounds therefore wait here, where waiting costs nothing, in the order that they came.
+//! Rounds therefore wait here, where waiting costs nothing.
+//!
+//! The oldest query's goes first. If all took turns, a backlog would advance together, and nothing in it would end
+//! for a long time. But some places go to the round that has waited longest, so that a giant starves nobody.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::pool::Priority;
 
 /// At 32 partitions that is a round for each of 192 queries; at 512, for 12.
 const URGENT_PARTITIONS: usize = 6144;
 const BACKGROUND_PARTITIONS: usize = 1024;
+const IN_TURN_EVERY: u64 = 4;
 
 pub(super) struct Throttle {
-    urgent: Arc<Semaphore>,
-    background: Arc<Semaphore>,
+    urgent: Arc<Lane>,
+    background: Arc<Lane>,
+}
+
+struct Lane {
+    partitions: usize,
+    queue: Mutex<Queue>,
+}
+
+#[derive(Default)]
+struct Queue {
+    taken: usize,
+    granted: u64,
+    /// In the order in which they came.
+    waiting: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    seniority: Priority,
+    partitions: usize,
+    grant: oneshot::Sender<Permit>,
+}
+
+/// Room for one stage, which is given back when it is dropped.
+pub(super) struct Permit {
+    lane: Arc<Lane>,
+    partitions: usize,
 }
 
 impl Throttle {
     pub fn new() -> Self {
-        let room = |partitions| Arc::new(Semaphore::new(partitions));
-        Self { urgent: room(URGENT_PARTITIONS), background: room(BACKGROUND_PARTITIONS) }
+        let lane = |partitions| Arc::new(Lane { partitions, queue: Mutex::default() });
+        Self { urgent: lane(URGENT_PARTITIONS), background: lane(BACKGROUND_PARTITIONS) }
     }
 
-    /// Waits for room for a stage, which is given back when the result is dropped.
-    pub async fn admit(&self, priority: Priority, partitions: usize) -> OwnedSemaphorePermit {
-        let (room, all) = match priority {
-            Priority::Urgent { .. } => (&self.urgent, URGENT_PARTITIONS),
-            _ => (&self.background, BACKGROUND_PARTITIONS),
-        };
-        room.clone().acquire_many_owned(partitions.min(all) as u32).await.expect("it is never closed")
+    /// Waits for room for a stage. `seniority` is the priority that its query had at first.
+    pub async fn admit(&self, priority: Priority, seniority: Priority, partitions: usize) -> Permit {
+        let lane = if priority == Priority::Background { &self.background } else { &self.urgent };
+        let (grant, permit) = oneshot::channel();
+        let partitions = partitions.min(lane.partitions);
+        lane.queue.lock().waiting.push_back(Waiter { seniority, partitions, grant });
+        lane.grant();
+        permit.await.expect("a waiter leaves the queue only with its permit, or once it has given up")
+    }
+}
+
+impl Lane {
+    fn grant(self: &Arc<Self>) {
+        while let Some(Waiter { partitions, grant, .. }) = self.next() {
+            _ = grant.send(Permit { lane: self.clone(), partitions });
+        }
+    }
+
+    /// Takes room for the next waiter, if there is enough.
+    fn next(&self) -> Option<Waiter> {
+        let Queue { taken, granted, waiting } = &mut *self.queue.lock();
+        waiting.retain(|waiter| !waiter.grant.is_closed());
+        let oldest = (0..waiting.len()).min_by_key(|&at| waiting[at].seniority)?;
+        let at = if (*granted + 1).is_multiple_of(IN_TURN_EVERY) { 0 } else { oldest };
+        if *taken + waiting[at].partitions > self.partitions {
+            return None;
+        }
+        (*taken, *granted) = (*taken + waiting[at].partitions, *granted + 1);
+        waiting.remove(at)
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.lane.queue.lock().taken -= self.partitions;
+        self.lane.grant();
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use futures::stream::FuturesUnordered;
+    use futures::{FutureExt, StreamExt};
 
     use super::*;
+
+    const GIANT: usize = 1 << 20;
 
     #[tokio::test]
     async fn a_stage_waits_only_for_those_of_its_own_kind() {
         let throttle = Throttle::new();
-        let giant = throttle.admit(Priority::Background, 1 << 20).await;
-        assert!(throttle.admit(Priority::Background, 1).now_or_never().is_none());
-        assert!(throttle.admit(Priority::FIRST, 512).now_or_never().is_some());
+        let admit = |priority, partitions| throttle.admit(priority, Priority::FIRST, partitions);
+        let giant = admit(Priority::Background, GIANT).await;
+        assert!(admit(Priority::Background, 1).now_or_never().is_none());
+        assert!(admit(Priority::FIRST, 512).now_or_never().is_some());
         drop(giant);
-        assert!(throttle.admit(Priority::Background, 1).now_or_never().is_some());
+        assert!(admit(Priority::Background, GIANT).now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn the_oldest_query_goes_first_but_not_every_time() {
+        let throttle = Throttle::new();
+        let admit = |since| throttle.admit(Priority::Background, Priority::Urgent { since }, GIANT);
+        let first = admit(0).await;
+        let mut waiting: FuturesUnordered<_> =
+            [9, 4, 3, 2, 1].map(|since| admit(since).map(move |_| since)).into_iter().collect();
+        assert!(waiting.next().now_or_never().is_none());
+        drop(first);
+        assert_eq!(waiting.collect::<Vec<_>>().await, [1, 2, 9, 3, 4]);
     }
 }

@@ -28,6 +28,9 @@ pub struct QueryRequest {
     pub max_step: Option<f64>,
     /// What to do without, in order to measure what it is worth. The answer is the same.
     pub without: Vec<Technique>,
+    /// Its client goes elsewhere after a silence, and so would rather have a first line that a later one may correct.
+    #[serde(skip)]
+    pub may_leave: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +58,7 @@ impl Default for QueryRequest {
             resume: None,
             max_step: None,
             without: Vec::new(),
+            may_leave: false,
         }
     }
 }

@@ -4,7 +4,7 @@
 //! that answers. The second needs a look of its own: the task may be with a healthy worker that holds the
 //! partition's other segments, and that neither replies nor fails while it tries to fetch the missing one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,18 @@ use super::online::Online;
 use crate::task::{Fanout, Harvest, Job, Layout, Progress, Stage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
+/// While its holders answer, a layout is kept for this long after the catalog has moved on.
+const LAYOUT_LASTS: Duration = Duration::from_secs(5);
+
+/// A query's layouts, by the inputs that they are of. Making one takes a pass over those inputs' segments.
+#[derive(Default)]
+pub(super) struct Layouts(HashMap<Vec<usize>, Made>);
+
+struct Made {
+    layout: Layout,
+    version: u64,
+    at: Instant,
+}
 
 impl Online<'_> {
     /// Gets a stage done on the partitions that `choose` leaves in its layout.
@@ -28,9 +40,9 @@ impl Online<'_> {
         let coordinator = self.run.coordinator.clone();
         let partitions = self.sampling.partitions as usize;
         // A stage that waits out an outage gives its place up, so as not to hold up queries of other tables.
-        let mut place = Some(coordinator.queries.throttle.admit(stage.priority, partitions).await);
-        let mut known = coordinator.catalog.known();
-        let mut layout = choose(Layout::new(self.plan, &stage.job, &known));
+        let mut place =
+            Some(coordinator.queries.throttle.admit(stage.priority, self.run.urgent, partitions).await);
+        let mut layout = choose(self.layout(&stage, LAYOUT_LASTS).await?);
         let dispatcher = &coordinator.queries.dispatcher;
         let mut fanout = Fanout::new(dispatcher, &self.supplies, stage.clone(), layout.clone());
         let (mut due, mut stranded) = (BTreeSet::from_iter(layout.partitions()), Vec::new());
@@ -63,17 +75,27 @@ impl Online<'_> {
                 Some(Progress::Unreachable(partitions)) => {
                     place.take_if(|_| !partitions.is_empty());
                     stranded = partitions;
-                    let newest = coordinator.catalog.known();
-                    if newest.version != known.version {
-                        known = newest;
-                        layout = choose(Layout::new(self.plan, &stage.job, &known));
-                        fanout.relocate(layout.clone());
-                    }
+                    layout = choose(self.layout(&stage, LOOK_EVERY).await?);
+                    fanout.relocate(layout.clone());
                     self.report(&layout, &due, &stranded);
                     coordinator.require_files(self.run.snapshot.version, &self.plan.segments).await?;
                 }
             }
         }
+    }
+
+    /// Where a stage's segments are, as of no longer ago than `staleness`.
+    async fn layout(&mut self, stage: &Arc<Stage>, staleness: Duration) -> Result<Layout> {
+        let (known, inputs) = (self.run.coordinator.catalog.known(), stage.job.inputs(&self.plan.recipe));
+        let is_fresh = |made: &&Made| made.version == known.version || made.at.elapsed() < staleness;
+        if let Some(made) = self.run.layouts.0.get(&inputs).filter(is_fresh) {
+            return Ok(made.layout.clone());
+        }
+        let (version, plan, of) = (known.version, self.plan.clone(), stage.clone());
+        let pool = &self.run.coordinator.queries.dispatcher.pool;
+        let layout = pool.run(self.run.urgent, move || Ok(Layout::new(&plan, &of.job, &known))).await?;
+        self.run.layouts.0.insert(inputs, Made { layout: layout.clone(), version, at: Instant::now() });
+        Ok(layout)
     }
 
     /// Tells the client which of a job's partitions have no copy that answers.

@@ -6,7 +6,7 @@
 //! A large table has a hundred thousand segments, and a layout is made and sent for every round. So holders
 //! are named once for each *lot* of segments, and a lookup's many lots are sent only to a worker that asks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
 
@@ -186,12 +186,9 @@ impl Layout {
 /// An input's segments. One that has been compacted or dropped since the snapshot is looked for where it was then.
 fn current<'a>(plan: &'a OnlinePlan, input: usize, newest: &'a Snapshot) -> Vec<&'a Stored> {
     let table = newest.tables.get(&plan.recipe.inputs[input].table);
-    let by_id: HashMap<SegmentId, &Arc<Stored>, foldhash::fast::RandomState> =
-        table.iter().flat_map(|table| &table.segments).map(|stored| (stored.info.id, stored)).collect();
-    plan.segments[input]
-        .iter()
-        .map(|stored| &**by_id.get(&stored.info.id).copied().unwrap_or(stored))
-        .collect()
+    let current =
+        |stored: &'a Arc<Stored>| table.and_then(|it| it.segments.get(stored.info.id)).unwrap_or(stored);
+    plan.segments[input].iter().map(current).map(Arc::as_ref).collect()
 }
 
 fn lots(input: usize, segments: &[&Stored], newest: &Snapshot) -> Vec<Lot> {

@@ -51,11 +51,11 @@ impl Coordinator {
     /// The file of a segment that the snapshot has, or that the latest one still does.
     pub async fn segment_file(&self, snapshot: u64, id: SegmentId) -> Result<Bytes> {
         let latest = self.catalog.latest().await?;
-        let located = match latest.segments().find(|stored| stored.info.id == id) {
+        let located = match latest.segment(id) {
             Some(stored) => Located::of(stored, &latest),
             None => {
                 let earlier = self.catalog.at(snapshot).await?;
-                let stored = earlier.segments().find(|stored| stored.info.id == id);
+                let stored = earlier.segment(id);
                 let unknown = || Error::user("not_found", format!("snapshot {snapshot} has no segment {id}"));
                 Located::of(stored.ok_or_else(unknown)?, &latest)
             }

@@ -71,7 +71,7 @@ impl<F: Fleet> Steward<'_, F> {
         let (survey, unmergeable) = (self.survey.lock(), self.unmergeable.lock());
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
         let mut candidates: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for stored in &table.segments {
+        for stored in table.segments.iter() {
             let is_small = stored.info.partition.is_none() || stored.info.rows < small;
             if is_small && view.is_reachable(stored) {
                 candidates.entry(stored.info.partition).or_default().push(stored.clone());

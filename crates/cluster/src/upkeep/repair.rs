@@ -113,7 +113,7 @@ impl<'a> View<'a> {
         let homes: Vec<_> = (0..partitions).map(|p| self.snapshot.homes_among(p, |_| true)).collect();
         let (spares, mut mends) = (self.survey.spares(), Vec::new());
         for table in self.snapshot.tables.values() {
-            for stored in &table.segments {
+            for stored in table.segments.iter() {
                 let partition = home_partition(&table.name, stored.info.partition, partitions);
                 let is_home = |name: &String| homes[partition as usize].iter().any(|home| home.name == *name);
                 let is_sound = self.is_sound(stored);

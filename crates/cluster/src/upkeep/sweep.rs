@@ -16,7 +16,7 @@
 //! to keep the file later still: so either the worker ignores the order, or it had already obeyed and fetched
 //! the file again. No clock comes into it. The grace and [`InUse`] only spare honest work from being redone.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::time::Duration;
 
 use ballpark_catalog::{Change, Snapshot};
@@ -113,13 +113,12 @@ impl<F: Fleet> Steward<'_, F> {
         if suspects.is_empty() {
             return;
         }
-        let live: HashMap<_, _> = snapshot.segments().map(|stored| (stored.info.id, stored)).collect();
         let referenced = self.fleet.catalog().referenced();
         let uncommitted: HashSet<_> = in_use.uncommitted.iter().collect();
         let survey = self.survey.lock();
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
         for Suspects { worker, files, .. } in suspects.iter_mut() {
-            files.retain(|(id, first)| match live.get(id) {
+            files.retain(|(id, first)| match snapshot.segment(*id) {
                 // A spare copy is worth keeping until the listed ones are all there.
                 Some(stored) => !stored.holders.contains(worker) && view.is_sound(stored),
                 None => {

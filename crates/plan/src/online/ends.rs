@@ -290,7 +290,7 @@ impl Reckoner<'_> {
             Expr::ScalarFunction(call) if NO_LONGER.contains(&call.name()) => self.longest(&call.args[0]),
             _ => {
                 let (input, at) = self.scope.stored(text)?;
-                self.scope.facts(input).segments.iter().map(|it| it.info.columns[at].longest_text).max()
+                self.scope.facts(input).segments().iter().map(|it| it.info.columns[at].longest_text).max()
             }
         }
     }

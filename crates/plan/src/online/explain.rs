@@ -18,7 +18,7 @@ fn describe(chain: &Chain, verb: &str, scope: &Scope) -> Vec<String> {
         name if *name == facts.alias => name.clone(),
         name => format!("{name} {}", facts.alias),
     };
-    let (kept, all, rows) = (facts.segments.len(), facts.table.segments.len(), facts.scanned_rows());
+    let (kept, all, rows) = (facts.segments().len(), facts.table.segments.len(), facts.scanned_rows());
     let mut lines = vec![format!("{verb} {name}: {kept} of {all} segments, {} rows", rows as u64)];
     for (column, range) in &facts.ranges {
         let source = if facts.stated.get(column) == Some(range) { "" } else { ", narrowed by a join" };

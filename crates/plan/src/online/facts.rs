@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use ballpark_catalog::{Stored, Table};
 use ballpark_estimate::Ends;
-use ballpark_storage::Bulk;
+use ballpark_storage::{Bulk, ColumnStats, SegmentInfo};
 use datafusion::logical_expr::Expr;
 
 use super::scope::scale_of;
@@ -36,15 +36,16 @@ pub struct Facts {
     pub ranges: BTreeMap<usize, Range>,
     /// Its other predicates.
     pub predicates: Vec<Expr>,
-    /// Those that meet every range.
-    pub segments: Vec<Arc<Stored>>,
+    /// Those that meet every range, once they have been asked for.
+    segments: OnceCell<Vec<Arc<Stored>>>,
     summaries: Vec<OnceCell<Summary>>,
 }
 
 /// One column over the whole table, so that it is the same whatever the query's literals.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Summary {
     nulls: u64,
+    has_values: bool,
     range: Option<Range>,
     float_range: Option<(f64, f64)>,
     bulk: Option<Bulk>,
@@ -53,11 +54,38 @@ struct Summary {
     distinct_most: f64,
 }
 
+impl ballpark_catalog::Summary for Summary {
+    fn of(segment: &SegmentInfo, column: usize) -> Self {
+        let ColumnStats { nulls, range, float_range, bulk, distinct, .. } = segment.columns[column];
+        let (has_values, distinct) = (nulls < segment.rows, distinct as f64);
+        if !has_values {
+            return Self { nulls, ..Self::default() };
+        }
+        Self { nulls, has_values, range, float_range, bulk, distinct_sum: distinct, distinct_most: distinct }
+    }
+
+    fn and(self, other: Self) -> Self {
+        let nulls = self.nulls + other.nulls;
+        if !(self.has_values && other.has_values) {
+            return Self { nulls, ..if self.has_values { self } else { other } };
+        }
+        Self {
+            nulls,
+            has_values: true,
+            range: self.range.zip(other.range).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1))),
+            float_range: self.float_range.zip(other.float_range).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1))),
+            bulk: self.bulk.into_iter().chain(other.bulk).reduce(Bulk::and),
+            distinct_sum: self.distinct_sum + other.distinct_sum,
+            distinct_most: self.distinct_most.max(other.distinct_most),
+        }
+    }
+}
+
 impl Facts {
     pub fn new(alias: &str, table: Arc<Table>, columns: Vec<Expr>) -> Self {
         Self {
             alias: alias.into(),
-            segments: table.segments.clone(),
+            segments: OnceCell::new(),
             summaries: columns.iter().map(|_| OnceCell::new()).collect(),
             table,
             columns,
@@ -69,23 +97,15 @@ impl Facts {
     }
 
     fn summary(&self, column: usize) -> &Summary {
-        self.summaries[column].get_or_init(|| {
-            let filled = || {
-                let all =
-                    self.table.segments.iter().map(|stored| (stored.info.rows, &stored.info.columns[column]));
-                all.filter(|(rows, stats)| stats.nulls < *rows).map(|(_, stats)| stats)
-            };
-            let ranges = filled().map(|stats| stats.range);
-            let float_ranges = filled().map(|stats| stats.float_range);
-            Summary {
-                nulls: self.table.segments.iter().map(|stored| stored.info.columns[column].nulls).sum(),
-                range: ranges.reduce(|a, b| Some((a?.0.min(b?.0), a?.1.max(b?.1)))).flatten(),
-                float_range: float_ranges.reduce(|a, b| Some((a?.0.min(b?.0), a?.1.max(b?.1)))).flatten(),
-                bulk: filled().filter_map(|stats| stats.bulk).reduce(Bulk::and),
-                distinct_sum: filled().map(|stats| stats.distinct as f64).sum(),
-                distinct_most: filled().map(|stats| stats.distinct as f64).fold(1.0, f64::max),
-            }
-        })
+        self.summaries[column].get_or_init(|| self.table.segments.summary(column))
+    }
+
+    pub fn segments(&self) -> &[Arc<Stored>] {
+        self.segments.get_or_init(|| self.table.segments.within(&self.ranges))
+    }
+
+    pub fn into_segments(self) -> Vec<Arc<Stored>> {
+        self.segments.into_inner().unwrap_or_else(|| self.table.segments.within(&self.ranges))
     }
 
     pub fn shard_key(&self) -> Option<&Expr> {
@@ -96,12 +116,12 @@ impl Facts {
     pub fn restrict(&mut self, column: usize, range: Range) {
         let range = intersect(range, self.ranges.get(&column).copied().unwrap_or(EVERYTHING));
         self.ranges.insert(column, range);
-        self.segments.retain(|stored| {
-            stored.info.columns[column]
-                .range
-                .map(|held| intersect(held, range))
-                .is_some_and(|(low, high)| low <= high)
-        });
+        self.segments.take();
+    }
+
+    pub fn clear_ranges(&mut self) {
+        self.ranges.clear();
+        self.segments.take();
     }
 
     pub fn may_be_null(&self, column: usize) -> bool {
@@ -143,7 +163,7 @@ impl Facts {
     /// from theirs in all. Small loads are left out, since a single row may be the centre of one.
     pub fn sway(&self, column: usize) -> Option<(Ends, f64)> {
         let (mut centres, mut of_keys, mut of_piece) = (None::<Ends>, BTreeMap::new(), 0.0);
-        for Stored { info, .. } in self.segments.iter().map(Arc::as_ref) {
+        for Stored { info, .. } in self.segments().iter().map(Arc::as_ref) {
             let (Some(partition), Some(sway)) = (info.partition, info.columns[column].sway) else { continue };
             let (low, high) = centres.unwrap_or((sway.centre, sway.centre));
             centres = Some((low.min(sway.centre), high.max(sway.centre)));
@@ -165,7 +185,7 @@ impl Facts {
 
     /// Rows of the segments that are left.
     pub fn scanned_rows(&self) -> f64 {
-        self.segments.iter().map(|stored| stored.info.rows as f64).sum()
+        self.segments().iter().map(|stored| stored.info.rows as f64).sum()
     }
 
     /// Of those, the rows likely to lie in every range, were values spread evenly within a segment.
@@ -180,7 +200,7 @@ impl Facts {
             let shares = self.ranges.iter().map(|(&column, &range)| share(stored, column, range));
             stored.info.rows as f64 * shares.product::<f64>()
         };
-        self.segments.iter().map(kept).sum()
+        self.segments().iter().map(kept).sum()
     }
 
     /// Segments share no values of the shard key, or of a column that is unique within them. Of any other

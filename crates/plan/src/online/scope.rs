@@ -112,7 +112,7 @@ impl Scope {
     }
 
     pub fn into_segments(self) -> Vec<Vec<Arc<Stored>>> {
-        self.inputs.into_values().map(|facts| facts.segments).collect()
+        self.inputs.into_values().map(Facts::into_segments).collect()
     }
 
     /// DataFusion has typed the expression already, so this cannot fail but by a bug, which `bind` then meets.

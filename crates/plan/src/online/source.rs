@@ -135,8 +135,7 @@ impl Link {
             self.filters.push(facts.columns[column].clone().between(value(low), value(high)));
         }
         self.filters.append(&mut facts.predicates);
-        facts.ranges.clear();
-        facts.segments = facts.table.segments.clone();
+        facts.clear_ranges();
         self.right_rows = facts.table_rows();
         true
     }

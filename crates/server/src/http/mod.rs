@@ -96,7 +96,8 @@ async fn query(
     if let Some(values) = parameters {
         request.sql = parameters::bind(&request.sql, &values)?;
     }
-    let lines = render::lines(gateway.query(request, &caller, earshot).await?);
+    let lines =
+        render::lines(gateway.query(QueryRequest { may_leave: true, ..request }, &caller, earshot).await?);
     let headers = [
         (header::CONTENT_TYPE, "application/x-ndjson"),
         (header::CACHE_CONTROL, "no-store"),
@@ -226,6 +227,7 @@ impl IntoResponse for Refusal {
         };
         let challenge =
             (status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
-        (status, challenge, Json(json!({ "error": render::error(&self.0) }))).into_response()
+        let pause = (status == StatusCode::TOO_MANY_REQUESTS).then_some([(header::RETRY_AFTER, "1")]);
+        (status, challenge, pause, Json(json!({ "error": render::error(&self.0) }))).into_response()
     }
 }

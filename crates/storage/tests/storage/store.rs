@@ -48,6 +48,19 @@ fn a_cache_keeps_what_was_used_last_and_leaves_other_files_alone() {
 }
 
 #[test]
+fn a_file_that_was_cached_while_the_clock_was_fast_does_not_outlast_those_in_use() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Cache::open(dir.path(), 256 << 10).unwrap();
+    let [ahead, new] = [segment(), segment()];
+    open().add(ahead.0, &ahead.1).unwrap();
+    let file = fs::File::open(dir.path().join(format!("{}.cached", ahead.0))).unwrap();
+    file.set_modified(SystemTime::now() + Duration::from_secs(3600)).unwrap();
+    open().add(new.0, &new.1).unwrap();
+    open().trim();
+    assert_eq!(open().list(), [new.0]);
+}
+
+#[test]
 fn a_cache_holds_in_memory_a_bounded_part_of_what_its_disk_refuses() {
     let dir = tempfile::tempdir().unwrap();
     let folder = dir.path().join("cache");

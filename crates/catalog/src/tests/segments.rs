@@ -1,0 +1,62 @@
+//! What is remembered of a table's segments, as they change.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ballpark_storage::{ColumnStats, SegmentInfo};
+
+use super::commits::segment;
+use crate::{Segments, Stored, Summary};
+
+thread_local! {
+    static LOOKED_AT: Cell<usize> = const { Cell::new(0) };
+}
+
+#[derive(Clone, Default)]
+struct Rows(u64);
+
+impl Summary for Rows {
+    fn of(segment: &SegmentInfo, _: usize) -> Self {
+        LOOKED_AT.set(LOOKED_AT.get() + 1);
+        Self(segment.rows)
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
+}
+
+fn stored(partition: Option<u32>, day: i64) -> Arc<Stored> {
+    let columns = vec![ColumnStats { range: Some((day, day + 1)), ..ColumnStats::default() }];
+    Arc::new(Stored { info: SegmentInfo { partition, columns, ..segment(1, &[]).info }, holders: Vec::new() })
+}
+
+/// A hundred days in each of ten partitions.
+fn table() -> Segments {
+    (0..1000).map(|n| stored(Some(n % 10), (n / 10).into())).collect()
+}
+
+#[test]
+fn a_summary_looks_again_only_at_partitions_that_have_changed() {
+    let rows_and_looks = |segments: &Segments| (segments.summary::<Rows>(0).0, LOOKED_AT.take());
+    let before = table();
+    assert_eq!(rows_and_looks(&before), (1000, 1000));
+    let mut after = before.clone();
+    after.extend([stored(None, 0)]);
+    assert_eq!(rows_and_looks(&after), (1001, 1));
+    after.remove(before.of_partition(Some(3))[0].info.id);
+    assert_eq!(rows_and_looks(&after), (1000, 99));
+    assert_eq!(rows_and_looks(&before), (1000, 0));
+}
+
+#[test]
+fn pruning_follows_changes() {
+    let (mut segments, days) = (table(), BTreeMap::from([(0, (98, 500))]));
+    let kept = segments.within(&days);
+    assert_eq!(kept.len(), 30);
+    segments.remove(kept[0].info.id);
+    segments.extend([stored(Some(0), 0), stored(Some(0), 500), stored(Some(0), 501)]);
+    let days_kept = segments.within(&days).into_iter().filter_map(|it| Some(it.info.columns[0].range?.0));
+    assert_eq!(Vec::from_iter(days_kept.take(4)), [98, 99, 500, 97]);
+}

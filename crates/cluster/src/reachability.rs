@@ -1,0 +1,154 @@
+//! Telling an outage from being cut off.
+//!
+//! A coordinator that cannot reach some workers sees the same in both. In an outage its clients should wait, since
+//! moving would only throw their work away. If it is cut off, they should go to another coordinator at once, and only
+//! they may be able to reach one. So it asks the others whether they reach those workers:
+//!
+//! | The others say | It reaches most workers | It does not |
+//! |---|---|---|
+//! | that one of them does | move | move |
+//! | nothing, in one case or more | wait | move |
+//! | that none of them does | wait | wait |
+//!
+//! Only work that cannot go on here is told to move, by the transient error `cut_off`. The only coordinator of a
+//! cluster never says it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Request, Router};
+use futures::future::join_all;
+use itertools::Itertools;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+
+use crate::Coordinator;
+use crate::copies::with;
+
+/// So many workers are asked about, whatever the cluster's size.
+const SAMPLE: usize = 16;
+const PING_WITHIN: Duration = Duration::from_millis(400);
+/// It is also the least that a survey takes, by when a worker that had only just come back has been heard here too.
+const REPLY_WITHIN: Duration = Duration::from_millis(700);
+const FRESH_FOR: Duration = Duration::from_millis(100);
+/// When an outage ends, one coordinator's links may take this much longer than another's to be made again.
+const RECONNECTING: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Verdict {
+    /// Nobody is known to be better placed.
+    #[default]
+    Stay,
+    Move,
+    /// And it reaches too few hosts for any load.
+    Isolated,
+}
+
+#[derive(Default)]
+pub(crate) struct Reachability {
+    /// The last one, which all who wait share. Locked while one is under way.
+    survey: Mutex<Survey>,
+    found_isolated: parking_lot::Mutex<Option<Instant>>,
+}
+
+#[derive(Default)]
+struct Survey {
+    verdict: Verdict,
+    ended: Option<Instant>,
+    outage_confirmed: Option<Instant>,
+}
+
+/// Which of these addresses answer you?
+#[derive(Serialize, Deserialize)]
+struct Reach(Vec<String>);
+
+impl Request for Reach {
+    const METHOD: &'static str = "reach";
+    type Reply = Vec<String>;
+}
+
+pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router.call(with(coordinator, |coordinator, Reach(addresses)| async move {
+        Ok(coordinator.answering(&addresses).await)
+    }))
+}
+
+impl Coordinator {
+    /// Drops work that needs the workers, such as a load, if this coordinator turns out to be cut off from them.
+    pub async fn unless_cut_off<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let cut_off = async {
+            sleep(LOOK_EVERY).await;
+            while self.verdict().await != Verdict::Isolated {
+                sleep(LOOK_EVERY).await;
+            }
+            self.cut_off("send the load to another under the same id, and it will count once")
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            error = cut_off => Err(error),
+        }
+    }
+
+    pub(crate) fn cut_off(&self, advice: &str) -> Error {
+        let message =
+            format!("{} is cut off from workers that another coordinator may reach; {advice}", self.name);
+        Error::transient("cut_off", message)
+    }
+
+    /// By a survey that has only just ended.
+    pub(crate) fn is_isolated(&self) -> bool {
+        self.reachability.found_isolated.lock().is_some_and(|then| then.elapsed() < 2 * REPLY_WITHIN)
+    }
+
+    pub(crate) async fn verdict(&self) -> Verdict {
+        let mut survey = self.reachability.survey.lock().await;
+        if survey.ended.is_none_or(|ended| ended.elapsed() > FRESH_FOR) {
+            survey.verdict = self.survey(&mut survey.outage_confirmed).await;
+            survey.ended = Some(Instant::now());
+            *self.reachability.found_isolated.lock() =
+                survey.ended.filter(|_| survey.verdict == Verdict::Isolated);
+        }
+        survey.verdict
+    }
+
+    async fn survey(&self, outage_confirmed: &mut Option<Instant>) -> Verdict {
+        let (snapshot, others) = (self.catalog.known(), self.others());
+        let workers = || snapshot.workers.values().map(|worker| worker.address.clone());
+        let silent = workers().filter(|worker| self.peers.is_silent(worker));
+        let silent = Reach(silent.choose_multiple(&mut rand::rng(), SAMPLE));
+        if silent.0.is_empty() || others.is_empty() {
+            return Verdict::Stay;
+        }
+        let sample = workers().choose_multiple(&mut rand::rng(), SAMPLE);
+        let ask =
+            async |other: &String| timeout(REPLY_WITHIN, self.peers.call(other, &silent)).await.ok()?.ok();
+        let (answering, replies, ()) =
+            tokio::join!(self.answering(&sample), join_all(others.iter().map(ask)), sleep(REPLY_WITHIN));
+
+        let reaches_most = 2 * answering.len() > sample.len();
+        let is_outdone = replies.iter().flatten().flatten().any(|worker| self.peers.is_silent(worker));
+        if replies.iter().all(|reply| reply.as_ref().is_some_and(Vec::is_empty)) && !reaches_most {
+            *outage_confirmed = Some(Instant::now());
+        }
+        let may_be_outdone = is_outdone || !reaches_most && replies.contains(&None);
+        if !may_be_outdone || outage_confirmed.is_some_and(|then| then.elapsed() < RECONNECTING) {
+            return Verdict::Stay;
+        }
+        let answering = snapshot.workers.values().filter(|worker| answering.contains(&worker.address));
+        let hosts = answering.unique_by(|worker| &worker.host).count();
+        if hosts < snapshot.hosts_needed() { Verdict::Isolated } else { Verdict::Move }
+    }
+
+    async fn answering(&self, addresses: &[String]) -> Vec<String> {
+        let ping = async |address: &String| {
+            matches!(timeout(PING_WITHIN, self.peers.ping(address)).await, Ok(Ok(())))
+                .then(|| address.clone())
+        };
+        join_all(addresses.iter().map(ping)).await.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,55 @@
+# The collapse at sixteen billion
+
+**The problem.** With 90,000 segments, compaction under way and the 200 analysts, [the cluster never recovered](../docs/separate-machines.md#why-16-billion-is-missed) from losing a coordinator.
+A cause had been guessed, and a mend made (`e56bd1c`), and neither had been tried.
+
+## Reproducing it
+
+`make bench-segments` has 12 workers, 3 coordinators and etcd on one machine of 8 cores, with 90,626 segments in 512 partitions. Compaction commits every few seconds, and a coordinator is killed at 180 s.
+
+A first version did not collapse. Its queries took 0.4 s, so the kill moved only two or three. The real run had 85 queries running on to exact, on many old snapshots, and the benchmark now has too.
+
+| Build | Answers in each 30 s before the kill | After it | Failed |
+|---|---|---|---|
+| `8cd8b4f` without `e56bd1c`, as at 16 billion | 160 to 201 | **16, 0, 0, 0, 0** | 329 |
+| `8cd8b4f` | 88 to 125 | 95, 111, 101 | 0 |
+| All of the below | 124 to 134 | 163, 157, 158, 159 | 0 |
+
+The machines were lent, and their speed drifted by a third, so compare each row only with itself. The workers are saturated throughout.
+
+## The cause
+
+The first two builds differ in one line: whether an old snapshot that has been made again from the log is kept. In the collapse the workers used 4% of a core each, and in each of three
+samples of a coordinator's stacks, **one network thread was in `History::at`, and the other seven were waiting for its lock**. Two coordinators also logged that they had lost the catalog, as at 16 billion.
+
+So the guess was right. But that was only what started it. With every network thread held up, every stream fell silent, every client moved on, and each move was another snapshot to make.
+
+## The feedback
+
+| What made a slow coordinator slower | Now |
+|---|---|
+| Old snapshots were replayed under a lock, and 32 were remembered. | Segments are a persistent collection, so every snapshot is kept. The next history is made aside, and swapped in. |
+| A query that had waited a second for a shared read of the catalog began its own. | There is one read at a time. |
+| Upkeep's passes over all segments ran in the task that accepts connections. | It has a thread. |
+| Each round made its layout on a network thread, by hashing every segment of the table. | Once for a query, on the pool. |
+| A plan walked every segment for each column, and was thrown away if its client left. | Summaries are remembered with each partition. A slow plan's first line comes from an outline. |
+| Rounds took turns, so a backlog advanced together. | The oldest query's goes first, three times in four. |
+| Nothing was refused below 2,000 queries on each coordinator. | [Admission control](admission-control.md). |
+| Our clients reset their patience at any line, and paused in step. | Only progress resets it, and pauses have jitter. |
+
+**A wrong turn, which was useful.** The first persistent collection was one ordered map, and walking it made plans several times slower. With every other mend in place, that build collapsed
+with no kill at all: 57, 44, 40, 32 and 19 answers. Each plan was finished just after its client had left. Letting late plans stand aside did not save it, since a plan could outlast a client
+by itself. That is why there are outlines: the only cure is to keep the client.
+
+## What a coordinator spends
+
+Milliseconds of the three coordinators, from `make bench-segments SEGMENTS=--costs`, on one machine. The query keeps 512 segments, but for that of the burst, which keeps all.
+
+| | `8cd8b4f`, 90,626 segments | Now, 90,626 | Now, 1,538 |
+|---|---|---|---|
+| A first answer | 184 | 29 | 27 |
+| A resume | 201 | 28 | 26 |
+| A small load | 48 | 45 | 43 |
+| The last first line of 200 at once | 8.4 s | 1.2 s | 0.5 s |
+
+**What a query keeps still costs.** The plan lists those segments, and so do its tasks.
