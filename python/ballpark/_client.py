@@ -39,7 +39,9 @@ LAPS = 3
 EVERY_GROUP = 2**31
 BATCH_BYTES = 8 << 20
 #: Such a statement may have taken effect though its reply was lost, so it is never sent twice.
-CHANGES_TABLES = re.compile(r"(\s|--.*\n|/\*([^*]|\*(?!/))*\*/)*(create|drop|alter|grant|revoke)\b", re.IGNORECASE)
+CHANGES_TABLES = re.compile(
+    r"(\s|--.*\n|/\*([^*]|\*(?!/))*\*/)*(create|drop|alter|insert|update|delete|grant|revoke)\b", re.IGNORECASE
+)
 
 
 @dataclass(frozen=True)
@@ -119,10 +121,12 @@ class Client:
     ) -> Loaded:
         """Appends a pandas, Polars or Arrow table, wholly or not at all, and returns once it is acknowledged.
 
-        The table is created if there is none. A pandas index is left out.
+        The table is created if there is none. A pandas index is loaded too, if it has a name.
         """
         pandas = sys.modules.get("pandas")
         is_pandas = pandas is not None and isinstance(data, pandas.DataFrame)
+        if is_pandas and any(name is not None and name not in data.columns for name in data.index.names):
+            data = data.reset_index()
         rows = pa.Table.from_pandas(data, preserve_index=False) if is_pandas else pa.table(data)
         options = {
             "shard_key": shard_key,

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import time
 import urllib.request
+import uuid
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -68,6 +69,10 @@ class Cluster:
         )
         assert (done.returncode == 0) == check, done.stderr
         return done.stdout if check else done.stderr
+
+    def sql(self, sql):
+        """The rows of the exact answer."""
+        return json.loads(self.run("query", "--format", "ndjson", sql).splitlines()[-1])["rows"]
 
     def get(self, path):
         request = urllib.request.Request(
@@ -137,6 +142,17 @@ def cluster(tmp_path_factory, reference):
         yield cluster
     finally:
         cluster.manage("down")
+
+
+@pytest.fixture
+def table(cluster):
+    """A name that no other test uses. Whatever starts with it is dropped afterwards."""
+    name = f"t{uuid.uuid4().hex[:8]}"
+    yield name
+    for kind in ("VIEW", "TABLE"):
+        for made, *_ in cluster.sql(f"SHOW {kind}S"):
+            if made.startswith(name):
+                cluster.sql(f'DROP {kind} "{made}"')
 
 
 @pytest.fixture

@@ -79,6 +79,7 @@ impl Generate {
             time_column: table.time_column().map(String::from),
             // The id names the rows, so a command that was interrupted can simply be run again.
             load_id: Some(format!("{}-{}-{}-{rows:?}", table.name(), self.events, self.seed)),
+            ..Load::default()
         };
         let style = ProgressStyle::with_template("{prefix} {wide_bar} {human_pos}/{human_len} rows")?;
         let bar = ProgressBar::new(rows.end - rows.start).with_style(style).with_prefix(table.name());

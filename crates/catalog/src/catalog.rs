@@ -1,5 +1,6 @@
 //! One coordinator's door to the catalog: reading the log up to its end, and appending to it.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use crate::history::{History, encode};
 use crate::log::Log;
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
-use crate::{Change, EtcdAccess, Excerpt, Receipt, Snapshot, rules};
+use crate::{Change, EtcdAccess, Excerpt, Receipt, Snapshot, Swap, rules};
 
 /// How long a commit keeps trying to learn whether an unanswered append went in.
 const SETTLE_WITHIN: Duration = Duration::from_secs(10);
@@ -166,6 +167,12 @@ impl Catalog {
     /// What the load with this id did, if it is in [`Self::known`].
     pub fn receipt(&self, table: &str, load_id: &str) -> Option<Receipt> {
         self.follower.known().receipt(table, load_id)
+    }
+
+    /// The compactions and corrections that made any of these versions, as far as history still has them.
+    pub fn swaps(&self, versions: RangeInclusive<u64>) -> Vec<(u64, Arc<Swap>)> {
+        let history = self.follower.known();
+        versions.filter_map(|version| Some((version, history.swap(version)?))).collect()
     }
 
     /// The segments of every snapshot that can still be read, up to [`Self::known`].

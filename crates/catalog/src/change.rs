@@ -9,7 +9,7 @@ use arrow_schema::SchemaRef;
 use ballpark_storage::{SegmentId, SegmentInfo};
 use serde::{Deserialize, Serialize};
 
-use crate::{Snapshot, Stored, Table, Worker};
+use crate::{Correction, Provenance, Publication, Snapshot, Stored, Table, Worker};
 
 /// A change that names files carries `begun`: a version read before any of those files was written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,13 +27,33 @@ pub enum Change {
     },
     /// Appends segments, and creates the table if there is none. `table_id` names the table that the
     /// load began with, if there was one. A `load_id` that the table has seen is refused with the code
-    /// `repeated_load`.
+    /// `repeated_load`. With `new_files_only`, so is a file that it has seen, with `repeated_file`.
     Load {
         table: Definition,
         table_id: Option<u64>,
         load_id: Option<String>,
         begun: u64,
         segments: Vec<Placed>,
+        provenance: Provenance,
+        new_files_only: bool,
+    },
+    Publish(Publication),
+    Correct {
+        correction: Box<Correction>,
+        begun: u64,
+        added: Vec<Placed>,
+    },
+    Retain {
+        table: String,
+        retention: Option<String>,
+    },
+    CreateView {
+        name: String,
+        sql: String,
+        or_replace: bool,
+    },
+    DropView {
+        name: String,
     },
     /// Swaps segments for others with the same rows.
     Replace {
@@ -110,9 +130,22 @@ impl Snapshot {
             Change::Found { partitions, copies, .. } => {
                 (self.partitions, self.copies) = (*partitions, *copies)
             }
-            Change::CreateTable(table) => self.add_segments(table, &[]),
+            Change::CreateTable(table) => self.append(table, Vec::new(), &Provenance::default()),
             Change::DropTable { name } => drop(self.tables.remove(name)),
-            Change::Load { table, segments, .. } => self.add_segments(table, segments),
+            Change::Load { table, segments, provenance, .. } => {
+                self.append(table, self.stored(segments), provenance)
+            }
+            Change::Publish(publication) => self.publish(publication),
+            Change::Correct { correction, added, .. } => self.correct(correction, self.stored(added)),
+            Change::Retain { table, retention } => {
+                if let Some(table) = self.tables.get_mut(table) {
+                    Arc::make_mut(table).retention.clone_from(retention);
+                }
+            }
+            Change::CreateView { name, sql, .. } => {
+                drop(Arc::make_mut(&mut self.views).insert(name.clone(), sql.clone()))
+            }
+            Change::DropView { name } => drop(Arc::make_mut(&mut self.views).remove(name)),
             Change::Replace { table_id, removed, added, .. } => self.replace(*table_id, removed, added),
             Change::Holders { changes, .. } => self.change_holders(changes),
             Change::Sweep { horizon } => self.horizon = self.horizon.max(*horizon),
@@ -131,8 +164,7 @@ impl Snapshot {
         }
     }
 
-    fn add_segments(&mut self, definition: &Definition, segments: &[Placed]) {
-        let segments = self.stored(segments);
+    pub(crate) fn append(&mut self, definition: &Definition, segments: Vec<Arc<Stored>>, load: &Provenance) {
         let new = || Arc::new(Table::new(self.version, definition.clone()));
         let table = self.tables.entry(definition.name.clone()).or_insert_with(new);
         let table = Arc::make_mut(table);
@@ -144,6 +176,7 @@ impl Snapshot {
             table.distinct.iter_mut().zip(&stored.info.columns).for_each(|(all, its)| all.merge(&its.sketch));
         }
         table.segments.extend(segments);
+        Arc::make_mut(&mut table.provenance).add(load);
     }
 
     fn replace(&mut self, table_id: u64, removed: &[SegmentId], added: &[Placed]) {

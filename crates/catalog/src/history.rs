@@ -19,10 +19,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::log::Tail;
 use crate::mirror::Lineage;
-use crate::{Change, Snapshot};
+use crate::{Change, Snapshot, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -38,6 +38,8 @@ pub(crate) struct Entry {
 pub struct Receipt {
     pub rows: u64,
     pub version: u64,
+    /// As in [`Provenance`](crate::Provenance).
+    pub digest: u128,
 }
 
 /// What outlives every version. Receipts are kept for as long as their table.
@@ -65,6 +67,7 @@ struct Version {
     known_since: Instant,
     /// The version before is older by at least this much.
     gap: Duration,
+    swap: Option<Arc<Swap>>,
 }
 
 #[derive(Clone)]
@@ -84,7 +87,8 @@ impl Default for History {
 
 impl History {
     fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
-        let version = Version { snapshot, nonce: None, known_since: Instant::now(), gap: Duration::ZERO };
+        let version =
+            Version { snapshot, nonce: None, known_since: Instant::now(), gap: Duration::ZERO, swap: None };
         Self { lasting, versions: Vector::unit(version), departed: HashMap::new() }
     }
 
@@ -117,6 +121,10 @@ impl History {
     /// Of the entry that made a version.
     pub(crate) fn nonce(&self, version: u64) -> Option<u128> {
         self.version(version)?.nonce
+    }
+
+    pub(crate) fn swap(&self, version: u64) -> Option<Arc<Swap>> {
+        self.version(version)?.swap.clone()
     }
 
     pub(crate) fn next_entry(&self, change: Change) -> Entry {
@@ -156,24 +164,50 @@ impl History {
             Change::Found { cluster, secret, .. } => {
                 (self.lasting.cluster, self.lasting.secret) = (*cluster, *secret)
             }
-            Change::Load { table, load_id: Some(id), segments, .. } => {
-                let receipt =
-                    Receipt { rows: segments.iter().map(|placed| placed.info.rows).sum(), version: *version };
-                self.lasting.receipts.insert((tables[&table.name].id, xxh3_128(id.as_bytes())), receipt);
-            }
             Change::DropTable { name } => {
-                self.lasting.retain_receipts(|id, _| tables.values().any(|table| table.id == id));
                 let segments = before.tables.get(name).into_iter().flat_map(|table| table.segments.iter());
                 self.departed.extend(segments.map(|stored| (stored.info.id, before.version)));
             }
-            Change::Replace { removed, .. } => {
-                self.departed.extend(removed.iter().map(|&id| (id, before.version)))
+            Change::Correct { correction, .. } if let Some(id) = &correction.undone_load => {
+                self.lasting.receipts.remove(&(correction.table_id, xxh3_128(id.as_bytes())));
             }
             _ => {}
         }
+        if let Some((table, id, receipt)) = self.load_in(&entry.change) {
+            self.lasting.receipts.insert((tables[table].id, xxh3_128(id.as_bytes())), receipt);
+        }
+        if matches!(entry.change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
+            self.lasting.retain_receipts(|id, _| tables.values().any(|table| table.id == id));
+        }
+        let swap = Swap::in_change(&entry.change).map(Arc::new);
+        self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, before.version)));
         let gap = if entry.after.0 == before.version { entry.after.1 } else { Duration::ZERO };
         let (snapshot, nonce) = (Arc::new(snapshot), Some(entry.nonce));
-        self.versions.push_back(Version { snapshot, nonce, known_since: Instant::now(), gap });
+        self.versions.push_back(Version { snapshot, nonce, known_since: Instant::now(), gap, swap });
+    }
+
+    /// The table, the id and the receipt of the load that the next change makes, if it makes one.
+    fn load_in<'a>(&self, change: &'a Change) -> Option<(&'a String, &'a String, Receipt)> {
+        let version = self.latest().version + 1;
+        let publication = match change {
+            Change::Load { table, load_id, segments, provenance, .. } => {
+                let rows = segments.iter().map(|placed| placed.info.rows).sum();
+                return Some((
+                    &table.name,
+                    load_id.as_ref()?,
+                    Receipt { rows, version, digest: provenance.digest },
+                ));
+            }
+            Change::Publish(publication) => publication,
+            Change::Correct { correction, .. } => correction.publication.as_ref()?,
+            _ => return None,
+        };
+        let rows = self.latest().tables.get(&publication.staging)?.rows();
+        Some((
+            &publication.table.name,
+            &publication.load_id,
+            Receipt { rows, version, digest: publication.digest },
+        ))
     }
 
     fn forget_before(&mut self, version: u64) {

@@ -6,7 +6,7 @@
 //! holds on the very state that the change lands on, whoever else is writing and however long the
 //! writer was paused, and nothing here needs a lock, a lease or a leader.
 //!
-//! - `change`: what can happen, and `rules`: when it may.
+//! - `change`: what can happen, and `rules`: when it may. `revision` has both for long loads and corrections.
 //! - `snapshot`, `segments`, `placement`: what is true at one version.
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
@@ -18,6 +18,7 @@ mod history;
 mod log;
 mod mirror;
 mod placement;
+mod revision;
 mod rules;
 mod segments;
 mod snapshot;
@@ -30,5 +31,6 @@ pub use history::{History, Receipt};
 pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};
+pub use revision::{Correction, Provenance, Publication, Swap, is_staging, staging_name};
 pub use segments::{Segments, Summary};
 pub use snapshot::{Snapshot, Stored, Table, Worker};

@@ -13,17 +13,25 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
     let now = history.latest().as_ref();
     match change {
         Change::Found { .. } if now.version > 0 => Err(Error::user("founded", "the cluster already exists")),
-        Change::CreateTable(Definition { name, .. }) if now.tables.contains_key(name) => {
-            Err(Error::user("table_exists", format!("table {name} already exists")))
+        Change::CreateView { name, or_replace: true, .. } if now.views.contains_key(name) => Ok(()),
+        Change::CreateTable(Definition { name, .. }) | Change::CreateView { name, .. } => {
+            now.require_unused(name)
         }
-        Change::DropTable { name } => now.table(name).map(drop),
-        Change::Load { table, table_id, load_id, begun, segments } => {
-            if let Some(id) = load_id.as_ref().filter(|id| history.receipt(&table.name, id).is_some()) {
-                return Err(Error::user("repeated_load", format!("load {id} is already in {}", table.name)));
-            }
-            same_table(now, table, *table_id)?;
+        Change::DropTable { name } | Change::Retain { table: name, .. } => now.table(name).map(drop),
+        Change::DropView { name } if !now.views.contains_key(name) => {
+            Err(Error::user("unknown_table", format!("there is no view {name}; SHOW VIEWS lists them")))
+        }
+        Change::Load { table, table_id, load_id, begun, segments, provenance, new_files_only } => {
+            new_load(history, table, *table_id, load_id.as_deref())?;
+            provenance.must_be_new_to(now.tables.get(&table.name).filter(|_| *new_files_only))?;
             not_swept(now, *begun)?;
             durable(now, segments)
+        }
+        Change::Publish(publication) => publication.check(history, &[]),
+        Change::Correct { correction, begun, added } => {
+            correction.check(history)?;
+            not_swept(now, *begun)?;
+            durable(now, added)
         }
         Change::Replace { table_id, begun, removed, added } => {
             same_rows(now, *table_id, removed, added)?;
@@ -40,7 +48,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::Retire { worker } => can_retire(now, named(now, worker)?),
         Change::Remove { worker } => can_remove(now, named(now, worker)?),
         Change::Found { .. }
-        | Change::CreateTable(_)
+        | Change::DropView { .. }
         | Change::Sweep { .. }
         | Change::Join(_)
         | Change::Coordinator { .. }
@@ -48,7 +56,16 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
     }
 }
 
-fn same_table(now: &Snapshot, wanted: &Definition, id: Option<u64>) -> Result<()> {
+pub(crate) fn new_load(
+    history: &History,
+    wanted: &Definition,
+    id: Option<u64>,
+    load_id: Option<&str>,
+) -> Result<()> {
+    if let Some(id) = load_id.filter(|id| history.receipt(&wanted.name, id).is_some()) {
+        return Err(Error::user("repeated_load", format!("load {id} is already in {}", wanted.name)));
+    }
+    let now = history.latest();
     let refusal = |what| {
         let name = &wanted.name;
         Err(Error::user(
@@ -58,8 +75,9 @@ fn same_table(now: &Snapshot, wanted: &Definition, id: Option<u64>) -> Result<()
     };
     match now.tables.get(&wanted.name) {
         table if id.is_some() && table.map(|table| table.id) != id => refusal("dropped"),
-        Some(table) if table.definition() != *wanted => refusal("created with other columns or keys"),
-        _ => Ok(()),
+        Some(table) if table.definition() != *wanted => refusal("given other columns or keys"),
+        Some(_) => Ok(()),
+        None => now.require_unused(&wanted.name),
     }
 }
 
@@ -136,6 +154,6 @@ fn named<'a>(now: &'a Snapshot, name: &str) -> Result<&'a Worker> {
     now.workers.get(name).ok_or_else(unknown)
 }
 
-fn count_hosts<'a>(workers: impl Iterator<Item = &'a Worker>) -> usize {
+pub(crate) fn count_hosts<'a>(workers: impl Iterator<Item = &'a Worker>) -> usize {
     workers.map(|worker| &worker.host).collect::<HashSet<_>>().len()
 }

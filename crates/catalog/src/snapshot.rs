@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
-use crate::{Definition, Holder, Segments};
+use crate::{Definition, Holder, Provenance, Segments};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -21,6 +21,8 @@ pub struct Snapshot {
     /// How many copies of each segment to aim for.
     pub copies: u32,
     pub tables: OrdMap<String, Arc<Table>>,
+    /// The SELECT that each view stands for.
+    pub views: Arc<BTreeMap<String, String>>,
     pub workers: Arc<BTreeMap<String, Worker>>,
     /// Each coordinator's name, and the address at which other nodes reach it.
     pub coordinators: Arc<BTreeMap<String, String>>,
@@ -43,6 +45,9 @@ pub struct Table {
     pub last_loads: [u64; 32],
     /// For each column, the sketches of all its loads merged, so that no planner need walk the segments.
     pub distinct: Vec<DistinctSketch>,
+    pub provenance: Arc<Provenance>,
+    /// For how long its rows are kept, as an SQL interval.
+    pub retention: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -127,15 +132,18 @@ impl Table {
 
     pub fn new(id: u64, Definition { name, schema, shard_key, time_column }: Definition) -> Self {
         let distinct = vec![DistinctSketch::default(); schema.fields().len()];
+        let (segments, last_loads, provenance, retention) = Default::default();
         Self {
             id,
             name,
             schema,
             shard_key,
             time_column,
-            segments: Segments::default(),
-            last_loads: [0; 32],
+            segments,
+            last_loads,
             distinct,
+            provenance,
+            retention,
         }
     }
 

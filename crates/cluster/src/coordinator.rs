@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ballpark_catalog::{Backend, Catalog, Change, Settings, Stored};
 use ballpark_error::{Error, Result};
+use ballpark_lake::Places;
 use ballpark_transport::{Backoff, Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -32,6 +33,8 @@ pub struct CoordinatorOptions {
     pub allow_one_host: bool,
     /// Whether to serve without waiting for the workers, and to give up what they have of another history.
     pub trust_catalog: bool,
+    /// The places in object stores that workers may load from.
+    pub allowed_sources: Places,
     pub upkeep: upkeep::UpkeepOptions,
     /// The bytes that all queries' totals may take. By default, an eighth of the machine.
     pub query_memory: Option<usize>,
@@ -73,6 +76,7 @@ impl Coordinator {
             history,
             allow_one_host,
             trust_catalog,
+            allowed_sources,
             upkeep,
             query_memory,
             exact_limits,
@@ -92,7 +96,7 @@ impl Coordinator {
             witnesses: witness::Witnesses::new(*trust_catalog),
             reachability: reachability::Reachability::default(),
             catching_up: CancellationToken::new(),
-            loads: load::Loads::default(),
+            loads: load::Loads::new(allowed_sources.clone()),
             upkeep: upkeep::Upkeep::new(*upkeep),
             exact: exact::Lanes::new(dir, *exact_limits),
             catalog,

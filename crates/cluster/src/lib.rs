@@ -3,6 +3,7 @@
 mod caller;
 mod coordinator;
 mod copies;
+mod correct;
 mod exact;
 mod load;
 mod membership;
@@ -19,7 +20,7 @@ pub use caller::{Caller, Role};
 pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;
 pub use exact::ExactLimits;
-pub use load::{LoadRequest, Loaded};
+pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
 pub use query::{QueryRequest, RunningQuery, State, Update};
 pub use upkeep::{BackedUpTable, Backup, UpkeepOptions, UpkeepStatus};
 pub use worker::{WorkerNode, WorkerOptions};

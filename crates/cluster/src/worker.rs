@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::pool::Pool;
-use crate::{copies, exact, load, membership, query, task, witness};
+use crate::{copies, correct, exact, load, membership, query, task, witness};
 
 const CACHE_BYTES: u64 = 4 << 30;
 
@@ -49,6 +49,7 @@ pub struct WorkerNode {
     pub(crate) peers: Peers,
     pub(crate) copies: copies::Copies,
     pub(crate) builds: load::Builds,
+    pub(crate) imports: load::Imports,
     pub(crate) tasks: task::Tasks,
     pub(crate) exact: exact::Hosted,
 }
@@ -77,6 +78,7 @@ impl WorkerNode {
             peers,
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),
+            imports: load::Imports::new(threads),
             exact: exact::Hosted::new(&dir, threads, exact_limits),
             name,
             host,
@@ -95,6 +97,7 @@ impl WorkerNode {
         let mut router = Router::new();
         router = copies::routes(router, self);
         router = load::worker_routes(router, self);
+        router = correct::worker_routes(router, self);
         router = witness::routes(router, self);
         router = task::routes(router, self);
         router = query::worker_routes(router, &self.peers);

@@ -17,10 +17,14 @@ mod recipe;
 mod scalar;
 mod sql;
 mod statement;
+mod write;
 
 pub use dialect::{Extreme, aggregate_functions, scalar_functions};
 pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Stop};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
-pub use sql::{check_limits, plan, plan_avoiding, plan_exactly, type_name};
+pub use sql::{
+    check_limits, condition, plan, plan_avoiding, plan_exactly, quoted, stored_type_named, type_name,
+};
 pub use statement::{ExactPlan, OnlinePlan, Statement};
+pub use write::{CorrectionPlan, Rewrite, Write};

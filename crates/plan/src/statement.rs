@@ -30,6 +30,7 @@ pub enum Statement {
         name: String,
         if_exists: bool,
     },
+    Write(Box<crate::Write>),
     ExplainAnalyze(Box<Statement>),
 }
 

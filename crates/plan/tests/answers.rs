@@ -32,6 +32,8 @@ fn snapshot() -> Snapshot {
         segments,
         last_loads: [0; 32],
         distinct: vec![Default::default(); 3],
+        provenance: Default::default(),
+        retention: None,
     };
     Snapshot { tables: [("t", Arc::new(table))].into_iter().collect(), ..Snapshot::default() }
 }

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use arrow::array::RecordBatch;
-use ballpark_cluster::{Caller, Coordinator, LoadRequest, Loaded, QueryRequest, Update};
+use ballpark_cluster::{Caller, Coordinator, LoadRequest, Loaded, QueryRequest, Rows, Update};
 use ballpark_error::{Error, Result};
 use futures::stream::BoxStream;
 
@@ -53,14 +52,9 @@ impl Gateway {
         starting.await.inspect_err(|error| self.metrics.refused(error))
     }
 
-    pub async fn load(
-        &self,
-        request: LoadRequest,
-        batches: BoxStream<'static, Result<RecordBatch>>,
-        caller: &Caller,
-    ) -> Result<Loaded> {
+    pub async fn load(&self, request: LoadRequest, rows: Rows<'static>, caller: &Caller) -> Result<Loaded> {
         let (began, table, caller) = (Instant::now(), request.table.clone(), &caller.name);
-        let outcome = self.coordinator.unless_cut_off(self.coordinator.load(request, batches)).await;
+        let outcome = self.coordinator.unless_cut_off(self.coordinator.load(request, rows)).await;
         match &outcome {
             Ok(loaded @ Loaded { rows, snapshot, repeated }) => {
                 self.metrics.loaded(loaded, began.elapsed());

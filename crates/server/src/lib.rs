@@ -21,6 +21,7 @@ mod whole;
 mod wrapper;
 
 pub use ballpark_cluster::Role;
+pub use http::{Export, FILES_KEY, ImportLine, ImportRequest, Sources};
 pub use listen::{Tls, serve};
 pub use status::{ColumnStatus, NodeStatus, Status, TableStatus};
 pub use text::{changes_tables, parse_share, statements};

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use ballpark_cluster::{Caller, QueryRequest, State, Update};
@@ -26,6 +26,8 @@ pub struct Whole {
     pub rows: RecordBatch,
     /// What the rows cannot say, above all that they are an estimate.
     pub notice: Option<String>,
+    /// For a statement that changes rows, how many.
+    pub changed: Option<u64>,
 }
 
 impl Gateway {
@@ -45,7 +47,9 @@ impl Gateway {
             Statement::ExplainAnalyze(_) => {
                 Schema::new(vec![Field::new("analysis", DataType::Utf8, true)]).into()
             }
-            Statement::CreateTable { .. } | Statement::DropTable { .. } => Schema::empty().into(),
+            Statement::CreateTable { .. } | Statement::DropTable { .. } | Statement::Write(_) => {
+                Schema::empty().into()
+            }
         })
     }
 
@@ -64,13 +68,14 @@ impl Gateway {
                 true => RecordBatch::new_empty(Schema::empty().into()),
                 false => table(&last, estimated, precision.bounds)?,
             };
-            return Ok(Whole { rows, notice: notice(&last, precision) });
+            let changed = changed_rows(&last).filter(|_| changes_tables(sql));
+            return Ok(Whole { rows, notice: notice(&last, precision), changed });
         };
         let precision = Precision { bounds: true, ..precision };
         let last = self.last_update(&subquery, precision, caller, earshot).await?;
         let rows = wrapper::run(&plan, table(&last, &last.estimated, true)?).await?;
         let rows = cast_to(columns(&plan.schema, &[], false), rows.columns(), rows.num_rows())?;
-        Ok(Whole { rows, notice: notice(&last, precision) })
+        Ok(Whole { rows, notice: notice(&last, precision), changed: None })
     }
 
     /// The SQL's wrapper and its plan, if it names a subquery's bounds and so has no plan as it stands.
@@ -167,6 +172,12 @@ pub fn widely_known(kind: &DataType) -> DataType {
         }
         other => other.clone(),
     }
+}
+
+/// From a result such as "deleted 12 rows".
+fn changed_rows(last: &Update) -> Option<u64> {
+    let result = last.answer.rows.columns().first()?.as_string_opt::<i32>()?.iter().next()??;
+    result.rsplit(' ').nth(1)?.parse().ok()
 }
 
 fn notice(last: &Update, precision: Precision) -> Option<String> {

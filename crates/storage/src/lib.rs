@@ -4,14 +4,13 @@
 //! sorted by position, so a range of positions is both a random sample of keys and a contiguous read.
 //! Its footer names what a sample must not be left to find by luck: hot keys and extreme values.
 //!
-//! A load goes from [`read_file`] through [`build_segments`] into a [`Store`]. A query seeks with
+//! A load goes through [`build_segments`] into a [`Store`]. A query seeks with
 //! [`Segment::rows_at`], collects the ranges in [`Rows`], and decodes only the columns it needs.
 //! Nothing here knows about SQL, the network or async.
 
 mod build;
 mod cache;
 mod disk;
-mod file;
 mod folder;
 mod format;
 mod info;
@@ -27,13 +26,12 @@ mod store;
 pub use build::{Layout, MOST_PIECE_ROWS, build_segments};
 pub use cache::Cache;
 pub use disk::NO_ROOM;
-pub use file::{FileReader, Progress, read_file};
 pub use folder::{create_synced_folder, replace_file, sync_folder};
 pub use info::{Bulk, ColumnStats, SegmentId, SegmentInfo, Sway};
 pub use keys::LargeKeys;
 pub use position::{Position, partition_of, positions, positions_agree, positions_of_partition};
 pub use rows::{KeyRuns, Rows};
-pub use schema::{conform, find_column, normalize, stored_schema};
+pub use schema::{conform, convert, find_column, normalize, stored_schema, stored_type, widens};
 pub use segment::Segment;
 pub use sketch::DistinctSketch;
 pub use store::{Kept, Store};

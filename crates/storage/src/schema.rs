@@ -1,14 +1,14 @@
 //! The few types that are stored, and how other Arrow data becomes them.
 //!
 //! Stored types are Boolean, Int8 to Int64, Float32, Float64, Decimal128, Date32, microsecond timestamps
-//! with no zone, and Utf8View. All are nullable. A conversion keeps every value or is refused, with one
-//! exception: timestamps lose their zone (they become UTC) and any digits beyond the microsecond.
+//! with no zone, and Utf8View. All are nullable. A conversion keeps every value or is refused. A timestamp
+//! with a zone keeps its instant, in UTC.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, make_array};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Decimal128Type, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef, TimeUnit};
 use ballpark_error::{Error, Result};
 
 /// Decimals of up to this many digits are stored, and computed on, as 64-bit integers.
@@ -51,7 +51,7 @@ pub fn conform(batch: &RecordBatch, table: &SchemaRef) -> Result<RecordBatch> {
 }
 
 /// For each column of `table`, the column of `given` that fills it.
-pub(crate) fn match_columns(given: &Schema, table: &Schema) -> Result<Vec<usize>> {
+fn match_columns(given: &Schema, table: &Schema) -> Result<Vec<usize>> {
     let mismatch = |message: String| Error::user("schema_mismatch", message);
     let mut sources = Vec::new();
     for field in table.fields() {
@@ -83,7 +83,7 @@ fn names(schema: &Schema) -> String {
     schema.fields().iter().map(|field| field.name().as_str()).collect::<Vec<_>>().join(", ")
 }
 
-fn stored_type(data_type: &DataType) -> Option<DataType> {
+pub fn stored_type(data_type: &DataType) -> Option<DataType> {
     use DataType::*;
     Some(match data_type {
         Boolean | Int8 | Int16 | Int32 | Int64 | Float32 | Float64 => data_type.clone(),
@@ -110,7 +110,7 @@ fn stored_type(data_type: &DataType) -> Option<DataType> {
 
 /// Whether a value of the stored type `from` either converts to `to` exactly or is refused by [`convert`].
 /// So a BIGINT column may fill an INTEGER one, as long as its values do fit.
-fn widens(from: &DataType, to: &DataType) -> bool {
+pub fn widens(from: &DataType, to: &DataType) -> bool {
     use DataType::*;
     match (from, to) {
         (Int8 | Int16 | Int32 | Int64 | Decimal128(_, 0), Int8 | Int16 | Int32 | Int64 | Decimal128(..)) => {
@@ -123,11 +123,24 @@ fn widens(from: &DataType, to: &DataType) -> bool {
     }
 }
 
-fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+/// The same values in a stored type, which theirs [`widens`] to.
+pub fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let strictly = |values: &dyn Array, to: &DataType| {
         let options = CastOptions { safe: false, ..CastOptions::default() };
         cast_with_options(values, to, &options).map_err(|error| Error::user("bad_value", error))
     };
+    let finer_than = |units: i64, what: &str| {
+        let numbers = strictly(values, &DataType::Int64)?;
+        match numbers.as_primitive::<Int64Type>().iter().flatten().any(|number| number % units != 0) {
+            true => Err(Error::user("bad_value", format!("{what}, which would be lost; round it first"))),
+            false => Ok(()),
+        }
+    };
+    match values.data_type() {
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => finer_than(1000, "a time has nanoseconds")?,
+        DataType::Date64 if *to == DataType::Date32 => finer_than(86_400_000, "a date has a time of day")?,
+        _ => {}
+    }
     let converted = match values.data_type() {
         DataType::Dictionary(_, plain) => return convert(&strictly(values, plain)?, to),
         DataType::Timestamp(unit, Some(_)) => {

@@ -129,6 +129,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             time_column: name_of(definition.time_column),
             // Two restores that race then load the table once.
             load_id: Some("restored from a backup".into()),
+            ..Load::default()
         };
         let source = || {
             let (dir, schema) = (dir.to_owned(), definition.schema.clone());

@@ -250,7 +250,7 @@ impl Client {
     }
 
     /// One that answers within `patience`, or else the last that is left.
-    async fn choose_alive(&self, patience: Duration) -> &Coordinator {
+    pub(super) async fn choose_alive(&self, patience: Duration) -> &Coordinator {
         for _ in 1..self.coordinators.len() {
             let coordinator = self.choose();
             if self.is_alive(coordinator, patience).await {

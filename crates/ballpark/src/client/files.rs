@@ -127,7 +127,10 @@ impl Files {
         }
         eprintln!("Loading {pattern}, which is kept until it changes.");
         // Under one id, two clients that load the same files at once load them once.
-        load::load(client, load::Options::plain(&table, self.paths.clone(), &table)).await?;
+        load::load(client, load::Options::plain(&table, self.paths.clone(), &table), |line| {
+            eprintln!("{line}")
+        })
+        .await?;
         for stale in client.status().await?.tables {
             if stale.name.starts_with(&self.family()) && stale.name != table {
                 let dropping = client.query(Query::new(format!("DROP TABLE IF EXISTS {}", stale.name)));

@@ -4,6 +4,7 @@ mod backup;
 mod completion;
 mod connection;
 mod digits;
+mod export;
 mod files;
 mod load;
 mod query;
@@ -35,8 +36,19 @@ pub enum Command {
     /// Load the files that the SQL on standard input names into the embedded cluster, and print it with their tables
     #[command(hide = true)]
     LoadFilesOf,
-    /// Append Parquet or CSV files to a table, as one atomic load
+    /// Append Parquet, CSV or JSON files to a table, as one atomic load
     Load(load::Options),
+    /// Load the files that are new in a folder, or in a Delta or Iceberg table, each exactly once
+    Sync(load::SyncOptions),
+    /// Take a recent load back, by the id that it printed
+    Undo { table: String, load_id: String },
+    /// Write a table, or the exact answer to a query, as a Parquet file
+    Export {
+        #[arg(value_name = "TABLE|SQL")]
+        what: String,
+        /// A path, or a place under s3://, gs:// or az://
+        destination: String,
+    },
     /// Show the nodes, the tables and their copies, and the running queries
     Status {
         #[arg(long)]
@@ -82,6 +94,11 @@ impl Command {
                     eprintln!("BALLPARK_URL is not set, so this goes to the embedded cluster in {dir}.");
                 }
                 load::run(&client, options).await
+            }
+            Self::Sync(options) => load::sync(&Client::from_env()?, options).await,
+            Self::Undo { table, load_id } => load::undo(&Client::from_env()?, &table, &load_id).await,
+            Self::Export { what, destination } => {
+                export::export(&Client::from_env()?, what, destination).await
             }
             Self::Status { json } => {
                 let status = Client::from_env()?.status().await?;

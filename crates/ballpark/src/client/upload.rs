@@ -9,18 +9,24 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use arrow::ipc::writer::StreamWriter;
 use arrow_schema::SchemaRef;
+pub use ballpark_cluster::Loaded;
+use ballpark_cluster::Publish;
 use ballpark_error::{Error, Result};
-use reqwest::{Body, Method};
-use serde::{Deserialize, Serialize};
+use ballpark_server::{ImportLine, ImportRequest, Sources};
+use futures::TryStreamExt;
+use reqwest::{Body, Method, RequestBuilder};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_stream::wrappers::ReceiverStream;
 
 use super::connection::{Client, Coordinator, OUTAGE, RETRY_PAUSE, send};
+use super::update::Query;
 
 const BATCHES_AHEAD: usize = 4;
 /// Sending everything again is dear, so a load bears more silence than a query does.
-const SILENCE: Duration = Duration::from_secs(5);
+pub(super) const SILENCE: Duration = Duration::from_secs(5);
 
 /// The shard key and time column apply if the load creates the table.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -31,6 +37,9 @@ pub struct Load {
     pub time_column: Option<String>,
     /// A fresh one if `None`.
     pub load_id: Option<String>,
+    /// These two are as in [`ballpark_cluster::LoadRequest`].
+    pub new_files_only: bool,
+    pub staging: Option<String>,
 }
 
 /// The rows of a load. The iterator runs on a thread of its own, and may block.
@@ -39,40 +48,126 @@ pub struct Source {
     pub batches: Box<dyn Iterator<Item = Result<RecordBatch>> + Send>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
-pub struct Loaded {
-    pub rows: u64,
-    pub snapshot: u64,
-    /// A load with this id had been acknowledged before, so nothing was added.
-    pub repeated: bool,
-}
-
 impl Client {
     /// Returns once the load is acknowledged. `open` is called for each attempt, and must give the same rows.
     pub async fn load(&self, load: &Load, open: impl Fn() -> Result<Source>) -> Result<Loaded> {
-        let mut load = load.clone();
-        load.load_id.get_or_insert_with(|| uuid::Uuid::new_v4().to_string());
+        let load = &load.with_id();
+        self.insist(load, async |coordinator| self.upload(coordinator, load, open()?).await).await
+    }
+
+    /// As [`Self::load`], for files that the workers read. `progress` is told how many bytes they have read.
+    pub(super) async fn import(
+        &self,
+        load: &Load,
+        files: &ImportRequest,
+        progress: impl Fn(u64),
+    ) -> Result<Loaded> {
+        let load = &load.with_id();
+        let attempt = async |coordinator: &Coordinator| {
+            let request = self.request(coordinator, Method::POST, &["tables", &load.table, "import"]);
+            let (mut reply, mut line) =
+                (send(coordinator, request.query(load).json(files)).await?, Vec::new());
+            while let Some(chunk) = reply.chunk().await.map_err(|error| coordinator.broken(error))? {
+                for piece in chunk.split_inclusive(|&byte| byte == b'\n') {
+                    line.extend_from_slice(piece);
+                    if line.ends_with(b"\n") {
+                        match serde_json::from_slice(&std::mem::take(&mut line)).map_err(Error::bug)? {
+                            ImportLine::BytesRead(bytes) => progress(bytes),
+                            ImportLine::Loaded(loaded) => return Ok(loaded),
+                            ImportLine::Failed(error) => return Err(error),
+                        }
+                    }
+                }
+            }
+            Err(coordinator.silent())
+        };
+        self.insist(load, async |coordinator| Ok(attempt(coordinator).await)).await
+    }
+
+    pub(super) async fn publish(&self, table: &str, publish: &Publish) -> Result<Loaded> {
+        let load = Load { load_id: Some(publish.load_id.clone()), ..Load::default() };
+        let attempt = async |coordinator: &Coordinator| {
+            let request =
+                self.request(coordinator, Method::POST, &["tables", table, "publish"]).json(publish);
+            Ok(reply_to(coordinator, request).await)
+        };
+        self.insist(&load, attempt).await
+    }
+
+    /// Returns how many rows the load had. It is asked only once, since a repeat would find no such load.
+    pub(super) async fn undo(&self, table: &str, load_id: &str) -> Result<u64> {
+        let coordinator = self.choose_alive(SILENCE).await;
+        let request = self.request(coordinator, Method::DELETE, &["tables", table, "loads", load_id]);
+        let reply: serde_json::Value = self.while_alive(coordinator, reply_to(coordinator, request)).await?;
+        Ok(reply["rows"].as_u64().unwrap_or_default())
+    }
+
+    /// Which files the table has had, and whether it has had this load.
+    pub(super) async fn sources(&self, table: &str, load_id: Option<&str>) -> Result<Sources> {
+        let attempt = async |coordinator: &Coordinator| {
+            let request = self.request(coordinator, Method::GET, &["tables", table, "sources"]);
+            Ok(reply_to(coordinator, request.query(&[("load_id", load_id)])).await)
+        };
+        self.insist(&Load::default(), attempt).await
+    }
+
+    /// Runs a statement for its effect.
+    pub(super) async fn execute(&self, sql: String) -> Result<()> {
+        self.query(Query::new(sql)).try_for_each(async |_| Ok(())).await
+    }
+
+    /// Goes from one coordinator to another. Of an attempt's errors, the outer is the source's and the inner the cluster's.
+    async fn insist<T>(
+        &self,
+        load: &Load,
+        attempt: impl AsyncFn(&Coordinator) -> Result<Result<T>>,
+    ) -> Result<T> {
         let (mut first_failure, mut failures) = (None, 0);
         loop {
             let coordinator = self.choose();
-            let error = match self.upload(coordinator, &load, open()?).await? {
-                Ok(loaded) => return Ok(loaded),
-                Err(error) if error.is_transient() => error,
-                Err(error) => return Err(error),
+            let error = match self.while_alive(coordinator, async { Ok(attempt(coordinator).await) }).await {
+                Ok(Ok(Ok(done))) => return Ok(done),
+                // The workers have tried the store for long enough.
+                Ok(Ok(Err(error))) | Err(error)
+                    if error.is_transient() && error.code != "store_unreachable" =>
+                {
+                    error
+                }
+                Ok(Ok(Err(error)) | Err(error)) | Err(error) => return Err(error),
             };
             coordinator.note_failure();
             failures += 1;
             let failing_for = first_failure.get_or_insert_with(Instant::now).elapsed();
             if failures >= self.first_attempts() && failing_for > OUTAGE / 4 {
-                let id = load.load_id.unwrap_or_default();
-                let message = format!("{error}. To be sure that it lands once, repeat it with load id {id}");
+                let id = load.load_id.as_ref().filter(|_| load.staging.is_none());
+                let advice =
+                    id.map(|id| format!(". To be sure that it lands once, repeat it with load id {id}"));
+                let message = format!("{error}{}", advice.unwrap_or_default());
                 return Err(Error { message, ..error }.during("the load was not acknowledged"));
             }
             sleep(RETRY_PAUSE * failures.min(10) as u32).await;
         }
     }
 
-    /// One attempt. The outer error is the source's, and the inner one the cluster's.
+    /// For a request whose reply may take any time.
+    pub(super) async fn while_alive<T>(
+        &self,
+        coordinator: &Coordinator,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let watching = async {
+            sleep(SILENCE / 5).await;
+            while self.is_alive(coordinator, SILENCE).await {
+                sleep(SILENCE / 5).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = work => outcome,
+            () = watching => Err(coordinator.silent()),
+        }
+    }
+
     async fn upload(&self, coordinator: &Coordinator, load: &Load, source: Source) -> Result<Result<Loaded>> {
         let (sender, receiver) = mpsc::channel(BATCHES_AHEAD);
         // After an error the sender is kept, so that the error is seen here before the body ends short.
@@ -83,22 +178,23 @@ impl Client {
             .query(load)
             .header("content-type", "application/vnd.apache.arrow.stream")
             .body(Body::wrap_stream(ReceiverStream::new(receiver)));
-        let sending = async {
-            send(coordinator, request).await?.json().await.map_err(|error| coordinator.broken(error))
-        };
-        let watching = async {
-            sleep(SILENCE / 5).await;
-            while self.is_alive(coordinator, SILENCE).await {
-                sleep(SILENCE / 5).await;
-            }
-        };
         tokio::select! {
             biased;
             Ok(Err((unreadable, _))) = encoding => Err(unreadable),
-            reply = sending => Ok(reply),
-            () = watching => Ok(Err(coordinator.silent())),
+            reply = reply_to(coordinator, request) => Ok(reply),
         }
     }
+}
+
+impl Load {
+    fn with_id(&self) -> Self {
+        let load_id = self.load_id.clone().or_else(|| Some(uuid::Uuid::new_v4().to_string()));
+        Self { load_id, ..self.clone() }
+    }
+}
+
+async fn reply_to<T: DeserializeOwned>(coordinator: &Coordinator, request: RequestBuilder) -> Result<T> {
+    send(coordinator, request).await?.json().await.map_err(|error| coordinator.broken(error))
 }
 
 /// Stops quietly once the request has gone: its own outcome says why.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ballpark_catalog::{Backend, Settings};
 use ballpark_cluster::{Coordinator, CoordinatorOptions, UpkeepOptions};
 use ballpark_error::Result;
+use ballpark_lake::Places;
 use ballpark_server::{Tls, Tokens};
 use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
@@ -55,6 +56,9 @@ pub struct CoordinatorCommand {
     /// Serve without waiting for the workers. If the catalog is older than it was, loads may be lost
     #[arg(long, env = "BALLPARK_TRUST_CATALOG")]
     trust_catalog: bool,
+    /// A place such as s3://bucket/folder, from which workers may load with their own credentials. May be repeated
+    #[arg(long, env = "BALLPARK_ALLOW_SOURCE", value_name = "PLACE", value_delimiter = ',')]
+    allow_source: Vec<String>,
     /// For how long a replaced snapshot can still be read and resumed, and so keeps its files
     #[arg(long, env = "BALLPARK_HISTORY_SECONDS", default_value_t = 900, value_parser = 1..=30 * 86_400)]
     history_seconds: i64,
@@ -128,6 +132,7 @@ impl CoordinatorCommand {
             history: Duration::from_secs(self.history_seconds.unsigned_abs()),
             allow_one_host: self.allow_one_host || self.etcd.is_empty(),
             trust_catalog: self.trust_catalog,
+            allowed_sources: Places::new(&self.allow_source)?,
             query_memory: self.query_memory.map(|mebibytes| (mebibytes as usize) << 20),
             upkeep: UpkeepOptions {
                 away_after: Duration::from_secs(self.away_seconds.into()),

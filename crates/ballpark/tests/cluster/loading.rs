@@ -174,7 +174,7 @@ fn load(
         Ok(Source { schema, batches: Box::new(batches) })
     };
     let load =
-        Load { table: "t".into(), shard_key: Some("k".into()), time_column: None, load_id: Some(id.into()) };
+        Load { table: "t".into(), shard_key: Some("k".into()), load_id: Some(id.into()), ..Load::default() };
     let client = Client::new(&harness.cluster.urls()?, &harness.cluster.token()?)?;
     Ok(tokio::runtime::Runtime::new()?.block_on(client.load(&load, open))?)
 }

@@ -56,6 +56,8 @@ pub(super) fn load(catalog: &Catalog, id: Option<&str>, segment: &Placed) -> Cha
         load_id: id.map(String::from),
         begun: now.version,
         segments: vec![segment.clone()],
+        provenance: Default::default(),
+        new_files_only: false,
     }
 }
 

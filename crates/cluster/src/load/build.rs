@@ -10,9 +10,11 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::Holder;
 use ballpark_error::{Error, Result};
+use ballpark_plan::Rewrite;
 use ballpark_storage::{Layout, Rows, Segment, SegmentInfo, build_segments, positions_of_partition};
 use ballpark_transport::{Request, Router};
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -35,6 +37,8 @@ pub(crate) struct Build {
     pub earlier: Vec<Located>,
     /// As for [`Keep`](crate::copies::Keep).
     pub is_optional: bool,
+    /// What becomes of the source's rows, which have its columns.
+    pub rewrite: Option<Rewrite>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -103,6 +107,7 @@ impl Builds {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
+    let router = super::import::routes(router, node);
     router.call(with(node, |node, order: Build| async move { node.build(order).await }))
 }
 
@@ -127,15 +132,24 @@ impl WorkerNode {
         let memory = self.builds.budget.clone().acquire_many_owned(charge).await;
         let threads = MOST_THREADS.min((charge / self.builds.least_mib) as usize);
 
-        let Build { source, schema, layout, earlier, is_optional } = order;
+        let Build { source, schema, layout, earlier, is_optional, rewrite } = order;
         let earlier = self.reachable(earlier).await;
         let rows = match source {
             Source::Spool(rows) => rows.read(&self.peers).await?,
-            Source::Segments { segments, .. } => self.read_segments(segments, schema, layout).await?,
+            Source::Segments { segments, .. } => {
+                let stored = rewrite.as_ref().map_or(&schema, |rewrite| &rewrite.schema);
+                self.read_segments(segments, stored.clone(), layout).await?
+            }
         };
         let suspects: Vec<_> = earlier.iter().map(|segment| segment.info().id).collect();
         // The thread holds the charge, since it carries on if this request is dropped.
         let built = blocking(move || {
+            let rows = match rewrite {
+                Some(rewrite) => {
+                    rows.into_iter().map(|rows| rewrite.apply(&rows, &schema)).flatten_ok().try_collect()?
+                }
+                None => rows,
+            };
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(Error::bug)?;
             Ok((pool.install(|| build_segments(&rows, layout, &earlier))?, memory))
         })

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use ballpark_catalog::{Change, Definition, Holder, Placed, Receipt, Snapshot, Worker};
+use ballpark_catalog::{Change, Correction, Definition, Holder, Placed, Snapshot, Stored, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{Layout, NO_ROOM, SegmentId, SegmentInfo};
 use futures::future::join_all;
@@ -27,7 +27,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::build::Built;
-use super::{Build, Loaded, Source};
+use super::{Build, Identity, Loaded, Source};
 use crate::Located;
 use crate::copies::{Fleet, Keep, Remove, home_partition};
 
@@ -54,6 +54,8 @@ struct Parcel {
     partition: Option<u32>,
     segments: Vec<SegmentInfo>,
     holders: Vec<Holder>,
+    /// The segments that it was built from, if any.
+    inputs: Vec<SegmentId>,
 }
 
 pub(crate) struct Delivery<'a, F> {
@@ -95,7 +97,14 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         }
         let Definition { shard_key, time_column, .. } = self.table;
         let layout = Layout { shard_key, time_column, partition, partitions: snapshot.partitions };
-        Build { source, schema: self.table.schema.clone(), layout, earlier, is_optional: self.is_optional }
+        Build {
+            source,
+            schema: self.table.schema.clone(),
+            layout,
+            earlier,
+            is_optional: self.is_optional,
+            rewrite: None,
+        }
     }
 
     /// Steps 1 and 2. When it returns, the builds' sources are no longer needed.
@@ -119,6 +128,21 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         failure.get().cloned().map_or(Ok(()), Err)
     }
 
+    /// Gives up the parcels that were built from any other segment. Returns the segments that the rest were built from.
+    pub fn keep_only_those_from(&self, segments: &HashSet<SegmentId>) -> HashSet<SegmentId> {
+        let mut parcels = self.parcels.lock();
+        parcels.retain(|parcel| parcel.inputs.iter().all(|id| segments.contains(id)));
+        parcels.iter().flat_map(|parcel| parcel.inputs.iter().copied()).collect()
+    }
+
+    /// Takes a segment that has left the table, and whose files are still there, as if it had just been built.
+    pub fn adopt(&self, Stored { info, holders }: &Stored, snapshot: &Snapshot) {
+        let holders =
+            holders.iter().filter_map(|name| snapshot.workers.get(name)).map(Worker::holder).collect();
+        let segments = vec![info.clone()];
+        self.parcels.lock().push(Parcel { partition: info.partition, segments, holders, inputs: Vec::new() });
+    }
+
     /// How many segments have been built and spread.
     pub fn segments(&self) -> usize {
         self.parcels.lock().iter().map(|parcel| parcel.segments.len()).sum()
@@ -138,7 +162,13 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                     let ids = segments.iter().map(|info| info.id);
                     self.uncommitted.0.lock().extend(ids.clone());
                     self.built.lock().extend(ids);
-                    let parcel = Parcel { partition, segments, holders: vec![holder] };
+                    let inputs = match &build.source {
+                        Source::Segments { segments, .. } => {
+                            segments.iter().map(|located| located.id).collect()
+                        }
+                        Source::Spool(_) => Vec::new(),
+                    };
+                    let parcel = Parcel { partition, segments, holders: vec![holder], inputs };
                     self.note_litter(homes[0], &parcel);
                     let parcel = self.spread(&snapshot, &parcel).await?;
                     // A home may have failed to fetch it because the two that have it were lost just then. That must
@@ -200,16 +230,19 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     }
 
     /// Steps 3 and 4, for a load.
-    pub async fn commit_load(&self, table_id: Option<u64>, load_id: &str) -> Result<Loaded> {
+    pub async fn commit_load(&self, table_id: Option<u64>, load: &Identity) -> Result<Loaded> {
         let attempt = || async {
             let snapshot = self.fleet.latest().await?;
-            if self.fleet.catalog().receipt(&self.table.name, load_id).is_some() {
+            if self.fleet.catalog().receipt(&self.table.name, &load.id).is_some() {
                 return Ok(None);
             }
             let segments = self.confirm(&snapshot).await?;
             let rows = segments.iter().map(|placed| placed.info.rows).sum();
-            let (table, load_id, begun) = (self.table.clone(), Some(load_id.into()), snapshot.version);
-            match self.commit(Change::Load { table, table_id, load_id, begun, segments }).await {
+            let Identity { id, provenance, new_files_only } = load.clone();
+            let (table, load_id, begun) = (self.table.clone(), Some(id), snapshot.version);
+            let change =
+                Change::Load { table, table_id, load_id, begun, segments, provenance, new_files_only };
+            match self.commit(change).await {
                 Ok(snapshot) => Ok(Some(Loaded { rows, snapshot, repeated: false })),
                 Err(error) if error.code == "repeated_load" => Ok(None),
                 Err(error) => Err(error),
@@ -218,12 +251,21 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         if let Some(loaded) = self.patiently(attempt).await? {
             return Ok(loaded);
         }
-        let dropped = || Error::user("table_changed", "the table was dropped as soon as it was loaded");
-        let Receipt { rows, version } =
-            self.fleet.catalog().receipt(&self.table.name, load_id).ok_or_else(dropped)?;
+        let earlier =
+            Loaded::earlier(self.fleet.catalog(), &self.table.name, &load.id, load.provenance.digest)?;
         let referenced = self.fleet.catalog().referenced();
         let was_ours = self.built.lock().iter().any(|id| referenced.contains(id));
-        Ok(Loaded { rows, snapshot: version, repeated: !was_ours })
+        Ok(Loaded { repeated: !was_ours, ..earlier })
+    }
+
+    /// Steps 3 and 4, for a correction, which has no id to make it count once. So it is offered to the catalog only once.
+    pub async fn commit_correction(&self, correction: Correction) -> Result<u64> {
+        let confirm = || async {
+            let snapshot = self.fleet.latest().await?;
+            Ok((snapshot.version, self.confirm(&snapshot).await?))
+        };
+        let (begun, added) = self.patiently(confirm).await?;
+        self.commit(Change::Correct { correction: correction.into(), begun, added }).await
     }
 
     /// Steps 3 and 4, for a compaction. It is not worth a second attempt.
@@ -276,7 +318,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     }
 
     /// Repeats a step for as long as waiting may help.
-    async fn patiently<T, A: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> A) -> Result<T> {
+    pub async fn patiently<T, A: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> A) -> Result<T> {
         for _ in 1..ATTEMPTS {
             match attempt().await {
                 Err(error) if error.is_transient() && !FULL.contains(&error.code.as_str()) => {

@@ -13,10 +13,18 @@
 //! while the next one fills, which bounds a load's memory and disk whatever its size.
 //!
 //! Nothing is visible before the commit, and the commit is one change. If the coordinator itself is lost,
-//! the client sends the load again under the same id, and upkeep removes what the first attempt left.
+//! the client sends the load again under the same id, and upkeep removes what the first attempt left. A `digest` of the
+//! rows tells such a repeat from other rows under a used id.
+//!
+//! In an `import`, workers read the files and spool the rows in the coordinator's place. A long load comes in parts, each
+//! a load into a staging table, which the client then has the coordinator `publish`.
 
 mod build;
 mod delivery;
+mod digest;
+mod import;
+mod publish;
+mod request;
 mod route;
 #[cfg(test)]
 mod simulation;
@@ -25,18 +33,22 @@ mod spool;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{Definition, Receipt, Table};
+use ballpark_catalog::{Catalog, Definition, Provenance};
 use ballpark_error::{Error, Result};
-use ballpark_storage::{conform, find_column, stored_schema};
+use ballpark_lake::Places;
+use ballpark_transport::Router;
 use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 pub(crate) use self::build::{Build, Builds, Source, routes as worker_routes};
 pub(crate) use self::delivery::{Delivery, Uncommitted};
+pub use self::import::Import;
+pub(crate) use self::import::Imports;
+pub use self::publish::{Publish, Replacing};
+pub use self::request::LoadRequest;
 pub(crate) use self::route::small_load_rows;
 use self::spool::Spools;
-pub(crate) use self::spool::routes as coordinator_routes;
 use crate::Coordinator;
 
 /// Each holds about one block of rows in memory, besides those that are being routed.
@@ -47,15 +59,20 @@ const MOST_ROUTING_CORES: usize = 8;
 /// Those two take half of this much memory. A coordinator with less has fewer of each.
 const AMPLE_MIB: usize = 7 << 10;
 
-pub struct LoadRequest {
-    pub table: String,
-    pub shard_key: Option<String>,
-    pub time_column: Option<String>,
-    pub load_id: Option<String>,
-    pub schema: SchemaRef,
+pub enum Rows<'a> {
+    Sent(BoxStream<'a, Result<RecordBatch>>),
+    Imported(Import),
 }
 
-#[derive(Clone, Copy, Debug)]
+/// What the catalog keeps of a load besides its segments.
+#[derive(Clone, Default)]
+pub(crate) struct Identity {
+    pub id: String,
+    pub provenance: Provenance,
+    pub new_files_only: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Loaded {
     pub rows: u64,
     /// The first snapshot that has the rows.
@@ -69,12 +86,13 @@ pub(crate) struct Loads {
     running: Semaphore,
     /// Shared by all loads: one for each block that is being routed.
     cores: Arc<Semaphore>,
-    spools: Spools,
+    spools: Arc<Spools>,
+    places: Places,
     pub uncommitted: Uncommitted,
 }
 
-impl Default for Loads {
-    fn default() -> Self {
+impl Loads {
+    pub fn new(places: Places) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let share_of = |most: usize| (most * (ballpark_memory::total() >> 20) / AMPLE_MIB).clamp(1, most);
         let at_once = share_of(MOST_LOADS_AT_ONCE);
@@ -82,114 +100,100 @@ impl Default for Loads {
             admitted: Semaphore::new(at_once + LOADS_WAITING),
             running: Semaphore::new(at_once),
             cores: Arc::new(Semaphore::new(cores.min(share_of(MOST_ROUTING_CORES)))),
-            spools: Spools::default(),
+            spools: Arc::default(),
+            places,
             uncommitted: Uncommitted::default(),
         }
     }
 }
 
+pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    spool::routes(router, &coordinator.loads.spools)
+}
+
 impl Coordinator {
-    /// Appends the rows, all or none, and creates the table if there is none. Returns once they are synced
-    /// on enough hosts and every later query will see them. A repeated load returns without reading them.
-    pub async fn load(
-        &self,
-        request: LoadRequest,
-        batches: BoxStream<'_, Result<RecordBatch>>,
-    ) -> Result<Loaded> {
+    /// Appends the rows, all or none, and creates the table if there is none. Returns once they are synced on enough
+    /// hosts and every later query will see them. A repeated load is only read, to see that it has the same rows.
+    pub async fn load(&self, request: LoadRequest, rows: Rows<'_>) -> Result<Loaded> {
         let overloaded =
             |_| Error::transient("overloaded", "too many loads are waiting here; try again later");
         let _admitted = self.loads.admitted.try_acquire().map_err(overloaded)?;
         let _running = self.loads.running.acquire().await;
 
         let snapshot = self.catalog.latest().await?;
-        let load_id = request.load_id.clone().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
-        if let Some(Receipt { rows, version }) = self.catalog.receipt(&request.table, &load_id) {
-            self.witness_load(version).await?;
-            return Ok(Loaded { rows, snapshot: version, repeated: true });
+        let table = request.definition(&snapshot)?;
+        let id = request.load_id.unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
+        if self.catalog.receipt(&table.name, &id).is_some() {
+            let digest = match rows {
+                Rows::Sent(batches) => self.digest(batches, &table).await?,
+                Rows::Imported(import) => self.import(&import, &table, None).await?,
+            };
+            let loaded = Loaded::earlier(&self.catalog, &table.name, &id, digest)?;
+            return self.witness_load(loaded.snapshot).await.map(|()| loaded);
         }
         if snapshot.copies > 1 && snapshot.hosts_needed() < 2 && !self.allow_one_host {
             let advice = "start a worker on another, or give the coordinators --allow-one-host";
             let message = format!("the rows must be on 2 hosts, and fewer have joined; {advice}");
             return Err(Error::user("too_few_hosts", message));
         }
-        let existing = snapshot.tables.get(&request.table);
-        let table = match existing {
-            Some(table) => request.matching(table)?,
-            None => request.defining()?,
-        };
 
         let delivery = Delivery::new(self, &self.loads.uncommitted, table.clone());
         let outcome = async {
-            let (full, mut to_build) = mpsc::channel(1);
-            let building = async {
-                while let Some(spool) = to_build.recv().await {
-                    let spool = self.loads.spools.offer(spool, &self.address);
-                    let order = |(partition, rows)| delivery.order(partition, Source::Spool(rows), &[]);
-                    delivery.build_all(spool.partitions().map(order).collect()).await?;
+            let digest = match rows {
+                Rows::Sent(batches) => {
+                    self.build_sent(batches, &table, snapshot.partitions, &delivery).await?
                 }
-                Ok(())
+                Rows::Imported(import) => self.import(&import, &table, Some(&delivery)).await?,
             };
-            tokio::try_join!(self.route(batches, &table, snapshot.partitions, full), building)?;
-            let loaded = delivery.commit_load(existing.map(|table| table.id), &load_id).await?;
+            let provenance = Provenance { digest, files: request.files.into_iter().collect() };
+            let identity = Identity { id, provenance, new_files_only: request.new_files_only };
+            let loaded =
+                delivery.commit_load(snapshot.tables.get(&table.name).map(|it| it.id), &identity).await?;
             self.witness_load(loaded.snapshot).await.map(|()| loaded)
         }
         .await;
         delivery.clear_away().await;
         outcome
     }
-}
 
-impl LoadRequest {
-    /// The table that this load would create.
-    fn defining(&self) -> Result<Definition> {
-        if self.table.is_empty() {
-            return Err(Error::user("bad_schema", "a table needs a name"));
-        }
-        let schema = stored_schema(&self.schema)?;
-        let shard_key = column(&schema, "shard key", &self.shard_key)?;
-        let time_column = column(&schema, "time column", &self.time_column)?;
-        if let Some(field) = time_column.map(|column| schema.field(column))
-            && !(field.data_type().is_temporal() || field.data_type().is_integer())
-        {
-            let (name, data_type) = (field.name(), field.data_type());
-            let message = format!("the time column {name} is {data_type}; use a date, timestamp or integer");
-            return Err(Error::user("bad_schema", message));
-        }
-        Ok(Definition { name: self.table.clone(), schema, shard_key, time_column })
-    }
-
-    /// The table's definition, if this load says nothing against it.
-    fn matching(&self, table: &Table) -> Result<Definition> {
-        conform(&RecordBatch::new_empty(self.schema.clone()), &table.schema)
-            .map_err(|error| error.during(format_args!("loading into {}", table.name)))?;
-        let roles = [
-            ("shard key", &self.shard_key, table.shard_key),
-            ("time column", &self.time_column, table.time_column),
-        ];
-        for (role, asked, has) in roles {
-            if let Some(name) =
-                asked.as_ref().filter(|name| has.is_none() || find_column(&table.schema, name) != has)
-            {
-                let has = has.map_or("none", |column| table.schema.field(column).name());
-                let message = format!(
-                    "the {role} of {} is {has}, not {name}; leave it out, or load into a new table",
-                    table.name
-                );
-                return Err(Error::user("schema_mismatch", message));
+    /// Returns the rows' digest.
+    async fn build_sent(
+        &self,
+        batches: BoxStream<'_, Result<RecordBatch>>,
+        table: &Definition,
+        partitions: u32,
+        delivery: &Delivery<'_, Self>,
+    ) -> Result<u128> {
+        let (full, mut to_build) = mpsc::channel(1);
+        let building = async {
+            while let Some(spool) = to_build.recv().await {
+                let spool = self.loads.spools.offer(spool, &self.address);
+                let order = |(partition, rows)| delivery.order(partition, Source::Spool(rows), &[]);
+                delivery.build_all(spool.partitions().map(order).collect()).await?;
             }
-        }
-        Ok(table.definition())
+            Ok(())
+        };
+        Ok(tokio::try_join!(self.route(batches, table, partitions, full), building)?.0)
+    }
+
+    /// The places that workers may read, as an admin named them.
+    pub fn allowed_sources(&self) -> &Places {
+        &self.loads.places
     }
 }
 
-fn column(schema: &SchemaRef, role: &str, name: &Option<String>) -> Result<Option<usize>> {
-    let Some(name) = name else { return Ok(None) };
-    let unknown = || {
-        let names: Vec<_> = schema.fields().iter().map(|field| field.name().as_str()).collect();
-        Error::user(
-            "unknown_column",
-            format!("the {role} {name} is not one of the columns: {}", names.join(", ")),
-        )
-    };
-    find_column(schema, name).ok_or_else(unknown).map(Some)
+impl Loaded {
+    /// What the load with this id did, if it had the rows of this digest.
+    fn earlier(catalog: &Catalog, table: &str, load_id: &str, digest: u128) -> Result<Self> {
+        let dropped = || Error::user("table_changed", "the table was dropped as soon as it was loaded");
+        let receipt = catalog.receipt(table, load_id).ok_or_else(dropped)?;
+        if receipt.digest != digest {
+            let (rows, advice) = (receipt.rows, "to add these too, give them another load id");
+            let message = format!(
+                "the load id {load_id:?} was used before, for {rows} other rows of {table}, so nothing was loaded; {advice}"
+            );
+            return Err(Error::user("load_id_reused", message));
+        }
+        Ok(Self { rows: receipt.rows, snapshot: receipt.version, repeated: true })
+    }
 }

@@ -18,8 +18,10 @@ use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::digest::digest;
 use super::spool::{Piece, Spool};
 use crate::Coordinator;
+use crate::copies::blocking;
 
 const BLOCK_BYTES: usize = 64 << 20;
 /// What an array costs besides its values, so that a flood of tiny batches fills a block too.
@@ -38,29 +40,36 @@ pub(crate) fn small_load_rows(time_column: Option<usize>, partitions: u32) -> u6
 }
 
 #[derive(Default)]
-struct Block {
+pub(super) struct Block {
     batches: Vec<RecordBatch>,
     rows: usize,
     bytes: usize,
     is_whole_load: bool,
 }
 
+impl Block {
+    /// Other rows of its load are being read elsewhere.
+    pub fn of_many(self) -> Self {
+        Self { is_whole_load: false, ..self }
+    }
+}
+
 impl Coordinator {
-    /// Routes every row into a spool, and hands on each spool when it is full or the rows end.
+    /// Routes every row into a spool, and hands on each spool when it is full or the rows end. Returns their digest.
     pub(super) async fn route(
         &self,
         batches: BoxStream<'_, Result<RecordBatch>>,
         table: &Definition,
         partitions: u32,
         full: mpsc::Sender<Spool>,
-    ) -> Result<()> {
-        let table = Arc::new(table.clone());
-        let mut blocks = pin!(blocks(batches, block_rows(partitions) as usize).peekable());
+    ) -> Result<u128> {
+        let (table, mut digest) = (Arc::new(table.clone()), 0);
+        let mut blocks = pin!(blocks(batches, partitions).peekable());
         loop {
             // Waiting for room first means that at most two spools exist: one filling, one being built.
             let room = full.reserve().await.map_err(Error::bug)?;
             if blocks.as_mut().peek().await.is_none() {
-                return Ok(());
+                return Ok(digest);
             }
             let spool = Arc::new(Spool::create(&self.dir)?);
             let mut routing = JoinSet::new();
@@ -71,26 +80,41 @@ impl Coordinator {
                 let (block, spool, table) = (block?, spool.clone(), table.clone());
                 routing.spawn_blocking(move || {
                     let _core = core;
-                    split(block, &table, partitions).and_then(|pieces| spool.append(&pieces))
+                    split(block, &table, partitions, &spool)
                 });
                 while let Some(routed) = routing.try_join_next() {
-                    routed.map_err(Error::bug)??;
+                    digest += routed.map_err(Error::bug)??;
                 }
             }
             while let Some(routed) = routing.join_next().await {
-                routed.map_err(Error::bug)??;
+                digest += routed.map_err(Error::bug)??;
             }
             room.send(
                 Arc::into_inner(spool).ok_or_else(|| Error::bug("a full spool is still being written"))?,
             );
         }
     }
+
+    /// Of rows that are not to be stored.
+    pub(super) async fn digest(
+        &self,
+        batches: BoxStream<'_, Result<RecordBatch>>,
+        table: &Definition,
+    ) -> Result<u128> {
+        let (mut blocks, mut digest) = (pin!(blocks(batches, 1)), 0);
+        while let Some(block) = blocks.next().await {
+            let (_core, table) = (self.loads.cores.acquire().await, table.clone());
+            digest += blocking(move || digest_of(block?, &table)).await?;
+        }
+        Ok(digest)
+    }
 }
 
-fn blocks(
+pub(super) fn blocks(
     mut batches: BoxStream<'_, Result<RecordBatch>>,
-    most_rows: usize,
+    partitions: u32,
 ) -> impl Stream<Item = Result<Block>> {
+    let most_rows = block_rows(partitions) as usize;
     async_stream::try_stream! {
         let mut block = Block { is_whole_load: true, ..Block::default() };
         while let Some(batch) = batches.next().await {
@@ -124,16 +148,22 @@ fn bytes_of(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(|column| ARRAY_OVERHEAD_BYTES + bytes(column)).sum()
 }
 
-fn split(block: Block, table: &Definition, partitions: u32) -> Result<Vec<Piece>> {
+pub(super) fn digest_of(block: Block, table: &Definition) -> Result<u128> {
+    block.batches.iter().map(|batch| digest(&conform(batch, &table.schema)?)).sum()
+}
+
+/// Adds the block's rows to the spool, and returns their digest.
+pub(super) fn split(block: Block, table: &Definition, partitions: u32, spool: &Spool) -> Result<u128> {
     let batches = block.batches.into_iter().map(|batch| conform(&batch, &table.schema));
     let rows = concat_batches(&table.schema, &batches.collect::<Result<Vec<_>>>()?)?;
-    let piece = |partition, columns: Vec<ArrayRef>| {
+    let digest = digest(&rows)?;
+    let append = |partition, columns: Vec<ArrayRef>| {
         let batch =
             RecordBatch::try_new(table.schema.clone(), columns.into_iter().map(own_strings).collect())?;
-        Piece::encode(partition, &batch, bytes_of(&batch))
+        spool.append(&Piece::encode(partition, &batch, bytes_of(&batch))?)
     };
     if block.is_whole_load && block.rows as u64 <= small_load_rows(table.time_column, partitions) {
-        return Ok(vec![piece(None, rows.columns().to_vec())?]);
+        return append(None, rows.columns().to_vec()).map(|()| digest);
     }
 
     let mut shares = vec![Vec::new(); partitions as usize];
@@ -141,14 +171,12 @@ fn split(block: Block, table: &Definition, partitions: u32) -> Result<Vec<Piece>
     for (row, position) in positions(key, rows.num_rows(), rand::random()).into_iter().enumerate() {
         shares[partition_of(position, partitions) as usize].push(row as u32);
     }
-    let shares = (0..).zip(shares).filter(|(_, share)| !share.is_empty());
-    shares
-        .map(|(partition, share)| {
-            let share = UInt32Array::from(share);
-            let columns = rows.columns().iter().map(|column| take(column, &share, None));
-            piece(Some(partition), columns.collect::<Result<_, _>>()?)
-        })
-        .collect()
+    for (partition, share) in (0..).zip(shares).filter(|(_, share)| !share.is_empty()) {
+        let share = UInt32Array::from(share);
+        let columns = rows.columns().iter().map(|column| take(column, &share, None));
+        append(Some(partition), columns.collect::<Result<_, _>>()?)?;
+    }
+    Ok(digest)
 }
 
 /// A share of a string column still points at the text of the whole block, all of which would be written.

@@ -1,7 +1,7 @@
-//! A load's rows on the coordinator's disk, from when they are routed until their segments are safe.
+//! A load's rows on the disk of the node that routed them, from when they are routed until their segments are safe.
 //!
 //! A spool is a file with no name, so a load that ends in any way, a crash included, leaves nothing. It is
-//! never synced: until the commit, the client still has the rows. Builders read it over the network.
+//! never synced: until the commit, the client or the store still has the rows. Builders read it over the network.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
@@ -20,7 +20,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::Coordinator;
 use crate::copies::{blocking, with};
 
 /// A builder holds one partition's share of a spool in memory. The more that is, the larger its time bands.
@@ -60,13 +59,6 @@ struct Extent {
     length: usize,
     checksum: u32,
     rows: u64,
-}
-
-/// The pieces of one partition.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Share {
-    extents: Vec<Extent>,
-    rows: u64,
     decoded_bytes: u64,
 }
 
@@ -78,7 +70,7 @@ pub(super) struct Spool {
 #[derive(Default)]
 struct Contents {
     length: u64,
-    shares: BTreeMap<Option<u32>, Share>,
+    shares: BTreeMap<Option<u32>, Vec<Extent>>,
 }
 
 impl Spool {
@@ -86,22 +78,18 @@ impl Spool {
         Ok(Self { file: tempfile::tempfile_in(dir).map_err(cannot_write)?, contents: Mutex::default() })
     }
 
-    pub fn append(&self, pieces: &[Piece]) -> Result<()> {
-        for piece in pieces {
-            let (length, checksum) = (piece.bytes.len(), crc32fast::hash(&piece.bytes));
-            let offset = {
-                let mut contents = self.contents.lock();
-                let offset = contents.length;
-                contents.length += length as u64;
-                let share = contents.shares.entry(piece.partition).or_default();
-                share.extents.push(Extent { offset, length, checksum, rows: piece.rows });
-                share.rows += piece.rows;
-                share.decoded_bytes += piece.decoded_bytes;
-                offset
-            };
-            self.file.write_all_at(&piece.bytes, offset).map_err(cannot_write)?;
-        }
-        Ok(())
+    pub fn append(&self, piece: &Piece) -> Result<()> {
+        let Piece { partition, rows, decoded_bytes, ref bytes } = *piece;
+        let (length, checksum) = (bytes.len(), crc32fast::hash(bytes));
+        let offset = {
+            let mut contents = self.contents.lock();
+            let offset = contents.length;
+            contents.length += length as u64;
+            let extent = Extent { offset, length, checksum, rows, decoded_bytes };
+            contents.shares.entry(partition).or_default().push(extent);
+            offset
+        };
+        self.file.write_all_at(bytes, offset).map_err(cannot_write)
     }
 
     /// Full when some partition has all that a builder can take, or the file is a quarter of the size of the
@@ -110,7 +98,7 @@ impl Spool {
         let disk = nix::sys::statvfs::fstatvfs(&self.file).map_err(std::io::Error::from)?;
         let free = disk.blocks_available() * disk.fragment_size();
         let contents = self.contents.lock();
-        let is_enough = |share: &Share| share.rows >= BUILD_ROWS || share.decoded_bytes >= BUILD_BYTES;
+        let is_enough = |share: &Vec<Extent>| builds_worth(share.iter()) >= 1.0;
         Ok(contents.length >= (free / 4).max(LEAST_SPOOL_BYTES) || contents.shares.values().any(is_enough))
     }
 
@@ -118,17 +106,14 @@ impl Spool {
         let mut bytes = vec![0; extent.length];
         self.file.read_exact_at(&mut bytes, extent.offset)?;
         if crc32fast::hash(&bytes) != extent.checksum {
-            return Err(Error::transient(
-                "corrupt",
-                "the coordinator's disk damaged the rows; load them again",
-            ));
+            return Err(Error::transient("corrupt", "a disk damaged the rows; load them again"));
         }
         Ok(bytes.into())
     }
 }
 
 fn cannot_write(error: std::io::Error) -> Error {
-    Error::from(error).during("nothing was loaded, since the coordinator could not put the rows on its disk")
+    Error::from(error).during("nothing was loaded, since a node could not put the rows on its disk")
 }
 
 /// The spools that builders can read.
@@ -136,81 +121,93 @@ fn cannot_write(error: std::io::Error) -> Error {
 pub(super) struct Spools(Mutex<HashMap<u128, Arc<Spool>>>);
 
 /// Keeps a spool readable.
-pub(super) struct Offered<'a> {
-    spools: &'a Spools,
+pub(super) struct Offered {
+    spools: Arc<Spools>,
     spool: Arc<Spool>,
     id: u128,
-    address: &'a str,
+    address: String,
 }
 
 impl Spools {
-    pub fn offer<'a>(&'a self, spool: Spool, address: &'a str) -> Offered<'a> {
+    pub fn offer(self: &Arc<Self>, spool: Spool, address: &str) -> Offered {
         let (id, spool) = (rand::random(), Arc::new(spool));
         self.0.lock().insert(id, spool.clone());
-        Offered { spools: self, spool, id, address }
+        Offered { spools: self.clone(), spool, id, address: address.into() }
     }
 }
 
-impl Offered<'_> {
+impl Offered {
     pub fn partitions(&self) -> impl Iterator<Item = (Option<u32>, SpooledRows)> {
         let shares = self.spool.contents.lock().shares.clone();
-        shares.into_iter().map(|(partition, share)| {
-            (partition, SpooledRows { address: self.address.into(), spool: self.id, share })
+        shares.into_iter().map(|(partition, extents)| {
+            let read =
+                |some: &[Extent]| (self.address.clone(), ReadSpool { spool: self.id, extents: some.into() });
+            // A build is cut into parts between requests, so where pieces are few each has its own.
+            let at_once = PIECES_A_READ.min(extents.len().div_ceil(PIECES_A_READ));
+            (partition, SpooledRows(extents.chunks(at_once).map(read).collect()))
         })
     }
 }
 
-impl Drop for Offered<'_> {
+impl Drop for Offered {
     fn drop(&mut self) {
         self.spools.0.lock().remove(&self.id);
     }
 }
 
-/// What a builder needs to know to read one partition's rows.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct SpooledRows {
-    address: String,
-    spool: u128,
-    share: Share,
-}
+/// What a builder needs to know to read one partition's rows: which requests to send, and to whom.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SpooledRows(Vec<(String, ReadSpool)>);
 
 impl SpooledRows {
+    fn extents(&self) -> impl Iterator<Item = &Extent> + Clone {
+        self.0.iter().flat_map(|(_, read)| &read.extents)
+    }
+
+    pub(super) fn is_at(&self, address: &str) -> bool {
+        self.0.iter().any(|(at, _)| at == address)
+    }
+
     pub fn rows(&self) -> u64 {
-        self.share.rows
+        self.extents().map(|extent| extent.rows).sum()
     }
 
     pub fn decoded_bytes(&self) -> u64 {
-        self.share.decoded_bytes
+        self.extents().map(|extent| extent.decoded_bytes).sum()
     }
 
     /// The same rows in about so many parts, as far as there are pieces.
     pub fn parts(&self, parts: usize) -> impl Iterator<Item = Self> {
-        self.share.extents.chunks(self.share.extents.len().div_ceil(parts).max(1)).map(|extents| {
-            let rows = extents.iter().map(|extent| extent.rows).sum();
-            let decoded_bytes = self.share.decoded_bytes.div_ceil(self.share.rows.max(1)) * rows;
-            let share = Share { extents: extents.into(), rows, decoded_bytes };
-            Self { address: self.address.clone(), spool: self.spool, share }
-        })
+        self.0.chunks(self.0.len().div_ceil(parts).max(1)).map(|reads| Self(reads.into()))
+    }
+
+    /// One partition's shares of many spools, as few builds as will hold them.
+    pub(super) fn builds(shares: Vec<Self>) -> Vec<Self> {
+        let all = Self(shares.into_iter().flat_map(|share| share.0).collect());
+        all.parts(builds_worth(all.extents()).ceil().max(1.0) as usize).collect()
     }
 
     pub async fn read(&self, peers: &Peers) -> Result<Vec<RecordBatch>> {
-        let requests = self.share.extents.chunks(PIECES_A_READ);
-        let requests: Vec<_> =
-            requests.map(|some| ReadSpool { spool: self.spool, extents: some.into() }).collect();
-        let reads = stream::iter(requests).map(|request| async move {
-            let pieces = peers.call(&self.address, &request).await?;
+        let reads = stream::iter(self.0.clone()).map(|(address, request)| async move {
+            let pieces = peers.call(&address, &request).await?;
             let decode = move || pieces.iter().map(|piece| Piece::decode(piece)).collect::<Result<Vec<_>>>();
             Ok::<_, Error>(blocking(decode).await?.concat())
         });
         let batches: Vec<RecordBatch> = reads.buffered(READS_AT_ONCE).try_concat().await?;
         match batches.iter().map(|batch| batch.num_rows() as u64).sum::<u64>() {
-            rows if rows == self.share.rows => Ok(batches),
-            rows => Err(Error::bug(format!("read {rows} of {} spooled rows", self.share.rows))),
+            rows if rows == self.rows() => Ok(batches),
+            rows => Err(Error::bug(format!("read {rows} of {} spooled rows", self.rows()))),
         }
     }
 }
 
-#[derive(Serialize, Deserialize)]
+/// How many builders these pieces would fill.
+fn builds_worth<'a>(extents: impl Iterator<Item = &'a Extent>) -> f64 {
+    let (rows, bytes) = extents.fold((0, 0), |(rows, bytes), it| (rows + it.rows, bytes + it.decoded_bytes));
+    (rows as f64 / BUILD_ROWS as f64).max(bytes as f64 / BUILD_BYTES as f64)
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 struct ReadSpool {
     spool: u128,
     extents: Vec<Extent>,
@@ -221,9 +218,9 @@ impl Request for ReadSpool {
     type Reply = Vec<Bytes>;
 }
 
-pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    router.call(with(coordinator, |coordinator, ReadSpool { spool, extents }| async move {
-        let spool = coordinator.loads.spools.0.lock().get(&spool).cloned();
+pub(super) fn routes(router: Router, spools: &Arc<Spools>) -> Router {
+    router.call(with(spools, |spools, ReadSpool { spool, extents }| async move {
+        let spool = spools.0.lock().get(&spool).cloned();
         let spool = spool.ok_or_else(|| Error::transient("missing", "the load has ended"))?;
         blocking(move || extents.into_iter().map(|extent| spool.read(extent)).collect()).await
     }))

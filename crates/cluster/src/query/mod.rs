@@ -22,6 +22,7 @@ mod steer;
 mod throttle;
 mod update;
 mod waiting;
+mod write;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};

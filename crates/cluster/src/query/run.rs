@@ -60,7 +60,7 @@ impl Run {
             Query::Reads { reading: Reading::Exact(plan), .. } if !plan.inputs.is_empty() => {
                 self.publisher.notice(format!("This query has no estimates, because {}.", plan.reason));
             }
-            Query::Reads { .. } => {}
+            Query::Reads { .. } | Query::Writes(_) => {}
         }
         self.publisher.publish();
     }
@@ -82,8 +82,13 @@ impl Run {
                     query
                 }
             };
-            let Query::Reads { reading, analyze } = query else { return Ok(None) };
-            self.read_while(has_client, &reading, analyze).await.map(Some)
+            match query {
+                Query::Answered(_) => Ok(None),
+                Query::Reads { reading, analyze } => {
+                    self.read_while(has_client, &reading, analyze).await.map(Some)
+                }
+                Query::Writes(write) => Ok(Some(Ending::Exact(lines("result", [self.write(&write).await?])))),
+            }
         };
         let Some(ending) = cancellation.run_until_cancelled(AssertUnwindSafe(running).catch_unwind()).await
         else {

@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{Change, Definition};
+use ballpark_catalog::{Change, Definition, is_staging};
 use ballpark_error::{Error, Result};
-use ballpark_plan::{ExactPlan, OnlinePlan, Statement};
+use ballpark_plan::{ExactPlan, OnlinePlan, Statement, Write};
 
 use crate::{Caller, Coordinator, Role};
 
 pub(super) enum Query {
     Answered(RecordBatch),
     Reads { reading: Reading, analyze: bool },
+    Writes(Box<Write>),
 }
 
 pub(super) enum Reading {
@@ -24,6 +25,7 @@ impl Query {
     pub fn schema(&self) -> SchemaRef {
         match self {
             Self::Answered(rows) => rows.schema(),
+            Self::Writes(_) => lines("result", []).schema(),
             Self::Reads { analyze: true, .. } => lines("analysis", []).schema(),
             Self::Reads { reading: Reading::Online(plan), .. } => plan.schema.clone(),
             Self::Reads { reading: Reading::Exact(plan), .. } => plan.schema.clone(),
@@ -40,7 +42,7 @@ impl Query {
 
     pub fn aliases(&self) -> Vec<String> {
         let inputs = match self {
-            Self::Answered(_) => return Vec::new(),
+            Self::Answered(_) | Self::Writes(_) => return Vec::new(),
             Self::Reads { reading: Reading::Online(plan), .. } => &plan.recipe.inputs,
             Self::Reads { reading: Reading::Exact(plan), .. } => &plan.inputs,
         };
@@ -62,6 +64,9 @@ impl Coordinator {
                 return Ok(Query::Reads { reading: Reading::Exact(Box::new(plan)), analyze });
             }
             Statement::Listing(rows) if !analyze => return Ok(Query::Answered(rows)),
+            Statement::Write(write) if !analyze => {
+                return super::write::authorize(&write, caller).map(|()| Query::Writes(write));
+            }
             Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists } if !analyze => {
                 caller.require(Role::Loader, "create tables")?;
                 let table = Definition { name: name.clone(), schema, shard_key, time_column };
@@ -71,7 +76,7 @@ impl Coordinator {
                 }
             }
             Statement::DropTable { name, if_exists } if !analyze => {
-                caller.require(Role::Admin, "drop tables")?;
+                caller.require(if is_staging(&name) { Role::Loader } else { Role::Admin }, "drop tables")?;
                 match self.define(Change::DropTable { name: name.clone() }).await {
                     Err(error) if if_exists && error.code == "unknown_table" => format!("there is no {name}"),
                     dropped => dropped.map(|_| format!("dropped {name}"))?,
@@ -82,7 +87,7 @@ impl Coordinator {
         Ok(Query::Answered(lines("result", [outcome])))
     }
 
-    async fn define(&self, change: Change) -> Result<()> {
+    pub(super) async fn define(&self, change: Change) -> Result<()> {
         let version = self.catalog.commit(change).await?.version;
         // No row depends on it yet, so it need not wait for workers that are down.
         let _ = self.witness(version).await;

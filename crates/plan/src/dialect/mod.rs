@@ -18,6 +18,7 @@ mod adapt;
 mod calendar;
 mod casts;
 mod floats;
+mod json;
 mod kernels;
 mod quantile;
 mod refusals;
@@ -46,6 +47,7 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 pub use adapt::adapt;
 pub use calendar::{DAY, Period};
 pub use floats::{Extreme, comparable, mend_floats, mend_floats_in};
+pub use json::Json;
 pub use kernels::{Kernel, arithmetic, quicken};
 pub use quantile::Quantile;
 use sliding::WindowSum;
@@ -78,6 +80,7 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
     itertools::chain!(
         Kernel::ALL.map(ScalarUDF::from),
         Spelling::ALL.map(ScalarUDF::from),
+        Json::ALL.map(ScalarUDF::from),
         Lengthening::all()
     )
     .collect()

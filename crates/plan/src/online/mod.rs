@@ -43,6 +43,7 @@ use crate::{Finish, Input, OnlinePlan, Source};
 use chain::Chain;
 pub use flatten::{Outline, constants};
 use measures::Sums;
+pub use ranges::segments_of;
 pub use scope::Scope;
 
 /// Why a query cannot be estimated, as a clause.

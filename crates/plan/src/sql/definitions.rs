@@ -26,14 +26,14 @@ pub fn table_name(name: &ObjectName) -> Result<String> {
     }
 }
 
-fn normalize(ident: &Ident) -> String {
+pub fn normalize(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
 }
 
 pub fn create_table(create: &CreateTable) -> Result<Statement> {
     let refuse = |what: &str| Err(Error::user("unsupported", what));
-    if create.query.is_some() || create.external || create.temporary || create.or_replace {
-        return refuse("a table is created plain and empty, and filled by `ballpark load`");
+    if create.external || create.temporary || create.or_replace {
+        return refuse("a table cannot be external or temporary, nor take the place of another");
     }
     let mut options = create.columns.iter().flat_map(|column| &column.options);
     if !create.constraints.is_empty() || options.any(|option| option.option != ColumnOption::Null) {
@@ -53,6 +53,13 @@ pub fn create_table(create: &CreateTable) -> Result<Statement> {
     }
     let schema = ballpark_storage::stored_schema(&Schema::new(fields))?;
 
+    let (name, (shard_key, time_column)) = (table_name(&create.name)?, layout(create, &schema)?);
+    Ok(Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists: create.if_not_exists })
+}
+
+/// The shard key and the time column.
+pub fn layout(create: &CreateTable, schema: &Schema) -> Result<(Option<usize>, Option<usize>)> {
+    let refuse = |what: &str| Err(Error::user("unsupported", what));
     let (mut shard_key, mut time_column) = (None, None);
     let options = match &create.table_options {
         CreateTableOptions::None => &[][..],
@@ -62,13 +69,12 @@ pub fn create_table(create: &CreateTable) -> Result<Statement> {
     for option in options {
         let SqlOption::KeyValue { key, value } = option else { return refuse(OPTIONS) };
         match normalize(key).as_str() {
-            "shard_key" => shard_key = Some(column_named(value, &schema)?),
-            "time_column" => time_column = Some(column_named(value, &schema)?),
+            "shard_key" => shard_key = Some(column_named(value, schema)?),
+            "time_column" => time_column = Some(column_named(value, schema)?),
             _ => return refuse(OPTIONS),
         }
     }
-    let name = table_name(&create.name)?;
-    Ok(Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists: create.if_not_exists })
+    Ok((shard_key, time_column))
 }
 
 const OPTIONS: &str = "a table's options are WITH (shard_key = COLUMN, time_column = COLUMN)";
@@ -101,12 +107,20 @@ pub fn show_tables(snapshot: &Snapshot) -> Result<Statement> {
     ])
 }
 
+pub fn show_views(snapshot: &Snapshot) -> Result<Statement> {
+    let (names, queries) = (snapshot.views.keys().cloned(), snapshot.views.values().cloned());
+    listing(vec![("name", texts(names.map(Some))), ("sql", texts(queries.map(Some)))])
+}
+
 pub fn describe(table: &Table) -> Result<Statement> {
     let fields = || table.schema.fields().iter();
     let role = |at| match (table.shard_key == Some(at), table.time_column == Some(at)) {
         (true, true) => Some("shard key, time column".into()),
         (true, false) => Some("shard key".into()),
-        (false, true) => Some("time column".into()),
+        (false, true) => Some(match &table.retention {
+            Some(retention) => format!("time column, kept for {retention}"),
+            None => "time column".into(),
+        }),
         (false, false) => None,
     };
     listing(vec![

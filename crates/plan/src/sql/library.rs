@@ -13,14 +13,17 @@ use datafusion::datasource::provider_as_source;
 use datafusion::error::Result as Planned;
 use datafusion::execution::SessionStateDefaults;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
-use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
+use datafusion::logical_expr::{
+    AggregateUDF, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, WindowUDF,
+};
 use datafusion::optimizer::{Analyzer, Optimizer};
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
 use super::Reference;
 use super::rules::{self, KeylessTables};
-use crate::dialect::{self, Dialect, Kernel, Spelling};
+use super::views::Expansions;
+use crate::dialect::{self, Dialect, Json, Kernel, Spelling};
 
 pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
     let schema = Names::new(None).planner().build_schema(columns.to_vec())?;
@@ -47,11 +50,12 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     // See `order`.
     options.sql_parser.enable_subquery_sort_elimination = false;
 
-    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Dialect)];
+    let mut planners: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(Dialect), Arc::new(Json::Extract)];
     planners.extend(SessionStateDefaults::default_expr_planners());
     let mut scalars = SessionStateDefaults::default_scalar_functions();
     scalars.retain(|function| !["struct", "named_struct"].contains(&function.name()));
     scalars.extend([Kernel::Labelled.into(), Spelling::ForInstant.into()].map(Arc::new));
+    scalars.extend(Json::ALL.map(|function| Arc::new(function.into())));
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     // These would be estimates marked exact.
     aggregates.retain(|function| !function.name().starts_with("approx_"));
@@ -83,11 +87,21 @@ fn by_name<F>(functions: Vec<Arc<F>>, names: fn(&F) -> (&str, &[String])) -> Has
 pub struct Names<'a> {
     snapshot: Option<&'a Snapshot>,
     tables: [Arc<dyn RelationPlanner>; 1],
+    views: Expansions,
 }
 
 impl<'a> Names<'a> {
     pub fn new(snapshot: Option<&'a Snapshot>) -> Self {
-        Self { snapshot, tables: [Arc::new(KeylessTables::default())] }
+        Self::within(snapshot, Expansions::default())
+    }
+
+    pub fn within(snapshot: Option<&'a Snapshot>, views: Expansions) -> Self {
+        Self { snapshot, tables: [Arc::new(KeylessTables::default())], views }
+    }
+
+    pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
+        self.snapshot.inspect(|snapshot| super::fields::name_as_columns(&mut statement, snapshot));
+        self.planner().sql_statement_to_plan(statement)
     }
 
     pub fn planner(&self) -> SqlToRel<'_, Self> {
@@ -102,6 +116,9 @@ impl ContextProvider for Names<'_> {
                 Error::user("unknown_table", format!("there is no table {name}; try SHOW TABLES")).into()
             );
         };
+        if let Some(sql) = snapshot.views.get(name.table()) {
+            return self.views.expand(name.table(), sql, snapshot);
+        }
         Ok(Arc::new(Reference { input: 0, table: snapshot.table(name.table())?.clone() }))
     }
 

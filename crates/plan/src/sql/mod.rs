@@ -9,6 +9,7 @@ mod correlated;
 mod definitions;
 mod duplicates;
 mod errors;
+mod fields;
 mod grouping;
 mod library;
 pub(crate) mod null_keys;
@@ -21,8 +22,10 @@ mod times;
 mod unknowns;
 mod unsupported;
 mod using;
+mod views;
+mod write;
 
-use ballpark_catalog::Snapshot;
+use ballpark_catalog::{Definition, Snapshot, Table};
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
@@ -30,6 +33,7 @@ use crate::{ExactPlan, Source, Statement};
 pub use definitions::type_name;
 pub(crate) use query::Reference;
 use query::Typed;
+pub use write::{condition, quoted, stored_type_named};
 
 /// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.
 pub fn check_limits(sql: &str) -> Result<()> {
@@ -72,18 +76,28 @@ fn plan_statement(
             }
             definitions::lines("plan", planned.explain())
         }
+        ref changing if write::is_one(changing) => Ok(Statement::Write(write::plan(sql, snapshot)?.into())),
         ast::Statement::CreateTable(create) => definitions::create_table(&create),
         ast::Statement::Drop { object_type: ObjectType::Table, if_exists, names, .. } if names.len() == 1 => {
             Ok(Statement::DropTable { name: definitions::table_name(&names[0])?, if_exists })
         }
         ast::Statement::ShowTables { .. } => definitions::show_tables(snapshot),
+        ast::Statement::ShowViews { .. } => definitions::show_views(snapshot),
         ast::Statement::ExplainTable { table_name, .. } => {
-            definitions::describe(snapshot.table(&definitions::table_name(&table_name)?)?)
+            let name = definitions::table_name(&table_name)?;
+            let Some(view) = snapshot.views.get(&name) else {
+                return definitions::describe(snapshot.table(&name)?);
+            };
+            let schema = plan_exactly(view, snapshot, "")?.schema;
+            definitions::describe(&Table::new(
+                0,
+                Definition { name, schema, shard_key: None, time_column: None },
+            ))
         }
         _ => Err(Error::user(
             "unsupported",
-            "Ballpark runs SELECT, EXPLAIN SELECT, CREATE TABLE, DROP TABLE (one at a time), SHOW TABLES and \
-             DESCRIBE, and nothing else; to add rows, use `ballpark load`",
+            "Ballpark runs SELECT, EXPLAIN SELECT, INSERT, UPDATE, DELETE, CREATE, ALTER and DROP (one at a time), SHOW \
+             TABLES, SHOW VIEWS and DESCRIBE, and nothing else; for files, use `ballpark load` or `ballpark export`",
         )),
     }
 }

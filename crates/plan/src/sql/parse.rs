@@ -28,17 +28,23 @@ const MOST_SELECTS: usize = 100;
 const MOST_TUPLE_FIELDS: usize = 4096;
 
 pub fn parse(sql: &str) -> Result<ast::Statement> {
-    // DuckDB's grammar adds what its numbers make necessary, such as `//` to divide integers.
-    let mut statements = parse_as(&PostgreSqlDialect {}, sql)
-        .or_else(|error| parse_as(&DuckDbDialect {}, sql).map_err(|_| error))
-        .map_err(|error| errors::of_parser(&error, sql))?;
-    let (Some(mut statement), None) = (statements.pop(), statements.pop()) else {
-        return Err(Error::user("bad_sql", "send exactly one statement"));
-    };
+    let mut statement = as_written(sql)?;
     match statement.visit(&mut Prepare::default()) {
         ControlFlow::Continue(()) => Ok(statement),
         ControlFlow::Break(error) => Err(error),
     }
+}
+
+/// With nothing spelled out. It is safe to walk only if [`parse`] takes the same text.
+pub fn as_written(sql: &str) -> Result<ast::Statement> {
+    // DuckDB's grammar adds what its numbers make necessary, such as `//` to divide integers.
+    let mut statements = parse_as(&PostgreSqlDialect {}, sql)
+        .or_else(|error| parse_as(&DuckDbDialect {}, sql).map_err(|_| error))
+        .map_err(|error| errors::of_parser(&error, sql))?;
+    let (Some(statement), None) = (statements.pop(), statements.pop()) else {
+        return Err(Error::user("bad_sql", "send exactly one statement"));
+    };
+    Ok(statement)
 }
 
 fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, ParserError> {

@@ -64,8 +64,12 @@ impl<'a> Typed<'a> {
         Ok(Self { sql, snapshot, logical, inputs, began: Utc::now() })
     }
 
+    pub fn simplified(&self) -> Result<LogicalPlan> {
+        self.optimized(&LIBRARY.online_rules, 1)
+    }
+
     pub fn plan(&self, avoided: &[Source]) -> Result<Statement> {
-        let simplified = self.optimized(&LIBRARY.online_rules, 1)?;
+        let simplified = self.simplified()?;
         match online::plan(&simplified, &self.inputs, result_schema(&self.logical), self.snapshot, avoided) {
             Ok((mut plan, why)) => {
                 plan.second_pass = why.map(|why| self.exact(why)).transpose()?;
@@ -102,8 +106,7 @@ impl<'a> Typed<'a> {
 }
 
 fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> {
-    let names = Names::new(Some(snapshot));
-    let plan = names.planner().sql_statement_to_plan(ast::Statement::Query(query))?;
+    let plan = Names::new(Some(snapshot)).plan(ast::Statement::Query(query))?;
     if matches!(plan, LogicalPlan::Ddl(_) | LogicalPlan::Dml(_)) {
         return plan_err!("a query cannot write; to add rows, use `ballpark load`");
     }

@@ -1,6 +1,7 @@
 //! The HTTP routes, which docs/http.md describes. Whatever refuses a request, the reply is the same JSON.
 
 mod console;
+mod export;
 mod load;
 mod parameters;
 mod render;
@@ -24,6 +25,8 @@ use futures::StreamExt;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+pub use self::export::Export;
+pub use self::load::{FILES_KEY, ImportLine, ImportRequest, Sources};
 use crate::door::Visitor;
 use crate::earshot::Earshot;
 use crate::flight::Flight;
@@ -38,7 +41,8 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/query", post(query))
         .route("/v1/query/{id}", delete(cancel))
         .route("/v1/query/{id}/focus", put(focus))
-        .route("/v1/tables/{name}/load", post(load::load))
+        .merge(load::routes())
+        .route("/v1/export", post(export::export))
         .route("/v1/tables/{name}/schema", get(table))
         .route("/v1/workers/{name}", delete(retire))
         .route("/v1/backup", get(backup))

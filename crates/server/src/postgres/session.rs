@@ -189,9 +189,22 @@ impl Session {
                 Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }
             }
             Command::Catalog => Reply::rows(self.ask_catalog(sql).await?),
+            Command::Planned
+                if self.in_transaction && ["INSERT", "UPDATE", "DELETE"].contains(&&*text::verb(sql)) =>
+            {
+                let why = "rows change at once, and ROLLBACK could not undo that; run this outside a transaction, in autocommit";
+                return Err(Error::user("unsupported", why));
+            }
             Command::Planned => {
                 match self.gateway.whole(sql, self.precision()?, &caller, self.earshot.clone()).await? {
-                    Whole { rows, notice } if rows.num_columns() > 0 => Reply { notice, ..Reply::rows(rows) },
+                    Whole { rows, notice, .. } if rows.num_columns() > 0 => {
+                        Reply { notice, ..Reply::rows(rows) }
+                    }
+                    Whole { changed: Some(rows), .. } => Reply::tag(&match text::verb(sql).as_str() {
+                        "INSERT" => format!("INSERT 0 {rows}"),
+                        "CREATE" => format!("SELECT {rows}"),
+                        verb => format!("{verb} {rows}"),
+                    }),
                     Whole { .. } => Reply {
                         notice: self
                             .in_transaction

@@ -1,7 +1,6 @@
 //! Storage through its public interface, against plain Arrow and real files.
 
 mod damage;
-mod files;
 mod reading;
 mod set_aside;
 mod store;

@@ -17,12 +17,11 @@ SELECT 1; SELECT 2;
 -- error: nothing else
 COPY lines TO 'lines.csv';
 SET datafusion.execution.batch_size = 1;
-INSERT INTO products VALUES (1, 'a', 'b', 1);
+TRUNCATE products;
 EXPLAIN COPY lines TO 'lines.csv';
 
 -- error
 CREATE EXTERNAL TABLE secrets (line VARCHAR) STORED AS CSV LOCATION '/etc/passwd';
-CREATE TABLE copied AS SELECT * FROM lines;
 SELECT * INTO copied FROM lines;
 SELECT * FROM '/etc/passwd';
 SELECT * FROM read_csv('/etc/passwd');

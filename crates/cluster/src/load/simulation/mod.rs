@@ -241,7 +241,7 @@ async fn attempt(fleet: &Simulated<'_>, world: &Mutex<World>, load: usize) -> Re
             };
             delivery.build_all(builds).await?;
         }
-        delivery.commit_load(table_id, &load.to_string()).await
+        delivery.commit_load(table_id, &super::Identity { id: load.to_string(), ..Default::default() }).await
     }
     .await;
     delivery.clear_away().await;

@@ -1,4 +1,4 @@
-//! `POST /v1/tables/NAME/load`: the body is an Arrow IPC stream.
+//! The body of a load: an Arrow IPC stream.
 //!
 //! Arrow's readers take a stream that simply stops between two batches for a whole one, and believe whatever
 //! lengths it claims. Either would do harm here: a client that died would have half its load committed, and
@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::buffer::{Buffer, MutableBuffer};
@@ -15,67 +14,30 @@ use arrow::error::ArrowError;
 use arrow::ipc::convert::fb_to_schema;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::root_as_message;
-use axum::Json;
 use axum::body::{Body, BodyDataStream};
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Path, Query, State};
-use ballpark_cluster::{LoadRequest, Loaded, Role};
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::Fuse;
-use serde::Deserialize;
-use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::{Authenticated, Refusal, STALL};
-use crate::gateway::Gateway;
+use crate::http::STALL;
 
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const CONTINUATION: [u8; 4] = [0xff; 4];
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Options {
-    shard_key: Option<String>,
-    time_column: Option<String>,
-    load_id: Option<String>,
-}
-
-pub async fn load(
-    State(gateway): State<Arc<Gateway>>,
-    Authenticated(caller): Authenticated,
-    Path(table): Path<String>,
-    options: Result<Query<Options>, QueryRejection>,
-    body: Body,
-) -> Result<Json<Value>, Refusal> {
-    caller.require(Role::Loader, "load")?;
-    let Query(Options { shard_key, time_column, load_id }) =
-        options.map_err(|error| Error::user("bad_request", error.body_text()))?;
-    let mut reader = Reader::new(body);
-    let schema = reader.schema().await?;
-    let request = LoadRequest { table, shard_key, time_column, load_id, schema: schema.clone() };
-    let batches = async_stream::try_stream! {
-        while let Some(batch) = reader.batch(&schema).await? {
-            yield batch;
-        }
-    };
-    let Loaded { rows, snapshot, repeated } = gateway.load(request, batches.boxed(), &caller).await?;
-    Ok(Json(json!({ "rows": rows, "snapshot": snapshot, "repeated": repeated })))
-}
-
-struct Reader {
+pub struct Reader {
     body: Fuse<BodyDataStream>,
     unread: Bytes,
     dictionaries: HashMap<i64, ArrayRef>,
 }
 
 impl Reader {
-    fn new(body: Body) -> Self {
+    pub fn new(body: Body) -> Self {
         Self { body: body.into_data_stream().fuse(), unread: Bytes::new(), dictionaries: HashMap::new() }
     }
 
-    async fn schema(&mut self) -> Result<SchemaRef> {
+    pub async fn schema(&mut self) -> Result<SchemaRef> {
         let (metadata, _) = self.message().await?.ok_or_else(|| malformed("it has no schema"))?;
         let schema = root_as_message(&metadata).map_err(malformed)?.header_as_schema();
         let schema = schema.ok_or_else(|| malformed("it does not begin with a schema"))?;
@@ -83,7 +45,7 @@ impl Reader {
     }
 
     /// `None` only at the end-of-stream marker, with nothing after it.
-    async fn batch(&mut self, schema: &SchemaRef) -> Result<Option<RecordBatch>> {
+    pub async fn batch(&mut self, schema: &SchemaRef) -> Result<Option<RecordBatch>> {
         while let Some((metadata, body)) = self.message().await? {
             let message = root_as_message(&metadata).map_err(malformed)?;
             let (version, dictionaries) = (message.version(), &mut self.dictionaries);

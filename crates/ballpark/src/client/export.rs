@@ -1,0 +1,80 @@
+//! `ballpark export`: a table or an answer, as a Parquet file here or in an object store. It appears whole or not at all.
+
+use std::io::{Cursor, Read, Write};
+use std::path::Path;
+
+use ballpark_error::{Error, Result};
+use ballpark_server::Export;
+use reqwest::Method;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+
+use super::connection::{Client, send};
+use super::digits::thousands;
+
+const CHUNKS_AHEAD: usize = 16;
+
+pub async fn export(client: &Client, what: String, destination: String) -> Result<()> {
+    let what =
+        if what.trim().contains(char::is_whitespace) { Export::Sql(what) } else { Export::Table(what) };
+    if destination.contains("://") && !ballpark_lake::is_remote(&destination) {
+        return Err(Error::user("bad_request", "export to a file, or to s3://, gs:// or az://"));
+    }
+    let coordinator = client.choose_alive(super::upload::SILENCE).await;
+    let exporting = async {
+        let mut reply =
+            send(coordinator, client.request(coordinator, Method::POST, &["export"]).json(&what)).await?;
+        let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
+        let place = destination.clone();
+        let writing =
+            spawn_blocking(move || write(Download { chunks, unread: Some(Cursor::default()) }, &place));
+        let mut bytes = 0;
+        while let Some(chunk) =
+            reply.chunk().await.map_err(|error| coordinator.broken(error).during("the export broke off"))?
+        {
+            bytes += chunk.len();
+            if sender.send(Some(chunk.into())).await.is_err() {
+                break;
+            }
+        }
+        _ = sender.send(None).await;
+        writing.await.map_err(Error::bug)?.map(|()| bytes)
+    };
+    println!(
+        "Wrote {} bytes to {destination}.",
+        thousands(client.while_alive(coordinator, exporting).await?)
+    );
+    Ok(())
+}
+
+fn write(mut file: Download, destination: &str) -> Result<()> {
+    if ballpark_lake::is_remote(destination) {
+        return ballpark_lake::upload(destination, file);
+    }
+    let unwritable = |error: std::io::Error| Error::user("bad_file", error).during(destination);
+    let folder =
+        Path::new(destination).parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let readable = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+    let mut unfinished =
+        tempfile::Builder::new().permissions(readable).tempfile_in(folder).map_err(unwritable)?;
+    std::io::copy(&mut file, &mut unfinished).and_then(|_| unfinished.flush()).map_err(unwritable)?;
+    unfinished.as_file().sync_all().map_err(unwritable)?;
+    unfinished.persist(destination).map(drop).map_err(|error| unwritable(error.error))
+}
+
+/// The file ends at `None`. If the chunks merely stop, that is an error.
+struct Download {
+    chunks: mpsc::Receiver<Option<Vec<u8>>>,
+    /// `None` after the end.
+    unread: Option<Cursor<Vec<u8>>>,
+}
+
+impl Read for Download {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        while self.unread.as_ref().is_some_and(|it| it.position() == it.get_ref().len() as u64) {
+            self.unread =
+                self.chunks.blocking_recv().ok_or(std::io::ErrorKind::UnexpectedEof)?.map(Cursor::new);
+        }
+        self.unread.as_mut().map_or(Ok(0), |unread| unread.read(buffer))
+    }
+}

@@ -1,0 +1,176 @@
+//! `ballpark load`: files, folders, buckets and tables, as a single atomic load. `ballpark sync` repeats it for what is new.
+
+mod parts;
+mod sync;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use ballpark_cluster::Replacing;
+use ballpark_error::{Error, Result};
+use ballpark_lake::{Depth, File, Listing, Survey, UNFORESEEN, is_remote};
+use ballpark_plan::{quoted, type_name};
+use tokio::task::spawn_blocking;
+
+pub use self::sync::{SyncOptions, sync};
+use super::connection::Client;
+use super::digits::thousands;
+use super::upload::Loaded;
+
+/// Where the rows are, and where they go.
+#[derive(Clone, Default, clap::Args)]
+pub struct Target {
+    table: String,
+    /// Files, folders, patterns, or a Delta or Iceberg table: here, or under s3://, gs://, az:// or https://. - is standard input
+    #[arg(required = true)]
+    sources: Vec<String>,
+    /// For a new table: rows with equal values here are kept together, so joins on it move nothing
+    #[arg(long, value_name = "COLUMN")]
+    shard_key: Option<String>,
+    /// For a new table: conditions on this date or timestamp skip whole files
+    #[arg(long, value_name = "COLUMN")]
+    time_column: Option<String>,
+    /// After so many MiB of files, make sure that an interruption will not lose them [default: 8 GiB, or 1 GiB for each worker that reads]
+    #[arg(long, value_name = "MIB", value_parser = 1..=1 << 30)]
+    checkpoint_every: Option<i64>,
+    #[command(flatten)]
+    reading: ballpark_lake::Options,
+}
+
+#[derive(Clone, Default, clap::Args)]
+pub struct Options {
+    /// Repeating a load with the same id loads nothing twice. Other rows under a used id are refused
+    #[arg(long, value_name = "ID")]
+    load_id: Option<String>,
+    /// Delete all the table's rows, in the same step
+    #[arg(long, conflicts_with = "replace_where")]
+    replace: bool,
+    /// Delete the rows for which this SQL condition holds, in the same step
+    #[arg(long, value_name = "CONDITION")]
+    replace_where: Option<String>,
+    /// Show the columns and their types, and load nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Options {
+    pub fn plain(table: &str, files: Vec<PathBuf>, load_id: &str) -> Self {
+        let sources = files.iter().map(|path| path.display().to_string()).collect();
+        let target = Target { table: table.into(), sources, ..Target::default() };
+        Self { target, load_id: Some(load_id.into()), ..Self::default() }
+    }
+}
+
+pub async fn run(client: &Client, options: Options) -> Result<()> {
+    load(client, options, |line| println!("{line}")).await
+}
+
+/// `say` is given what the user should be told, a line at a time.
+pub async fn load(client: &Client, options: Options, say: fn(&str)) -> Result<()> {
+    let Options { target, load_id, replace, replace_where, dry_run } = options;
+    let listing = target.list().await?;
+    listing.notes.iter().for_each(|note| say(note));
+    if listing.files.is_empty() && !listing.is_table() {
+        return Err(Error::user(
+            "bad_file",
+            format!("{} has no files to load", target.sources.join(" and ")),
+        ));
+    }
+    let replacing = replace_where.map(Replacing::Where).or(replace.then_some(Replacing::All));
+    let job = Job {
+        client,
+        files: listing.files.clone(),
+        listing,
+        target: &target,
+        load_id,
+        replacing,
+        new_files_only: false,
+        say,
+    };
+    if dry_run { job.survey(Depth::Sample).await.map(drop) } else { job.run().await }
+}
+
+impl Target {
+    async fn list(&self) -> Result<Arc<Listing>> {
+        let (sources, options) = (self.sources.clone(), self.reading.clone());
+        spawn_blocking(move || ballpark_lake::list(&sources, &options))
+            .await
+            .map_err(Error::bug)?
+            .map(Arc::new)
+    }
+}
+
+/// One atomic load.
+struct Job<'a> {
+    client: &'a Client,
+    target: &'a Target,
+    listing: Arc<Listing>,
+    /// Those of the listing that it is to load.
+    files: Vec<File>,
+    load_id: Option<String>,
+    replacing: Option<Replacing>,
+    new_files_only: bool,
+    say: fn(&str),
+}
+
+impl Job<'_> {
+    async fn run(&self) -> Result<()> {
+        let (began, table) = (Instant::now(), &self.target.table);
+        let id = self.load_id.clone().unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+        // Reading all the files twice is worth it only when they are at hand.
+        let may_look_again = self.files.iter().all(|file| !is_remote(&file.place));
+        // Columns are added before the rows come, so they had better be of the right types.
+        let depth =
+            if self.target.reading.merge_schema && may_look_again { Depth::Whole } else { Depth::Sample };
+        let survey = self.survey(depth).await?;
+        let Loaded { rows, repeated, .. } = match self.load(&survey, &id).await {
+            Err(error) if error.code == UNFORESEEN && may_look_again && depth == Depth::Sample => {
+                (self.say)("The first rows were not like the rest, so all are being looked at.");
+                self.load(&self.survey(Depth::Whole).await?, &id).await?
+            }
+            outcome => outcome?,
+        };
+        let (rows, seconds) = (thousands(rows), began.elapsed().as_secs_f64());
+        (self.say)(&match repeated && self.load_id.is_some() {
+            true => format!("This load's {rows} rows are already in {table}; nothing was added twice."),
+            false => format!("Loaded {rows} rows into {table} in {seconds:.1} s, as load {id}."),
+        });
+        Ok(())
+    }
+
+    /// Settles the columns, and says what was chosen.
+    async fn survey(&self, depth: Depth) -> Result<Survey> {
+        let table = self.client.schema(&self.target.table).await?;
+        let (listing, files, options) =
+            (self.listing.clone(), self.files.clone(), self.target.reading.clone());
+        let survey = move || ballpark_lake::survey(&listing, &files, &options, table.as_ref(), depth);
+        let survey = spawn_blocking(survey).await.map_err(Error::bug)??;
+        let width = survey.remarks.iter().map(|(field, _)| field.name().chars().count()).max().unwrap_or(0);
+        for (field, why) in &survey.remarks {
+            let (name, sql_type) = (field.name().escape_debug().to_string(), type_name(field.data_type()));
+            (self.say)(format!("  {name:width$}  {sql_type:13}  {why}").trim_end());
+        }
+        Ok(survey)
+    }
+
+    async fn load(&self, Survey { reading, new_columns, .. }: &Survey, id: &str) -> Result<Loaded> {
+        if !new_columns.is_empty() && new_columns.len() < reading.schema().fields().len() {
+            let add = |it: &arrow_schema::Field| {
+                format!("ADD COLUMN IF NOT EXISTS {} {}", quoted(it.name()), type_name(it.data_type()))
+            };
+            let additions: Vec<_> = new_columns.iter().map(add).collect();
+            self.client
+                .execute(format!("ALTER TABLE {} {}", quoted(&self.target.table), additions.join(", ")))
+                .await?;
+        }
+        self.send(reading, id).await
+    }
+}
+
+pub async fn undo(client: &Client, table: &str, load_id: &str) -> Result<()> {
+    println!("Took {} rows back out of {table}.", thousands(client.undo(table, load_id).await?));
+    Ok(())
+}

@@ -1,0 +1,192 @@
+//! Getting a load's files to the cluster: through this client or straight to the workers, whole or in parts.
+//!
+//! Parts go into a staging table, which the same command finds again by its name. The catalog knows which files it has, so
+//! that is all the state there is to resume from.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use ballpark_catalog::staging_name;
+use ballpark_cluster::Publish;
+use ballpark_error::{Error, Result};
+use ballpark_lake::{File, Reading, is_remote};
+use ballpark_plan::quoted;
+use ballpark_server::{FILES_KEY, ImportRequest};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Job;
+use crate::client::digits::thousands;
+use crate::client::upload::{Load, Loaded, Source};
+
+/// Smaller parts would make smaller segments.
+const PART_BYTES: u64 = 8 << 30;
+const PART_BYTES_FOR_EACH_WORKER: u64 = 1 << 30;
+
+/// How the rows travel.
+struct Courier<'a> {
+    job: &'a Job<'a>,
+    reading: &'a Arc<Reading>,
+    workers_read: bool,
+    bar: ProgressBar,
+}
+
+impl Job<'_> {
+    pub(super) async fn send(&self, reading: &Arc<Reading>, id: &str) -> Result<Loaded> {
+        let sources = self.client.sources(&self.target.table, Some(id)).await?;
+        let workers_read =
+            !self.files.is_empty() && self.files.iter().all(|file| sources.allowed.allow(&file.place));
+        if workers_read {
+            (self.say)("The workers read the files themselves.");
+        } else if self.files.iter().any(|file| is_remote(&file.place)) {
+            (self.say)(
+                "The rows pass through this machine. The workers would read them faster, if an admin gave --allow-source.",
+            );
+        }
+        let usual = if workers_read {
+            PART_BYTES_FOR_EACH_WORKER * sources.workers.max(1) as u64
+        } else {
+            PART_BYTES
+        };
+        let part_bytes =
+            self.target.checkpoint_every.map_or(usual, |mebibytes| mebibytes.unsigned_abs() << 20);
+        // A file that is named twice would be taken for one that had been loaded already.
+        let part_bytes =
+            if File::versions(&self.files).len() < self.files.len() { u64::MAX } else { part_bytes };
+
+        let template = "{prefix} {bar:32.cyan/dim} {percent:>3}%  {bytes_per_sec}  {eta} left  {msg}";
+        let look = ProgressStyle::with_template(template).map_err(Error::bug)?.progress_chars("━━─");
+        let bar =
+            ProgressBar::new(bytes(&self.files)).with_style(look).with_prefix(self.target.table.clone());
+        let courier =
+            Courier { job: self, reading, workers_read, bar: bar.with_finish(ProgressFinish::AndClear) };
+        courier.bar.enable_steady_tick(Duration::from_millis(200));
+
+        let load = Load {
+            table: self.target.table.clone(),
+            shard_key: self.target.shard_key.clone(),
+            time_column: self.target.time_column.clone(),
+            load_id: Some(id.into()),
+            new_files_only: self.new_files_only,
+            staging: None,
+        };
+        // A repeat stores nothing, so it has nothing to resume.
+        let is_whole = sources.has_load
+            || (self.replacing.is_none() && File::in_groups(&self.files, part_bytes).len() <= 1);
+        let outcome = if is_whole {
+            courier.send(&load, &self.files).await
+        } else {
+            courier.in_parts(load, part_bytes).await
+        };
+        courier.bar.finish_and_clear();
+        outcome
+    }
+}
+
+impl Courier<'_> {
+    async fn in_parts(&self, load: Load, part_bytes: u64) -> Result<Loaded> {
+        let Job { client, target, files, load_id, replacing, say, .. } = self.job;
+        let command = json!([
+            target.sources,
+            std::env::current_dir().ok(),
+            target.reading,
+            load_id,
+            load.shard_key,
+            load.time_column
+        ]);
+        let key = format!("{:012x}", xxh3_64(command.to_string().as_bytes()) >> 16);
+        let (name, wanted) = (staging_name(&load.table, &key), File::versions(files));
+        let discard = || client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&name)));
+
+        let mut staged = client.sources(&name, None).await?.provenance;
+        if client.schema(&name).await?.is_some_and(|schema| schema != self.reading.schema())
+            || staged.files.iter().any(|(file, version)| wanted.get(file) != Some(version))
+        {
+            discard().await?;
+            staged = Arc::default();
+        }
+        let (done, waiting): (Vec<_>, Vec<_>) =
+            files.iter().cloned().partition(|it| staged.files.contains_key(it.name()));
+        if !done.is_empty() {
+            self.bar.suspend(|| {
+                say(&format!("Resuming, with {} of {} files read already.", done.len(), files.len()))
+            });
+            self.bar.set_position(bytes(&done));
+            self.bar.reset_eta();
+        }
+
+        let mut parts = File::in_groups(&waiting, part_bytes);
+        if files.is_empty() {
+            parts.push(Vec::new());
+        }
+        let part = Load { staging: Some(key.clone()), load_id: None, new_files_only: true, ..load.clone() };
+        let outcome = async {
+            for files in &parts {
+                self.send(&part, files).await?;
+            }
+            let staged = client.sources(&name, None).await?.provenance;
+            if staged.files.iter().ne(&wanted) {
+                return Err(Error::user(
+                    "table_changed",
+                    "the same command was run twice at once; see if the other finished",
+                ));
+            }
+            let (load_id, new_files_only) = (load.load_id.clone().unwrap_or_default(), load.new_files_only);
+            let publish = Publish {
+                staging: key,
+                digest: staged.digest,
+                load_id,
+                new_files_only,
+                replacing: replacing.clone(),
+            };
+            client.publish(&load.table, &publish).await
+        };
+        match outcome.await {
+            // Another command has put the same rows in, so these are spare.
+            Ok(loaded) if loaded.repeated => discard().await.map(|()| loaded),
+            Err(error) if client.schema(&name).await.is_ok_and(|schema| schema.is_some()) => {
+                let advice =
+                    format!("Run the same command to resume, or give up with DROP TABLE {}", quoted(&name));
+                Err(Error {
+                    message: format!("{error}. What was read so far is kept aside. {advice}"),
+                    ..error
+                })
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn send(&self, load: &Load, files: &[File]) -> Result<Loaded> {
+        let (client, start) = (self.job.client, self.bar.position());
+        if self.workers_read {
+            let request = ImportRequest { files: files.into(), reading: self.reading.clone() };
+            let loaded = client.import(load, &request, |bytes| self.bar.set_position(start + bytes)).await?;
+            self.bar.set_position(start + bytes(files));
+            return Ok(loaded);
+        }
+        let versions = [(FILES_KEY.into(), json!(File::versions(files)).to_string())];
+        let schema = Arc::new(Arc::unwrap_or_clone(self.reading.schema()).with_metadata(versions.into()));
+        let open = || {
+            let (bar, rows) = (self.bar.clone(), AtomicUsize::new(0));
+            bar.set_position(start);
+            let advance = move |bytes, more| {
+                bar.inc(bytes);
+                bar.set_message(format!(
+                    "{} rows",
+                    thousands(rows.fetch_add(more, Ordering::Relaxed) + more)
+                ));
+            };
+            Ok(Source {
+                schema: schema.clone(),
+                batches: Box::new(self.reading.batches(files.into(), advance)),
+            })
+        };
+        client.load(load, open).await
+    }
+}
+
+fn bytes(files: &[File]) -> u64 {
+    files.iter().map(|file| file.bytes).sum()
+}

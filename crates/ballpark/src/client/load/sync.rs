@@ -1,0 +1,93 @@
+//! `ballpark sync`: keeping a table in step with a folder, or with a Delta or Iceberg table.
+//!
+//! The catalog lists the files that a table has had, and adds to the list in the very change that commits their rows. It
+//! refuses a file that is on the list. So this command keeps no state, and may crash, or run twice at once.
+
+use std::time::Duration;
+
+use ballpark_cluster::Replacing;
+use ballpark_error::{Error, Result};
+use ballpark_lake::File;
+
+use super::{Job, Target};
+use crate::client::connection::Client;
+
+/// How a load ends when another command got there first.
+const OVERTAKEN: [&str; 3] = ["repeated_file", "table_changed", "source_changed"];
+
+#[derive(clap::Args)]
+pub struct SyncOptions {
+    /// Look again after so many seconds, until stopped [default: look once]
+    #[arg(long, value_name = "SECONDS")]
+    every: Option<f64>,
+    /// When a file is deleted or changed at the source, replace all the table's rows with the source's, in one step [default: refuse]
+    #[arg(long)]
+    follow_deletions: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn sync(client: &Client, options: SyncOptions) -> Result<()> {
+    let pause = options.every.map(Duration::try_from_secs_f64).transpose();
+    let Some(pause) = pause.map_err(|_| Error::user("bad_request", "--every takes a number of seconds"))?
+    else {
+        if !catch_up(client, &options).await? {
+            println!("{} is in step; there is nothing new.", options.target.table);
+        }
+        return Ok(());
+    };
+    loop {
+        match catch_up(client, &options).await {
+            Err(error) if error.is_transient() || OVERTAKEN.contains(&error.code.as_str()) => {
+                eprintln!("warning: {error}; this will be tried again");
+            }
+            outcome => drop(outcome?),
+        }
+        tokio::time::sleep(pause).await;
+    }
+}
+
+/// Returns whether there was anything to do.
+async fn catch_up(
+    client: &Client,
+    SyncOptions { target, follow_deletions, .. }: &SyncOptions,
+) -> Result<bool> {
+    // In this order, a file that another command has just loaded is never taken for one that is gone.
+    let loaded = client.sources(&target.table, None).await?.provenance;
+    let listing = target.list().await?;
+    let present = File::versions(&listing.files);
+    if present.len() < listing.files.len() || listing.files.iter().any(|file| file.copy_of.is_some()) {
+        return Err(Error::user(
+            "bad_request",
+            "sync takes folders, patterns or a table, which name each file once",
+        ));
+    }
+    let mut files = listing.files.clone();
+    let stale = loaded.files.iter().find(|(name, version)| present.get(*name) != Some(version));
+    match stale {
+        None => files.retain(|file| !loaded.files.contains_key(file.name())),
+        Some((name, _)) => {
+            let fate = if present.contains_key(name) { "has changed" } else { "is no longer at the source" };
+            let situation = format!("{name} was loaded into {}, and {fate}", target.table);
+            if !follow_deletions {
+                let advice =
+                    "give --follow-deletions to replace the table's rows with those that the source has now";
+                return Err(Error::user(
+                    "source_deleted",
+                    format!("{situation}, so nothing was loaded; {advice}"),
+                ));
+            }
+            println!("{situation}, so all its rows are being replaced.");
+        }
+    }
+    if files.is_empty() && stale.is_none() {
+        return Ok(false);
+    }
+    listing.notes.iter().for_each(|note| println!("{note}"));
+    let replacing = stale.map(|_| Replacing::All);
+    let say = |line: &str| println!("{line}");
+    Job { client, target, listing, files, load_id: None, replacing, new_files_only: true, say }
+        .run()
+        .await
+        .map(|()| true)
+}

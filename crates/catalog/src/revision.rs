@@ -1,0 +1,202 @@
+//! The changes that do more to a table than append one load: publishing a load that came in parts, and correcting rows.
+//!
+//! A long load goes part by part into a *staging table*, which is copied, repaired and compacted like any other. So an
+//! interruption costs one part. A [`Publication`] then moves all its segments to the real table at once.
+//!
+//! A [`Correction`] swaps segments for others that were built without some rows, or with other values. No segment is ever
+//! partly deleted, so whatever is known of a segment stays true.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use ballpark_error::{Error, Result};
+use ballpark_storage::SegmentId;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::history::History;
+use crate::rules::{count_hosts, new_load};
+use crate::{Change, Definition, Snapshot, Stored, Table};
+
+const STAGING: &str = " (loading ";
+
+pub fn staging_name(table: &str, key: &str) -> String {
+    format!("{table}{STAGING}{key})")
+}
+
+pub fn is_staging(table: &str) -> bool {
+    table.contains(STAGING) && table.ends_with(')')
+}
+
+/// What has been loaded: by one load, or by all the loads of a table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The sum of a hash of each row. It depends neither on their order, nor on how they were cut into files or parts.
+    pub digest: u128,
+    /// The version of each file, by its name.
+    pub files: OrdMap<String, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Publication {
+    pub staging: String,
+    /// The staging table's, when it was seen to be complete.
+    pub digest: u128,
+    /// These three are as for a [`Load`](crate::Change::Load).
+    pub table: Definition,
+    pub table_id: Option<u64>,
+    pub load_id: String,
+    pub new_files_only: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Correction {
+    pub table_id: u64,
+    /// The table's last mark when its rows were examined. If rows have come or changed since, they must be examined too.
+    pub basis: u64,
+    /// Its only mark afterwards. What workers have made of its earlier rows is then of no use to them.
+    pub mark: u64,
+    /// What it becomes.
+    pub table: Definition,
+    pub removed: Vec<SegmentId>,
+    /// Files that are no longer to count as loaded.
+    pub forgotten_files: Vec<String>,
+    /// A load whose id becomes free again.
+    pub undone_load: Option<String>,
+    /// Rows that take the place of those removed, in the same step.
+    pub publication: Option<Publication>,
+}
+
+/// Which segments of a table took the place of which.
+pub struct Swap {
+    pub table_id: u64,
+    pub removed: Vec<SegmentId>,
+    pub added: Vec<SegmentId>,
+    /// If not, it was a correction.
+    pub has_same_rows: bool,
+}
+
+impl Swap {
+    pub(crate) fn in_change(change: &Change) -> Option<Self> {
+        let (table_id, removed, added, has_same_rows) = match change {
+            Change::Replace { table_id, removed, added, .. } => (*table_id, removed, added, true),
+            Change::Correct { correction, added, .. } => {
+                (correction.table_id, &correction.removed, added, false)
+            }
+            _ => return None,
+        };
+        let added = added.iter().map(|placed| placed.info.id).collect();
+        Some(Self { table_id, removed: removed.clone(), added, has_same_rows })
+    }
+}
+
+impl Provenance {
+    pub(crate) fn add(&mut self, load: &Self) {
+        self.digest = self.digest.wrapping_add(load.digest);
+        self.files.extend(load.files.clone());
+    }
+
+    pub(crate) fn must_be_new_to(&self, table: Option<&Arc<Table>>) -> Result<()> {
+        match self.files.keys().find(|file| table.is_some_and(|it| it.provenance.files.contains_key(*file))) {
+            Some(file) => {
+                Err(Error::user("repeated_file", format!("another command has just loaded {file}")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Publication {
+    pub(crate) fn check(&self, history: &History, forgotten_files: &[String]) -> Result<()> {
+        let now = history.latest();
+        new_load(history, &self.table, self.table_id, Some(&self.load_id))?;
+        let staged = now.table(&self.staging)?;
+        if staged.provenance.digest != self.digest
+            || (Definition { name: self.table.name.clone(), ..staged.definition() }) != self.table
+        {
+            return Err(Error::user("table_changed", "the table changed during the load; run it again"));
+        }
+        if self.new_files_only && forgotten_files.is_empty() {
+            staged.provenance.must_be_new_to(now.tables.get(&self.table.name))?;
+        }
+        let hosts =
+            |stored: &Stored| count_hosts(stored.holders.iter().filter_map(|name| now.workers.get(name)));
+        if staged.segments.iter().any(|stored| hosts(stored) < now.hosts_needed()) {
+            return Err(Error::transient(
+                "too_few_copies",
+                "some of its rows are being copied again, after a loss",
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl Correction {
+    /// One that changes nothing.
+    pub fn of(table: &Table) -> Self {
+        Self {
+            table_id: table.id,
+            basis: table.last_loads[0],
+            mark: rand::random(),
+            table: table.definition(),
+            removed: Vec::new(),
+            forgotten_files: Vec::new(),
+            undone_load: None,
+            publication: None,
+        }
+    }
+
+    pub(crate) fn check(&self, history: &History) -> Result<()> {
+        let now = history.latest();
+        let dropped = || Error::user("table_changed", "the table was dropped meanwhile");
+        let table = now.tables.values().find(|table| table.id == self.table_id).ok_or_else(dropped)?;
+        let removed: HashSet<_> = self.removed.iter().collect();
+        let found = table.segments.iter().filter(|stored| removed.contains(&stored.info.id)).count();
+        if table.last_loads[0] != self.basis || found < removed.len() {
+            return Err(Error::transient("conflict", format!("{} was changed meanwhile", table.name)));
+        }
+        let types =
+            |of: &Definition| of.schema.fields().iter().map(|it| it.data_type().clone()).collect::<Vec<_>>();
+        if found < table.segments.len() && types(&self.table) != types(&table.definition()) {
+            return Err(Error::bug("segments were to be left with columns that their table has not"));
+        }
+        if self.table.name != table.name {
+            now.require_unused(&self.table.name)?;
+        }
+        self.publication.iter().try_for_each(|it| it.check(history, &self.forgotten_files))
+    }
+}
+
+impl Snapshot {
+    pub fn require_unused(&self, name: &str) -> Result<()> {
+        let kind = match (self.tables.contains_key(name), self.views.contains_key(name)) {
+            (false, false) => return Ok(()),
+            (is_table, _) => ["view", "table"][usize::from(is_table)],
+        };
+        Err(Error::user("table_exists", format!("{kind} {name} already exists")))
+    }
+
+    pub(crate) fn publish(&mut self, publication: &Publication) {
+        if let Some(staged) = self.tables.remove(&publication.staging) {
+            self.append(&publication.table, staged.segments.iter().cloned().collect(), &staged.provenance);
+        }
+    }
+
+    pub(crate) fn correct(&mut self, correction: &Correction, added: Vec<Arc<Stored>>) {
+        let Correction { table_id, mark, removed, forgotten_files, publication, .. } = correction;
+        let name = self.tables.values().find(|table| table.id == *table_id).map(|table| table.name.clone());
+        let Some(table) = name.and_then(|name| self.tables.remove(&name)) else { return };
+        let Table { segments, mut provenance, retention, .. } = Arc::unwrap_or_clone(table);
+        for file in forgotten_files {
+            Arc::make_mut(&mut provenance).files.remove(file);
+        }
+        // It is filled again from empty, so that nothing which it knows of its rows is left over from those that are gone.
+        let (name, removed) = (&correction.table.name, removed.iter().collect::<HashSet<_>>());
+        let empty = Table { provenance, retention, ..Table::new(*table_id, correction.table.clone()) };
+        self.tables.insert(name.clone(), Arc::new(empty));
+        let kept = segments.iter().filter(|stored| !removed.contains(&stored.info.id)).cloned();
+        self.append(&correction.table, kept.chain(added).collect(), &Provenance::default());
+        Arc::make_mut(&mut self.tables[name]).last_loads[0] = *mark;
+        publication.iter().for_each(|publication| self.publish(publication));
+    }
+}

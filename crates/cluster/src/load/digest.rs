@@ -1,0 +1,58 @@
+//! Telling a load that is sent again from other rows under the same id.
+//!
+//! A digest is the sum of a hash of each row, taken in the table's own types. So it is the same however the rows are
+//! ordered, batched or filed, and that of a load in parts is the sum of its parts'. A NULL adds nothing to its row, so a
+//! column that was added in between changes nothing. It guards against mistakes, not against an adversary.
+
+use arrow::array::{AsArray, RecordBatch, downcast_primitive_array};
+use arrow::datatypes::{DataType, ToByteSlice};
+use ballpark_error::{Error, Result};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub(super) fn digest(batch: &RecordBatch) -> Result<u128> {
+    let mut rows = vec![1; batch.num_rows()];
+    for (field, values) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+        let seed = xxh3_64(field.name().as_bytes());
+        let hash = |bytes: &[u8]| xxh3_64_with_seed(bytes, seed);
+        let values = values.as_ref();
+        downcast_primitive_array!(
+            values => add(&mut rows, values.iter(), |value| hash(value.to_byte_slice())),
+            DataType::Boolean => add(&mut rows, values.as_boolean().iter(), |value| hash(&[value.into()])),
+            DataType::Utf8View => add(&mut rows, values.as_string_view().iter(), |value| hash(value.as_bytes())),
+            other => return Err(Error::bug(format!("{other} is not a stored type")))
+        )
+    }
+    // Without hashing each row's sum again, two rows could swap the values of one column unnoticed.
+    Ok(rows.iter().map(|row: &u64| u128::from(xxh3_64(&row.to_le_bytes()))).sum())
+}
+
+fn add<T>(rows: &mut [u64], values: impl Iterator<Item = Option<T>>, hash: impl Fn(T) -> u64) {
+    for (row, value) in rows.iter_mut().zip(values) {
+        *row = row.wrapping_add(value.map_or(0, &hash));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{Int64Array, RecordBatch};
+
+    use super::digest;
+
+    #[test]
+    fn the_order_of_rows_does_not_count_and_all_else_does() {
+        let of = |a: Vec<Option<i64>>, b: Vec<Option<i64>>| {
+            let columns = [("a", a), ("b", b)].map(|(name, it)| (name, Arc::new(Int64Array::from(it)) as _));
+            digest(&RecordBatch::try_from_iter(columns).unwrap()).unwrap()
+        };
+        let (one, two) = (Some(1), Some(2));
+        let rows = of(vec![one, two], vec![None, one]);
+        assert_eq!(rows, of(vec![two, one], vec![one, None]));
+        assert_eq!(rows, of(vec![two], vec![one]) + of(vec![one], vec![None]));
+        assert_ne!(rows, of(vec![one, two], vec![one, None]));
+        assert_ne!(rows, of(vec![None, one], vec![one, two]));
+        assert_ne!(rows, of(vec![one, two], vec![Some(0), one]));
+        assert_ne!(rows, of(vec![one, two, None], vec![None, one, None]));
+    }
+}

@@ -1,0 +1,95 @@
+//! What a load says of its table, and whether the table agrees.
+
+use std::collections::BTreeMap;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Schema, SchemaRef};
+use ballpark_catalog::{Definition, Snapshot, Table, staging_name};
+use ballpark_error::{Error, Result};
+use ballpark_storage::{conform, find_column, stored_schema};
+
+#[derive(Clone)]
+pub struct LoadRequest {
+    pub table: String,
+    pub shard_key: Option<String>,
+    pub time_column: Option<String>,
+    pub load_id: Option<String>,
+    pub schema: SchemaRef,
+    /// The version of each file that the rows are from, by its name.
+    pub files: BTreeMap<String, String>,
+    /// Refuse the load if the table has any of those files already.
+    pub new_files_only: bool,
+    /// The rows are one part of a load, and go into the staging table with this key.
+    pub staging: Option<String>,
+}
+
+impl Default for LoadRequest {
+    fn default() -> Self {
+        let (table, shard_key, time_column, load_id, files, new_files_only, staging) = Default::default();
+        let schema = Schema::empty().into();
+        Self { table, shard_key, time_column, load_id, schema, files, new_files_only, staging }
+    }
+}
+
+impl LoadRequest {
+    /// Of the table that the rows go into.
+    pub(super) fn definition(&self, snapshot: &Snapshot) -> Result<Definition> {
+        let table =
+            snapshot.tables.get(&self.table).map_or_else(|| self.defining(), |it| self.matching(it))?;
+        let name = self.staging.as_ref().map_or(table.name.clone(), |key| staging_name(&table.name, key));
+        Ok(Definition { name, ..table })
+    }
+
+    /// The table that this load would create.
+    fn defining(&self) -> Result<Definition> {
+        if self.table.is_empty() {
+            return Err(Error::user("bad_schema", "a table needs a name"));
+        }
+        let schema = stored_schema(&self.schema)?;
+        let shard_key = column(&schema, "shard key", &self.shard_key)?;
+        let time_column = column(&schema, "time column", &self.time_column)?;
+        if let Some(field) = time_column.map(|column| schema.field(column))
+            && !(field.data_type().is_temporal() || field.data_type().is_integer())
+        {
+            let (name, data_type) = (field.name(), field.data_type());
+            let message = format!("the time column {name} is {data_type}; use a date, timestamp or integer");
+            return Err(Error::user("bad_schema", message));
+        }
+        Ok(Definition { name: self.table.clone(), schema, shard_key, time_column })
+    }
+
+    /// The table's definition, if this load says nothing against it.
+    fn matching(&self, table: &Table) -> Result<Definition> {
+        conform(&RecordBatch::new_empty(self.schema.clone()), &table.schema)
+            .map_err(|error| error.during(format_args!("loading into {}", table.name)))?;
+        let roles = [
+            ("shard key", &self.shard_key, table.shard_key),
+            ("time column", &self.time_column, table.time_column),
+        ];
+        for (role, asked, has) in roles {
+            if let Some(name) =
+                asked.as_ref().filter(|name| has.is_none() || find_column(&table.schema, name) != has)
+            {
+                let has = has.map_or("none", |column| table.schema.field(column).name());
+                let message = format!(
+                    "the {role} of {} is {has}, not {name}; leave it out, or load into a new table",
+                    table.name
+                );
+                return Err(Error::user("schema_mismatch", message));
+            }
+        }
+        Ok(table.definition())
+    }
+}
+
+fn column(schema: &SchemaRef, role: &str, name: &Option<String>) -> Result<Option<usize>> {
+    let Some(name) = name else { return Ok(None) };
+    let unknown = || {
+        let names: Vec<_> = schema.fields().iter().map(|field| field.name().as_str()).collect();
+        Error::user(
+            "unknown_column",
+            format!("the {role} {name} is not one of the columns: {}", names.join(", ")),
+        )
+    };
+    find_column(schema, name).ok_or_else(unknown).map(Some)
+}

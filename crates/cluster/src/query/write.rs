@@ -1,0 +1,96 @@
+//! Running a statement that changes a table. It can take long, so it has updates like a query. But it is run only once:
+//! it is never resumed, and it is not begun again when its client has been out of reach.
+
+use arrow::array::RecordBatch;
+use ballpark_catalog::Definition;
+use ballpark_error::{Error, Result};
+use ballpark_plan::{CorrectionPlan, Write};
+use futures::{StreamExt, stream};
+
+use super::run::Run;
+use crate::correct::Besides;
+use crate::{Caller, LoadRequest, Role, Rows};
+
+/// Whatever can lose rows takes the role that may drop a table.
+pub(super) fn authorize(write: &Write, caller: &Caller) -> Result<()> {
+    match write {
+        Write::Correct(plan) if !only_adds_columns(plan) => {
+            caller.require(Role::Admin, "change or delete rows or columns")
+        }
+        Write::Define { change: ballpark_catalog::Change::Retain { .. }, .. } => {
+            caller.require(Role::Admin, "set a retention")
+        }
+        _ => caller.require(Role::Loader, "add rows or columns, or change views"),
+    }
+}
+
+fn only_adds_columns(CorrectionPlan { table, becomes, rewrite, .. }: &CorrectionPlan) -> bool {
+    let sources = rewrite.iter().flat_map(|it| &it.columns).map(|value| value.as_ref()?.as_column());
+    let old = table.schema.fields();
+    let keeps_values = rewrite.is_none() || sources.take(old.len()).eq((0..old.len()).map(Some));
+    keeps_values && becomes.name == table.name && becomes.schema.fields().starts_with(old)
+}
+
+impl Run {
+    /// Returns a few words on what was done.
+    pub async fn write(&mut self, write: &Write) -> Result<String> {
+        if self.request.resume.is_some() {
+            return Err(Error::user(
+                "bad_request",
+                "a change cannot be resumed; look whether it took effect",
+            ));
+        }
+        let coordinator = self.coordinator.clone();
+        match write {
+            Write::Nothing { outcome } => Ok(outcome.clone()),
+            Write::Define { change, outcome } => {
+                coordinator.define(change.clone()).await.map(|()| outcome.clone())
+            }
+            Write::Correct(plan) => {
+                let rows = coordinator.correct(plan, Besides::default()).await.map_err(with_advice)?;
+                Ok(match &plan.rewrite {
+                    Some(rewrite) if rewrite.deletes() => format!("deleted {}", counted(rows)),
+                    Some(_) if plan.becomes == plan.table.definition() => {
+                        format!("updated {}", counted(rows))
+                    }
+                    _ => format!("altered {}", plan.becomes.name),
+                })
+            }
+            Write::Append { table, rows, creates } => {
+                let rows = self.exactly(rows, false).await?;
+                let loaded = self.append(table, rows, *creates).await.map_err(with_advice)?;
+                Ok(match creates {
+                    true => format!("created {} with {}", table.name, counted(loaded)),
+                    false => format!("inserted {}", counted(loaded)),
+                })
+            }
+        }
+    }
+
+    async fn append(&self, table: &Definition, rows: RecordBatch, creates: bool) -> Result<u64> {
+        let name_of = |column: Option<usize>| column.map(|column| table.schema.field(column).name().clone());
+        let request = LoadRequest {
+            table: table.name.clone(),
+            shard_key: name_of(table.shard_key),
+            time_column: name_of(table.time_column),
+            // Of two that race to create a table, only one then fills it.
+            load_id: creates.then(|| "CREATE TABLE AS".into()),
+            schema: rows.schema(),
+            ..LoadRequest::default()
+        };
+        Ok(self.coordinator.load(request, Rows::Sent(stream::iter([Ok(rows)]).boxed())).await?.rows)
+    }
+}
+
+fn counted(rows: u64) -> String {
+    format!("{rows} {}", if rows == 1 { "row" } else { "rows" })
+}
+
+fn with_advice(error: Error) -> Error {
+    match error.code.as_str() {
+        "outcome_unknown" | "catalog_full" => {
+            error.during("it may have taken effect, so look before you run it again")
+        }
+        _ => error,
+    }
+}

@@ -1,0 +1,34 @@
+//! Users' files, wherever they live. A load passes through three steps:
+//!
+//! 1. [`list`] turns paths, folders, globs, buckets and Delta or Iceberg tables into a list of [`File`]s.
+//! 2. [`survey`] looks into some of them, and settles a [`Reading`]: which columns, of which types.
+//! 3. [`Reading::batches`] yields the files' rows in just those columns. It runs in the client, or on a worker.
+//!
+//! One rule holds throughout. What is read is what the file says, or the difference is in a note for the user, or the
+//! file is refused with an error that names it, the row, and the flag that would settle the matter. The first row is
+//! 1, and a header is not a row.
+//!
+//! Everything here blocks, and must not be called on a thread that runs async tasks.
+
+mod list;
+mod object;
+mod options;
+mod read;
+mod reading;
+mod store;
+mod survey;
+
+use ballpark_error::Error;
+
+pub use list::{File, Listing, list};
+pub use options::{Format, Options};
+pub use reading::Reading;
+pub use store::{Places, is_remote, upload};
+pub use survey::{Depth, Survey, survey};
+
+/// The code of an error about a value that a survey of every row might have provided for.
+pub const UNFORESEEN: &str = "unforeseen_value";
+
+fn bad_file(what: impl std::fmt::Display) -> Error {
+    Error::user("bad_file", what)
+}

@@ -1,0 +1,106 @@
+//! Delta tables. The kernel replays the log, and refuses a table that needs a feature that it lacks.
+
+use std::sync::Arc;
+
+use arrow::datatypes::Field;
+use ballpark_error::{Error, Result};
+use delta_kernel::Snapshot;
+use delta_kernel::engine::arrow_conversion::TryFromKernel;
+use delta_kernel::scan::state::ScanFile;
+use delta_kernel_default_engine::DefaultEngineBuilder;
+use object_store::ObjectStore;
+use object_store::local::LocalFileSystem;
+use percent_encoding::percent_decode_str;
+use url::Url;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Declared, File, Listing, folder};
+use crate::bad_file;
+use crate::store::{is_remote, split, store_of, without_secrets};
+
+pub fn is_at(place: &str) -> Result<bool> {
+    folder::has_files(&format!("{place}/_delta_log"))
+}
+
+pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
+    let (store, root) = root_of(place)?;
+    let engine = DefaultEngineBuilder::new(store).build();
+    let snapshot = Snapshot::builder_for(&root).build(&engine).map_err(unreadable)?;
+    let scan = snapshot.clone().scan_builder().build().map_err(unreadable)?;
+
+    let mut declared = Vec::new();
+    let is_mapped = snapshot
+        .table_properties()
+        .column_mapping_mode
+        .is_some_and(|mode| mode != delta_kernel::table_features::ColumnMappingMode::None);
+    for column in snapshot.schema().fields() {
+        let field = Field::try_from_kernel(column).map_err(unreadable)?;
+        let physical = field.metadata().get("delta.columnMapping.physicalName").filter(|_| is_mapped);
+        if is_mapped && field.data_type().is_nested() {
+            let message =
+                format!("column {:?} is nested, which cannot be read with column mapping", field.name());
+            return Err(Error::user("unsupported", message));
+        }
+        declared.push(Declared {
+            name: field.name().clone(),
+            data_type: field.data_type().clone(),
+            name_in_files: physical.unwrap_or(field.name()).clone(),
+            id: field
+                .metadata()
+                .get("delta.columnMapping.id")
+                .filter(|_| is_mapped)
+                .and_then(|id| id.parse().ok()),
+        });
+    }
+
+    let mut found: Vec<ScanFile> = Vec::new();
+    for files in scan.scan_metadata(&engine).map_err(unreadable)? {
+        found = files.and_then(|files| files.visit_scan_files(found, Vec::push)).map_err(unreadable)?;
+    }
+    for ScanFile { path, size, dv_info, partition_values, .. } in found {
+        let mut deleted = dv_info.get_row_indexes(&engine, &root).map_err(unreadable)?.unwrap_or_default();
+        deleted.sort_unstable();
+        let marks: Vec<u8> = deleted.iter().flat_map(|row| row.to_le_bytes()).collect();
+        // The log writes a NULL partition as empty, or leaves it out.
+        let constants = declared.iter().filter_map(|column| {
+            let value = partition_values.get(&column.name_in_files).filter(|value| !value.is_empty())?;
+            Some((column.name.clone(), Some(value.clone())))
+        });
+        listing.files.push(File {
+            place: place_of(&root.join(&path).map_err(unreadable)?)?,
+            bytes: size as u64,
+            version: format!("{size}-{:x}", xxh3_64(&marks)),
+            constants: constants.collect(),
+            deleted,
+            ..File::default()
+        });
+    }
+    listing.files.sort_by(|a, b| a.place.cmp(&b.place));
+    listing.notes.push(format!("{place} is a Delta table, at version {}.", snapshot.version()));
+    listing.declared = Some(declared);
+    Ok(())
+}
+
+fn root_of(place: &str) -> Result<(Arc<dyn ObjectStore>, Url)> {
+    let no_url = |()| bad_file("its path cannot be written as a URL");
+    if !is_remote(place) {
+        return Ok((Arc::new(LocalFileSystem::new()), Url::from_directory_path(place).map_err(no_url)?));
+    }
+    let (store, key) = store_of(place)?;
+    let mut root = Url::parse(split(place)?.0).map_err(unreadable)?;
+    root.path_segments_mut().map_err(no_url)?.extend(key.parts()).push("");
+    Ok((store, root))
+}
+
+fn place_of(url: &Url) -> Result<String> {
+    let path = percent_decode_str(url.path()).decode_utf8().map_err(unreadable)?;
+    Ok(if url.scheme() == "file" {
+        path.into()
+    } else {
+        format!("{}://{}{path}", url.scheme(), url.authority())
+    })
+}
+
+fn unreadable(error: impl ToString) -> Error {
+    bad_file(format!("its Delta log cannot be read: {}", without_secrets(error)))
+}

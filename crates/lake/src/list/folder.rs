@@ -1,0 +1,132 @@
+//! Files, folders and patterns, alike on this machine and in an object store.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use ballpark_error::Result;
+use futures::{StreamExt, TryStreamExt};
+use glob::{MatchOptions, Pattern};
+use object_store::{ObjectMeta, ObjectStoreExt};
+
+use crate::object::local_version;
+use crate::store::{failure, is_remote, split, store_of, wait};
+use crate::{File, bad_file};
+
+/// Links can make a circle of folders.
+const MOST_DEPTH: usize = 32;
+
+pub enum Found {
+    File(File),
+    Pipe(fs::File),
+    Folder,
+    /// A folder, and a pattern for the paths under it.
+    Pattern(String, String),
+}
+
+pub fn find(place: &str) -> Result<Found> {
+    let pattern = place.find(['*', '?', '[']).and_then(|at| place[..at].rfind('/'));
+    let pattern = pattern.map(|at| Found::Pattern(place[..at].into(), place[at + 1..].into()));
+    if !is_remote(place) {
+        return match fs::metadata(place) {
+            Ok(metadata) if metadata.is_dir() => Ok(Found::Folder),
+            Ok(metadata) if metadata.is_file() => Ok(Found::File(local(place.into(), &metadata))),
+            Ok(_) => fs::File::open(place).map(Found::Pipe).map_err(bad_file),
+            Err(error) => pattern.ok_or_else(|| bad_file(error)),
+        };
+    }
+    let (store, key) = store_of(place)?;
+    if pattern.is_some() || key.is_root() {
+        return Ok(pattern.unwrap_or(Found::Folder));
+    }
+    match wait(store.head(&key)) {
+        // Some stores show a folder as an empty object.
+        Ok(object) if object.size > 0 => Ok(Found::File(remote(split(place)?.0, object))),
+        Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(Found::Folder),
+        Err(error) => Err(failure(error)),
+    }
+}
+
+/// The files under a folder that match the pattern, or lie in a folder that does. As in Spark and Hive, a name that starts
+/// with `_` or `.` is that of a marker or of unfinished work, unless it names a partition.
+pub fn matching(folder: &str, pattern: Option<&str>, notes: &mut Vec<String>) -> Result<Vec<File>> {
+    let bad_pattern = |error| bad_file(format!("this is no pattern ({error})"));
+    let pattern = pattern.map(Pattern::new).transpose().map_err(bad_pattern)?;
+    let exactly = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
+    let matches = |path: &str| {
+        let mut starts = path.match_indices('/').map(|(at, _)| &path[..at]).chain([path]);
+        pattern.as_ref().is_none_or(|pattern| starts.any(|start| pattern.matches_with(start, exactly)))
+    };
+    let is_hidden = |name: &str| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
+    let below = |file: &File| file.place[folder.len() + 1..].to_owned();
+    let (mut files, passed_over): (Vec<_>, Vec<_>) = (all_under(folder)?.into_iter())
+        .filter(|file| matches(&below(file)))
+        .partition(|file| file.bytes > 0 && !below(file).split('/').any(is_hidden));
+    if let Some(first) = passed_over.iter().find(|file| file.bytes > 0) {
+        notes.push(format!(
+            "Files and folders whose names start with _ or . are left out, such as {}.",
+            below(first)
+        ));
+    }
+    files.sort_by(|a, b| a.place.cmp(&b.place));
+    Ok(files)
+}
+
+pub fn has_files(folder: &str) -> Result<bool> {
+    if !is_remote(folder) {
+        return Ok(fs::read_dir(folder).is_ok_and(|mut entries| entries.next().is_some()));
+    }
+    let (store, key) = store_of(folder)?;
+    wait(store.list(Some(&key)).next()).transpose().map(|first| first.is_some()).map_err(failure)
+}
+
+pub fn all_under(folder: &str) -> Result<Vec<File>> {
+    if !is_remote(folder) {
+        let mut files = Vec::new();
+        return walk(Path::new(&format!("{folder}/")), 0, &mut files).map(|()| files);
+    }
+    let ((store, key), (bucket, _)) = (store_of(folder)?, split(folder)?);
+    wait(store.list(Some(&key)).map_ok(|object| remote(bucket, object)).try_collect()).map_err(failure)
+}
+
+/// A folder that cannot be read is an error, since its rows would be missed.
+fn walk(folder: &Path, depth: usize, files: &mut Vec<File>) -> Result<()> {
+    let unreadable = |path: &Path, error| bad_file(error).during(path.display());
+    if depth > MOST_DEPTH {
+        return Err(bad_file("its folders lie too deep; does a link lead in a circle?"));
+    }
+    for entry in fs::read_dir(folder).map_err(|error| unreadable(folder, error))? {
+        let path = entry.map_err(|error| unreadable(folder, error))?.path();
+        match fs::metadata(&path) {
+            Ok(metadata) if metadata.is_dir() => walk(&path, depth + 1, files)?,
+            Ok(metadata) => {
+                let misnamed = || bad_file("its name is not UTF-8; rename it").during(path.display());
+                files.push(local(path.to_str().ok_or_else(misnamed)?.into(), &metadata));
+            }
+            // A writer has just renamed it.
+            Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => {}
+            Err(error) => return Err(unreadable(&path, error)),
+        }
+    }
+    Ok(())
+}
+
+fn local(place: String, metadata: &fs::Metadata) -> File {
+    File {
+        place,
+        bytes: metadata.len(),
+        version: local_version(metadata),
+        is_mutable: true,
+        ..File::default()
+    }
+}
+
+fn remote(bucket: &str, object: ObjectMeta) -> File {
+    File {
+        place: format!("{bucket}/{}", object.location),
+        bytes: object.size,
+        is_mutable: object.e_tag.is_some(),
+        version: object.e_tag.unwrap_or_else(|| format!("{}-{}", object.size, object.last_modified)),
+        ..File::default()
+    }
+}

@@ -1,0 +1,168 @@
+//! Iceberg tables, from a metadata file to the manifests that it names. A catalog is not consulted.
+//!
+//! The `iceberg` crate is built on another release of Arrow, and would double the build. So only Avro is left to a library,
+//! and whatever is not understood here is refused: files of deletes, default values, and data that is not Parquet.
+
+use std::io::Read;
+
+use apache_avro::types::Value as Avro;
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use ballpark_error::{Error, Result};
+use serde_json::Value;
+
+use super::folder::{self, Found};
+use super::{Declared, File, Listing};
+use crate::bad_file;
+use crate::object::{Object, READING_BLOCK};
+
+pub const METADATA: &str = ".metadata.json";
+/// The status of a manifest's entry for a file that has left the table.
+const REMOVED: i64 = 2;
+
+pub fn is_at(place: &str) -> Result<bool> {
+    Ok(!metadata_files(place)?.is_empty())
+}
+
+fn metadata_files(place: &str) -> Result<Vec<String>> {
+    let folder = format!("{place}/metadata");
+    let files = if folder::has_files(&folder)? { folder::all_under(&folder)? } else { Vec::new() };
+    Ok(files.into_iter().map(|file| file.place).filter(|place| place.ends_with(METADATA)).collect())
+}
+
+/// They are named `v3.metadata.json` or `00003-UUID.metadata.json`. A commit that lost a race leaves two of one number.
+pub fn newest_metadata(place: &str) -> Result<String> {
+    let number = |file: &String| -> Option<u64> {
+        let name = file.rsplit('/').next()?.trim_start_matches('v');
+        name.split(|letter: char| !letter.is_ascii_digit()).next()?.parse().ok()
+    };
+    match &itertools::Itertools::max_set_by_key(metadata_files(place)?.into_iter(), number)[..] {
+        [newest] => Ok(newest.clone()),
+        _ => Err(bad_file("only its Iceberg catalog knows which metadata file is current; name that file")),
+    }
+}
+
+pub fn list(metadata_file: &str, listing: &mut Listing) -> Result<()> {
+    let metadata: Value = serde_json::from_slice(&read(metadata_file)?).map_err(unreadable)?;
+    let find = |list: &str, key: &str, current: &str| {
+        metadata[list].as_array()?.iter().find(|entry| entry[key] == metadata[current])
+    };
+    let schema = find("schemas", "schema-id", "current-schema-id").unwrap_or(&metadata["schema"]);
+    let columns = schema["fields"].as_array().ok_or_else(|| unreadable("it has no schema"))?;
+    listing.declared = Some(columns.iter().map(declared).collect::<Result<_>>()?);
+    listing.notes.push(format!("This is an Iceberg table, as {metadata_file} describes it."));
+
+    let Some(snapshot) = find("snapshots", "snapshot-id", "current-snapshot-id") else {
+        let is_empty = metadata["current-snapshot-id"].as_i64().is_none_or(|id| id == -1);
+        return if is_empty { Ok(()) } else { Err(unreadable("its current snapshot is not listed")) };
+    };
+    let manifests =
+        snapshot["manifest-list"].as_str().ok_or_else(|| unreadable("it has no manifest list"))?;
+    for manifest in records(manifests)? {
+        for entry in records(text(&manifest, "manifest_path")?)? {
+            let file = field(&entry, "data_file").ok_or_else(|| unreadable("an entry names no file"))?;
+            if number(&entry, "status") == Some(REMOVED) {
+                continue;
+            }
+            if number(file, "content").is_some_and(|content| content != 0) {
+                return Err(unsupported("has files of deletes; compact it first, so that they are applied"));
+            }
+            if !text(file, "file_format")?.eq_ignore_ascii_case("parquet") {
+                return Err(unsupported("has data that is not Parquet"));
+            }
+            let bytes = number(file, "file_size_in_bytes").ok_or_else(|| unreadable("a file has no size"))?;
+            let place = plain(text(file, "file_path")?).into();
+            listing.files.push(File {
+                place,
+                bytes: bytes as u64,
+                version: bytes.to_string(),
+                ..File::default()
+            });
+        }
+    }
+    listing.files.sort_by(|a, b| a.place.cmp(&b.place));
+    Ok(())
+}
+
+fn declared(column: &Value) -> Result<Declared> {
+    let field = arrow_field(column)?;
+    let (name, id) = (field.name().clone(), column["id"].as_i64().map(|id| id as i32));
+    Ok(Declared { name_in_files: name.clone(), name, data_type: field.data_type().clone(), id })
+}
+
+fn arrow_field(column: &Value) -> Result<Field> {
+    let name = column["name"].as_str().ok_or_else(|| unreadable("a column has no name"))?;
+    if !column["initial-default"].is_null() {
+        return Err(unsupported(&format!("gives column {name:?} a default value")));
+    }
+    let decimal = |text: &str| {
+        let (digits, scale) = text.strip_prefix("decimal(")?.strip_suffix(')')?.split_once(',')?;
+        Some(DataType::Decimal128(digits.trim().parse().ok()?, scale.trim().parse().ok()?))
+    };
+    let data_type = match column["type"].as_str() {
+        None => match column["type"]["fields"].as_array() {
+            Some(fields) => DataType::Struct(fields.iter().map(arrow_field).collect::<Result<_>>()?),
+            // Lists and maps are stored as JSON.
+            None => DataType::Utf8,
+        },
+        Some("boolean") => DataType::Boolean,
+        Some("int") => DataType::Int32,
+        Some("long") => DataType::Int64,
+        Some("float") => DataType::Float32,
+        Some("double") => DataType::Float64,
+        Some("date") => DataType::Date32,
+        Some("string" | "uuid" | "time") => DataType::Utf8,
+        Some(other) if other.starts_with("timestamp") => {
+            DataType::Timestamp(TimeUnit::Microsecond, other.contains("tz").then(|| "UTC".into()))
+        }
+        Some(other) => decimal(other).unwrap_or(DataType::Binary),
+    };
+    Ok(Field::new(name, data_type, true))
+}
+
+fn plain(location: &str) -> &str {
+    location.strip_prefix("file://").or(location.strip_prefix("file:")).unwrap_or(location)
+}
+
+fn read(location: &str) -> Result<Vec<u8>> {
+    let Found::File(file) = folder::find(plain(location)).map_err(|error| error.during(location))? else {
+        return Err(unreadable(format!("{location} is missing")));
+    };
+    let mut bytes = Vec::new();
+    Object::open(&file, READING_BLOCK)?.reader(0).read_to_end(&mut bytes).map_err(unreadable)?;
+    Ok(bytes)
+}
+
+fn records(location: &str) -> Result<Vec<Avro>> {
+    apache_avro::Reader::new(&read(location)?[..]).and_then(Iterator::collect).map_err(unreadable)
+}
+
+fn field<'a>(record: &'a Avro, name: &str) -> Option<&'a Avro> {
+    let Avro::Record(fields) = record else { return None };
+    match &fields.iter().find(|(known, _)| known == name)?.1 {
+        Avro::Union(_, value) => Some(value),
+        value => Some(value),
+    }
+}
+
+fn number(record: &Avro, name: &str) -> Option<i64> {
+    match field(record, name)? {
+        Avro::Int(number) => Some((*number).into()),
+        Avro::Long(number) => Some(*number),
+        _ => None,
+    }
+}
+
+fn text<'a>(record: &'a Avro, name: &str) -> Result<&'a str> {
+    match field(record, name) {
+        Some(Avro::String(text)) => Ok(text),
+        _ => Err(unreadable(format!("a manifest has no {name}"))),
+    }
+}
+
+fn unreadable(why: impl std::fmt::Display) -> Error {
+    bad_file(format!("its Iceberg metadata cannot be read: {why}"))
+}
+
+fn unsupported(what: &str) -> Error {
+    Error::user("unsupported", format!("this Iceberg table cannot be loaded, since it {what}"))
+}

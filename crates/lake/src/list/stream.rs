@@ -1,0 +1,48 @@
+//! Sources that can be read only once: standard input, pipes and downloads. A load reads its files more than once, to
+//! choose types and to try again, so these are copied to a temporary file first.
+
+use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use ballpark_error::{Error, Result};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::{File, Listing, name_constants};
+use crate::store::without_secrets;
+use crate::{Options, bad_file};
+
+/// For how long a server may send nothing.
+const SILENCE: Duration = Duration::from_secs(60);
+
+impl Listing {
+    pub(super) fn download(&mut self, url: &str, options: &Options) -> Result<()> {
+        let failed = |error: reqwest::Error| {
+            let error = error.without_url();
+            let cause =
+                std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source()).last();
+            bad_file(format!("it could not be downloaded: {}", cause.unwrap_or(&error)))
+        };
+        let client = reqwest::blocking::Client::builder().timeout(SILENCE).build().map_err(Error::bug)?;
+        let reply = client.get(url).send().and_then(|reply| reply.error_for_status()).map_err(failed)?;
+        self.add_copy(&without_secrets(url), reply)?;
+        self.files.last_mut().filter(|_| !options.ignore_folders).map_or(Ok(()), name_constants)
+    }
+
+    pub(super) fn add_copy(&mut self, name: &str, mut source: impl Read) -> Result<()> {
+        let no_room = |error| Error::from(error).during("copying it to a temporary file (see TMPDIR)");
+        let mut copy = tempfile::tempfile().map_err(no_room)?;
+        let (mut hash, mut bytes, mut chunk) = (Xxh3::new(), 0, Vec::new());
+        let broken = |error| bad_file(format!("it broke off: {}", without_secrets(error)));
+        while source.by_ref().take(1 << 20).read_to_end(&mut chunk).map_err(broken)? > 0 {
+            copy.write_all(&chunk).map_err(no_room)?;
+            hash.update(&chunk);
+            bytes += chunk.len() as u64;
+            chunk.clear();
+        }
+        let (place, version) = (format!("/dev/fd/{}", copy.as_raw_fd()), format!("{:x}", hash.digest128()));
+        self.files.push(File { place, copy_of: Some(name.into()), bytes, version, ..File::default() });
+        self.copies.push(copy);
+        Ok(())
+    }
+}

@@ -1,0 +1,110 @@
+//! The bytes of one file, on this machine or in an object store, for any number of threads.
+
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::UNIX_EPOCH;
+
+use ballpark_error::{Error, Result};
+use bytes::Bytes;
+use moka::policy::EvictionPolicy;
+use moka::sync::Cache;
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore};
+
+use crate::store::{changed, failure, is_remote, store_of, wait};
+use crate::{File, bad_file};
+
+/// A request for less would spend most of its time waiting for the first byte.
+pub const READING_BLOCK: u64 = 4 << 20;
+/// For a look at a file's footer or first rows.
+pub const GLANCING_BLOCK: u64 = 512 << 10;
+/// Each column of a Parquet file is read from its own block.
+const BLOCKS_KEPT: u64 = 48;
+
+pub struct Object {
+    pub bytes: u64,
+    version: Option<String>,
+    place: Place,
+    /// Decoders take a failed read for a damaged file. This is the truth.
+    pub failure: OnceLock<Error>,
+    /// Where the last read ended.
+    pub position: AtomicU64,
+}
+
+enum Place {
+    Local(std::fs::File),
+    Remote { store: Arc<dyn ObjectStore>, key: Path, block: u64, blocks: Cache<u64, Bytes> },
+}
+
+impl Object {
+    pub fn open(file: &File, block: u64) -> Result<Arc<Self>> {
+        let place = if is_remote(&file.place) {
+            let (store, key) = store_of(&file.place)?;
+            let blocks = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(BLOCKS_KEPT);
+            Place::Remote { store, key, block, blocks: blocks.build() }
+        } else {
+            Place::Local(std::fs::File::open(&file.place).map_err(bad_file)?)
+        };
+        let version = file.is_mutable.then(|| file.version.clone());
+        let object = Self { bytes: file.bytes, version, place, failure: OnceLock::new(), position: 0.into() };
+        object.require_unchanged().map(|()| Arc::new(object))
+    }
+
+    /// A store checks this for itself, at every request.
+    pub fn require_unchanged(&self) -> Result<()> {
+        match (&self.place, &self.version) {
+            (Place::Local(file), Some(version)) if local_version(&file.metadata()?) != *version => {
+                Err(changed())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn reader(self: &Arc<Self>, offset: u64) -> ObjectReader {
+        ObjectReader { object: self.clone(), offset }
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> Result<usize> {
+        let wanted = self.bytes.saturating_sub(offset).min(buffer.len() as u64) as usize;
+        match &self.place {
+            _ if wanted == 0 => Ok(0),
+            Place::Local(file) => match file.read_at(&mut buffer[..wanted], offset).map_err(bad_file)? {
+                0 => Err(changed()),
+                read => Ok(read),
+            },
+            Place::Remote { store, key, block, blocks } => {
+                let start = offset - offset % block;
+                let range = start..self.bytes.min(start + block);
+                let options = GetOptions::new().with_range(Some(range)).with_if_match(self.version.clone());
+                let fetch = || wait(async { store.get_opts(key, options).await?.bytes().await });
+                let held = blocks.try_get_with(start, || fetch().map_err(failure));
+                let held = held.map_err(Arc::unwrap_or_clone)?;
+                let mut rest = held.get((offset - start) as usize..).filter(|rest| !rest.is_empty());
+                Ok(rest.as_mut().ok_or_else(changed)?.read(&mut buffer[..wanted])?)
+            }
+        }
+    }
+}
+
+pub fn local_version(metadata: &std::fs::Metadata) -> String {
+    let modified = metadata.modified().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    format!("{}-{}", metadata.len(), modified.unwrap_or_default().as_nanos())
+}
+
+pub struct ObjectReader {
+    object: Arc<Object>,
+    offset: u64,
+}
+
+impl Read for ObjectReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let read = self.object.read_at(buffer, self.offset);
+        let read =
+            read.map_err(|error| io::Error::other(self.object.failure.get_or_init(|| error).clone()))?;
+        self.offset += read as u64;
+        self.object.position.store(self.offset, Ordering::Relaxed);
+        Ok(read)
+    }
+}

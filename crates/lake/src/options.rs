@@ -1,0 +1,106 @@
+//! What a user may say about how files are to be read.
+
+use arrow::datatypes::DataType;
+use ballpark_error::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Format {
+    Parquet,
+    Csv,
+    Json,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Reading the files")]
+pub struct Options {
+    /// Load only these columns
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    pub columns: Vec<String>,
+    /// Leave these columns out
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
+    pub skip: Vec<String>,
+    /// Give a column another name. --type and --where then use the new one
+    #[arg(long, value_name = "OLD=NEW", value_delimiter = ',', value_parser = pair)]
+    pub rename: Vec<(String, String)>,
+    /// Read a column as this SQL type, or as JSON to keep a struct whole. May be repeated
+    #[arg(long = "type", value_name = "COLUMN=TYPE", value_parser = typed)]
+    pub types: Vec<(String, DataType)>,
+    /// Load only the rows for which this SQL condition holds
+    #[arg(long = "where", value_name = "CONDITION")]
+    pub filter: Option<String>,
+    /// Text that means NULL in every column of CSV and JSON. May be repeated
+    /// [default: NA, N/A, NULL, \N, None and the like, but only among numbers and dates]
+    #[arg(long = "null", value_name = "TEXT", allow_hyphen_values = true)]
+    pub nulls: Vec<String>,
+    /// Add the columns that the table lacks, and leave NULL those that a file lacks
+    #[arg(long)]
+    pub merge_schema: bool,
+    /// Make no columns of folders named like year=2026
+    #[arg(long)]
+    pub ignore_folders: bool,
+    /// [default: what each file looks like]
+    #[arg(long)]
+    pub format: Option<Format>,
+    /// Whether the first line of CSV names the columns [default: yes, unless it looks like data]
+    #[arg(long, value_name = "yes|no", value_parser = clap::builder::BoolishValueParser::new(), hide_possible_values = true)]
+    pub header: Option<bool>,
+    /// What separates the fields of CSV [default: the comma, tab, semicolon or bar that the first line uses most]
+    #[arg(long, value_name = "CHARACTER", value_parser = one_byte)]
+    pub delimiter: Option<u8>,
+}
+
+impl Options {
+    /// What a column of the files is called from here on, or `None` if it need not be read.
+    pub(crate) fn target(&self, name: &str) -> Option<String> {
+        let renamed = self.rename.iter().find(|(old, _)| covers(old, name));
+        let target = renamed.map_or(name.into(), |(old, new)| format!("{new}{}", &name[old.len()..]));
+        (self.keeps(name) || self.filters_on(&target)).then_some(target)
+    }
+
+    /// Whether a column of the files goes into the table.
+    pub(crate) fn keeps(&self, name: &str) -> bool {
+        let among = |names: &[String]| names.iter().any(|named| covers(named, name));
+        (self.columns.is_empty() || among(&self.columns)) && !among(&self.skip)
+    }
+
+    /// It may say yes to a word that is no column there. That column is then read for nothing.
+    fn filters_on(&self, target: &str) -> bool {
+        let Some(filter) = self.filter.as_deref().map(str::to_lowercase) else { return false };
+        let is_word = |letter: char| letter.is_alphanumeric() || letter == '_';
+        filter.match_indices(&target.to_lowercase()).any(|(at, name)| {
+            !filter[..at].ends_with(is_word) && !filter[at + name.len()..].starts_with(is_word)
+        })
+    }
+
+    pub(crate) fn type_of(&self, target: &str) -> Option<&DataType> {
+        self.types.iter().rfind(|(name, _)| name.eq_ignore_ascii_case(target)).map(|(_, named)| named)
+    }
+}
+
+/// Whether `named` is this column, or a struct that it is a field of.
+pub(crate) fn covers(named: &str, column: &str) -> bool {
+    column.split_at_checked(named.len()).is_some_and(|(start, rest)| {
+        start.eq_ignore_ascii_case(named) && (rest.is_empty() || rest.starts_with('.'))
+    })
+}
+
+fn pair(text: &str) -> Result<(String, String)> {
+    let parts = text.rsplit_once('=').filter(|(name, value)| !name.is_empty() && !value.is_empty());
+    let (name, value) = parts.ok_or_else(|| Error::user("bad_request", "it needs an = between two names"))?;
+    Ok((name.into(), value.into()))
+}
+
+fn typed(text: &str) -> Result<(String, DataType)> {
+    let (name, sql_type) = pair(text)?;
+    Ok((name, ballpark_plan::stored_type_named(&sql_type)?))
+}
+
+fn one_byte(text: &str) -> Result<u8> {
+    match text.as_bytes() {
+        br"\t" => Ok(b'\t'),
+        &[byte] if !b"\"\r\n".contains(&byte) => Ok(byte),
+        _ => Err(Error::user("bad_request", "it must be one ASCII character, and not a quote")),
+    }
+}

@@ -1,0 +1,228 @@
+//! JSON: one object for each row, on lines of their own or in one array.
+//!
+//! Nested objects are flattened, so that `{"a": {"b": 1}}` fills the column `a.b`. Arrays stay JSON. Numbers are kept as
+//! they were written and parsed like those of CSV, because Arrow's reader cuts 1.5 down to fit an integer without a word.
+
+use std::borrow::Cow;
+use std::io::BufRead;
+
+use arrow::array::RecordBatch;
+use ballpark_error::Result;
+use indexmap::IndexMap;
+use serde::Deserialize;
+use serde::de::{Deserializer, MapAccess, Visitor};
+use serde_json::value::RawValue;
+
+use super::sniff::{Text, unread};
+use super::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES, values};
+use crate::reading::Assembly;
+use crate::{Reading, bad_file};
+
+/// Deeper objects stay JSON.
+const MOST_DEPTH: usize = 8;
+const MOST_COLUMNS: usize = 1000;
+
+/// Some objects, end to end.
+pub struct Objects {
+    pub first_row: u64,
+    text: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+pub struct ObjectCutter {
+    file: Text,
+    next_row: u64,
+    in_array: bool,
+}
+
+impl ObjectCutter {
+    pub fn new(file: Text) -> Self {
+        Self { file, next_row: 1, in_array: false }
+    }
+
+    pub fn next_batch(&mut self) -> Result<Option<Objects>> {
+        let mut objects = Objects { first_row: self.next_row, text: Vec::new(), ends: Vec::new() };
+        while objects.ends.len() < BATCH_ROWS / 4 && objects.text.len() < BATCH_BYTES {
+            if !self
+                .cut(&mut objects.text)
+                .map_err(|error| error.during(format_args!("row {}", self.next_row)))?
+            {
+                break;
+            }
+            objects.ends.push(objects.text.len());
+            self.next_row += 1;
+        }
+        Ok((!objects.ends.is_empty()).then_some(objects))
+    }
+
+    /// Adds the next object, unless the file has ended. Only its braces and quotes are looked at here.
+    fn cut(&mut self, text: &mut Vec<u8>) -> Result<bool> {
+        loop {
+            match (unread(&mut self.file)?.first(), self.in_array) {
+                (Some(b'{'), _) => break,
+                (None, false) => return Ok(false),
+                (None, true) => return Err(bad_file("the array is never closed; was the file cut short?")),
+                (Some(b'['), false) | (Some(b']'), true) => self.in_array = !self.in_array,
+                (Some(b' ' | b'\t' | b'\r' | b'\n'), _) | (Some(b','), true) => {}
+                _ => return Err(bad_file("it is not a JSON object; each row must be one, as {\"id\": 1}")),
+            }
+            self.file.consume(1);
+        }
+        let (start, mut depth, mut in_string, mut is_escaped) = (text.len(), 0, false, false);
+        while ((text.len() - start) as u64) < MAX_ROW_BYTES {
+            let unread = unread(&mut self.file)?;
+            if unread.is_empty() {
+                return Err(bad_file("the object is never closed; was the file cut short?"));
+            }
+            let end = unread.iter().position(|&byte| {
+                match byte {
+                    _ if is_escaped => is_escaped = false,
+                    b'\\' => is_escaped = true,
+                    b'"' => in_string = !in_string,
+                    b'{' if !in_string => depth += 1,
+                    b'}' if !in_string => depth -= 1,
+                    _ => {}
+                }
+                depth == 0
+            });
+            let taken = end.map_or(unread.len(), |end| end + 1);
+            text.extend_from_slice(&unread[..taken]);
+            self.file.consume(taken);
+            if end.is_some() {
+                return Ok(true);
+            }
+        }
+        Err(bad_file("it is longer than 16 MiB; is a quote or a brace left open?"))
+    }
+}
+
+#[derive(Clone)]
+pub struct Cell<'a> {
+    pub text: Cow<'a, str>,
+    pub is_string: bool,
+}
+
+/// By name, each column's cell in every row.
+pub type Cells<'a> = IndexMap<String, Vec<Option<Cell<'a>>>>;
+
+impl Objects {
+    /// `keeps_whole` says which objects are not to be flattened.
+    pub fn cells(&self, keeps_whole: &dyn Fn(&str) -> bool) -> Result<Cells<'_>> {
+        let mut flattening = Flattening { cells: Cells::new(), name: String::new(), row: 0, keeps_whole };
+        for (row, (&start, &end)) in [0].iter().chain(&self.ends).zip(&self.ends).enumerate() {
+            flattening.row = row;
+            let object = str::from_utf8(&self.text[start..end]).map_err(|_| bad_file("it is not UTF-8 text"));
+            let added = object.and_then(|object| flattening.add(object, 0));
+            added.map_err(|error| error.during(format_args!("row {}", self.first_row + row as u64)))?;
+        }
+        flattening.cells.values_mut().for_each(|cells| cells.resize(self.ends.len(), None));
+        Ok(flattening.cells)
+    }
+}
+
+pub fn parse(objects: &Objects, assembly: &Assembly) -> Result<RecordBatch> {
+    let reading: &Reading = &assembly.reading;
+    // A field may hold an object in some rows and a plain value in others. It then has columns for both.
+    let has_fields = |name: &str| {
+        let prefix = format!("{}.", reading.options.target(name).unwrap_or_default());
+        reading.columns.iter().any(|column| column.name.starts_with(&prefix))
+    };
+    let mut cells = objects.cells(&|name| reading.keeps_whole(name) && !has_fields(name))?;
+    cells.retain(|_, cells| cells.iter().any(Option::is_some));
+    let bound = reading.bind(&cells.keys().cloned().collect::<Vec<_>>())?;
+    let columns =
+        cells.values().zip(bound).filter_map(|(cells, at)| Some((cells, at?))).map(|(cells, at)| {
+            let column = &reading.columns[at];
+            let parsed =
+                values::parse(cells.iter().map(|cell| cell.as_ref().map(|cell| &*cell.text)), column);
+            Ok((at, parsed.map_err(|misfit| misfit.in_rows_from(objects.first_row, column))?))
+        });
+    assembly.rows(columns.collect::<Result<_>>()?, objects.ends.len())
+}
+
+struct Flattening<'a, 'b> {
+    cells: Cells<'a>,
+    /// Of the field at hand.
+    name: String,
+    row: usize,
+    keeps_whole: &'b dyn Fn(&str) -> bool,
+}
+
+impl<'a> Flattening<'a, '_> {
+    fn add(&mut self, object: &'a str, depth: usize) -> Result<()> {
+        let malformed = |error| bad_file(format!("it is not JSON ({error})"));
+        let Members(members) = serde_json::from_str(object).map_err(malformed)?;
+        let outer = self.name.len();
+        for (Unescaped(key), value) in members {
+            self.name.truncate(outer);
+            self.name.extend([if depth > 0 { "." } else { "" }, &key]);
+            let cell = match value.get() {
+                object
+                    if object.starts_with('{') && depth < MOST_DEPTH && !(self.keeps_whole)(&self.name) =>
+                {
+                    self.add(object, depth + 1)?;
+                    continue;
+                }
+                "null" => None,
+                string if string.starts_with('"') => {
+                    let Unescaped(text) = serde_json::from_str(string).map_err(malformed)?;
+                    Some(Cell { text, is_string: true })
+                }
+                other => Some(Cell { text: other.into(), is_string: false }),
+            };
+            self.put(cell)?;
+        }
+        self.name.truncate(outer);
+        Ok(())
+    }
+
+    fn put(&mut self, cell: Option<Cell<'a>>) -> Result<()> {
+        let name = &self.name;
+        let at = match self.cells.get_index_of(name) {
+            Some(at) => at,
+            None if self.cells.len() < MOST_COLUMNS => self.cells.insert_full(name.clone(), Vec::new()).0,
+            None => {
+                let advice = format!(
+                    "keep an object whole with --type {}=JSON",
+                    name.split('.').next().unwrap_or(name)
+                );
+                return Err(bad_file(format!("its fields make over {MOST_COLUMNS} columns; {advice}")));
+            }
+        };
+        let cells = &mut self.cells[at];
+        if cells.len() > self.row {
+            return Err(bad_file(format!("it has the field {name:?} twice")));
+        }
+        cells.resize(self.row, None);
+        cells.push(cell);
+        Ok(())
+    }
+}
+
+#[derive(Deserialize)]
+struct Unescaped<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// Unlike a map, it keeps a key that is repeated.
+#[derive(Default)]
+struct Members<'a>(Vec<(Unescaped<'a>, &'a RawValue)>);
+
+impl<'a> Deserialize<'a> for Members<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self::default())
+    }
+}
+
+impl<'a> Visitor<'a> for Members<'a> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'a>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(member) = map.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(self)
+    }
+}

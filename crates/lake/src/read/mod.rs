@@ -1,0 +1,139 @@
+//! Reading one file, a few megabytes at a time.
+
+pub(crate) mod csv;
+pub(crate) mod json;
+pub(crate) mod nested;
+pub(crate) mod parquet;
+pub(crate) mod sniff;
+pub(crate) mod values;
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::thread;
+
+use arrow::array::RecordBatch;
+use ballpark_error::Result;
+
+use self::sniff::Opened;
+use crate::object::{Object, READING_BLOCK};
+use crate::reading::Assembly;
+use crate::{File, Reading, bad_file};
+
+const BATCH_ROWS: usize = 1 << 16;
+const BATCH_BYTES: usize = 8 << 20;
+/// Without a limit, one stray quote would pull the rest of the file into memory.
+const MAX_ROW_BYTES: u64 = 16 << 20;
+const BATCHES_AHEAD: usize = 4;
+
+/// Yields the file's rows in order. It ends after its first error.
+struct FileReader {
+    name: String,
+    object: Arc<Object>,
+    source: Option<Source>,
+    bytes_read: u64,
+}
+
+enum Source {
+    Parquet(Box<parquet::Batches>),
+    Text(Box<dyn Iterator<Item = Result<RecordBatch>> + Send>),
+}
+
+impl Reading {
+    /// The rows of these files, in order. `advance` is told of every few more bytes and rows that have been read.
+    pub fn batches<A: Fn(u64, usize) + Send>(
+        self: &Arc<Self>,
+        files: Vec<File>,
+        advance: A,
+    ) -> impl Iterator<Item = Result<RecordBatch>> + Send + use<A> {
+        let (reading, mut files) = (self.clone(), files.into_iter());
+        let mut open: Option<FileReader> = None;
+        std::iter::from_fn(move || {
+            loop {
+                if let Some(reader) = &mut open {
+                    let (before, batch) = (reader.bytes_read, reader.next());
+                    let after = if batch.is_some() { reader.bytes_read } else { reader.object.bytes };
+                    advance(
+                        after.saturating_sub(before),
+                        batch.iter().flatten().map(RecordBatch::num_rows).sum(),
+                    );
+                    if batch.is_some() {
+                        return batch;
+                    }
+                }
+                match reading.open(&files.next()?) {
+                    Ok(reader) => open = Some(reader),
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+        })
+    }
+
+    fn open(self: &Arc<Self>, file: &File) -> Result<FileReader> {
+        let object = Object::open(file, READING_BLOCK).map_err(|error| error.during(file.name()))?;
+        let source = guarded(file.name(), &object, || {
+            let assembly = Arc::new(Assembly::new(self, file)?);
+            Ok(match sniff::open(file, &object, self)? {
+                Opened::Parquet(parquet) => Source::Parquet(Box::new(parquet.batches(file, assembly)?)),
+                Opened::Csv(mut reader) => {
+                    let bound = self.bind_all(&reader.names, file)?;
+                    let parse = move |records| csv::parse(&records, &bound, &assembly);
+                    Source::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
+                }
+                Opened::Json(mut reader) => {
+                    let parse = move |objects| json::parse(&objects, &assembly);
+                    Source::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))
+                }
+            })
+        })?;
+        Ok(FileReader { name: file.name().into(), object, source: Some(source), bytes_read: 0 })
+    }
+}
+
+impl Iterator for FileReader {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let (source, object) = (self.source.as_mut()?, &self.object);
+        let batch = guarded(&self.name, object, || {
+            let batch;
+            (batch, self.bytes_read) = match source {
+                Source::Parquet(batches) => (batches.next_batch()?, batches.share_of(object.bytes)),
+                Source::Text(batches) => {
+                    (batches.next().transpose()?, object.position.load(Ordering::Relaxed))
+                }
+            };
+            if batch.is_none() { object.require_unchanged().map(|()| None) } else { Ok(batch) }
+        });
+        if !matches!(batch, Ok(Some(_))) {
+            self.source = None;
+        }
+        batch.transpose()
+    }
+}
+
+/// Only a reader that has seen every quote knows where a row of text ends, so one thread cuts a file into batches. Each
+/// is then parsed on a thread of its own.
+fn in_parallel<T: Send + 'static>(
+    mut cut: impl FnMut() -> Result<Option<T>>,
+    parse: impl Fn(T) -> Result<RecordBatch> + Send + Sync + 'static,
+) -> impl Iterator<Item = Result<RecordBatch>> {
+    let (parse, mut parsing) = (Arc::new(parse), std::collections::VecDeque::new());
+    std::iter::from_fn(move || {
+        while parsing.len() < BATCHES_AHEAD {
+            let (Some(rows), parse) = (cut().transpose(), parse.clone()) else { break };
+            match rows {
+                Ok(rows) => parsing.push_back(thread::spawn(move || parse(rows))),
+                Err(error) => return Some(Err(error)),
+            }
+        }
+        Some(parsing.pop_front()?.join().unwrap_or_else(|panic| resume_unwind(panic)))
+    })
+}
+
+/// Names the file in any error. Decoders panic on some malformed files, and that is such an error too.
+pub(crate) fn guarded<T>(name: &str, object: &Object, read: impl FnOnce() -> Result<T>) -> Result<T> {
+    let outcome = catch_unwind(AssertUnwindSafe(read));
+    let outcome = outcome.unwrap_or_else(|_| Err(bad_file("the file is damaged; write it again")));
+    outcome.map_err(|error| object.failure.get().cloned().unwrap_or(error).during(name))
+}

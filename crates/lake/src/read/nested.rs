@@ -1,0 +1,168 @@
+//! Arrow's many types, on their way to the few that are stored. A struct becomes one column for each of its fields, named
+//! as `address.city`. Lists and maps become JSON, and times of day and UUIDs become text.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder, make_array, new_empty_array,
+};
+use arrow::buffer::NullBuffer;
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
+use arrow::error::ArrowError;
+use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use ballpark_error::{Error, Result};
+use ballpark_plan::type_name;
+use ballpark_storage::{convert, stored_type, widens};
+
+use super::values;
+use crate::reading::{Column, Origin};
+
+const UUID: DataType = DataType::FixedSizeBinary(16);
+
+/// What fills one column.
+#[derive(Clone)]
+pub struct Leaf {
+    pub name: String,
+    pub data_type: DataType,
+    /// Which field of the struct, at each level.
+    path: Vec<usize>,
+}
+
+pub fn leaves(field: &Field, keeps_whole: &dyn Fn(&str) -> bool) -> Vec<Leaf> {
+    match field.data_type() {
+        DataType::Struct(fields) if !keeps_whole(field.name()) => {
+            let of_field = |(at, inner): (usize, &FieldRef)| {
+                let named = inner.as_ref().clone().with_name(format!("{}.{}", field.name(), inner.name()));
+                let inside = move |leaf: Leaf| Leaf { path: [&[at], &leaf.path[..]].concat(), ..leaf };
+                leaves(&named, keeps_whole).into_iter().map(inside)
+            };
+            fields.iter().enumerate().flat_map(of_field).collect()
+        }
+        other => vec![Leaf { name: field.name().clone(), data_type: other.clone(), path: Vec::new() }],
+    }
+}
+
+impl Leaf {
+    /// The type that would hold its values.
+    pub fn stored_type(&self) -> Result<DataType> {
+        let plain = plain(&new_empty_array(&self.data_type)).ok();
+        plain.and_then(|plain| stored_type(plain.data_type())).ok_or_else(|| {
+            let Self { name, data_type, .. } = self;
+            let advice = format!("leave it out with --skip {name}, or convert it with --type {name}=TYPE");
+            Error::user(
+                "bad_schema",
+                format!("column {name:?} is {data_type}, which is not stored; {advice}"),
+            )
+        })
+    }
+
+    /// Whether its type is one that can go into the column. Some values still may not.
+    pub fn require_fit(&self, column: &Column) -> Result<()> {
+        let (name, to) = (&column.name, &column.data_type);
+        if column.origin == Origin::Named || self.data_type.is_null() || widens(&self.stored_type()?, to) {
+            return Ok(());
+        }
+        let (from, to) = (type_name(&self.stored_type()?), type_name(to));
+        let message = format!(
+            "column {name:?} is {from}, but the table's is {to}; convert it with --type '{name}={to}'"
+        );
+        Err(Error::user("schema_mismatch", message))
+    }
+
+    pub fn read(&self, root: &ArrayRef, column: &Column) -> Result<ArrayRef> {
+        let mut values = root.clone();
+        for &at in &self.path {
+            let field = values.as_struct().column(at);
+            let nulls = NullBuffer::union(values.nulls(), field.nulls());
+            values = match field.data_type() {
+                DataType::Null => field.clone(),
+                _ => make_array(field.to_data().into_builder().nulls(nulls).build()?),
+            };
+        }
+        let values = plain(&values)?;
+        let converted = match column.origin {
+            Origin::Named => convert_as_named(&values, column),
+            _ => convert(&values, &column.data_type).map_err(|error| match column.data_type {
+                DataType::Timestamp(..) => {
+                    Error { message: format!("{error}, with --type {}=TIMESTAMP", column.name), ..error }
+                }
+                _ => error,
+            }),
+        };
+        converted.map_err(|error| error.during(format_args!("column {:?}", column.name)))
+    }
+}
+
+/// Floats, decimals and times may be rounded. An integer must be whole.
+fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
+    let strictly = |values: &ArrayRef, to| {
+        let options = CastOptions { safe: false, ..CastOptions::default() };
+        cast_with_options(values, to, &options).map_err(|error| Error::user("bad_value", error))
+    };
+    let to = &column.data_type;
+    if values.data_type().is_string() || values.data_type().is_binary() {
+        let texts = strictly(&strictly(values, &DataType::LargeUtf8)?, &DataType::Utf8View)?;
+        let parsed = values::parse(texts.as_string_view().iter(), column);
+        return parsed.map_err(|misfit| misfit.error(column));
+    }
+    let converted = convert(values, to).or_else(|_| convert(&strictly(values, to)?, to))?;
+    if to.is_integer() && distinct(&strictly(&converted, values.data_type())?, values)?.true_count() > 0 {
+        return Err(Error::user("bad_value", "a value is not a whole number"));
+    }
+    Ok(converted)
+}
+
+fn plain(values: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match values.data_type() {
+        DataType::Dictionary(_, plain_type) => plain(&cast(values, plain_type)?)?,
+        DataType::Time32(_) | DataType::Time64(_) => cast(values, &DataType::Utf8View)?,
+        &UUID => {
+            let text = |bytes: &[u8]| uuid::Uuid::from_slice(bytes).unwrap_or_default().to_string();
+            Arc::new(values.as_fixed_size_binary().iter().map(|id| id.map(text)).collect::<StringViewArray>())
+        }
+        nested if nested.is_nested() => json(values)?,
+        _ => values.clone(),
+    })
+}
+
+fn json(values: &ArrayRef) -> Result<ArrayRef> {
+    let field = Arc::new(Field::new("", values.data_type().clone(), true));
+    let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Floats));
+    let mut encoder = make_encoder(&field, values, &options)?;
+    let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), Vec::new());
+    for row in 0..values.len() {
+        text.clear();
+        let written = (!encoder.is_null(row)).then(|| encoder.encode(row, &mut text));
+        texts.append_option(written.map(|()| String::from_utf8_lossy(&text)));
+    }
+    Ok(Arc::new(texts.finish()))
+}
+
+/// Arrow would write NaN and infinity as null. Here they are strings, which cast back.
+#[derive(Debug)]
+struct Floats;
+
+struct FloatEncoder(ArrayRef);
+
+impl EncoderFactory for Floats {
+    fn make_default_encoder<'a>(
+        &self,
+        _: &'a FieldRef,
+        values: &'a dyn Array,
+        _: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        let doubles =
+            values.data_type().is_floating().then(|| cast(values, &DataType::Float64)).transpose()?;
+        Ok(doubles
+            .map(|doubles| NullableEncoder::new(Box::new(FloatEncoder(doubles)), values.nulls().cloned())))
+    }
+}
+
+impl Encoder for FloatEncoder {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let value = self.0.as_primitive::<Float64Type>().value(row);
+        out.extend(if value.is_finite() { format!("{value:?}") } else { format!("\"{value}\"") }.bytes());
+    }
+}

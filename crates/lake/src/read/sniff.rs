@@ -1,0 +1,104 @@
+//! What kind of file this is. Its first bytes count for more than its name. Almost any text can pass for CSV with one
+//! column, so that is the one kind that has to look the part.
+
+use std::io::{BufRead, BufReader, Cursor, Read};
+use std::sync::Arc;
+
+use ballpark_error::Result;
+
+use super::csv::RecordReader;
+use super::json::ObjectCutter;
+use super::parquet::ParquetFile;
+use crate::object::Object;
+use crate::{File, Format, Reading, bad_file};
+
+const START_BYTES: u64 = 1 << 16;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+const OTHER_KINDS: [(&[u8], &str); 10] = [
+    (b"Obj\x01", "Avro"),
+    (b"ARROW1", "Arrow IPC"),
+    (b"PK\x03\x04", "a zip archive or a spreadsheet"),
+    (b"BZh9", "compressed with bzip2"),
+    (b"\xfd7zXZ", "compressed with xz"),
+    (b"SQLite format", "a database"),
+    (b"<?xml", "XML"),
+    (b"<!DOCTYPE", "HTML"),
+    (b"<!doctype", "HTML"),
+    (b"<html", "HTML"),
+];
+
+pub type Text = BufReader<Box<dyn Read + Send>>;
+
+pub enum Opened {
+    Parquet(ParquetFile),
+    Csv(Box<RecordReader>),
+    Json(ObjectCutter),
+}
+
+pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Opened> {
+    let raw = start_of(object.reader(0))?;
+    let mut stream: Box<dyn Read + Send> = match raw[..] {
+        [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(object.reader(0))),
+        [0x28, 0xb5, 0x2f, 0xfd, ..] => Box::new(zstd::Decoder::new(object.reader(0))?),
+        _ => Box::new(object.reader(0)),
+    };
+    let start = start_of(&mut stream)?;
+    let text = start.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&start);
+
+    let name = file.name().to_lowercase();
+    let name = [".gz", ".zst", ".zstd"].iter().find_map(|end| name.strip_suffix(end)).unwrap_or(&name);
+    let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
+    let format = reading.options.format.map_or_else(|| format_of(text, extension), Ok)?;
+    let rest =
+        || -> Text { BufReader::with_capacity(1 << 16, Box::new(Cursor::new(text.to_vec()).chain(stream))) };
+    match format {
+        Format::Parquet if start != raw => {
+            Err(bad_file("it is Parquet inside gzip or zstd; unpack it first"))
+        }
+        Format::Parquet => ParquetFile::open(object).map(Opened::Parquet),
+        Format::Json => Ok(Opened::Json(ObjectCutter::new(rest()))),
+        Format::Csv => {
+            let reader = RecordReader::new(rest(), reading)?;
+            let is_word = |name: &str| name.chars().all(|it| it.is_alphanumeric() || it == '_');
+            let is_claimed = reading.options.format.is_some() || ["csv", "tsv"].contains(&extension);
+            match &reader.names[..] {
+                [only] if only.contains(char::is_control) || !(is_claimed || is_word(only)) => Err(bad_file(
+                    "it is not Parquet or JSON, and as CSV it would be one column; give --delimiter or \
+                     --format csv, or leave it out with a pattern such as '*.parquet'",
+                )),
+                _ => Ok(Opened::Csv(Box::new(reader))),
+            }
+        }
+    }
+}
+
+fn start_of(stream: impl Read) -> Result<Vec<u8>> {
+    let mut start = Vec::new();
+    stream.take(START_BYTES).read_to_end(&mut start).map_err(cut_short)?;
+    Ok(start)
+}
+
+fn format_of(start: &[u8], extension: &str) -> Result<Format> {
+    let mut marks = start.iter().filter(|byte| !byte.is_ascii_whitespace());
+    let is_json =
+        matches!((marks.next(), marks.next()), (Some(b'{'), Some(b'"' | b'}')) | (Some(b'['), Some(b'{')));
+    if let Some((_, kind)) = OTHER_KINDS.iter().find(|(magic, _)| start.starts_with(magic)) {
+        return Err(bad_file(format!("it is {kind}; only Parquet, CSV and JSON can be loaded")));
+    }
+    Ok(match extension {
+        _ if start.starts_with(b"PAR1") => Format::Parquet,
+        _ if is_json => Format::Json,
+        "parquet" => Format::Parquet,
+        "json" | "jsonl" | "ndjson" => Format::Json,
+        _ => Format::Csv,
+    })
+}
+
+/// What is buffered, after reading more if there is none.
+pub fn unread(text: &mut Text) -> Result<&[u8]> {
+    text.fill_buf().map_err(cut_short)
+}
+
+fn cut_short(error: std::io::Error) -> ballpark_error::Error {
+    bad_file(format!("it cannot be unpacked; was it cut short? ({error})"))
+}

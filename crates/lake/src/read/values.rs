@@ -1,0 +1,160 @@
+//! Text to values. Arrow's own parsers are used with care, since they drop a decimal's excess digits and a date's time.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::timezone::Tz;
+use arrow::array::{ArrayRef, BooleanArray, PrimitiveBuilder, StringViewArray};
+use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime};
+use arrow::datatypes::*;
+use ballpark_error::Error;
+use ballpark_plan::type_name;
+
+use crate::UNFORESEEN;
+use crate::reading::{Column, Origin};
+
+/// A double tells apart all numbers of 15 digits, and programs that print one use up to this many.
+const DOUBLE_DIGITS: usize = 17;
+
+/// The first value that does not fit its column.
+pub struct Misfit {
+    index: usize,
+    value: String,
+}
+
+impl Misfit {
+    pub fn in_rows_from(self, first_row: u64, column: &Column) -> Error {
+        let row = first_row + self.index as u64;
+        self.error(column).during(format_args!("row {row}"))
+    }
+
+    pub fn error(self, Column { name, data_type, origin, .. }: &Column) -> Error {
+        let (value, sql_type) = (self.value, type_name(data_type));
+        let advice = match origin {
+            _ if *data_type == TIMESTAMP && nanoseconds(&value).is_some() => {
+                format!("give --type {name}=TIMESTAMP to drop what is finer than a microsecond")
+            }
+            Origin::Guessed => format!(
+                "that type was guessed from other rows, so give --type {name}=TYPE, or --null {value:?} if it means NULL"
+            ),
+            _ => format!("mend it, or give --null {value:?} if it means NULL"),
+        };
+        Error::user(UNFORESEEN, format!("column {name:?}: {value:?} does not fit {sql_type}; {advice}"))
+    }
+}
+
+pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
+
+pub fn parse<'a>(values: impl Iterator<Item = Option<&'a str>>, column: &Column) -> Result<ArrayRef, Misfit> {
+    let is_null = |value: &str| column.nulls.iter().any(|null| null == value.trim_ascii());
+    let values = values.map(|value| value.filter(|value| !is_null(value)));
+    let (data_type, is_guessed) = (&column.data_type, column.origin == Origin::Guessed);
+    match *data_type {
+        DataType::Int8 => numbers::<Int8Type>(values, data_type, |value| value.parse().ok()),
+        DataType::Int16 => numbers::<Int16Type>(values, data_type, |value| value.parse().ok()),
+        DataType::Int32 => numbers::<Int32Type>(values, data_type, |value| value.parse().ok()),
+        DataType::Int64 => numbers::<Int64Type>(values, data_type, |value| {
+            value.parse().ok().filter(|_| !(is_guessed && is_code(value)))
+        }),
+        DataType::Float32 => numbers::<Float32Type>(values, data_type, |value| {
+            Float32Type::parse(value).filter(|number| number.is_finite() || is_word(value))
+        }),
+        DataType::Float64 => numbers::<Float64Type>(values, data_type, |value| {
+            double(value).filter(|_| !(is_guessed && (is_code(value) || outgrows_double(value))))
+        }),
+        DataType::Date32 => numbers::<Date32Type>(values, data_type, date),
+        DataType::Timestamp(..) => numbers::<TimestampMicrosecondType>(values, data_type, |value| {
+            let (micros, rest) = nanoseconds(value)?;
+            (rest == 0 || column.origin == Origin::Named).then_some(micros)
+        }),
+        DataType::Decimal128(digits, scale) => numbers::<Decimal128Type>(values, data_type, |value| {
+            decimal(value, digits, scale).filter(|_| !(is_guessed && is_code(value)))
+        }),
+        DataType::Boolean => Ok(Arc::new(parsed(values, boolean).collect::<Result<BooleanArray, _>>()?)),
+        _ => Ok(Arc::new(StringViewArray::from_iter(values))),
+    }
+}
+
+fn parsed<'a, T>(
+    values: impl Iterator<Item = Option<&'a str>>,
+    parse: impl Fn(&str) -> Option<T>,
+) -> impl Iterator<Item = Result<Option<T>, Misfit>> {
+    values.enumerate().map(move |(index, value)| match value.map_or("", str::trim_ascii) {
+        "" => Ok(None),
+        value => parse(value).map(Some).ok_or_else(|| Misfit { index, value: format!("{value:.60}") }),
+    })
+}
+
+fn numbers<'a, T: ArrowPrimitiveType>(
+    values: impl Iterator<Item = Option<&'a str>>,
+    data_type: &DataType,
+    parse: impl Fn(&str) -> Option<T::Native>,
+) -> Result<ArrayRef, Misfit> {
+    let mut numbers = PrimitiveBuilder::<T>::with_capacity(values.size_hint().0);
+    for number in parsed(values, parse) {
+        numbers.append_option(number?);
+    }
+    Ok(Arc::new(numbers.finish().with_data_type(data_type.clone())))
+}
+
+/// Of a number: whether it is more likely a postcode or a telephone number, which would lose its start.
+pub fn is_code(number: &str) -> bool {
+    matches!(number.as_bytes(), [b'0' | b'+', b'0'..=b'9', ..])
+        && number.bytes().skip(1).all(|byte| byte.is_ascii_digit())
+}
+
+/// Of a number: whether it has digits that a double would lose. One with an exponent was a float all along.
+pub fn outgrows_double(number: &str) -> bool {
+    if number.len() < DOUBLE_DIGITS - 1 || number.contains(['e', 'E']) {
+        return false;
+    }
+    match number.parse::<i128>() {
+        Ok(whole) => whole.unsigned_abs() > 1 << f64::MANTISSA_DIGITS,
+        Err(_) => number.trim_matches(['-', '+', '0', '.']).replace('.', "").len() > DOUBLE_DIGITS,
+    }
+}
+
+/// One that is too large is refused, where it would become infinite.
+pub fn double(value: &str) -> Option<f64> {
+    Float64Type::parse(value).filter(|number| number.is_finite() || is_word(value))
+}
+
+fn is_word(value: &str) -> bool {
+    !value.ends_with(|last: char| last.is_ascii_digit())
+}
+
+fn boolean(value: &str) -> Option<bool> {
+    let any_of = |words: [&str; 3]| words.iter().any(|word| word.eq_ignore_ascii_case(value));
+    any_of(["true", "t", "1"]).then_some(true).or_else(|| any_of(["false", "f", "0"]).then_some(false))
+}
+
+pub fn date(value: &str) -> Option<i32> {
+    Date32Type::parse(value).filter(|_| value.len() <= "2026-04-01".len())
+}
+
+/// A time's microseconds in UTC, and the nanoseconds beyond them.
+pub fn nanoseconds(value: &str) -> Option<(i64, u32)> {
+    static UTC: LazyLock<Tz> = LazyLock::new(|| "+00:00".parse().expect("UTC is a time zone"));
+    let time = string_to_datetime(&*UTC, value).ok()?;
+    Some((time.timestamp_micros(), time.timestamp_subsec_nanos() % 1000))
+}
+
+/// Refuses what would have to be rounded.
+fn decimal(value: &str, digits: u8, scale: i8) -> Option<i128> {
+    let (mantissa, exponent) = value.split_once(['e', 'E']).unwrap_or((value, "0"));
+    let unsigned = mantissa.strip_prefix(['+', '-']).filter(|rest| !rest.is_empty()).unwrap_or(mantissa);
+    let (whole, fraction) = unsigned.split_once('.').filter(|_| unsigned != ".").unwrap_or((unsigned, ""));
+    let fraction = fraction.trim_end_matches('0');
+    let written = whole
+        .chars()
+        .chain(fraction.chars())
+        .try_fold(0i128, |sum, digit| sum.checked_mul(10)?.checked_add(digit.to_digit(10)?.into()))?;
+    let shift = i32::from(scale) + i32::from(exponent.parse::<i8>().ok()?) - fraction.len() as i32;
+    let power = 10i128.checked_pow(shift.unsigned_abs())?;
+    let scaled = if shift < 0 {
+        (written % power == 0).then(|| written / power)?
+    } else {
+        written.checked_mul(power)?
+    };
+    let fits = !mantissa.is_empty() && scaled < 10i128.pow(digits.into());
+    fits.then_some(if mantissa.starts_with('-') { -scaled } else { scaled })
+}

@@ -1,0 +1,169 @@
+//! How the files of one load become rows of a table. It is settled once, and is the same wherever a file is read.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array, new_null_array};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{filter_record_batch, take};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use ballpark_error::{Error, Result};
+use ballpark_plan::Scalar;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::list::Declared;
+use crate::read::values;
+use crate::{File, Options, UNFORESEEN};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// The table's columns, and then those that only the filter needs.
+    pub(crate) columns: Vec<Column>,
+    pub(crate) stored: usize,
+    pub(crate) options: Options,
+    pub(crate) declared: Option<Vec<Declared>>,
+    /// For the fields of CSV that has no header.
+    pub(crate) field_names: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Column {
+    pub name: String,
+    pub data_type: DataType,
+    pub origin: Origin,
+    /// Texts that mean NULL.
+    pub nulls: Vec<String>,
+}
+
+/// Where a column's type comes from, which decides how much a value may lose on its way there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    /// From some of the text. A value may lose nothing, not even a leading zero.
+    Guessed,
+    /// From the table, or from a file that has types. Text is rounded to fit a float, and nothing else is.
+    Given,
+    /// From the user, who has thereby asked for any rounding that it takes.
+    Named,
+}
+
+impl Reading {
+    /// The columns of every batch.
+    pub fn schema(&self) -> SchemaRef {
+        schema_of(&self.columns[..self.stored.min(self.columns.len())])
+    }
+
+    pub(crate) fn filter(&self) -> Result<Option<Scalar>> {
+        let compile = |sql| ballpark_plan::condition(sql, schema_of(&self.columns));
+        self.options.filter.as_deref().map(compile).transpose().map_err(|error| error.during("--where"))
+    }
+
+    /// The column that a file's column of this name fills, or `None` if it is left out.
+    pub(crate) fn column_for(&self, name: &str) -> Result<Option<usize>> {
+        let Some(target) = self.options.target(name) else { return Ok(None) };
+        let unknown = || {
+            let known = self.columns.iter().take(self.stored).map(|column| &column.name).join(", ");
+            let advice = format!("add it with --merge-schema, or leave it out with --skip {name}");
+            Error::user(
+                UNFORESEEN,
+                format!("column {target:?} is not in the table, which has {known}; {advice}"),
+            )
+        };
+        find(self.columns.iter().map(|column| &column.name), &target).ok_or_else(unknown).map(Some)
+    }
+
+    /// As [`Self::column_for`], for all the columns of a file. No two may fill the same one.
+    pub(crate) fn bind(&self, names: &[String]) -> Result<Vec<Option<usize>>> {
+        let columns: Vec<_> = names.iter().map(|name| self.column_for(name)).try_collect()?;
+        if let Some(&twice) = columns.iter().flatten().duplicates().next() {
+            let message = format!("two columns are named {:?}; rename one", self.columns[twice].name);
+            return Err(Error::user("bad_schema", message));
+        }
+        Ok(columns)
+    }
+
+    /// For a file that names its columns once, at its start or its end.
+    pub(crate) fn bind_all(&self, names: &[String], file: &File) -> Result<Vec<Option<usize>>> {
+        let bound = self.bind(names)?;
+        let constants = self.bind(&file.constants.iter().map(|(name, _)| name.clone()).collect_vec())?;
+        let is_missing = |column: &usize| !bound.iter().chain(&constants).contains(&Some(*column));
+        match (0..self.columns.len()).find(is_missing) {
+            Some(missing) if !self.options.merge_schema && self.declared.is_none() => {
+                let (name, has) = (&self.columns[missing].name, names.join(", "));
+                let advice = "give --merge-schema to leave it NULL";
+                let message = format!("the table's column {name:?} is missing; the file has {has}; {advice}");
+                Err(Error::user("schema_mismatch", message))
+            }
+            _ => Ok(bound),
+        }
+    }
+
+    /// Whether a struct of this name goes whole into one column, as JSON.
+    pub(crate) fn keeps_whole(&self, name: &str) -> bool {
+        self.options.target(name).is_some_and(|target| {
+            let is_it = |column: &Column| column.name.eq_ignore_ascii_case(&target);
+            self.options.type_of(&target).is_some() || self.columns.iter().any(is_it)
+        })
+    }
+}
+
+/// What makes whole rows of the columns that one file has.
+pub(crate) struct Assembly {
+    pub reading: Arc<Reading>,
+    /// Each is an array of one value.
+    constants: Vec<(usize, ArrayRef)>,
+    filter: Option<Scalar>,
+    schema: SchemaRef,
+}
+
+impl Assembly {
+    pub fn new(reading: &Arc<Reading>, file: &File) -> Result<Self> {
+        let mut constants = Vec::new();
+        for (name, value) in &file.constants {
+            let Some(at) = reading.column_for(name)? else { continue };
+            // In a path, `month=01` is a number.
+            let column = Column { origin: Origin::Given, ..reading.columns[at].clone() };
+            let parsed = values::parse(std::iter::once(value.as_deref()), &column);
+            constants.push((at, parsed.map_err(|misfit| misfit.error(&column).during("its folder"))?));
+        }
+        Ok(Self { reading: reading.clone(), constants, filter: reading.filter()?, schema: reading.schema() })
+    }
+
+    pub fn rows(&self, mut found: Vec<(usize, ArrayRef)>, rows: usize) -> Result<RecordBatch> {
+        for (at, value) in &self.constants {
+            let repeated = take(value, &UInt32Array::from_value(0, rows), None)?;
+            match found.iter().find(|(other, _)| other == at) {
+                None => found.push((*at, repeated)),
+                Some((_, own)) if distinct(own, &repeated)?.true_count() == 0 => {}
+                Some(_) => {
+                    let name = &self.reading.columns[*at].name;
+                    let advice = "give --ignore-folders to believe the file";
+                    let message =
+                        format!("column {name:?} has another value in the name of a folder; {advice}");
+                    return Err(Error::user("bad_value", message));
+                }
+            }
+        }
+        let mut columns: Vec<Option<ArrayRef>> = vec![None; self.reading.columns.len()];
+        found.into_iter().for_each(|(at, values)| columns[at] = Some(values));
+        let columns = (columns.into_iter().zip(&self.reading.columns))
+            .map(|(values, column)| values.unwrap_or_else(|| new_null_array(&column.data_type, rows)))
+            .collect_vec();
+        let stored = columns[..self.schema.fields().len()].to_vec();
+        let batch = RecordBatch::try_new(self.schema.clone(), stored)?;
+        let Some(filter) = &self.filter else { return Ok(batch) };
+        let passes =
+            filter.evaluate(filter.columns().iter().map(|&at| columns[at].clone()).collect(), rows)?;
+        Ok(filter_record_batch(&batch, passes.as_boolean())?)
+    }
+}
+
+/// By its exact name, or else whatever the case.
+pub(crate) fn find<'a>(names: impl Iterator<Item = &'a String> + Clone, name: &str) -> Option<usize> {
+    let exact = names.clone().position(|known| known == name);
+    exact.or_else(|| names.into_iter().position(|known| known.eq_ignore_ascii_case(name)))
+}
+
+fn schema_of(columns: &[Column]) -> SchemaRef {
+    let fields = columns.iter().map(|column| Field::new(&column.name, column.data_type.clone(), true));
+    Arc::new(Schema::new(fields.collect_vec()))
+}

@@ -1,0 +1,88 @@
+//! What one file shows of its columns.
+
+use ballpark_error::Result;
+use indexmap::IndexMap;
+
+use super::Depth;
+use super::evidence::{Evidence, Kind};
+use crate::object::{GLANCING_BLOCK, Object, READING_BLOCK};
+use crate::read::guarded;
+use crate::read::nested::Leaf;
+use crate::read::sniff::{self, Opened};
+use crate::reading::find;
+use crate::{File, Reading, bad_file};
+
+pub struct Look {
+    pub shape: Shape,
+    /// For each column of text, by its name in the file.
+    pub evidence: IndexMap<String, Evidence>,
+}
+
+pub enum Shape {
+    Parquet(Vec<(Leaf, usize)>),
+    Csv(Vec<String>),
+    /// Each row has its own fields.
+    Json,
+}
+
+/// `reading` has only the columns that the table has already.
+pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
+    let block = if depth == Depth::Sample { GLANCING_BLOCK } else { READING_BLOCK };
+    let object = Object::open(file, block).map_err(|error| error.during(file.name()))?;
+    let short_name = file.name().rsplit('/').next().unwrap_or_default();
+    let mut evidence: IndexMap<String, Evidence> = IndexMap::new();
+    let mut note = |name: &str, first_row: u64, values: &mut dyn Iterator<Item = Option<(&str, bool)>>| {
+        let evidence = evidence.entry(name.into()).or_default();
+        for (row, value) in (first_row..).zip(values) {
+            let Some((value, is_string)) = value else { continue };
+            evidence.add(value, is_string, &reading.options.nulls, || format!("row {row} of {short_name}"));
+        }
+    };
+    let shape = guarded(file.name(), &object, || match sniff::open(file, &object, reading)? {
+        Opened::Parquet(parquet) => Ok(Shape::Parquet(parquet.leaves(reading))),
+        Opened::Csv(mut reader) => {
+            require_header(&reader.names, reading)?;
+            reader.names.iter().for_each(|name| note(name, 0, &mut std::iter::empty()));
+            while let Some(records) = reader.next_batch()? {
+                for (field, name) in reader.names.iter().enumerate() {
+                    let mut values = records.column(field).map(|value| Some((value?, false)));
+                    note(name, records.first_row, &mut values);
+                }
+                if depth == Depth::Sample {
+                    break;
+                }
+            }
+            Ok(Shape::Csv(reader.names))
+        }
+        Opened::Json(mut reader) => {
+            while let Some(objects) = reader.next_batch()? {
+                for (name, cells) in objects.cells(&|name| reading.keeps_whole(name))? {
+                    let mut values =
+                        cells.iter().map(|cell| cell.as_ref().map(|it| (&*it.text, it.is_string)));
+                    note(&name, objects.first_row, &mut values);
+                }
+                if depth == Depth::Sample {
+                    break;
+                }
+            }
+            Ok(Shape::Json)
+        }
+    })?;
+    Ok(Look { shape, evidence })
+}
+
+/// A file with no header would lose its first row to the names of the columns.
+fn require_header(names: &[String], reading: &Reading) -> Result<()> {
+    let is_known = |name: &str| find(reading.columns.iter().map(|column| &column.name), name).is_some();
+    let is_value = |name: &&String| {
+        name.contains(|it: char| it.is_ascii_digit())
+            && Kind::of(name, false).is_number_or_time()
+            && !is_known(name)
+    };
+    match names.iter().find(is_value).filter(|_| reading.options.header.is_none()) {
+        None => Ok(()),
+        Some(value) => Err(bad_file(format!(
+            "its first line has {value}, which looks like a value and not a name; give --header no or --header yes"
+        ))),
+    }
+}

@@ -1,0 +1,290 @@
+//! Settling which columns a load has, and of which types, before any row is sent.
+//!
+//! A column's type is the one that the user names, or else the table's, or else the widest that the files declare, or
+//! else a guess from its text. Only some files and rows are looked at. A later value that does not fit is an error with
+//! the code [`UNFORESEEN`](crate::UNFORESEEN), and never a loss.
+
+mod evidence;
+mod look;
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, SchemaRef};
+use ballpark_error::{Error, Result};
+use ballpark_plan::type_name;
+use indexmap::IndexMap;
+use itertools::Itertools;
+use rayon::prelude::*;
+
+use self::evidence::Evidence;
+use self::look::{Look, Shape, look};
+use crate::options::covers;
+use crate::read::nested::{Leaf, leaves};
+use crate::read::parquet;
+use crate::read::values::TIMESTAMP;
+use crate::reading::{Column, Origin, find};
+use crate::{File, Listing, Options, Reading, bad_file};
+
+const SAMPLED_FILES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Depth {
+    /// The first rows of some of the files.
+    Sample,
+    Whole,
+}
+
+pub struct Survey {
+    pub reading: Arc<Reading>,
+    /// The columns that the table lacks so far.
+    pub new_columns: Vec<Field>,
+    /// Each column that is new or is read in a way worth knowing, with the reason for its type.
+    pub remarks: Vec<(Field, String)>,
+}
+
+/// All that was seen under one name.
+#[derive(Default)]
+struct Seen {
+    is_stored: bool,
+    leaves: Vec<Leaf>,
+    evidence: Evidence,
+    is_in_folders: bool,
+}
+
+/// `files` are those of the listing that are to be loaded, into a table with these columns or else into a new one.
+pub fn survey(
+    listing: &Listing,
+    files: &[File],
+    options: &Options,
+    table: Option<&SchemaRef>,
+    depth: Depth,
+) -> Result<Survey> {
+    let known = table.iter().flat_map(|table| table.fields()).map(|field| Column {
+        name: field.name().clone(),
+        data_type: field.data_type().clone(),
+        origin: Origin::Given,
+        nulls: Vec::new(),
+    });
+    let columns = known.collect_vec();
+    let field_names = columns.iter().map(|column| column.name.clone()).collect();
+    let (stored, declared) = (columns.len(), listing.declared.clone());
+    let mut reading = Reading { columns, stored, options: options.clone(), declared, field_names };
+
+    let sample = sample(files, if options.merge_schema { Depth::Whole } else { depth });
+    let looks: Vec<_> = sample.par_iter().map(|file| look(file, &reading, depth)).collect();
+    let mut looks: Vec<Look> = looks.into_iter().try_collect()?;
+    let seen = gather(&mut looks, files, &reading)?;
+
+    let mut survey =
+        Survey { reading: Arc::new(reading.clone()), new_columns: Vec::new(), remarks: Vec::new() };
+    for (name, seen) in seen.iter().sorted_by_key(|(_, seen)| !seen.is_stored) {
+        let at = find(reading.columns[..stored].iter().map(|column| &column.name), name);
+        if at.is_none() && seen.is_stored && table.is_some() && !options.merge_schema {
+            // Binding the file refuses it, and names the file.
+            continue;
+        }
+        if at.is_some() && !seen.is_stored {
+            let message =
+                format!("the table has a column {name:?}, so it cannot be left out and filtered on");
+            return Err(Error::user("schema_mismatch", message));
+        }
+        let (column, remark) = seen.settle(name, at.map(|at| &reading.columns[at]), options)?;
+        let field = Field::new(&column.name, column.data_type.clone(), true);
+        if seen.is_stored && (at.is_none() || !remark.is_empty()) {
+            survey.remarks.push((field.clone(), remark));
+        }
+        match at {
+            Some(at) => reading.columns[at] = column,
+            None => reading.columns.push(column),
+        }
+        if at.is_none() && seen.is_stored {
+            reading.stored += 1;
+            survey.new_columns.push(field);
+        }
+    }
+    if reading.stored == 0 {
+        return Err(bad_file("there are no columns to load"));
+    }
+
+    for (file, Look { shape, .. }) in sample.iter().zip(looks) {
+        let bound = match shape {
+            Shape::Parquet(leaves) => parquet::bind(leaves, file, &reading).map(drop),
+            Shape::Csv(names) => reading.bind_all(&names, file).map(drop),
+            Shape::Json => Ok(()),
+        };
+        bound.map_err(|error| error.during(file.name()))?;
+    }
+    reading.filter()?;
+    Ok(Survey { reading: Arc::new(reading), ..survey })
+}
+
+/// Spread evenly, with the first and the last, since a source's columns change over time.
+fn sample(files: &[File], depth: Depth) -> Vec<&File> {
+    if depth == Depth::Whole || files.len() <= SAMPLED_FILES {
+        return files.iter().collect();
+    }
+    (0..SAMPLED_FILES).map(|nth| &files[nth * (files.len() - 1) / (SAMPLED_FILES - 1)]).collect()
+}
+
+/// By the name that each column will have.
+fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<IndexMap<String, Seen>> {
+    let options = &reading.options;
+    let mut by_source: IndexMap<String, Seen> = IndexMap::new();
+    let keeps_whole = |name: &str| reading.keeps_whole(name);
+    for leaf in reading.declared.iter().flatten().flat_map(|column| leaves(&column.field(), &keeps_whole)) {
+        by_source.entry(leaf.name.clone()).or_default().leaves.push(leaf);
+    }
+    for look in looks.iter_mut().filter(|_| reading.declared.is_none()) {
+        if let Shape::Parquet(leaves) = &look.shape {
+            for (leaf, _) in leaves {
+                by_source.entry(leaf.name.clone()).or_default().leaves.push(leaf.clone());
+            }
+        }
+        for (name, evidence) in look.evidence.drain(..) {
+            by_source.entry(name).or_default().evidence.merge(evidence);
+        }
+    }
+    for (name, value) in files.iter().flat_map(|file| &file.constants).unique() {
+        let seen = by_source.entry(name.clone()).or_default();
+        seen.is_in_folders = true;
+        // In a path, `month=01` is a number.
+        let value = value.as_deref().unwrap_or_default();
+        let value = value.strip_prefix('0').filter(|rest| rest.len() == 1).unwrap_or(value);
+        seen.evidence.add(value, false, &options.nulls, || "a folder's name".into());
+    }
+
+    let is_json = looks.iter().any(|look| matches!(look.shape, Shape::Json));
+    if is_json {
+        // An object that is null in some rows is no column of its own.
+        let names = by_source.keys().cloned().collect_vec();
+        let has_fields =
+            |name: &str| names.iter().any(|other| other.len() > name.len() && covers(name, other));
+        by_source
+            .retain(|name, seen| !(seen.evidence.is_empty() && seen.leaves.is_empty() && has_fields(name)));
+    }
+    let mut by_target: IndexMap<String, Seen> = IndexMap::new();
+    let sources = by_source.keys().cloned().collect_vec();
+    for (source, seen) in by_source {
+        let Some(target) = options.target(&source) else { continue };
+        // Files may differ in the case of a name.
+        let at = find(by_target.keys(), &target).filter(|_| !is_twice_in_a_file(&source, looks));
+        let all = match at {
+            Some(at) => &mut by_target[at],
+            None => by_target.entry(target).or_default(),
+        };
+        all.is_stored |= options.keeps(&source);
+        all.is_in_folders |= seen.is_in_folders;
+        all.leaves.extend(seen.leaves);
+        all.evidence.merge(seen.evidence);
+    }
+    // A field of JSON may first appear far into a file, and naming its type is how to provide for it.
+    for (name, _) in options.types.iter().filter(|_| is_json) {
+        if find(by_target.keys(), name).is_none() {
+            by_target.insert(name.clone(), Seen { is_stored: true, ..Seen::default() });
+        }
+    }
+    if !looks.is_empty() {
+        let skipped = options.skip.iter().filter(|_| !is_json);
+        require_known(
+            options.columns.iter().chain(skipped).chain(options.rename.iter().map(|it| &it.0)),
+            &sources,
+        )?;
+        require_known(options.types.iter().map(|(name, _)| name), &by_target.keys().cloned().collect_vec())?;
+    }
+    Ok(by_target)
+}
+
+fn is_twice_in_a_file(name: &str, looks: &[Look]) -> bool {
+    looks.iter().any(|look| match &look.shape {
+        Shape::Parquet(leaves) => {
+            leaves.iter().filter(|(it, _)| it.name.eq_ignore_ascii_case(name)).count() > 1
+        }
+        Shape::Csv(names) => names.iter().filter(|it| it.eq_ignore_ascii_case(name)).count() > 1,
+        Shape::Json => false,
+    })
+}
+
+/// A flag with a slip in it would otherwise do nothing, and say nothing.
+fn require_known<'a>(mut named: impl Iterator<Item = &'a String>, names: &[String]) -> Result<()> {
+    match named.find(|named| !names.iter().any(|name| covers(named, name))) {
+        None => Ok(()),
+        Some(unknown) => {
+            let message =
+                format!("a flag names the column {unknown:?}, but there are only {}", names.join(", "));
+            Err(Error::user("unknown_column", message))
+        }
+    }
+}
+
+impl Seen {
+    /// The column, and what there is to say about it. `known` is the table's.
+    fn settle(&self, name: &str, known: Option<&Column>, options: &Options) -> Result<(Column, String)> {
+        let (data_type, origin, why) = match (options.type_of(name), known) {
+            (Some(named), Some(known)) if *named != known.data_type => {
+                let message = format!(
+                    "the table's column {name:?} is {}; --type cannot change that",
+                    type_name(&known.data_type)
+                );
+                return Err(Error::user("schema_mismatch", message));
+            }
+            (Some(named), _) => (named.clone(), Origin::Named, "as --type says".into()),
+            (None, Some(known)) => (known.data_type.clone(), Origin::Given, String::new()),
+            (None, None) => match self.widest(name)? {
+                Some(declared) => (declared, Origin::Given, String::new()),
+                None => self.evidence.choose(name).map(|(guess, why)| (guess, Origin::Guessed, why))?,
+            },
+        };
+        let (nulls, about_nulls) = match self.evidence.usual_nulls() {
+            Some(usual) if data_type != DataType::Utf8View => usual,
+            _ => (options.nulls.clone(), String::new()),
+        };
+        let is = |test: fn(&DataType) -> bool| self.leaves.iter().any(|leaf| test(&leaf.data_type));
+        let has_zones = self.evidence.has_zones() || is(|it| matches!(it, DataType::Timestamp(_, Some(_))));
+        let remarks = [
+            (self.is_in_folders && known.is_none() && self.leaves.is_empty(), "from the names of folders"),
+            (true, &why),
+            (true, &about_nulls),
+            (has_zones && data_type == TIMESTAMP, "times with a zone are stored in UTC"),
+            (known.is_none() && is(DataType::is_nested), "as JSON"),
+        ];
+        let remark =
+            remarks.iter().filter(|(applies, it)| *applies && !it.is_empty()).map(|it| it.1).join("; ");
+        let name = known.map_or(name, |known| &known.name).into();
+        Ok((Column { name, data_type, origin, nulls }, remark))
+    }
+
+    /// The type that holds whatever the files declare, if any does declare one.
+    fn widest(&self, name: &str) -> Result<Option<DataType>> {
+        let mut widest = None;
+        for leaf in self.leaves.iter().filter(|leaf| !leaf.data_type.is_null()) {
+            let next = leaf.stored_type()?;
+            let so_far = widest.get_or_insert(next.clone());
+            *so_far = wider(so_far, &next).ok_or_else(|| {
+                let types = format!("{} in one file and {} in another", type_name(so_far), type_name(&next));
+                Error::user(
+                    "schema_mismatch",
+                    format!("column {name:?} is {types}; choose with --type {name}=TYPE"),
+                )
+            })?;
+        }
+        Ok(widest)
+    }
+}
+
+fn wider(a: &DataType, b: &DataType) -> Option<DataType> {
+    use DataType::*;
+    let digits = |of: &DataType| match *of {
+        Decimal128(digits, scale) => Some((digits - scale as u8, scale)),
+        Int8 | Int16 | Int32 | Int64 => Some(([3, 5, 10, 19][of.primitive_width()?.ilog2() as usize], 0)),
+        _ => None,
+    };
+    match (digits(a), digits(b)) {
+        _ if a == b => Some(a.clone()),
+        (Some(of_a), Some(of_b)) if a.is_integer() && b.is_integer() => {
+            Some(if of_a > of_b { a } else { b }.clone())
+        }
+        (Some(a), Some(b)) => Some(Decimal128((a.0.max(b.0) + a.1.max(b.1) as u8).min(38), a.1.max(b.1))),
+        _ if ballpark_storage::widens(a, b) => Some(b.clone()),
+        _ => ballpark_storage::widens(b, a).then(|| a.clone()),
+    }
+}

@@ -1,0 +1,121 @@
+//! Statements that change a table's rows or columns, and views.
+//!
+//! Each is put as a SELECT, so that its expressions mean just what they do in a query. A statement is accepted only if it
+//! reads the same when it is spelled again from the parts that are understood, so no clause can be ignored.
+
+mod alter;
+mod formulas;
+mod rows;
+
+use ballpark_catalog::{Change, Definition, Snapshot};
+use ballpark_error::{Error, Result};
+use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
+use itertools::Itertools;
+
+pub use self::formulas::{condition, stored_type_named};
+use super::definitions::{self, table_name};
+use super::parse;
+use super::query::Typed;
+use crate::{ExactPlan, Write};
+
+pub fn is_one(statement: &ast::Statement) -> bool {
+    use ast::Statement::*;
+    match statement {
+        CreateTable(create) => create.query.is_some(),
+        Drop { object_type, .. } => *object_type == ObjectType::View,
+        other => matches!(other, Delete(_) | Update(_) | Insert(_) | AlterTable(_) | CreateView(_)),
+    }
+}
+
+pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
+    let statement = parse::as_written(sql)?;
+    // The parts are about to be written out and parsed again.
+    if !parse::as_written(&statement.to_string()).is_ok_and(|again| again == statement) {
+        return Err(Error::user("unsupported", "this statement cannot be put as a query; add parentheses"));
+    }
+    Ok(match &statement {
+        ast::Statement::Delete(delete) => rows::delete(delete, snapshot)?,
+        ast::Statement::Update(update) => rows::update(update, snapshot)?,
+        ast::Statement::Insert(insert) => rows::insert(insert, snapshot)?,
+        ast::Statement::AlterTable(alter) => alter::plan(alter, snapshot)?,
+        ast::Statement::CreateTable(create) => create_table_as(create, snapshot)?,
+        ast::Statement::CreateView(create) => create_view(create, snapshot)?,
+        ast::Statement::Drop { object_type: ObjectType::View, if_exists, names, .. } if names.len() == 1 => {
+            match table_name(&names[0])? {
+                name if *if_exists && !snapshot.views.contains_key(&name) => {
+                    Write::Nothing { outcome: format!("there is no {name}") }
+                }
+                name => {
+                    Write::Define { outcome: format!("dropped {name}"), change: Change::DropView { name } }
+                }
+            }
+        }
+        _ => return Err(unsupported("DROP VIEW [IF EXISTS] name")),
+    })
+}
+
+fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
+    let name = table_name(&create.name)?;
+    let is_plain = !(create.external || create.temporary || create.or_replace) && create.columns.is_empty();
+    let Some(query) = create.query.as_ref().filter(|_| is_plain && create.constraints.is_empty()) else {
+        return Err(unsupported("CREATE TABLE [IF NOT EXISTS] name [WITH (options)] AS SELECT ..."));
+    };
+    if let Err(error) = snapshot.require_unused(&name) {
+        return if create.if_not_exists {
+            Ok(Write::Nothing { outcome: format!("{name} exists") })
+        } else {
+            Err(error)
+        };
+    }
+    let rows = exactly(&query.to_string(), snapshot)?;
+    let schema = ballpark_storage::stored_schema(&rows.schema)?;
+    let (shard_key, time_column) = definitions::layout(create, &schema)?;
+    Ok(Write::Append { table: Definition { name, schema, shard_key, time_column }, rows, creates: true })
+}
+
+fn create_view(create: &CreateView, snapshot: &Snapshot) -> Result<Write> {
+    let CreateView { name, columns, query, or_replace, if_not_exists, .. } = create;
+    let columns = columns.iter().map(|column| &column.name).join(", ");
+    let columns = if columns.is_empty() { columns } else { format!(" ({columns})") };
+    let (replace, unless) =
+        (if *or_replace { "OR REPLACE " } else { "" }, if *if_not_exists { "IF NOT EXISTS " } else { "" });
+    let understood = format!("CREATE {replace}VIEW {unless}{name}{columns} AS {query}");
+    require_same(create, &understood, "CREATE [OR REPLACE] VIEW name [(columns)] AS SELECT ...")?;
+
+    let name = table_name(name)?;
+    if *if_not_exists && snapshot.views.contains_key(&name) {
+        return Ok(Write::Nothing { outcome: format!("{name} exists") });
+    }
+    let sql =
+        if columns.is_empty() { query.to_string() } else { format!("SELECT * FROM ({query}) AS v{columns}") };
+    // Tried with the view in place, so that one which names itself is found out now.
+    let mut with_it = snapshot.clone();
+    std::sync::Arc::make_mut(&mut with_it.views).insert(name.clone(), sql.clone());
+    exactly(&sql, &with_it)?;
+    let outcome = format!("created {name}");
+    Ok(Write::Define { change: Change::CreateView { name, sql, or_replace: *or_replace }, outcome })
+}
+
+fn typed<'a>(sql: &'a str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {
+    match parse::parse(sql)? {
+        ast::Statement::Query(query) => Typed::new(query, sql, snapshot),
+        _ => Err(Error::user("bad_sql", "this must be a SELECT")),
+    }
+}
+
+fn exactly(sql: &str, snapshot: &Snapshot) -> Result<ExactPlan> {
+    typed(sql, snapshot)?.exact("its rows are to be stored")
+}
+
+/// A name as SQL writes it.
+pub fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+fn require_same(statement: &impl ToString, understood: &str, form: &str) -> Result<()> {
+    if statement.to_string() == understood { Ok(()) } else { Err(unsupported(form)) }
+}
+
+fn unsupported(form: &str) -> Error {
+    Error::user("unsupported", format!("this statement has more than is supported, which is {form}"))
+}

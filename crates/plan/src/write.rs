@@ -1,0 +1,77 @@
+//! What a statement that changes a table or a view comes to.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
+use arrow::compute::{filter_record_batch, not};
+use arrow::datatypes::SchemaRef;
+use ballpark_catalog::{Change, Definition, Table};
+use ballpark_error::Result;
+use ballpark_storage::{SegmentId, convert};
+use serde::{Deserialize, Serialize};
+
+use crate::{ExactPlan, Scalar};
+
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// DELETE, UPDATE, and most of ALTER TABLE.
+    Correct(CorrectionPlan),
+    /// INSERT and CREATE TABLE AS. The query gives every column of the table.
+    Append { table: Definition, rows: ExactPlan, creates: bool },
+    /// What the catalog alone can do, and a few words on what that was.
+    Define { change: Change, outcome: String },
+    /// IF EXISTS or IF NOT EXISTS has found nothing to do.
+    Nothing { outcome: String },
+}
+
+#[derive(Clone, Debug)]
+pub struct CorrectionPlan {
+    pub table: Arc<Table>,
+    pub becomes: Definition,
+    /// `None` if only names change.
+    pub rewrite: Option<Rewrite>,
+    /// How many rows match, for the segments whose statistics say that it is none or all.
+    pub known_matches: HashMap<SegmentId, u64>,
+}
+
+/// What becomes of a table's rows. It travels to the workers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rewrite {
+    /// The columns before.
+    pub schema: SchemaRef,
+    /// Which rows it applies to. It is never NULL.
+    pub condition: Option<Scalar>,
+    /// Each column of those rows afterwards, where `None` is NULL. Without any, the rows are deleted.
+    pub columns: Vec<Option<Scalar>>,
+}
+
+impl Rewrite {
+    pub fn deletes(&self) -> bool {
+        self.columns.is_empty()
+    }
+
+    /// The same rows afterwards, in the columns of `table`. New values are computed only for the rows that match.
+    pub fn apply(&self, rows: &RecordBatch, table: &SchemaRef) -> Result<Vec<RecordBatch>> {
+        let evaluate = |scalar: &Scalar, rows: &RecordBatch| -> Result<ArrayRef> {
+            scalar.evaluate(
+                scalar.columns().iter().map(|&at| rows.column(at).clone()).collect(),
+                rows.num_rows(),
+            )
+        };
+        let (mut batches, mut matching) = (Vec::new(), rows.clone());
+        if let Some(condition) = &self.condition {
+            let matches: BooleanArray = evaluate(condition, rows)?.as_boolean().clone();
+            batches.push(filter_record_batch(rows, &not(&matches)?)?);
+            matching = filter_record_batch(rows, &matches)?;
+        }
+        if !self.deletes() && matching.num_rows() > 0 {
+            let columns = self.columns.iter().zip(table.fields()).map(|(value, field)| match value {
+                Some(value) => convert(&evaluate(value, &matching)?, field.data_type()),
+                None => Ok(new_null_array(field.data_type(), matching.num_rows())),
+            });
+            batches.push(RecordBatch::try_new(table.clone(), columns.collect::<Result<_>>()?)?);
+        }
+        Ok(batches)
+    }
+}

@@ -1,0 +1,192 @@
+//! The routes by which rows come in, and by which a load is taken back.
+
+mod ipc;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Path, Query, State};
+use axum::routing::{delete, get, post};
+use axum::{Json, Router};
+use ballpark_catalog::Provenance;
+use ballpark_cluster::{Import, LoadRequest, Loaded, Publish, Role, Rows};
+use ballpark_error::{Error, Result};
+use ballpark_lake::{File, Places, Reading};
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::{Authenticated, Refusal, STALL};
+use crate::gateway::Gateway;
+
+/// In the metadata of a load's schema: a JSON object with the version of each file that the rows are from.
+pub const FILES_KEY: &str = "ballpark.files";
+const MAX_JSON_BYTES: usize = 64 << 20;
+const PROGRESS_EVERY: Duration = Duration::from_millis(500);
+
+pub fn routes() -> Router<Arc<Gateway>> {
+    Router::new()
+        .route("/v1/tables/{name}/load", post(load))
+        .route("/v1/tables/{name}/import", post(import))
+        .route("/v1/tables/{name}/publish", post(publish))
+        .route("/v1/tables/{name}/sources", get(sources))
+        .route("/v1/tables/{name}/loads/{id}", delete(undo))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Options {
+    shard_key: Option<String>,
+    time_column: Option<String>,
+    load_id: Option<String>,
+    staging: Option<String>,
+    #[serde(default)]
+    new_files_only: bool,
+}
+
+type Given = Result<Query<Options>, QueryRejection>;
+
+fn request(table: String, options: Given) -> Result<LoadRequest> {
+    let Query(Options { shard_key, time_column, load_id, staging, new_files_only }) =
+        options.map_err(|error| Error::user("bad_request", error.body_text()))?;
+    Ok(LoadRequest {
+        table,
+        shard_key,
+        time_column,
+        load_id,
+        staging,
+        new_files_only,
+        ..LoadRequest::default()
+    })
+}
+
+async fn load(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(table): Path<String>,
+    options: Given,
+    body: Body,
+) -> Result<Json<Loaded>, Refusal> {
+    caller.require(Role::Loader, "load")?;
+    let (request, mut reader) = (request(table, options)?, ipc::Reader::new(body));
+    let schema = reader.schema().await?;
+    let files = schema.metadata().get(FILES_KEY).map(|files| from_json(files.as_bytes())).transpose()?;
+    let schema = Arc::new(arrow::datatypes::Schema::new(schema.fields().clone()));
+    let request = LoadRequest { schema: schema.clone(), files: files.unwrap_or_default(), ..request };
+    let batches = async_stream::try_stream! {
+        while let Some(batch) = reader.batch(&schema).await? {
+            yield batch;
+        }
+    };
+    Ok(Json(gateway.load(request, Rows::Sent(batches.boxed()), &caller).await?))
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ImportRequest {
+    pub files: Vec<File>,
+    pub reading: Arc<Reading>,
+}
+
+/// The reply to an import is one of these a line, and ends with either of the last two.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportLine {
+    BytesRead(u64),
+    Loaded(Loaded),
+    Failed(Error),
+}
+
+async fn import(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(table): Path<String>,
+    options: Given,
+    body: Body,
+) -> Result<Body, Refusal> {
+    caller.require(Role::Loader, "load")?;
+    let (request, ImportRequest { files, reading }) = (request(table, options)?, json_body(body).await?);
+    let request = LoadRequest { schema: reading.schema(), files: File::versions(&files), ..request };
+    let bytes_read = Arc::new(AtomicU64::new(0));
+    let import = Rows::Imported(Import { files, reading, bytes_read: bytes_read.clone() });
+    let lines = async_stream::stream! {
+        let mut loading = std::pin::pin!(gateway.load(request, import, &caller));
+        loop {
+            yield ImportLine::BytesRead(bytes_read.load(Ordering::Relaxed));
+            if let Ok(outcome) = timeout(PROGRESS_EVERY, &mut loading).await {
+                break yield outcome.map_or_else(ImportLine::Failed, ImportLine::Loaded);
+            }
+        }
+    };
+    Ok(Body::from_stream(lines.map(|line| Ok::<_, Infallible>(Bytes::from(format!("{}\n", json!(line)))))))
+}
+
+async fn publish(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(table): Path<String>,
+    body: Body,
+) -> Result<Json<Loaded>, Refusal> {
+    caller.require(Role::Loader, "load")?;
+    let request: Publish = json_body(body).await?;
+    if request.replacing.is_some() {
+        caller.require(Role::Admin, "replace rows")?;
+    }
+    Ok(Json(gateway.coordinator.publish(&table, request).await?))
+}
+
+/// What a client needs to know to plan a load.
+#[derive(Serialize, Deserialize)]
+pub struct Sources {
+    /// What the table has so far. Empty if there is no such table.
+    pub provenance: Arc<Provenance>,
+    /// Whether it has had the load with the id that was asked about.
+    pub has_load: bool,
+    /// From where workers may read.
+    pub allowed: Places,
+    pub workers: usize,
+}
+
+async fn sources(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(table): Path<String>,
+    Query(options): Query<BTreeMap<String, String>>,
+) -> Result<Json<Sources>, Refusal> {
+    caller.require(Role::Loader, "load")?;
+    let coordinator = &gateway.coordinator;
+    let snapshot = coordinator.catalog.latest().await?;
+    Ok(Json(Sources {
+        provenance: snapshot.tables.get(&table).map(|table| table.provenance.clone()).unwrap_or_default(),
+        has_load: options.get("load_id").is_some_and(|id| coordinator.catalog.receipt(&table, id).is_some()),
+        allowed: coordinator.allowed_sources().clone(),
+        workers: snapshot.workers.len(),
+    }))
+}
+
+async fn undo(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path((table, load_id)): Path<(String, String)>,
+) -> Result<Json<Value>, Refusal> {
+    caller.require(Role::Admin, "undo a load")?;
+    Ok(Json(json!({ "rows": gateway.coordinator.undo_load(&table, &load_id).await? })))
+}
+
+pub(super) async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T> {
+    let body = timeout(STALL, axum::body::to_bytes(body, MAX_JSON_BYTES)).await;
+    let too_large = || Error::user("too_large", "the request's body is too long, or did not arrive");
+    from_json(&body.ok().and_then(|body| body.ok()).ok_or_else(too_large)?)
+}
+
+fn from_json<T: DeserializeOwned>(text: &[u8]) -> Result<T> {
+    serde_json::from_slice(text).map_err(|error| {
+        Error::user("bad_request", format!("this is not the JSON that was expected: {error}"))
+    })
+}
