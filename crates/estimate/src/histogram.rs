@@ -14,8 +14,8 @@ use std::collections::HashMap;
 use foldhash::fast::FixedState;
 use serde::{Deserialize, Serialize};
 
-use crate::interval::{self, Evidence};
-use crate::warnings::Unseen;
+use crate::interval::Evidence;
+use crate::{Class, Draw};
 
 const BUNDLES: usize = 16;
 /// A bucket is the doubles that share their sign, exponent and first 8 bits: at most 0.4% wide.
@@ -25,8 +25,6 @@ const MOST_BUCKETS: usize = 1 << 19;
 const FEWEST_BUCKETS_EACH: usize = 8;
 /// The largest groups decide when an answer is usable, and keep their narrow buckets.
 const SPARED_GROUPS: usize = 40;
-/// A bound needs this many independent contributions beyond it.
-const LEAST_TAIL: f64 = 5.0;
 
 /// One for each group.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,15 +65,17 @@ impl Histograms {
         self.groups.resize_with(groups, Histogram::default);
     }
 
-    /// Counts a value `rows` times. It comes from the `drawn`th slice of a partition, or else is read in full.
-    pub fn add(&mut self, group: u32, value: f64, rows: f32, partition: u32, drawn: Option<u32>) {
+    /// Counts a value `rows` times. Its unit is an ordinary one, or else of the take-all class.
+    pub fn add(&mut self, group: u32, value: f64, rows: f32, partition: u32, draw: Draw) {
         let histogram = &mut self.groups[group as usize];
         let narrowest = (flip(value.to_bits() as i64) >> DROPPED_BITS) as i32;
         let bucket = histogram.buckets.entry(narrowest >> histogram.halvings).or_default();
-        let Some(drawn) = drawn else { return bucket.certain += rows };
+        if draw.class() == Class::TAKE_ALL {
+            return bucket.certain += rows;
+        }
         bucket.sampled += rows;
-        bucket.differences.0[(partition + drawn / 2) as usize % BUNDLES] +=
-            if drawn % 2 == 0 { rows } else { -rows };
+        bucket.differences.0[draw.bundle(partition, BUNDLES)] +=
+            if draw.slice_of_pair() == 0 { rows } else { -rows };
     }
 
     /// Adds the other's group `i` to our group `into[i]`.
@@ -107,15 +107,15 @@ impl Histograms {
         }
     }
 
-    /// The value below which a share `p` of a group's rows lie. `evidence` is that for the count of those rows.
-    pub fn percentile(
+    /// The value below which a share `p` of a group's rows lie. `evidence` is that for the group's count of rows.
+    pub(crate) fn percentile(
         &self,
         group: usize,
         p: f64,
-        evidence: Evidence,
+        (evidence, fraction): (Evidence, f64),
         confidence: f64,
     ) -> Option<Percentile> {
-        let (histogram, fraction) = (&self.groups[group], evidence.fraction);
+        let histogram = &self.groups[group];
         let mut buckets: Vec<_> =
             histogram.buckets.iter().map(|(&number, bucket)| (number, bucket)).collect();
         buckets.sort_unstable_by_key(|&(number, _)| number);
@@ -141,17 +141,16 @@ impl Histograms {
         };
         // With many ties the bucket's two edges are far apart in share, and the answer may cross either.
         let squares = spread(at).max(spread(at + 1)) / (rows * rows);
-        let freedom = (evidence.freedom.recip() + (BUNDLES as f64).recip()).recip();
-        let seen = evidence.seen * 2.0 * p.min(1.0 - p);
-        // Those of the count are in rows, and this is a share.
-        let unseen = Unseen { strangers: evidence.unseen.strangers / (rows * rows), ..evidence.unseen };
-        let reach = interval::half_width(squares, Evidence { freedom, seen, fraction, unseen }, confidence)
-            .map(|it| it.stated);
-
-        let edges = |share: f64| {
-            let is_inside = share.min(1.0 - share) * evidence.seen > LEAST_TAIL;
-            is_inside.then(|| histogram.edges(buckets[holding(share)].0))
+        let of_share = Evidence {
+            variance: squares * (1.0 - fraction) / (fraction * fraction),
+            freedom: evidence.freedom.min(BUNDLES as f64),
+            bound: evidence.bound * p.max(1.0 - p) / rows,
+            ..evidence
         };
+        let reach = of_share.half_width(confidence).map(|it| it.stated);
+
+        let edges =
+            |share: f64| (0.0 < share && share < 1.0).then(|| histogram.edges(buckets[holding(share)].0));
         let low = reach.and_then(|reach| edges(p - reach)).map(|edges| edges.0).filter(|it| it.is_finite());
         let high = reach.and_then(|reach| edges(p + reach)).map(|edges| edges.1).filter(|it| it.is_finite());
         value.is_finite().then_some(Percentile { value, low, high })
@@ -222,17 +221,18 @@ mod tests {
     use super::*;
 
     const KEYS: usize = 4_000;
-    const EVIDENCE: Evidence =
-        Evidence { freedom: 128.0, seen: KEYS as f64, fraction: 0.01, unseen: Unseen::NOTHING };
+    const EVIDENCE: (Evidence, f64) =
+        (Evidence { variance: 0.0, freedom: 128.0, rows: 10.0 * KEYS as f64, bound: 10.0 / 0.01 }, 0.01);
 
     /// A sample of keys with 10 equal rows each, from values spread evenly between -300 and 700.
     fn sample(seed: u64) -> Histograms {
         let (mut random, mut histograms) = (ChaCha8Rng::seed_from_u64(seed), Histograms::default());
         histograms.grow(1);
         for _ in 0..KEYS {
-            let (partition, drawn) = (random.random_range(0..32), Some(random.random_range(0..8)));
+            let partition = random.random_range(0..32);
+            let draw = Draw::new(Class::ORDINARY, 0, random.random_range(0..8), false);
             let value = random.random_range(-300.0..700.0);
-            (0..10).for_each(|_| histograms.add(0, value, 1.0, partition, drawn));
+            (0..10).for_each(|_| histograms.add(0, value, 1.0, partition, draw));
         }
         histograms
     }
@@ -261,7 +261,7 @@ mod tests {
     #[test]
     fn certain_rows_stand_only_for_themselves() {
         let mut histograms = sample(0);
-        histograms.add(0, 1e9, 800_000.0, 0, None);
+        histograms.add(0, 1e9, 800_000.0, 0, Draw::new(Class::TAKE_ALL, 0, 0, false));
         let (low, high) = bounds(&histograms, 0.5).unwrap();
         assert!(low <= 300.0 && (300.0..350.0).contains(&high), "{low} {high}");
     }

@@ -1,27 +1,30 @@
-//! Moments, strata and intervals. Pure: no I/O, no async, no SQL.
+//! Designs, estimators and intervals. Pure: no I/O, no async, no SQL.
 //!
-//! [`Sampling`] names what is read. [`Moments`] adds up what was found, and [`PairedSample`] estimates from it; or
-//! [`Margins`] and [`Rectangle`] do, where both sides of a join are sampled. [`Warnings`] say what a sample may
-//! lack, and [`interval`] decides how much may be claimed.
+//! `docs/estimator.md` derives all of it, and each module is a section of that page:
+//!
+//! ```text
+//! design      which units are read when: strata, slices, pairs and size classes
+//! moments     totals and their variance, where one table is sampled
+//! margins     the same where both sides of a join are
+//! limits      the most that one unread unit could add
+//! interval    the one rule that makes a half-width of those two
+//! histogram   percentiles, by the same rule
+//! ```
 
+mod cells;
+mod design;
 mod histogram;
-pub mod interval;
+mod interval;
+mod limits;
 mod margins;
 mod moments;
-mod paired;
-mod raw;
-mod sampling;
-mod tail;
-mod warnings;
 
+pub use design::{Class, Draw, Sampling};
 pub use histogram::{Histograms, Percentile, flip};
 pub use interval::Width;
-pub use margins::{Margins, Mark, Rectangle};
-pub use moments::{Moments, Pairs};
-pub use paired::PairedSample;
-pub use sampling::Sampling;
-pub use tail::Tail;
-pub use warnings::{Ends, HeavyKeys, Values, Warning, Warnings};
+pub use limits::{Addend, Ends, Limits};
+pub use margins::{Margins, Mark, TwoSided};
+pub use moments::{Moments, OneSided};
 
 /// What a sample says about each group's totals. A query has a few *measures*, each a plain sum over
 /// joined rows; every aggregate and every expression over aggregates is a function of them.
@@ -32,16 +35,15 @@ pub trait Estimator {
     fn total(&self, group: usize, measure: usize) -> f64;
 
     /// The half-width of an interval for `Σ gradient[m] · total(m)`, which by the delta method serves any
-    /// smooth function with that gradient. `None` where the evidence is too thin to state one.
+    /// smooth function with that gradient. `None` where nothing bounds what is unread.
     fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<Width>;
 
-    /// The value below which a share `p` of a group's rows lie, in one of the query's distributions. The measure `count` counts
-    /// those rows. `None` if there are none, or if the sample keeps no distributions.
+    /// The value below which a share `p` of a group's rows lie, in one of the query's distributions. `None` if
+    /// there are no such rows, or if the sample keeps no distributions.
     fn percentile(
         &self,
         _group: usize,
         _distribution: usize,
-        _count: usize,
         _p: f64,
         _confidence: f64,
     ) -> Option<Percentile> {

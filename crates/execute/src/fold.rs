@@ -2,15 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, UInt8Array};
+use arrow::array::{ArrayRef, Int64Array, UInt32Array};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_estimate::Mark;
 use ballpark_plan::{Polynomial, Scalar};
-use ballpark_storage::Position;
 
 use crate::dictionary::Keys;
-use crate::frame::{Frame, pick};
+use crate::frame::Frame;
 use crate::numbers::{Numbers, Sums};
 
 /// A fold that may repeat a key starts afresh at this many, which bounds its memory.
@@ -22,35 +20,36 @@ pub type Shape<'a> = (&'a [Scalar], &'a [Polynomial]);
 pub struct HashFold<'a> {
     scalars: &'a [Scalar],
     polynomials: &'a [Polynomial],
-    /// Whether origins are marks, and rows of different classes must stay apart.
-    marked: bool,
+    /// Whether rows differ in their draws, and must then stay apart.
+    is_labelled: bool,
     keys: Keys,
     sums: Vec<Sums>,
-    origins: Vec<Position>,
+    /// The first row of each key, with no columns.
+    firsts: Frame,
 }
 
 impl<'a> HashFold<'a> {
-    pub fn new(keys: &'a [Scalar], sums: &'a [Polynomial], marked: bool) -> Self {
+    pub fn new(keys: &'a [Scalar], sums: &'a [Polynomial], is_labelled: bool) -> Self {
         let types = keys.iter().map(|key| key.data_type().clone());
         Self {
             scalars: keys,
             polynomials: sums,
-            marked,
-            keys: Keys::new(types.chain(marked.then_some(DataType::UInt8)).collect()),
+            is_labelled,
+            keys: Keys::new(types.chain(is_labelled.then_some(DataType::UInt32)).collect()),
             sums: sums.iter().map(Sums::new).collect(),
-            origins: Vec::new(),
+            firsts: Frame::EMPTY,
         }
     }
 
     pub fn add(&mut self, frame: &Frame) -> Result<()> {
         let mut keys = frame.keys(self.scalars)?;
-        if self.marked {
-            keys.push(Arc::new(UInt8Array::from_iter_values(
-                frame.origins.iter().map(|&mark| Mark(mark).class()),
-            )));
+        if self.is_labelled {
+            keys.push(Arc::new(UInt32Array::from(frame.draws.clone())));
         }
         let (ids, firsts) = self.keys.intern(&keys, frame.rows())?;
-        self.origins.extend(pick(&frame.origins, firsts.values()));
+        let firsts = frame.derive(firsts.values(), Vec::new());
+        self.firsts.draws.extend(firsts.draws);
+        self.firsts.positions.extend(firsts.positions);
         for (sums, polynomial) in self.sums.iter_mut().zip(self.polynomials) {
             sums.grow(self.keys.len());
             sums.add(&frame.numbers(polynomial)?, &ids)?;
@@ -72,12 +71,12 @@ impl<'a> HashFold<'a> {
     }
 
     pub fn drain(&mut self) -> Result<Frame> {
-        let Self { keys, sums, origins, .. } =
-            std::mem::replace(self, Self::new(self.scalars, self.polynomials, self.marked));
+        let Self { keys, sums, firsts, .. } =
+            std::mem::replace(self, Self::new(self.scalars, self.polynomials, self.is_labelled));
         let mut columns = keys.columns()?;
         columns.truncate(self.scalars.len());
         columns.extend(sums.iter().map(|sums| sums.numbers().into_array()));
-        Ok(Frame { columns, origins })
+        Ok(Frame { columns, ..firsts })
     }
 }
 
@@ -87,7 +86,7 @@ pub fn each_row(frame: Frame, keys: &[Scalar], sums: &[Polynomial]) -> Result<Fr
     for sum in sums {
         columns.push(frame.numbers(sum).map(Numbers::into_array)?);
     }
-    Ok(Frame { columns, origins: frame.origins })
+    Ok(Frame { columns, ..frame })
 }
 
 /// The number of rows in each run.

@@ -26,17 +26,29 @@ pub const FRAME_ROWS: usize = 64 << 10;
 pub struct Frame {
     /// Decimals and exact sums may be narrower than their declared type: see [`widen`].
     pub columns: Vec<ArrayRef>,
-    /// For each row, the position of the driver's key that it came from. Rows of one key are one piece of
-    /// evidence, however many they are.
-    pub origins: Vec<Position>,
+    /// For each row, how its row of the driver was [drawn](ballpark_estimate::Draw). In a shuffled join, its
+    /// [mark](ballpark_estimate::Mark).
+    pub draws: Vec<u32>,
+    /// The position of that row. Empty unless an aligned join is still to come.
+    pub positions: Vec<Position>,
 }
 
 impl Frame {
     /// No rows, which no step looks at. Handing it on gives a long step the chance to be stopped.
-    pub const EMPTY: Self = Self { columns: Vec::new(), origins: Vec::new() };
+    pub const EMPTY: Self = Self::new(Vec::new(), Vec::new());
+
+    pub const fn new(columns: Vec<ArrayRef>, draws: Vec<u32>) -> Self {
+        Self { columns, draws, positions: Vec::new() }
+    }
+
+    /// Other columns for some of its rows.
+    pub fn derive(&self, rows: &[u32], columns: Vec<ArrayRef>) -> Self {
+        let positions = if self.positions.is_empty() { Vec::new() } else { pick(&self.positions, rows) };
+        Self { columns, draws: pick(&self.draws, rows), positions }
+    }
 
     pub fn rows(&self) -> usize {
-        self.origins.len()
+        self.draws.len()
     }
 
     pub fn evaluate(&self, scalar: &Scalar) -> Result<ArrayRef> {
@@ -61,12 +73,16 @@ impl Frame {
     }
 
     pub fn take(&self, rows: &UInt32Array) -> Result<Self> {
-        Ok(Self { columns: take_all(&self.columns, rows)?, origins: pick(&self.origins, rows.values()) })
+        Ok(self.derive(rows.values(), take_all(&self.columns, rows)?))
     }
 
     pub fn slice(&self, rows: Range<usize>) -> Self {
         let columns = self.columns.iter().map(|column| column.slice(rows.start, rows.len())).collect();
-        Self { columns, origins: self.origins[rows].to_vec() }
+        Self {
+            columns,
+            positions: self.positions.get(rows.clone()).unwrap_or_default().to_vec(),
+            draws: self.draws[rows].to_vec(),
+        }
     }
 
     /// About what these rows take in memory, if nothing else shares their buffers.
@@ -75,7 +91,7 @@ impl Frame {
             Some(width) => width * column.len(),
             None => column.get_buffer_memory_size(),
         };
-        self.columns.iter().map(of).sum::<usize>() + size_of_val(&*self.origins)
+        self.columns.iter().map(of).sum::<usize>() + size_of_val(&*self.draws)
     }
 
     pub fn filter(self, keep: &BooleanBuffer) -> Result<Self> {

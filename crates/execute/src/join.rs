@@ -1,17 +1,13 @@
 //! Hash joins: an index of the right side, probed by one frame of the left after another.
 
-use std::sync::OnceLock;
-
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use ballpark_error::Result;
 use ballpark_plan::{Join, JoinKind, Scalar};
 
-use crate::dictionary::{ABSENT, Dictionary, nulls_of};
-use crate::frame::{FRAME_ROWS, Frame, key_of, pick, truths};
-use crate::heavy::{Found, Heavy, Sightings};
-use crate::lineage::Weights;
+use crate::dictionary::{ABSENT, Dictionary, key_hashes, nulls_of};
+use crate::frame::{FRAME_ROWS, Frame, key_of, pick, take_all, truths};
 use crate::numbers::Numbers;
 use crate::steps::Sink;
 
@@ -26,9 +22,6 @@ pub struct Index {
     repeats: Option<Repeats>,
     /// The rows with no NULL in their key.
     joinable: Option<NullBuffer>,
-    /// By each column, and last by the number of rows. Worked out when a query first sums it.
-    heavy: Vec<OnceLock<Option<Heavy>>>,
-    fan_out: OnceLock<Option<f64>>,
 }
 
 /// The rows of key `k` are `rows[starts[k]..starts[k + 1]]`.
@@ -45,13 +38,12 @@ impl Index {
         let keys = keys.iter().map(key).collect::<Result<Vec<_>>>()?;
         let (ids, joinable) = (dictionary.intern(&keys, rows)?, nulls_of(&keys));
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
-        let heavy = (0..=columns.len()).map(|_| OnceLock::new()).collect();
-        Ok(Self { columns, marks: None, dictionary, repeats, joinable, heavy, fan_out: OnceLock::new() })
+        Ok(Self { columns, marks: None, dictionary, repeats, joinable })
     }
 
-    pub fn marked(Frame { columns, origins }: Frame, keys: &[Scalar]) -> Result<Self> {
-        let index = Self::new(columns, origins.len(), keys)?;
-        Ok(Self { marks: Some(origins), ..index })
+    pub fn marked(Frame { columns, draws, .. }: Frame, keys: &[Scalar]) -> Result<Self> {
+        let index = Self::new(columns, draws.len(), keys)?;
+        Ok(Self { marks: Some(draws), ..index })
     }
 
     pub fn bytes(&self) -> usize {
@@ -63,44 +55,31 @@ impl Index {
             + self.marks.as_ref().map_or(0, |marks| 4 * marks.len())
     }
 
-    /// How the keys that were found weigh, by their number of rows and by each of `weights`.
-    pub fn sight(&self, weights: &Weights, found: Found) -> Sightings {
-        let fan_out = *self.fan_out.get_or_init(|| self.fan_out(weights));
-        let by = |column: usize| {
-            let values = match self.columns.get(column) {
-                Some(values) => Numbers::of(values).ok()?.floats().into_owned(),
-                None => vec![1.0; self.repeats.as_ref()?.rows.len()],
-            };
-            let is_value = weights.are_values && column < self.columns.len();
-            let usual = if is_value { values.iter().sum::<f64>() / values.len() as f64 } else { 0.0 };
-            Heavy::among(self.of_each_key(|row| values[row] - usual), fan_out)
+    /// For each key, what its rows weigh together. A row weighs the product of the columns that count the rows folded
+    /// into it, times what `of_mark` makes of its mark. A key that nothing can join weighs nothing.
+    pub fn weights(&self, counts: &[usize], of_mark: fn(u32) -> f64) -> Result<Vec<f32>> {
+        let counts = counts.iter().map(|&at| Ok(Numbers::of(&self.columns[at])?.floats().into_owned()));
+        let counts = counts.collect::<Result<Vec<_>>>()?;
+        let of_row = |row: usize| {
+            let is_joinable = self.joinable.as_ref().is_none_or(|rows| rows.is_valid(row));
+            let size = self.marks.as_ref().map_or(1.0, |marks| of_mark(marks[row]));
+            if is_joinable { size * counts.iter().map(|counts| counts[row]).product::<f64>() } else { 0.0 }
         };
-        let columns = weights.columns.iter().copied().chain([self.columns.len()]);
-        let heavy = columns.filter_map(|column| self.heavy[column].get_or_init(|| by(column)).as_ref());
-        let sightings = heavy.map(|heavy| heavy.sight(found)).reduce(|mut all, more| {
-            all += more;
-            all
-        });
-        sightings.unwrap_or_else(|| Sightings::of_usual_keys(found)).with_partners(fan_out)
-    }
-
-    /// The most rows that one key had, before any were folded together.
-    fn fan_out(&self, weights: &Weights) -> Option<f64> {
-        if weights.are_values {
-            return self.of_each_key(|_| 1.0).reduce(f64::max);
-        }
-        let counts = Numbers::of(&self.columns[weights.count?]).ok()?.floats().into_owned();
-        self.of_each_key(|row| counts[row]).reduce(f64::max)
-    }
-
-    /// The sum over its rows. A key that nothing can join has none.
-    fn of_each_key(&self, of_row: impl Fn(usize) -> f64) -> impl Iterator<Item = f64> {
-        let is_joinable = |row| self.joinable.as_ref().is_none_or(|rows| rows.is_valid(row));
-        let of_row = move |row| if is_joinable(row) { of_row(row) } else { 0.0 };
-        (0..self.dictionary.len() as u32).map(move |id| match &self.repeats {
+        let of_key = |id: u32| match &self.repeats {
             Some(repeats) => repeats.of(id).iter().map(|&row| of_row(row as usize)).sum(),
             None => of_row(id as usize),
-        })
+        };
+        Ok((0..self.dictionary.len() as u32).map(|id| of_key(id) as f32).collect())
+    }
+
+    /// The hashes of the keys with these ids.
+    pub fn hashes(&self, ids: &[u32], keys: &[Scalar]) -> Result<Vec<Option<u64>>> {
+        let rows = ids.iter().map(|&id| self.repeats.as_ref().map_or(id, |repeats| repeats.of(id)[0]));
+        let columns = take_all(&self.columns, &UInt32Array::from_iter_values(rows))?;
+        key_hashes(
+            &keys.iter().map(|key| key_of(&columns, ids.len(), key)).collect::<Result<Vec<_>>>()?,
+            ids.len(),
+        )
     }
 
     /// The id of each row's key, or [`ABSENT`].
@@ -164,7 +143,7 @@ impl Index {
             Some(at) => Ok(new_null_array(self.columns[at].data_type(), alone.len())),
         };
         let columns = join.columns.iter().map(column).collect::<Result<_>>()?;
-        sink(Frame { columns, origins: pick(&left.origins, alone.values()) })
+        sink(left.derive(alone.values(), columns))
     }
 
     /// Lists every pair of rows with equal keys, a frame's worth at a time.
@@ -213,14 +192,15 @@ impl Index {
             Some(at) => Ok(take(&self.columns[at], &pairs.right, None)?),
         };
         let columns = columns.iter().map(column).collect::<Result<_>>()?;
-        let mut origins = pick(&left.origins, pairs.left.values());
+        let mut joined = left.derive(pairs.left.values(), columns);
         if let Some(marks) = &self.marks {
-            origins
+            joined
+                .draws
                 .iter_mut()
                 .zip(pairs.right.values())
-                .for_each(|(origin, &row)| *origin |= marks[row as usize]);
+                .for_each(|(mark, &row)| *mark |= marks[row as usize]);
         }
-        Ok(Frame { columns, origins })
+        Ok(joined)
     }
 }
 

@@ -1,22 +1,25 @@
 //! Getting a lookup ready to be probed, from segments that the worker keeps or from rows that were gathered.
 
 use std::hash::Hash;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use ballpark_error::Result;
-use ballpark_plan::{Edition, Recipe, Scalar, Source, Stop};
+use arrow::array::ArrayRef;
+use ballpark_error::{Error, Result};
+use ballpark_plan::{Edition, Lookup, Recipe, Scalar, Source, Step, Stop};
 use ballpark_storage::{Position, positions_of_partition};
 use bytes::Bytes;
+use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::dictionary::is_integer;
 use crate::directory::Directory;
 use crate::frame::{concatenate, key_of, pack, unpack};
 use crate::join::Index;
-use crate::lineage::lookups_of;
+use crate::lineage::{count_columns, lookups_of, multiplying_inputs};
+use crate::sample::{Batch, HeavyKeys, OutlierKeys, Sizer, large_keys};
 use crate::sieve::Sieve;
-use crate::slices::Slice;
-use crate::{Program, Segments, seek};
+use crate::{Counts, Program, Segments};
 
 /// A gathered partition is read in pieces of about this many rows, which bounds its aligned joins' memory.
 const GATHER_ROWS: u64 = 4 << 20;
@@ -28,8 +31,11 @@ const DIRECTORIES: usize = 24;
 pub struct Prepared {
     /// Random, and so unlike that of any other.
     identity: u128,
-    /// Of all its rows; or if it is sought, of its [witness](seek::witness).
+    /// Of all its rows; or if it is sought, of those of its large keys.
     pub(crate) index: Index,
+    pub(crate) heavy: HeavyKeys,
+    /// If it is of outliers, what their sizes are relative to.
+    pub(crate) counts: Vec<Counts>,
     /// If it was gathered: for each key that is an integer, what the driver's scan can sift its rows by.
     pub(crate) sieves: Vec<Option<Sieve>>,
     /// If it is sought, and suits one.
@@ -37,12 +43,39 @@ pub struct Prepared {
 }
 
 impl Prepared {
-    fn of(index: Index) -> Self {
-        Self { identity: rand::random(), index, sieves: Vec::new(), directory: None }
+    fn of(index: Index, heavy: HeavyKeys) -> Self {
+        Self {
+            identity: rand::random(),
+            index,
+            heavy,
+            counts: Vec::new(),
+            sieves: Vec::new(),
+            directory: None,
+        }
+    }
+
+    /// `others` is the most rows of a key that is not among these.
+    fn of_rows(
+        recipe: &Recipe,
+        lookup: &Lookup,
+        (columns, rows): (Vec<ArrayRef>, usize),
+        others: Option<f32>,
+    ) -> Result<Self> {
+        let index = Index::new(columns, rows, &lookup.keys)?;
+        let key_rows = index.weights(&count_columns(recipe, &lookup.rows), |_| 1.0)?;
+        let heavy = HeavyKeys::by_rows(&key_rows, others, |ids| index.hashes(ids, &lookup.keys))?;
+        Ok(Self::of(index, heavy))
+    }
+
+    fn of_outliers(pieces: Vec<OutlierKeys>, inputs: usize) -> Result<Self> {
+        let mut counts = vec![Counts::default(); inputs];
+        pieces.iter().for_each(|piece| Counts::add_all(&mut counts, &piece.counts));
+        let heavy = HeavyKeys::new(1.0, pieces.into_iter().flat_map(|piece| piece.excess));
+        Ok(Self { counts, ..Self::of(Index::new(Vec::new(), 0, &[])?, heavy) })
     }
 
     pub fn bytes(&self) -> usize {
-        self.index.bytes() + self.directory.as_ref().map_or(0, Directory::bytes)
+        self.index.bytes() + self.heavy.bytes() + self.directory.as_ref().map_or(0, Directory::bytes)
     }
 }
 
@@ -54,7 +87,7 @@ pub(crate) fn whole_edition(recipe: &Recipe, input: usize, segments: &Segments) 
 
 impl Program {
     /// Equal for two lookups, of any queries, only if their indexes are the same.
-    pub fn lookup_key(&self, lookup: usize, segments: &Segments) -> u128 {
+    pub fn lookup_key(&self, lookup: usize, segments: &Segments) -> Result<u128> {
         let of = &self.recipe().lookups[lookup];
         let mut hash = Xxh3::new();
         // Two sides with no segments differ in nothing but their types.
@@ -62,23 +95,25 @@ impl Program {
             .ok()
             .hash(&mut hash);
         for input in of.rows.aligned_inputs() {
-            // An index of a whole table outlives a compaction. A witness is drawn from the segments' footers.
-            match whole_edition(self.recipe(), input, segments).filter(|_| of.source == Source::Cached) {
+            // An index of a whole table outlives a compaction. Large keys and outliers are known by segment.
+            let is_indexed = of.source == Source::Cached && !of.is_of_outliers;
+            match whole_edition(self.recipe(), input, segments).filter(|_| is_indexed) {
                 Some(edition) => edition.hash(&mut hash),
                 None => segments[input].iter().map(|it| it.info().id).collect::<Vec<_>>().hash(&mut hash),
             }
         }
-        if of.source == Source::Sought {
-            self.summed.hash(&mut hash);
+        if of.is_of_outliers {
+            let sizer = Sizer { program: self, stop: &|| Ok(()) };
+            (sizer.digest(of.rows.driver())?, self.recipe().inputs.len()).hash(&mut hash);
         }
         // An index that was itself built with another is as fresh as that one.
         lookups_of(&of.rows)
             .into_iter()
             .for_each(|inner| self.lookups[inner].get().map(|inner| inner.identity).hash(&mut hash));
-        hash.digest128()
+        Ok(hash.digest128())
     }
 
-    /// Indexes a side whose segments the worker keeps: all of a small one, or the witness of one that is
+    /// Indexes a side whose segments the worker keeps: all of a small one, or the large keys of one that is
     /// sought. The lookups that it probes are already set. `kept` are others, of which it may inherit a directory.
     pub fn prepare_cached(
         &self,
@@ -87,22 +122,59 @@ impl Program {
         kept: &[Arc<Prepared>],
         stop: Stop,
     ) -> Result<Arc<Prepared>> {
-        let (of, runner) = (&self.recipe().lookups[lookup], self.runner(segments, stop));
-        let slice = match of.source {
-            Source::Sought => seek::witness(of, &self.summed, segments)?,
-            _ => Slice::plain(&of.rows, segments, &(0..=Position::MAX))?,
+        let (recipe, runner) = (self.recipe(), self.runner(segments, stop));
+        let of = &recipe.lookups[lookup];
+        if of.is_of_outliers {
+            let outliers = self.outliers(of, segments, &[0..=Position::MAX], stop)?;
+            return Prepared::of_outliers(vec![outliers], recipe.inputs.len()).map(Arc::new);
+        }
+        let read = |home, sought| {
+            let batch = Batch::at(&of.rows, segments, home).of(of.rows.driver(), sought, None)?;
+            runner.collect(&of.rows, |sink| runner.run(&of.rows, &batch, sink))
         };
-        let (columns, rows) = runner.collect(&of.rows, |sink| runner.run(&of.rows, &slice, sink))?;
-        let directory = match of.source {
-            Source::Sought => {
-                Directory::of(self.recipe(), of, segments, ballpark_memory::total() / DIRECTORIES)
-            }
-            _ => None,
-        };
+        if of.source != Source::Sought {
+            return Prepared::of_rows(recipe, of, read(Some(0..=Position::MAX), Vec::new())?, None)
+                .map(Arc::new);
+        }
+        let (mut large, mut others) = (Vec::new(), 1.0);
+        for input in [of.rows.driver()].into_iter().chain(multiplying_inputs(&of.rows)) {
+            let (keys, rows) = large_keys(&segments[input], recipe.partitions, stop)?;
+            large.extend(keys.into_iter().map(|position| (position, None)));
+            others *= rows as f32;
+        }
+        let directory = Directory::of(recipe, of, segments, ballpark_memory::total() / DIRECTORIES);
         if let Some(directory) = &directory {
             directory.inherit(kept.iter().filter_map(|prepared| prepared.directory.as_ref()))?;
         }
-        Ok(Arc::new(Prepared { directory, ..Prepared::of(Index::new(columns, rows, &of.keys)?) }))
+        Ok(Arc::new(Prepared {
+            directory,
+            ..Prepared::of_rows(recipe, of, read(None, large)?, Some(others))?
+        }))
+    }
+
+    fn outliers(
+        &self,
+        of: &Lookup,
+        segments: &Segments,
+        at: &[RangeInclusive<Position>],
+        stop: Stop,
+    ) -> Result<OutlierKeys> {
+        let Step::Scan { input, columns, .. } = &of.rows else {
+            return Err(Error::bug("outliers are not of one table"));
+        };
+        let mut outliers =
+            OutlierKeys { excess: Vec::new(), counts: vec![Counts::default(); self.recipe().inputs.len()] };
+        for (segment, positions) in segments[*input].iter().cartesian_product(at) {
+            let rows = segment.rows_of_slice(positions)?;
+            if !rows.is_empty() {
+                Sizer { program: self, stop }.list_outliers(
+                    (*input, columns, &of.keys),
+                    (segment, rows),
+                    &mut outliers,
+                )?;
+            }
+        }
+        Ok(outliers)
     }
 
     /// What is left of some partitions of a large side, as a piece for [`Self::prepare_gathered`].
@@ -114,7 +186,15 @@ impl Program {
         segments: &Segments,
         stop: Stop,
     ) -> Result<Bytes> {
-        let step = &self.recipe().lookups[lookup].rows;
+        let of = &self.recipe().lookups[lookup];
+        if of.is_of_outliers {
+            let positions =
+                which.iter().map(|&partition| positions_of_partition(partition, partitions)).collect_vec();
+            return postcard::to_stdvec(&self.outliers(of, segments, &positions, stop)?)
+                .map(Bytes::from)
+                .map_err(Error::bug);
+        }
+        let step = &of.rows;
         let runner = self.runner(segments, stop);
         let (columns, rows) = runner.collect(step, |sink| {
             for &partition in which {
@@ -127,7 +207,9 @@ impl Program {
                 let pieces = (rows / GATHER_ROWS).next_power_of_two() as u32;
                 for piece in 0..pieces {
                     let positions = positions_of_partition(partition * pieces + piece, partitions * pieces);
-                    runner.run(step, &Slice::plain(step, segments, &positions)?, sink)?;
+                    let batch =
+                        Batch::at(step, segments, Some(positions)).of(step.driver(), Vec::new(), None)?;
+                    runner.run(step, &batch, sink)?;
                 }
             }
             Ok(())
@@ -137,6 +219,10 @@ impl Program {
 
     pub fn prepare_gathered(&self, lookup: usize, pieces: &[Bytes]) -> Result<Arc<Prepared>> {
         let of = &self.recipe().lookups[lookup];
+        if of.is_of_outliers {
+            let pieces = pieces.iter().map(|piece| postcard::from_bytes(piece).map_err(Error::bug));
+            return Prepared::of_outliers(pieces.try_collect()?, self.recipe().inputs.len()).map(Arc::new);
+        }
         let (columns, rows): (Vec<_>, Vec<_>) = pieces.iter().map(unpack).collect::<Result<_>>()?;
         let columns = concatenate(&columns, &of.rows.types(self.recipe()))?;
         let rows = rows.iter().sum();
@@ -144,7 +230,7 @@ impl Program {
             is_integer(key.data_type()).then(|| Sieve::of_keys(&key_of(&columns, rows, key)?)).transpose()
         };
         let sieves = of.keys.iter().map(sieve).collect::<Result<_>>()?;
-        Ok(Arc::new(Prepared { sieves, ..Prepared::of(Index::new(columns, rows, &of.keys)?) }))
+        Ok(Arc::new(Prepared { sieves, ..Prepared::of_rows(self.recipe(), of, (columns, rows), None)? }))
     }
 
     /// The first to be set stays. Any other holds the same rows.

@@ -247,15 +247,11 @@ impl Sums {
         }
     }
 
-    /// The sums of some groups, which start again from zero.
-    pub fn drain(&mut self, groups: &[u32]) -> Numbers {
-        fn taken<T: ArrowNativeType>(sums: &mut [T], groups: &[u32]) -> ScalarBuffer<T> {
-            groups.iter().map(|&group| std::mem::take(&mut sums[group as usize])).collect()
-        }
-        match self {
-            Self::Exact(sums) => Numbers::narrowest(taken(sums, groups)),
-            Self::Float(sums) => Numbers::Float(taken(sums, groups)),
-        }
+    /// Leaves no groups.
+    pub fn drain(&mut self) -> Numbers {
+        let numbers = self.numbers();
+        self.grow(0);
+        numbers
     }
 
     /// The sums in their declared type.

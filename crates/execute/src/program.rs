@@ -1,88 +1,34 @@
 //! A worker's view of one query: its recipe, and its lookups once they are prepared.
 
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Sampling;
-use ballpark_plan::{Recipe, Step, Stop};
+use ballpark_plan::{Recipe, Right, Source, Step, Stop};
 use ballpark_storage::Segment;
 
-use crate::chosen::{Choice, Chosen};
-use crate::focus::{Due, Focus};
-use crate::lineage::{Sources, Weights, summed_columns};
-use crate::slices::{Cut, Slice};
+use crate::lineage::multiplying_sides;
+use crate::sample::{Focus, HeavyKeys, Itinerary, Sample, Sizer, Strata};
 use crate::steps::Runner;
 use crate::tally::Tally;
-use crate::{Extent, Partial, Prepared, Totals};
+use crate::{Counts, Extent, Partial, Prepared, Remembered, Totals};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
 pub type Segments = Vec<Vec<Arc<Segment>>>;
 
-/// What a round wants of every partition.
-pub(crate) struct Itinerary {
-    sampling: Sampling,
-    pairs: Range<u32>,
-    /// For each of those.
-    visits: Vec<Visit>,
-}
-
-enum Visit {
-    None,
-    Whole,
-    For(Arc<Choice>),
-}
-
-impl Itinerary {
-    /// Gives `read` each slice that is due, with its partition and its place in that partition's order. The rows
-    /// that are read in full have no place, and come with the first pair.
-    pub fn each_slice(
-        &self,
-        step: &Step,
-        cuts: &[(u32, Cut)],
-        mut read: impl FnMut(&Slice, u32, Option<u32>) -> Result<()>,
-    ) -> Result<()> {
-        let Self { sampling, pairs, visits } = self;
-        for &(partition, ref cut) in cuts {
-            let order = sampling.order(partition);
-            for (pair, visit) in pairs.clone().zip(visits).filter(|(_, visit)| !matches!(visit, Visit::None))
-            {
-                let certain = (pair == 0).then_some(None);
-                for drawn in certain.into_iter().chain([Some(2 * pair), Some(2 * pair + 1)]) {
-                    let mut slice =
-                        drawn.map_or_else(|| Ok(cut.certain()), |at| cut.slice(order[at as usize]))?;
-                    if let Visit::For(choice) = visit {
-                        slice.narrow(step.driver(), choice);
-                    }
-                    read(&slice, partition, drawn)?;
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
 pub struct Program {
     recipe: Arc<Recipe>,
-    pub(crate) summed: Sources,
-    /// For each lookup.
-    weights: Vec<Weights>,
     focus: Option<Focus>,
     pub(crate) lookups: Vec<OnceLock<Arc<Prepared>>>,
+    pub(crate) remembered: Remembered,
 }
 
 impl Program {
-    pub fn new(recipe: Arc<Recipe>) -> Self {
-        let summed = summed_columns(&recipe);
+    pub fn new(recipe: Arc<Recipe>, remembered: Remembered) -> Self {
         Self {
-            weights: recipe
-                .lookups
-                .iter()
-                .map(|lookup| Weights::of(&recipe, &summed, &lookup.rows))
-                .collect(),
-            summed,
             focus: Focus::of(&recipe),
             lookups: vec![OnceLock::new(); recipe.lookups.len()],
+            remembered,
             recipe,
         }
     }
@@ -101,71 +47,94 @@ impl Program {
         segments: &Segments,
         stop: Stop,
     ) -> Result<Vec<Partial>> {
-        let cuts = self.cuts(&self.recipe.rows, sampling, partitions, segments, stop)?;
-        let round =
-            |ends: &[Extent]| self.round(sampling, (&ends[0], &ends[1]), &cuts, self.runner(segments, stop));
+        let (Some(first), Some(last), step) = (path.first(), path.last(), &self.recipe.rows) else {
+            return Err(Error::bug("a task names no round"));
+        };
+        let mut counts = self.partner_counts()?;
+        let sample = |&partition| {
+            self.sample(step, (sampling, partition), (first, last), (segments, stop), &mut counts)
+        };
+        let samples = partitions.iter().map(sample).collect::<Result<Vec<_>>>()?;
+        let round = |ends: &[Extent]| {
+            let (runner, mut totals) = (self.runner(segments, stop), Totals::new(&self.recipe)?);
+            let is_last = ends[1].pairs == sampling.pairs();
+            let itinerary = self.itinerary((&ends[0], &ends[1]), !is_last)?;
+            if is_last {
+                totals.keep_only_sums();
+                for sample in &samples {
+                    let add = &mut |frame| totals.add_rows(&self.recipe, &frame);
+                    itinerary.each_batch(sample, |batch| runner.run(step, batch, add))?;
+                }
+            } else {
+                let mut tally = Tally::new(&self.recipe, &mut totals);
+                for (sample, &partition) in samples.iter().zip(partitions) {
+                    itinerary.each_batch(sample, |batch| {
+                        runner.run(step, batch, &mut |frame| tally.add(&frame, partition))?;
+                        tally.end_batch()
+                    })?;
+                }
+            }
+            totals.count(&counts);
+            totals.count(&runner.into_counts());
+            totals.into_partial()
+        };
         path.windows(2).map(round).collect()
     }
 
-    fn round(
-        &self,
-        sampling: Sampling,
-        (from, to): (&Extent, &Extent),
-        cuts: &[(u32, Cut)],
-        runner: Runner,
-    ) -> Result<Partial> {
-        let step = &self.recipe.rows;
-        let (itinerary, mut totals) = (self.itinerary(sampling, from, to)?, Totals::new(&self.recipe)?);
-        if to.pairs == sampling.pairs() {
-            totals.keep_only_sums();
-            itinerary.each_slice(step, cuts, |slice, _, _| {
-                runner.run(step, slice, &mut |frame| totals.add_rows(&self.recipe, &frame))
-            })?;
-        } else {
-            let mut tally = Tally::new(&self.recipe, &mut totals);
-            itinerary.each_slice(step, cuts, |slice, partition, drawn| {
-                let is_fair = slice.chosen.as_ref().is_none_or(Chosen::is_last);
-                runner.run(step, slice, &mut |frame| tally.add(&frame, partition, drawn, is_fair))?;
-                tally.end_slice(drawn.map(|drawn| drawn as usize % 2))
-            })?;
-        }
-        totals.count(&runner.into_counts());
-        totals.into_partial()
+    pub(crate) fn itinerary(&self, ends: (&Extent, &Extent), is_labelled: bool) -> Result<Itinerary> {
+        Itinerary::new(self.focus, ends, is_labelled)
     }
 
-    pub(crate) fn itinerary(&self, sampling: Sampling, from: &Extent, to: &Extent) -> Result<Itinerary> {
-        let visits = from.span(to).map(|pair| self.visit(from.due(to, pair))).collect::<Result<_>>()?;
-        Ok(Itinerary { sampling, pairs: from.span(to), visits })
-    }
-
-    fn visit(&self, Due { values, done }: Due) -> Result<Visit> {
-        Ok(match values.as_deref() {
-            Some([]) => Visit::None,
-            None if done.is_empty() => Visit::Whole,
-            due => {
-                let focus = self.focus.ok_or_else(|| Error::bug("the query cannot be focused"))?;
-                Visit::For(Arc::new(Choice::new(focus, due, &done)))
-            }
-        })
-    }
-
-    pub(crate) fn cuts(
+    /// One partition of a tree's driver, ready to be read between two extents. The sizes of its units go into `counts`.
+    pub(crate) fn sample(
         &self,
         step: &Step,
-        Sampling { partitions, grain, .. }: Sampling,
-        which: &[u32],
-        segments: &Segments,
-        stop: Stop,
-    ) -> Result<Vec<(u32, Cut)>> {
-        let cut = |partition| Cut::new(step, &self.summed, segments, (partition, partitions), grain, stop);
-        which.iter().map(|&partition| Ok((partition, cut(partition)?))).collect()
+        (sampling, partition): (Sampling, u32),
+        (from, to): (&Extent, &Extent),
+        (segments, stop): (&Segments, Stop),
+        counts: &mut [Counts],
+    ) -> Result<Sample> {
+        let strata = Strata::new(Sizer { program: self, stop }, step, segments, sampling, partition)?;
+        Counts::add_all(counts, &strata.counts);
+        Ok(Sample::new(strata, sampling, partition, from.span(to)))
+    }
+
+    /// What an ordinary row's partners can weigh in each lookup, as far as the lookups themselves tell.
+    pub(crate) fn partner_counts(&self) -> Result<Vec<Counts>> {
+        let Recipe { inputs, lookups, sizings, .. } = &*self.recipe;
+        let (mut counts, mut trees) = (vec![Counts::default(); inputs.len()], vec![&self.recipe.rows]);
+        while let Some(tree) = trees.pop() {
+            for side in multiplying_sides(tree) {
+                let &Right::Lookup(at) = side else { continue };
+                // The index of any other has the rows that its own joins made.
+                if matches!(lookups[at].source, Source::Sought | Source::Shuffled) {
+                    trees.push(&lookups[at].rows);
+                }
+                if lookups[at].source != Source::Shuffled {
+                    let heavy = self.heavy_keys(at)?;
+                    let is_probed =
+                        sizings.iter().flat_map(|sizing| &sizing.probes).any(|probe| probe.lookup == at);
+                    counts[lookups[at].rows.driver()].key_rows =
+                        if is_probed { heavy.usual } else { heavy.most() };
+                }
+            }
+        }
+        self.lookups
+            .iter()
+            .filter_map(OnceLock::get)
+            .for_each(|lookup| Counts::add_all(&mut counts, &lookup.counts));
+        Ok(counts)
+    }
+
+    pub(crate) fn heavy_keys(&self, lookup: usize) -> Result<&HeavyKeys> {
+        let prepared = self.lookups[lookup].get().ok_or_else(|| Error::bug("a lookup was not prepared"))?;
+        Ok(&prepared.heavy)
     }
 
     pub(crate) fn runner<'a>(&'a self, segments: &'a Segments, stop: Stop<'a>) -> Runner<'a> {
         Runner::new(
             &self.recipe,
             self.lookups.iter().map(|lookup| lookup.get().cloned()).collect(),
-            &self.weights,
             segments,
             stop,
         )

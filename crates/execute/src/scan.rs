@@ -1,4 +1,4 @@
-//! Reads one input's rows of a slice. Rows are narrowed down while they are still on disk, the cheapest test
+//! Reads the rows of a batch. Rows are narrowed down while they are still on disk, the cheapest test
 //! first, and only those that are left are decoded.
 
 use arrow::array::ArrayRef;
@@ -13,26 +13,25 @@ use crate::dictionary::key_integers;
 use crate::fold::{self, Shape};
 use crate::frame::{FRAME_ROWS, Frame, truths};
 use crate::numbers::Numbers;
+use crate::sample::Batch;
 use crate::sieve::{KeyTest, Sieve};
-use crate::slices::Slice;
 use crate::steps::Sink;
 
 pub struct Scan<'a> {
-    pub input: usize,
     /// Of the table's columns.
     pub types: &'a [DataType],
     pub filters: &'a [Filter],
     pub columns: &'a [usize],
-    /// Whether anything above looks at [`Frame::origins`].
-    pub origins: bool,
+    /// Whether anything above looks at [`Frame::positions`].
+    pub positions: bool,
     /// Rows that fail one may be left out.
     pub tests: &'a [KeyTest<'a>],
 }
 
 impl Scan<'_> {
-    pub fn run(&self, slice: &Slice, at: Option<&Sieve>, fold: Option<Shape>, sink: Sink) -> Result<Counts> {
+    pub fn run(&self, batch: &Batch, at: Option<&Sieve>, fold: Option<Shape>, sink: Sink) -> Result<Counts> {
         let mut counts = Counts::default();
-        let chosen = slice.chosen.as_ref().filter(|chosen| chosen.input == self.input);
+        let chosen = batch.chosen.as_ref();
         let sparing = chosen.filter(|chosen| chosen.is_last());
         let mut flush = |mut rows: Rows| {
             if let Some(sieve) = at {
@@ -58,9 +57,7 @@ impl Scan<'_> {
             for test in self.tests {
                 rows = self.sifted(rows, test)?;
             }
-            if self.origins {
-                rows = rows.with_runs()?;
-            }
+            rows = rows.with_runs()?;
             let (frame, firsts) = match fold {
                 _ if rows.is_empty() => return sink(Frame::EMPTY),
                 Some(shape) => self.fold_runs(&rows, shape)?,
@@ -73,14 +70,22 @@ impl Scan<'_> {
                 None => frame,
             })
         };
-        let mut rows = Rows::new();
-        for (_, segment, range) in slice.rows.iter().filter(|(input, ..)| *input == self.input) {
-            for start in range.clone().step_by(FRAME_ROWS) {
-                rows.push(segment, start..range.end.min(start.saturating_add(FRAME_ROWS as u32)));
-                if rows.len() >= FRAME_ROWS {
-                    flush(std::mem::take(&mut rows))?;
+        let (mut rows, mut some, mut waiting) = (Rows::new(), Vec::new(), 0);
+        for (segment, ranges) in &batch.rows {
+            for (range, draw) in ranges {
+                for start in range.clone().step_by(FRAME_ROWS) {
+                    let end = range.end.min(start.saturating_add(FRAME_ROWS as u32));
+                    some.push((start..end, *draw));
+                    waiting += (end - start) as usize;
+                    if waiting >= FRAME_ROWS {
+                        rows.push_labelled(segment, &std::mem::take(&mut some));
+                        flush(std::mem::take(&mut rows))?;
+                        waiting = 0;
+                    }
                 }
             }
+            rows.push_labelled(segment, &some);
+            some.clear();
         }
         flush(rows)?;
         Ok(counts)
@@ -147,7 +152,7 @@ impl Scan<'_> {
     }
 
     fn frame(&self, rows: &Rows, columns: impl Iterator<Item = Result<ArrayRef>>) -> Result<Frame> {
-        let origins = if self.origins { rows.positions()? } else { vec![0; rows.len()] };
-        Ok(Frame { columns: columns.collect::<Result<_>>()?, origins })
+        let positions = if self.positions { rows.positions()? } else { Vec::new() };
+        Ok(Frame { columns: columns.collect::<Result<_>>()?, draws: rows.labels(), positions })
     }
 }

@@ -1,32 +1,30 @@
-//! Runs a tree of steps on one slice. Each step pushes frames to the one above it.
+//! Runs a tree of steps on one batch. Each step pushes frames to the one above it.
 
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
+use arrow::array::{Array, ArrayRef};
+use arrow::buffer::ScalarBuffer;
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Join, JoinKind, Reach, Recipe, Right, Scalar, Source, Step};
-use itertools::izip;
+use ballpark_storage::positions;
+use itertools::{Itertools, izip};
 
-use crate::dictionary::ABSENT;
+use crate::dictionary::{is_integer, key_integers};
 use crate::directory::Partners;
 use crate::fold::{self, HashFold};
 use crate::frame::{Frame, concatenate, truths};
-use crate::heavy::Found;
 use crate::join::Index;
-use crate::lineage::{Weights, at_scan};
+use crate::lineage::{at_scan, stored_column};
+use crate::sample::Batch;
 use crate::scan::Scan;
 use crate::sieve::{KeyTest, Record, Sieve};
-use crate::slices::Slice;
-use crate::{Counts, Prepared, Segments, Stop, seek};
+use crate::{Counts, Prepared, Segments, Stop};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
 pub type Feed<'a> = &'a mut dyn FnMut(Sink) -> Result<()>;
 
-/// The id of a key that is there, but in no list of heavy ones.
-const USUAL: u32 = ABSENT - 1;
-
-/// An aligned or sought join holds this many left rows, which is nearly always all of a slice's, before it reads their
+/// An aligned or sought join holds this many left rows, which is nearly always all of a batch's, before it reads their
 /// partners.
 const HELD_ROWS: usize = 256 << 10;
 
@@ -34,8 +32,6 @@ const HELD_ROWS: usize = 256 << 10;
 pub struct Runner<'a> {
     recipe: &'a Recipe,
     lookups: Vec<Option<Arc<Prepared>>>,
-    /// For each lookup.
-    weights: &'a [Weights],
     /// For each lookup, for each of its keys.
     records: Vec<Vec<Record>>,
     segments: &'a Segments,
@@ -48,17 +44,17 @@ pub struct Runner<'a> {
 /// What the steps above ask of a tree's leftmost scan.
 #[derive(Clone, Copy)]
 struct Wanted<'a> {
-    slice: &'a Slice,
+    batch: &'a Batch,
     /// Rows at other positions may be left out.
     at: Option<&'a Sieve>,
     /// So may rows that fail one of these.
     tests: &'a [KeyTest<'a>],
-    origins: bool,
+    positions: bool,
 }
 
 impl<'a> Wanted<'a> {
-    fn all_of(slice: &'a Slice) -> Self {
-        Self { slice, at: None, tests: &[], origins: false }
+    fn all_of(batch: &'a Batch) -> Self {
+        Self { batch, at: None, tests: &[], positions: false }
     }
 }
 
@@ -66,40 +62,33 @@ impl<'a> Runner<'a> {
     pub fn new(
         recipe: &'a Recipe,
         lookups: Vec<Option<Arc<Prepared>>>,
-        weights: &'a [Weights],
         segments: &'a Segments,
         stop: Stop<'a>,
     ) -> Self {
         let counts = vec![Counts::default(); recipe.inputs.len()].into();
         let records = recipe.lookups.iter().map(|of| vec![Record::default(); of.keys.len()]).collect();
-        Self { recipe, lookups, weights, records, segments, stop, joined: RefCell::default(), counts }
+        Self { recipe, lookups, records, segments, stop, joined: RefCell::default(), counts }
     }
 
     pub fn into_counts(self) -> Vec<Counts> {
         self.counts.into_inner()
     }
 
-    pub fn run(&self, step: &Step, slice: &Slice, sink: Sink) -> Result<()> {
-        self.push(step, Wanted { origins: true, ..Wanted::all_of(slice) }, sink)?;
+    pub fn run(&self, step: &Step, batch: &Batch, sink: Sink) -> Result<()> {
+        self.push(step, Wanted::all_of(batch), sink)?;
         let mut counts = self.counts.borrow_mut();
-        for (input, rows) in slice.done()? {
-            counts[input].covered += rows;
-        }
-        counts[step.driver()] += Counts { dealt: slice.dealt, ..Counts::default() };
-        for &(input, largest_left) in &slice.largest_left {
-            counts[input] += Counts { largest_left, ..Counts::default() };
-        }
+        batch.done()?.into_iter().for_each(|(input, rows)| counts[input].covered += rows);
         Ok(())
     }
 
     /// Runs the recipe from its shuffled join upward.
     pub fn meet(self, joined: Feed<'a>, sink: Sink) -> Result<Vec<Counts>> {
         self.joined.replace(Some(joined));
-        self.run(&self.recipe.rows, &Slice::default(), sink)?;
+        self.run(&self.recipe.rows, &Batch::default(), sink)?;
         Ok(self.into_counts())
     }
 
-    /// All that a step yields for some slices, and how many rows that is.
+    /// All that a step yields for some batches, and how many rows that is.
     pub fn collect(
         &self,
         step: &Step,
@@ -130,7 +119,7 @@ impl<'a> Runner<'a> {
                 _ => self.push(input, wanted, &mut |frame| sink(fold::each_row(frame, keys, sums)?)),
             },
             Step::Fold { input, keys, sums, reach } => {
-                let mut fold = HashFold::new(keys, sums, false);
+                let mut fold = HashFold::new(keys, sums, wanted.batch.is_labelled);
                 self.push(input, wanted, &mut |frame| {
                     fold.add(&frame)?;
                     if *reach == Reach::Hashed && fold.is_full() { sink(fold.drain()?) } else { Ok(()) }
@@ -149,7 +138,7 @@ impl<'a> Runner<'a> {
                     let (index, tests) =
                         (&self.lookup(*lookup)?.index, self.tests(join, *lookup, wanted.tests)?);
                     self.push(&join.left, Wanted { tests: &tests, ..wanted }, &mut |frame| {
-                        self.look_up(join, (*lookup, index), wanted.slice, frame, sink)
+                        index.probe(join, &frame, index.find(&frame, &join.left_keys)?, sink)
                     })
                 }
             },
@@ -174,30 +163,6 @@ impl<'a> Runner<'a> {
         Ok(tests)
     }
 
-    fn look_up(
-        &self,
-        join: &Join,
-        (lookup, index): (usize, &Index),
-        slice: &Slice,
-        frame: Frame,
-        sink: Sink,
-    ) -> Result<()> {
-        if frame.rows() == 0 {
-            return sink(frame);
-        }
-        let ids = index.find(&frame, &join.left_keys)?;
-        self.sight(join, (lookup, index), &ids, slice);
-        index.probe(join, &frame, ids, sink)
-    }
-
-    fn sight(&self, join: &Join, (lookup, index): (usize, &Index), ids: &[u32], slice: &Slice) {
-        if matches!(join.kind, JoinKind::Inner | JoinKind::Left) && !slice.is_certain {
-            let found = Found { ids, is_outer: join.kind == JoinKind::Left };
-            self.counts.borrow_mut()[self.recipe.lookups[lookup].rows.driver()].sightings +=
-                index.sight(&self.weights[lookup], found);
-        }
-    }
-
     /// The left side goes first, so that the right is decoded only at positions where something is left.
     fn aligned_join(
         &self,
@@ -206,40 +171,60 @@ impl<'a> Runner<'a> {
         wanted: Wanted,
         sink: Sink,
     ) -> Result<()> {
-        self.hold_left(join, Wanted { origins: true, ..wanted }, &mut |held| {
-            let origins = held.iter().flat_map(|frame| &frame.origins);
-            let sieve = Sieve::of(origins.map(|&at| at.into()), held.iter().map(Frame::rows).sum());
+        let column = keys.first().and_then(|key| stored_column(self.recipe, right, key));
+        self.hold_left(join, Wanted { positions: true, ..wanted }, &mut |held| {
+            let mut sought = Vec::new();
+            for frame in held {
+                let away: Vec<u32> = (0..frame.rows() as u32)
+                    .filter(|&row| !wanted.batch.is_at_home(frame.positions[row as usize]))
+                    .collect();
+                let away = frame.take(&away.into())?;
+                let keys = integers(&away.key(&join.left_keys[0])?)?;
+                sought.extend(
+                    away.positions
+                        .iter()
+                        .enumerate()
+                        .map(|(row, &at)| (at, keys.as_ref().map(|keys| keys[row])))
+                        .dedup(),
+                );
+            }
+            let positions = held.iter().flat_map(|frame| &frame.positions);
+            let sieve = Sieve::of(positions.map(|&at| at.into()), held.iter().map(Frame::rows).sum());
+            let partners = wanted.batch.of(right.driver(), sought, column)?;
             let index =
-                self.index_of((right, keys), Wanted { at: Some(&sieve), ..Wanted::all_of(wanted.slice) })?;
+                self.index_of((right, keys), Wanted { at: Some(&sieve), ..Wanted::all_of(&partners) })?;
             held.iter()
                 .try_for_each(|frame| index.probe(join, frame, index.find(frame, &join.left_keys)?, sink))
         })
     }
 
+    /// The lookup is sharded by its first key, so a key's position says which page of which segment holds its rows.
+    /// Many keys are sorted and sought together, and only what they find is decoded and indexed.
     fn sought_join(&self, join: &Join, lookup: usize, wanted: Wanted, sink: Sink) -> Result<()> {
-        let (of, Prepared { index: witness, directory, .. }) =
-            (&self.recipe.lookups[lookup], self.lookup(lookup)?);
-        let mut probe = |frame: &Frame, index: &Index, ids: Vec<u32>| {
-            // A key that the witness lacks is a usual one.
-            let witnessed = witness.find(frame, &join.left_keys)?.into_iter().zip(&ids);
-            let witnessed = witnessed.map(|(seen, &id)| if id == ABSENT { id } else { seen.min(USUAL) });
-            self.sight(join, (lookup, witness), &witnessed.collect::<Vec<_>>(), wanted.slice);
-            index.probe(join, frame, ids, sink)
-        };
-        if let Some(directory) = directory
+        let of = &self.recipe.lookups[lookup];
+        if let Some(directory) = &self.lookup(lookup)?.directory
             && directory.fill(self.segments, self.stop)?
         {
             return self.push(&join.left, wanted, &mut |frame| {
                 let Partners { columns, ids } = directory.find(&frame.key(&join.left_keys[0])?)?;
-                probe(&frame, &Index::new(columns, 0, &[])?, ids)
+                Index::new(columns, 0, &[])?.probe(join, &frame, ids, sink)
             });
         }
+        let (table, column) =
+            (Batch::at(&of.rows, self.segments, None), stored_column(self.recipe, &of.rows, &of.keys[0]));
         self.hold_left(join, wanted, &mut |held| {
-            let keys = held.iter().map(|frame| frame.key(&join.left_keys[0])).collect::<Result<Vec<_>>>()?;
-            let mut partners = seek::partners(self.recipe, of, &keys, self.segments)?;
-            partners.is_certain = wanted.slice.is_certain;
+            let mut sought = Vec::new();
+            for frame in held {
+                let key = frame.key(&join.left_keys[0])?;
+                let (values, each) =
+                    (integers(&key)?, positions(Some(&key), key.len(), 0).into_iter().enumerate());
+                let each = each.filter(|&(row, _)| key.is_valid(row));
+                sought.extend(each.map(|(row, at)| (at, values.as_ref().map(|values| values[row]))));
+            }
+            let partners = table.of(of.rows.driver(), sought, column)?;
             let index = self.index_of((&of.rows, &of.keys), Wanted::all_of(&partners))?;
-            held.iter().try_for_each(|frame| probe(frame, &index, index.find(frame, &join.left_keys)?))
+            held.iter()
+                .try_for_each(|frame| index.probe(join, frame, index.find(frame, &join.left_keys)?, sink))
         })
     }
 
@@ -271,15 +256,18 @@ impl<'a> Runner<'a> {
     fn scan(&self, step: &Step, wanted: Wanted, fold: Option<fold::Shape>, sink: Sink) -> Result<()> {
         let Step::Scan { input, filters, columns } = step else { unreachable!("only a scan is scanned") };
         let scan = Scan {
-            input: *input,
             types: &self.recipe.inputs[*input].types,
             filters,
             columns,
-            origins: wanted.origins,
+            positions: wanted.positions,
             tests: wanted.tests,
         };
-        let counts = scan.run(wanted.slice, wanted.at, fold, sink)?;
+        let counts = scan.run(wanted.batch, wanted.at, fold, sink)?;
         self.counts.borrow_mut()[*input] += counts;
         Ok(())
     }
+}
+
+fn integers(key: &ArrayRef) -> Result<Option<ScalarBuffer<i64>>> {
+    is_integer(key.data_type()).then(|| key_integers(key)).transpose()
 }

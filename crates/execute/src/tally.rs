@@ -1,120 +1,104 @@
-//! Adds one task's joined rows into totals, keeping each slice's own sums just long enough to learn how much
-//! slices differ.
+//! Adds one task's joined rows into totals, keeping each slice's own sums just long enough to learn how much the
+//! slices of a pair differ.
 
 use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use ballpark_error::Result;
-use ballpark_estimate::interval::contributions;
-use ballpark_estimate::{Pairs, Tail};
+use ballpark_estimate::Draw;
 use ballpark_plan::{Measure, Recipe};
+use hashbrown::HashMap;
 
 use crate::Totals;
 use crate::frame::Frame;
-use crate::lineage::is_linear;
-use crate::numbers::{Numbers, Sums};
+use crate::numbers::Sums;
 
+const NO_PAIR: u32 = u32::MAX;
+
+/// Each group has a *slot* for each pair in which the current batch has rows of it.
 pub struct Tally<'a> {
     recipe: &'a Recipe,
     totals: &'a mut Totals,
-    pairs: Pairs,
-    /// The current slice's sums, for each measure that is one.
+    /// The group of each slot, and a draw of its pair.
+    slots: Vec<(u32, Draw)>,
+    /// For each group, the first pair that it met and that slot. Most groups meet no other.
+    firsts: Vec<(u32, u32)>,
+    /// The other slots, by group and pair.
+    others: HashMap<u64, u32>,
+    /// For each measure that is a sum, two for each slot: one for either slice.
     sums: Vec<Option<Sums>>,
-    /// For each measure, whether it may be extreme where no stored value is.
-    is_computed: Vec<bool>,
-    /// For each group, one bit for each of the current slice's keys, chosen by its position. That counts a key
-    /// once though its rows lie in many segments. Past a few hundred it counts too few, which is safe.
-    keys: Vec<u64>,
-    touched: Vec<u32>,
-    /// How many keys each number of bits stands for.
-    keys_for_bits: [f32; 65],
 }
 
 impl<'a> Tally<'a> {
     pub fn new(recipe: &'a Recipe, totals: &'a mut Totals) -> Self {
         let sums =
             |measure: &Measure| if let Measure::Sum(of) = measure { Some(Sums::new(of)) } else { None };
-        let is_computed =
-            |measure: &Measure| matches!(measure, Measure::Sum(of) if !is_linear(recipe, &recipe.rows, of));
-        Self {
-            recipe,
-            totals,
-            pairs: Pairs::new(recipe.measures.len()),
-            sums: recipe.measures.iter().map(sums).collect(),
-            is_computed: recipe.measures.iter().map(is_computed).collect(),
-            keys: Vec::new(),
-            touched: Vec::new(),
-            keys_for_bits: std::array::from_fn(|bits| contributions((bits as f64).min(63.5), 64.0) as f32),
-        }
+        let (slots, firsts, others) = Default::default();
+        Self { recipe, totals, slots, firsts, others, sums: recipe.measures.iter().map(sums).collect() }
     }
 
-    /// Adds rows of the `drawn`th slice of a partition, or with `None`, rows that are read in full. Only a
-    /// fair sample speaks for all groups, and the rows of a few chosen ones are not that.
-    pub fn add(&mut self, frame: &Frame, partition: u32, drawn: Option<u32>, is_fair: bool) -> Result<()> {
+    pub fn add(&mut self, frame: &Frame, partition: u32) -> Result<()> {
         let ids = self.totals.intern(&frame.keys(&self.recipe.groups)?, frame.rows())?;
-        self.keys.resize(self.totals.groups(), 0);
-        // Written without a branch, since whether a group is new to the slice is hard to predict.
-        let mut touched = self.touched.len();
-        self.touched.resize(touched + ids.len(), 0);
-        for (&group, origin) in ids.iter().zip(&frame.origins) {
-            let keys = &mut self.keys[group as usize];
-            self.touched[touched] = group;
-            touched += usize::from(*keys == 0);
-            *keys |= 1 << (origin % 64);
-        }
-        self.touched.truncate(touched);
-        let mut joined: Option<Numbers> = None;
+        self.firsts.resize(self.totals.groups(), (NO_PAIR, 0));
+        let slice =
+            |(&group, &draw): (&u32, &u32)| 2 * self.slot(group, Draw(draw)) + Draw(draw).slice_of_pair();
+        let slices: Vec<u32> = ids.iter().zip(&frame.draws).map(slice).collect();
         for (at, measure) in self.recipe.measures.iter().enumerate() {
             match (measure, &mut self.sums[at]) {
                 (Measure::Sum(polynomial), Some(sums)) => {
-                    sums.grow(self.keys.len());
-                    let numbers = frame.numbers(polynomial)?;
-                    sums.add(&numbers, &ids)?;
-                    match &joined {
-                        None => joined = Some(numbers),
-                        Some(joined) if self.is_computed[at] && drawn.is_some() && is_fair => {
-                            self.totals.tails[at] += Tail::of_means(&joined.floats(), &numbers.floats());
-                        }
-                        Some(_) => {}
-                    }
+                    sums.grow(2 * self.slots.len());
+                    sums.add(&frame.numbers(polynomial)?, &slices)?;
                 }
-                (Measure::Min(of) | Measure::Max(of), _) => {
-                    self.totals.add(at, &frame.key(of)?, &ids)?;
-                }
+                (Measure::Min(of) | Measure::Max(of), _) => self.totals.add(at, &frame.key(of)?, &ids)?,
                 (Measure::Sum(_), None) => unreachable!("every sum has a place"),
             }
         }
         for (of, histograms) in self.recipe.distributions.iter().zip(&mut self.totals.distributions) {
             let (values, rows) = (frame.evaluate(&of.value)?, frame.numbers(&of.rows)?);
-            let values = values.as_primitive::<Float64Type>();
-            for ((&group, value), &rows) in ids.iter().zip(values).zip(rows.floats().iter()) {
+            let (values, rows) = (values.as_primitive::<Float64Type>(), rows.floats());
+            for (&group, value, &rows, &draw) in itertools::izip!(&ids, values, rows.iter(), &frame.draws) {
                 if let Some(value) = value.filter(|_| rows > 0.0) {
-                    histograms.add(group, value, rows as f32, partition, drawn);
+                    histograms.add(group, value, rows as f32, partition, Draw(draw));
                 }
             }
         }
         Ok(())
     }
 
-    /// Ends slice 0 or 1 of a pair, or with `None`, the rows that are read in full.
-    pub fn end_slice(&mut self, in_pair: Option<usize>) -> Result<()> {
-        let mut drained = Vec::new();
+    #[inline]
+    fn slot(&mut self, group: u32, draw: Draw) -> u32 {
+        let (first, new) = (&mut self.firsts[group as usize], self.slots.len() as u32);
+        if first.0 == NO_PAIR {
+            *first = (draw.pair(), new);
+        }
+        let slot = match *first {
+            (pair, slot) if pair == draw.pair() => slot,
+            _ => *self.others.entry(u64::from(group) << 32 | u64::from(draw.pair())).or_insert(new),
+        };
+        if slot == new {
+            self.slots.push((group, draw));
+        }
+        slot
+    }
+
+    /// Ends the pairs that have been added. A slice that did not touch a group counts as a zero for it.
+    pub fn end_batch(&mut self) -> Result<()> {
+        let groups: Vec<u32> = self.slots.iter().flat_map(|&(group, _)| [group; 2]).collect();
+        let measures = self.sums.len();
+        let mut slices = vec![0.0; groups.len() * measures];
         for (at, sums) in self.sums.iter_mut().enumerate() {
-            if let Some(numbers) = sums.as_mut().map(|sums| sums.drain(&self.touched)) {
-                drained.push((at, numbers.floats().into_owned()));
-                self.totals.add(at, &numbers.into_array(), &self.touched)?;
-            }
+            let Some(numbers) = sums.as_mut().map(Sums::drain) else { continue };
+            slices
+                .chunks_exact_mut(measures)
+                .zip(&*numbers.floats())
+                .for_each(|(slice, &sum)| slice[at] = sum);
+            self.totals.add(at, &numbers.into_array(), &groups)?;
         }
-        self.pairs.grow(self.keys.len());
-        for (row, group) in self.touched.drain(..).enumerate() {
-            let bits = std::mem::take(&mut self.keys[group as usize]).count_ones();
-            if let Some(slice) = in_pair {
-                let totals = self.pairs.note(group, slice, self.keys_for_bits[bits as usize]);
-                drained.iter().for_each(|(at, sums)| totals[*at] = sums[row]);
-            }
+        let moments = self.totals.moments()?;
+        for ((group, draw), pair) in self.slots.drain(..).zip(slices.chunks_exact(2 * measures)) {
+            moments.add_pair(group as usize, draw, &pair[..measures], &pair[measures..]);
+            self.firsts[group as usize].0 = NO_PAIR;
         }
-        if in_pair == Some(1) {
-            self.totals.close(&mut self.pairs);
-        }
+        self.others.clear();
         Ok(())
     }
 }

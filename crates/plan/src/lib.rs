@@ -26,5 +26,5 @@ pub use scalar::{Scalar, widen};
 pub use sql::{
     check_limits, condition, plan, plan_avoiding, plan_exactly, quoted, stored_type_named, type_name,
 };
-pub use statement::{ExactPlan, OnlinePlan, Statement};
+pub use statement::{ExactPlan, KeyOfAGroup, OnlinePlan, Statement};
 pub use write::{CorrectionPlan, Rewrite, Write};

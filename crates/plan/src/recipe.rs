@@ -7,6 +7,7 @@
 use std::ops::{Index, IndexMut};
 
 use arrow::datatypes::DataType;
+use ballpark_storage::Span;
 use serde::{Deserialize, Serialize};
 
 use crate::Scalar;
@@ -26,6 +27,29 @@ pub struct Recipe {
     /// The first counts joined rows. A group exists once a row of `rows` has reached it.
     pub measures: Vec<Measure>,
     pub distributions: Vec<Distribution>,
+    /// For each input.
+    pub sizings: Vec<Sizing>,
+    pub partitions: u32,
+    /// Whether each group lies within one of the driver's keys, most of which are small enough to read at once.
+    pub groups_by_small_keys: bool,
+}
+
+/// How to tell the *size* of an input's rows: how many times more than an ordinary row each can add to a sum. It is
+/// the product of what its own values give it, and of what each join does.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sizing {
+    /// Columns of its table, each with nested spans and the size of a row that lies no further out than that.
+    pub columns: Vec<(usize, Vec<(Span, f32)>)>,
+    /// For its joins that are not aligned.
+    pub probes: Vec<Probe>,
+}
+
+/// A lookup that knows which of its keys outweigh the rest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    /// They number the columns of the table that is sized.
+    pub keys: Vec<Scalar>,
+    pub lookup: usize,
 }
 
 /// A value whose percentiles are wanted, for which each group keeps a histogram.
@@ -146,6 +170,8 @@ pub struct Lookup {
     pub source: Source,
     /// How many rows `rows` is likely to yield, by the statistics.
     pub expected_rows: u64,
+    /// It is joined to nothing, and has only the keys of its table's rows that are of more than ordinary size.
+    pub is_of_outliers: bool,
 }
 
 /// How a lookup's rows reach the workers.
@@ -160,6 +186,12 @@ pub enum Source {
     Gathered,
     /// It stays large. It is sampled like the driver, and both meet at the owners of their keys.
     Shuffled,
+}
+
+impl Source {
+    pub fn is_kept_by_workers(self) -> bool {
+        matches!(self, Self::Cached | Self::Sought)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,12 +1,11 @@
 //! What a piece of SQL asks for, in the form that the coordinator acts on.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::Stored;
-use ballpark_estimate::Values;
+use ballpark_estimate::Limits;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
 use crate::sql::Reference;
@@ -61,18 +60,26 @@ pub struct OnlinePlan {
     pub recipe: Recipe,
     /// For each of the recipe's inputs, the segments that its predicates do not rule out.
     pub segments: Vec<Vec<Arc<Stored>>>,
-    /// For each measure that does more than count rows.
-    pub values: BTreeMap<usize, Values>,
+    /// What a joined row can add to each measure.
+    pub limits: Limits,
     pub finish: Finish,
     /// The columns of the exact answer.
     pub schema: SchemaRef,
     /// Present when totals are good for estimates but cannot give every digit, as for a median. After the
     /// last round, this gives the exact answer in place of [`Finish::exact`].
     pub second_pass: Option<ExactPlan>,
-    /// Whether a group is likely to be one large shard key, all of whose rows are in one partition.
-    pub groups_are_keys: bool,
+    /// Present if each group lies within one value of the driver's shard key, and so may be read whole at once.
+    pub key_of_a_group: Option<KeyOfAGroup>,
     /// What is read and how each join is made, in lines of words.
     pub explanation: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum KeyOfAGroup {
+    /// A filter leaves only one.
+    Filtered,
+    /// It is this one of the group's keys, unless that is NULL.
+    Grouped(usize),
 }
 
 /// A query that DataFusion runs to its end, with no estimates on the way.

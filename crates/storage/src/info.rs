@@ -4,7 +4,6 @@ use std::fmt;
 use std::str::FromStr;
 
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Ends, Tail};
 use serde::{Deserialize, Serialize};
 
 use crate::DistinctSketch;
@@ -58,8 +57,6 @@ pub struct SegmentInfo {
     pub rows: u64,
     pub bytes: u64,
     pub columns: Vec<ColumnStats>,
-    /// The rows of each key of its load, or of each piece of a key that is dealt.
-    pub key_sizes: Tail,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,42 +73,61 @@ pub struct ColumnStats {
     pub sketch: DistinctSketch,
     /// In bytes. Zero for any other type.
     pub longest_text: u32,
-    /// Of the numbers that are not listed as extreme, and that only sampling can find.
-    pub tail: Option<Tail>,
+    /// Absent if it holds no numbers.
     pub bulk: Option<Bulk>,
-    pub sway: Option<Sway>,
 }
 
-/// The most that the distances from `centre` add up to, over rows that are sampled together. In stored units.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Sway {
-    pub centre: f64,
-    /// For a key that is not hot, which may have more rows in other segments.
-    pub of_key: f64,
-    /// For a piece of one that is.
-    pub of_piece: f64,
-}
-
-/// Where a column's numbers lie, in stored units, leaving out those that are listed as extreme.
+/// Where a column's numbers lie, in stored units.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bulk {
-    /// All but 1% on each side.
-    pub usual: Ends,
-    pub sampled: Ends,
-    /// The least size of any but zero.
-    pub nearest_zero: f64,
-    /// The greatest deviation within a hot key. Zero if there is none.
-    pub hot_deviation: f64,
+    /// About the median.
+    pub centre: f64,
+    /// Of those that are not in its [outlier index](crate::Segment::outliers).
+    pub ordinary: Span,
+    pub all: Span,
 }
 
-impl Bulk {
+/// A row, and its value in stored units.
+pub type Outlier = (u32, f64);
+
+/// The numbers from `low` to `high`, but for those between zero and `nearest_zero` in size.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub low: f64,
+    pub high: f64,
+    pub nearest_zero: f64,
+}
+
+impl Span {
+    pub const EMPTY: Self = Self { low: f64::INFINITY, high: f64::NEG_INFINITY, nearest_zero: f64::INFINITY };
+    const EVERYTHING: Self =
+        Self { low: f64::NEG_INFINITY, high: f64::INFINITY, nearest_zero: f64::INFINITY };
+
+    /// A NaN lies in no span.
+    #[inline]
+    pub fn holds(self, value: f64) -> bool {
+        self.low <= value && value <= self.high && (value == 0.0 || value.abs() >= self.nearest_zero)
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.and(other) == self
+    }
+
+    /// The least span that covers both.
+    #[inline]
     pub fn and(self, other: Self) -> Self {
-        let both = |a: Ends, b: Ends| (a.0.min(b.0), a.1.max(b.1));
-        Self {
-            usual: both(self.usual, other.usual),
-            sampled: both(self.sampled, other.sampled),
-            nearest_zero: self.nearest_zero.min(other.nearest_zero),
-            hot_deviation: self.hot_deviation.max(other.hot_deviation),
-        }
+        let nearest_zero = self.nearest_zero.min(other.nearest_zero);
+        Self { low: self.low.min(other.low), high: self.high.max(other.high), nearest_zero }
+    }
+
+    /// A NaN makes it unbounded.
+    #[inline]
+    pub fn with(self, value: f64) -> Self {
+        let nearest_zero = if value == 0.0 { f64::INFINITY } else { value.abs() };
+        self.and(if value.is_nan() {
+            Self::EVERYTHING
+        } else {
+            Self { low: value, high: value, nearest_zero }
+        })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! One hash of the shard key gives each row a [`Position`]. A [`Segment`] is an immutable file of rows
 //! sorted by position, so a range of positions is both a random sample of keys and a contiguous read.
-//! Its footer names what a sample must not be left to find by luck: hot keys and extreme values.
+//! Its footer names what a sample must not be left to find by luck: hot keys and outliers.
 //!
 //! A load goes through [`build_segments`] into a [`Store`]. A query seeks with
 //! [`Segment::rows_at`], collects the ranges in [`Rows`], and decodes only the columns it needs.
@@ -23,11 +23,11 @@ mod segment;
 mod sketch;
 mod store;
 
-pub use build::{Layout, MOST_PIECE_ROWS, build_segments};
+pub use build::{Layout, build_segments};
 pub use cache::Cache;
 pub use disk::NO_ROOM;
 pub use folder::{create_synced_folder, replace_file, sync_folder};
-pub use info::{Bulk, ColumnStats, SegmentId, SegmentInfo, Sway};
+pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};
 pub use keys::LargeKeys;
 pub use position::{Position, partition_of, positions, positions_agree, positions_of_partition};
 pub use rows::{KeyRuns, Rows};

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::hash::Hash;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -16,10 +16,9 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use crate::build::piece_rows;
 use crate::format::{self, Column, Footer, Runs};
 use crate::keys::{Counted, Rolls};
-use crate::{Position, Rows, SegmentInfo, mapping};
+use crate::{Outlier, Position, Rows, SegmentInfo, mapping};
 
 const BATCH_ROWS: u32 = 1 << 16;
 const REMEMBERED_SEEKS: usize = 1024;
@@ -27,10 +26,10 @@ const REMEMBERED_SEEKS: usize = 1024;
 pub struct Segment {
     file: Bytes,
     footer: Footer,
-    /// Every query seeks the same hot keys, extreme rows and slices, in every segment of a partition.
+    /// Every query seeks the same hot keys and slices, in every segment of a partition.
     rows_of_keys: Mutex<HashMap<Position, Range<u32>>>,
     rows_of_slices: Mutex<HashMap<RangeInclusive<Position>, Range<u32>>>,
-    keys_of_rows: Mutex<HashMap<u32, Position>>,
+    span: OnceLock<RangeInclusive<Position>>,
     rolls: Rolls,
 }
 
@@ -45,7 +44,7 @@ impl Segment {
             file,
             rows_of_keys: Mutex::default(),
             rows_of_slices: Mutex::default(),
-            keys_of_rows: Mutex::default(),
+            span: OnceLock::new(),
             rolls: Rolls::default(),
         })
     }
@@ -84,18 +83,17 @@ impl Segment {
 
     /// Its least and its greatest position.
     pub fn span(&self) -> Result<RangeInclusive<Position>> {
-        Ok(self.position_of(0)?..=self.position_of(self.runs().rows().saturating_sub(1))?)
+        if let Some(span) = self.span.get() {
+            return Ok(span.clone());
+        }
+        let of = |row| self.runs().position_of(&self.file, row).map_err(|error| self.blame(error));
+        let span = of(0)?..=of(self.runs().rows().saturating_sub(1))?;
+        Ok(self.span.get_or_init(|| span).clone())
     }
 
     /// The rows at each of these ascending positions.
     pub fn rows_of_each(&self, positions: &[Position]) -> Result<Vec<Range<u32>>> {
         self.runs().rows_of_each(&self.file, positions).map_err(|error| self.blame(error))
-    }
-
-    pub fn position_of(&self, row: u32) -> Result<Position> {
-        remembered(&self.keys_of_rows, row, || {
-            self.runs().position_of(&self.file, row).map_err(|error| self.blame(error))
-        })
     }
 
     /// The keys of this segment that have far more rows than is typical, counting the rest of its load and
@@ -104,24 +102,14 @@ impl Segment {
         &self.footer.hot_keys
     }
 
-    /// The hot keys, and those with hundreds of rows, however typical that is. Sorted.
-    pub fn long_keys(&self) -> &[Position] {
-        &self.footer.long_keys
+    /// Its longest runs of rows that share a key, in order. The rows of a key were shuffled when it was built.
+    pub fn longest_runs(&self) -> impl Iterator<Item = Range<u32>> {
+        self.runs().pinned_rows()
     }
 
-    /// The largest of its keys that are not hot, if it stands out.
-    pub fn largest_key(&self) -> Option<Position> {
-        self.counted().roll.listed.iter().max_by_key(|&&(_, rows)| rows).map(|&(key, _)| key)
-    }
-
-    /// The fewest rows in a piece of a key that is dealt.
-    pub fn piece_rows(&self) -> u32 {
-        piece_rows(self.counted().roll.hot_rows)
-    }
-
-    /// The rows whose value lies far from the column's others. Sorted.
-    pub fn extreme_rows(&self, column: usize) -> &[u32] {
-        self.footer.columns.get(column).map_or(&[], |column| &column.extreme_rows)
+    /// The rows whose value lies outside the column's [ordinary span](crate::Bulk::ordinary), in order.
+    pub fn outliers(&self, column: usize) -> Result<Vec<Outlier>> {
+        self.column(column)?.outliers.read(&self.file, self.runs().rows()).map_err(|error| self.blame(error))
     }
 
     /// Every row, in the table's own types.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use ballpark_estimate::Width;
 use ballpark_execute::Counts;
 use ballpark_execute::shuffle::Routing;
-use ballpark_plan::{ExactPlan, OnlinePlan};
+use ballpark_plan::{ExactPlan, Input, OnlinePlan};
 
 use super::run::Ending;
 use crate::task::Effort;
@@ -18,6 +19,8 @@ pub(super) struct Analysis {
     effort: Effort,
     /// When, and after how many rows.
     usable: Option<(Duration, u64)>,
+    /// The worst relative half-width of the largest groups, and the share read: once usable, or else at the last estimate.
+    width: Option<(Option<Width>, f64)>,
 }
 
 impl Analysis {
@@ -31,7 +34,8 @@ impl Analysis {
 
     pub fn gathered(&mut self, plan: &OnlinePlan, lookup: usize, effort: Effort) {
         let alias = &plan.recipe.inputs[plan.recipe.lookups[lookup].rows.driver()].alias;
-        self.details.push(format!("gathering {alias}: {}", describe(effort)));
+        let what = if plan.recipe.lookups[lookup].is_of_outliers { "the outliers of " } else { "" };
+        self.details.push(format!("gathering {what}{alias}: {}", describe(effort)));
     }
 
     /// Replaces what was said after the round before.
@@ -60,6 +64,12 @@ impl Analysis {
         self.effort += effort;
     }
 
+    pub fn estimated(&mut self, error: Option<Width>, fraction: f64) {
+        if self.usable.is_none() {
+            self.width = Some((error, fraction));
+        }
+    }
+
     /// Whether this is the first time.
     pub fn usable(&mut self, after: Duration, rows: u64) -> bool {
         let is_first = self.usable.is_none();
@@ -79,6 +89,9 @@ impl Analysis {
             }
             self.details.push(line);
         }
+        self.details.extend(
+            self.width.into_iter().flat_map(|(error, fraction)| explain_width(plan, counts, error, fraction)),
+        );
     }
 
     pub fn lines(self, ending: &Ending, elapsed: Duration) -> Vec<String> {
@@ -94,4 +107,37 @@ impl Analysis {
 
 fn describe(Effort { tasks, cpu, bytes_moved, .. }: Effort) -> String {
     format!("{tasks} tasks, {cpu:.1?} of workers' CPU, {bytes_moved} bytes moved")
+}
+
+/// What made the widest of the largest groups' intervals as wide as it was, and what would help.
+fn explain_width(plan: &OnlinePlan, counts: &[Counts], error: Option<Width>, fraction: f64) -> Vec<String> {
+    let at = format!("with {:.2}% read", 100.0 * fraction);
+    let Some(error) = error.map(|error| error.map(|share| 100.0 * share)) else {
+        let advice =
+            "a sum of unbounded values needs LEAST and GREATEST, and a divisor must be clear of zero";
+        return vec![format!("{at}, one of the largest groups had no interval: {advice}")];
+    };
+    let (stated, variance, unseen) = (error.stated, error.measured, error.unseen());
+    let mut lines = vec![format!(
+        "{at}, the widest interval of the largest groups was ±{stated:.2}%: \
+         ±{variance:.2}% for the variance, and ±{unseen:.2}% for the bound on unread rows"
+    )];
+    if unseen <= variance {
+        lines.push("  the values vary that much, so only more rows help: four times as many halve it".into());
+        return lines;
+    }
+    let driver = plan.recipe.rows.driver();
+    for (input, (Input { alias, .. }, counts)) in plan.recipe.inputs.iter().zip(counts).enumerate() {
+        if counts.unit_rows > 1.0 {
+            let advice = "sharding it by a unique column would make that 1";
+            lines.push(format!("  up to {} rows of {alias} are drawn together; {advice}", counts.unit_rows));
+        }
+        if input != driver && counts.key_weight() > 1.0 {
+            let advice = "a join on plain columns of one table lets the rows with most be read sooner";
+            lines.push(format!("  a row may have {} partners in {alias}; {advice}", counts.key_weight()));
+        }
+    }
+    let advice = "a filter on the summed columns, or LEAST and GREATEST, would narrow that";
+    lines.push(format!("  an unread row may have any values that are ordinary for its table; {advice}"));
+    lines
 }

@@ -46,9 +46,6 @@ const LONGEST_TASK: Duration = Duration::from_millis(150);
 /// A stage reads one more small round for each such time that the last stage was kept waiting.
 const WAIT_FOR_A_ROUND: Duration = Duration::from_millis(25);
 
-/// A group in one partition has only that partition's pairs as evidence, so they must be many and small.
-const STEP_WITHIN_A_KEY: f64 = 1.0 / 256.0;
-
 /// An analyst who keeps changing the focus must not make the test of a row grow without end.
 const MOST_AHEAD: usize = 256;
 /// Nor its token.
@@ -99,9 +96,8 @@ impl<'a> Online<'a> {
             .collect();
         let bookmark = run.publisher.bookmark();
         let driver_rows = rows[plan.recipe.rows.driver()];
-        let steps = run.request.max_step.into_iter().chain(plan.groups_are_keys.then_some(STEP_WITHIN_A_KEY));
         let chosen =
-            Sampling::choose(bookmark.seed, run.snapshot.partitions, driver_rows, steps.reduce(f64::min));
+            Sampling::choose(bookmark.seed, run.snapshot.partitions, driver_rows, run.request.max_step);
         Ok(Self {
             id: Uuid::new_v4(),
             sampling: Sampling { grain: bookmark.grain.unwrap_or(chosen.grain), ..chosen },
@@ -174,6 +170,7 @@ impl<'a> Online<'a> {
             let (answer, contenders) = self.answer(self.done.clone()).await?;
             let error = answer.error;
             tracing::debug!(done = ?self.done, ?error, "estimated");
+            self.analysis.estimated(error, self.fractions()[self.plan.recipe.rows.driver()]);
             let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
             let is_settled = within(BEYOND_DOUBT * target);
             if is_settled || self.harvest.effort().cpu > URGENT_BUDGET * self.threads() as u32 {
@@ -231,8 +228,7 @@ impl<'a> Online<'a> {
     /// the pairs that it must have read before it publishes, which are as many as any group had.
     fn coarsen(&mut self) -> Result<Option<u32>> {
         let coarse = self.sampling.coarse(self.rows[self.plan.recipe.rows.driver()]);
-        let is_free =
-            self.ripple.is_none() && self.run.request.max_step.is_none() && !self.plan.groups_are_keys;
+        let is_free = self.ripple.is_none() && self.run.request.max_step.is_none();
         if !is_free || coarse.grain >= self.sampling.grain || self.done.furthest() > coarse.pairs() / 2 {
             return Ok(None);
         }
@@ -252,7 +248,9 @@ impl<'a> Online<'a> {
                 let effort = self.stage(job, GUESSED_COST).await?;
                 self.harvest.take_received_bytes();
                 self.supplies.add(index, Arc::new(self.harvest.take_pieces()));
-                self.read_whole(&lookup.rows.aligned_inputs());
+                if !lookup.is_of_outliers {
+                    self.read_whole(&lookup.rows.aligned_inputs());
+                }
                 self.run.publisher.count(0, effort.bytes_moved);
                 self.analysis.gathered(self.plan, index, effort);
             }
@@ -312,8 +310,11 @@ impl<'a> Online<'a> {
 
         let counts = self.harvest.read(self.rank(), |totals, _| Ok(totals.counts().to_vec())).await?;
         let recipe = &self.plan.recipe;
-        let (shuffled, whole): (Vec<_>, _) =
-            recipe.lookups.iter().partition(|of| of.source == Source::Shuffled);
+        let (shuffled, whole): (Vec<_>, _) = recipe
+            .lookups
+            .iter()
+            .filter(|of| !of.is_of_outliers)
+            .partition(|of| of.source == Source::Shuffled);
         let sampled = shuffled.into_iter().map(|lookup| &lookup.rows).chain([&recipe.rows]);
         for input in sampled.flat_map(Step::aligned_inputs) {
             self.set_read(input, counts[input].covered);
@@ -441,7 +442,7 @@ impl<'a> Online<'a> {
 
     /// A lookup shows progress as its partitions come in. A round does not: it counts only when whole.
     pub fn note_gathered(&mut self, job: &Job, partitions: &[u32]) {
-        if matches!(job, Job::Gather { .. }) {
+        if matches!(job, Job::Gather { lookup, .. } if !self.plan.recipe.lookups[*lookup].is_of_outliers) {
             for input in job.inputs(&self.plan.recipe) {
                 let infos = self.plan.segments[input].iter().map(|stored| &stored.info);
                 let infos = infos.filter(|info| info.partition.is_some_and(|p| partitions.contains(&p)));

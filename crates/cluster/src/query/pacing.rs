@@ -35,11 +35,6 @@ const TOLERABLE_WASTE: f64 = 0.3;
 /// A focused value is read as if it varied this much more than it seems to, so that it need not be come back for.
 const AMPLY: f64 = 1.4;
 
-/// So many pairs, over all partitions, measure an error well.
-const AMPLE_PAIRS: u32 = 128;
-/// A large group with no interval is mostly one key, and rests on so many pairs of that key's partition.
-const LOPSIDED_PAIRS: u32 = 20;
-
 const MOST_GROWTH: f64 = 32.0;
 const LEAST_GROWTH: f64 = 1.1;
 /// While there is no interval to go by.
@@ -110,12 +105,7 @@ impl Pacing {
                 it.error.is_none_or(|error| error.stated > target) && pairs_of(it) < self.sampling.pairs()
             })
             .collect();
-        // With few pairs any group may lack an interval. With many, only a lopsided one.
-        let is_rough = done.ahead.is_empty() && done.pairs * self.sampling.partitions < AMPLE_PAIRS;
-        let need = |it: &&Contender| match (self.toward(target, pairs_of(it), it.error), it.error) {
-            (need, None) if !is_rough => need.max(LOPSIDED_PAIRS).min(self.sampling.pairs()),
-            (need, _) => need,
-        };
+        let need = |it: &&Contender| self.toward(target, pairs_of(it), it.error);
         let Some(horizon) = wanting.iter().map(need).max() else {
             return Extent::even(self.evenly_toward(target, done.pairs, error));
         };
@@ -160,7 +150,7 @@ mod tests {
 
     /// The ends of the rounds until 1%, for a query whose error would be `spread` after one pair of many.
     fn rounds(grain: u32, rows: u64, spread: f64, max_step: Option<f64>) -> Vec<u32> {
-        let sampling = Sampling { seed: 0, partitions: 32, grain };
+        let sampling = Sampling { seed: 0, partitions: 32, grain, is_census: false };
         let pacing = Pacing::new(sampling, rows, max_step);
         let (mut ends, mut done, mut error) = (Vec::new(), 0, None);
         while done < sampling.pairs() && error.is_none_or(|error| error > 0.01) {
@@ -189,7 +179,11 @@ mod tests {
     #[test]
     fn only_small_steps_are_named_together_and_none_beyond_the_goal() {
         let steps = |max_step, goal, affordable| {
-            let pacing = Pacing::new(Sampling { seed: 0, partitions: 32, grain: 256 }, 1 << 30, max_step);
+            let pacing = Pacing::new(
+                Sampling { seed: 0, partitions: 32, grain: 256, is_census: false },
+                1 << 30,
+                max_step,
+            );
             Vec::from_iter(
                 pacing.steps(&Extent::even(10), &Extent::even(goal), affordable).iter().map(|it| it.pairs),
             )
@@ -203,7 +197,8 @@ mod tests {
     #[test]
     fn no_round_exceeds_the_step_or_what_is_affordable() {
         assert_eq!(rounds(32, 100_000, 1.0, Some(0.25)), [4, 8, 12, 16]);
-        let pacing = Pacing::new(Sampling { seed: 0, partitions: 32, grain: 256 }, 1 << 30, None);
+        let pacing =
+            Pacing::new(Sampling { seed: 0, partitions: 32, grain: 256, is_census: false }, 1 << 30, None);
         assert_eq!(pacing.limit(10, 110, 90), 60);
         assert_eq!(pacing.limit(10, 110, 0), 11);
     }

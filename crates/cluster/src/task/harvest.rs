@@ -154,10 +154,6 @@ impl Harvest {
         std::mem::take(&mut self.crop.lock().findings)
     }
 
-    pub fn forget_sightings(&self, input: usize) {
-        self.crop.lock().totals.forget_sightings(input);
-    }
-
     /// Computes something from the totals, on the pool.
     pub async fn read<T: Send + 'static>(
         &self,

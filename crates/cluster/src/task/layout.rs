@@ -11,7 +11,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use ballpark_catalog::{Snapshot, Stored};
-use ballpark_plan::{OnlinePlan, Source};
+use ballpark_plan::OnlinePlan;
 use ballpark_storage::SegmentId;
 use itertools::{Itertools, chain};
 use moka::sync::Cache;
@@ -78,8 +78,9 @@ impl Layout {
     pub fn new(plan: &OnlinePlan, job: &Job, newest: &Snapshot) -> Self {
         let lookups = job.lookups(&plan.recipe).map(|lookup| &plan.recipe.lookups[lookup]);
         let lookups: Arc<[Lot]> = lookups
-            .filter(|lookup| matches!(lookup.source, Source::Cached | Source::Sought))
+            .filter(|lookup| lookup.source.is_kept_by_workers())
             .flat_map(|lookup| lookup.rows.aligned_inputs())
+            .unique()
             .flat_map(|input| lots(input, &current(plan, input, newest), newest))
             .collect();
 

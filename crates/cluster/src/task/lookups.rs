@@ -54,7 +54,7 @@ impl Tasks {
         pieces: Option<Arc<Vec<Bytes>>>,
         lease: &Lease,
     ) -> Result<()> {
-        let key = if pieces.is_some() { run.as_u128() } else { program.lookup_key(lookup, segments) };
+        let key = if pieces.is_some() { run.as_u128() } else { program.lookup_key(lookup, segments)? };
         let is_ready = || {
             if let Some(index) = self.indexes.kept.get(&key) {
                 program.set_lookup(lookup, index);

@@ -118,7 +118,6 @@ impl Done {
 }
 
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "there is one for each task")]
 enum Output {
     /// For each round.
     Totals(Vec<Partial>),

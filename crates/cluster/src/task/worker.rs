@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
-use ballpark_execute::{Program, Segments};
+use ballpark_execute::{Program, Remembered, Segments};
 use ballpark_plan::Source;
 use ballpark_transport::{Lease, Peers, Router};
 use moka::policy::EvictionPolicy;
@@ -38,6 +38,7 @@ pub struct Tasks {
     dispatcher: Dispatcher,
     layouts: KnownLookups,
     pub(super) indexes: Indexes,
+    sizes: Remembered,
     pub(super) room: Arc<Room>,
     runs: Cache<Uuid, Arc<Run>>,
 }
@@ -50,8 +51,8 @@ pub(super) struct Run {
 }
 
 impl Run {
-    fn program(&self, stage: &Stage) -> Arc<Program> {
-        self.program.get_or_init(|| Arc::new(Program::new(stage.recipe.clone()))).clone()
+    fn program(&self, stage: &Stage, tasks: &Tasks) -> Arc<Program> {
+        self.program.get_or_init(|| Arc::new(Program::new(stage.recipe.clone(), tasks.sizes.clone()))).clone()
     }
 }
 
@@ -70,6 +71,7 @@ impl Tasks {
         Self {
             room: Room::new(shuffle_memory.unwrap_or(ballpark_memory::total() / 4), dir),
             indexes: Indexes::new(dispatcher.memory.limit()),
+            sizes: Remembered::within(dispatcher.memory.limit() / 4),
             runs: runs.build(),
             layouts: Cache::builder()
                 .eviction_policy(EvictionPolicy::lru())
@@ -86,6 +88,7 @@ impl Tasks {
             tokio::time::sleep(TIDY_EVERY).await;
             self.runs.run_pending_tasks();
             self.indexes.tidy();
+            self.sizes.tidy();
         }
     }
 
@@ -143,7 +146,7 @@ async fn answer(node: Arc<WorkerNode>, mut task: Task, lease: Lease) -> Result<R
 
 async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -> Result<Done> {
     let Task { stage, layout, .. } = task;
-    let program = run.program(stage);
+    let program = run.program(stage, &node.tasks);
     let segments = Arc::new(open(node, task).await?);
     for lookup in stage.job.lookups(&stage.recipe).filter(|&lookup| !program.has_lookup(lookup)) {
         node.tasks.prepare(stage.run, &program, lookup, &segments, run.supplies.get(lookup), &lease).await?;
@@ -208,7 +211,7 @@ async fn delegate(node: &Arc<WorkerNode>, run: &Run, task: Task, lease: Lease) -
     let mut effort = harvest.effort();
     let mut output = harvest.into_output(&stage).await?;
     if let (Job::Shuffle(errand), Output::Shuffled(_, findings)) = (&stage.job, &mut output) {
-        let (shelf, program) = (run.shelf.clone(), run.program(&stage));
+        let (shelf, program) = (run.shelf.clone(), run.program(&stage, &node.tasks));
         let place =
             Workplace::new(node, shelf, (program, Arc::default()), (stage.run, stage.priority), lease);
         effort += place.relay(errand, &mut findings.receipts).await?;

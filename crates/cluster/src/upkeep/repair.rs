@@ -268,15 +268,8 @@ mod tests {
         let survey = Survey { workers: sightings.collect(), ..Survey::default() };
         let view = View { wanted: 2, ..View::new(&snapshot, &survey, Instant::now(), Duration::MAX) };
         let on = |holders: [&str; 2]| {
-            let (columns, key_sizes) = Default::default();
-            let info = SegmentInfo {
-                id: SegmentId::random(),
-                partition: None,
-                rows: 1,
-                bytes: 1,
-                columns,
-                key_sizes,
-            };
+            let columns = Vec::new();
+            let info = SegmentInfo { id: SegmentId::random(), partition: None, rows: 1, bytes: 1, columns };
             Stored { info, holders: holders.map(String::from).into() }
         };
         assert!(view.is_sound(&on(["a", "c"])));

@@ -19,7 +19,7 @@ const FOLD_BYTES_PER_KEY: usize = 128;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Marking {
     Own,
-    /// Only whether they were sampled.
+    /// Only their class.
     Partner,
     /// Nothing, since the side is whole.
     Certain,
@@ -47,11 +47,11 @@ impl Shuffle<'_> {
         sink: Sink,
     ) -> Result<()> {
         let Some((keys, sums)) = self.refold(side).filter(|_| marking != Marking::Own) else {
-            return parcels.iter().try_for_each(|parcel| sink(self.open_marked(side, parcel, marking)?));
+            return parcels.iter().try_for_each(|parcel| sink(self.open_marked(parcel, marking)?));
         };
         while !parcels.is_empty() {
             let most_keys = portion / FOLD_BYTES_PER_KEY;
-            sink(self.fold_some(side, &mut parcels, marking, (&keys, &sums), most_keys)?)?;
+            sink(self.fold_some(&mut parcels, marking, (&keys, &sums), most_keys)?)?;
         }
         Ok(())
     }
@@ -59,7 +59,6 @@ impl Shuffle<'_> {
     /// Takes parcels off the front, and folds them, until there are so many keys.
     pub(super) fn fold_some(
         self,
-        side: Side,
         parcels: &mut &[Parcel],
         marking: Marking,
         (keys, sums): Shape,
@@ -70,19 +69,17 @@ impl Shuffle<'_> {
         while fold.keys() < most_keys.max(1)
             && let Some(parcel) = parcels.split_off_first()
         {
-            fold.add(&self.open_marked(side, parcel, marking)?)?;
+            fold.add(&self.open_marked(parcel, marking)?)?;
         }
         fold.drain()
     }
 
-    fn open_marked(self, side: Side, parcel: &Parcel, marking: Marking) -> Result<Frame> {
+    fn open_marked(self, parcel: &Parcel, marking: Marking) -> Result<Frame> {
         let mut frame = self.open(parcel)?;
         match marking {
             Marking::Own => {}
-            Marking::Partner => {
-                frame.origins.iter_mut().for_each(|mark| *mark = Mark(*mark).as_partner(side as usize).0)
-            }
-            Marking::Certain => frame.origins.fill(Mark::CERTAIN.0),
+            Marking::Partner => frame.draws.iter_mut().for_each(|mark| *mark = Mark(*mark).as_partner().0),
+            Marking::Certain => frame.draws.fill(Mark::default().0),
         }
         Ok(frame)
     }

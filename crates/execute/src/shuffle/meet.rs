@@ -10,7 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Mark;
 use ballpark_plan::Side::{Left, Right};
-use ballpark_plan::{JoinKind, Polynomial, Scalar, Step};
+use ballpark_plan::{JoinKind, Polynomial, Scalar, Side, Step};
 use itertools::Either;
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +18,8 @@ use super::marking::Marking;
 use super::parcel::portions;
 use super::{Parcel, Shuffle};
 use crate::frame::Frame;
-use crate::heavy::{Found, Sightings};
 use crate::join::Index;
-use crate::lineage::Weights;
+use crate::lineage::count_columns;
 use crate::steps::{Feed, Sink};
 use crate::{Counts, Partial, Totals};
 
@@ -39,7 +38,7 @@ pub struct Border {
     /// In the order of their senders' receipts, which is the same at every owner.
     pub common_left: Arrivals,
     pub right: Arrivals,
-    /// Where right rows are deferred, all that side's keys, once. The heavy ones matter most while unmet.
+    /// Where right rows are deferred, all that side's keys, once. They tell how many rows a key can have.
     pub right_keys: Vec<Parcel>,
     /// For each side, whether some of it is still unread. Only then does it have margins.
     pub sampled: [bool; 2],
@@ -49,6 +48,8 @@ pub struct Border {
 pub struct Partners {
     /// For each pass, an index and how many of its rows, the first, are old.
     indexes: Vec<(Index, u32)>,
+    /// The most rows that it has of any key.
+    key_rows: f32,
 }
 
 /// For each new left row of the common range, whether it has a partner.
@@ -64,6 +65,8 @@ pub struct Encounter<'a> {
     totals: Totals,
     /// For each new left parcel, the common ones last.
     matched: Vec<BooleanBuffer>,
+    /// The most rows that a key can have in the portions so far.
+    key_rows: f32,
 }
 
 impl<'a> Encounter<'a> {
@@ -76,11 +79,11 @@ impl<'a> Encounter<'a> {
             totals.keep_only_sums();
         }
         let matched = border.new_left().map(|parcel| BooleanBuffer::new_unset(parcel.rows())).collect();
-        let mut encounter = Self { shuffle, border, portion, totals, matched };
+        let mut encounter = Self { shuffle, border, portion, totals, matched, key_rows: 0.0 };
         if border.sampled[Right] {
-            encounter.sight_heavy_left_keys()?;
+            encounter.weigh_left_keys()?;
         }
-        encounter.note(shuffle.lookup.rows.driver(), shuffle.weigh(&border.right_keys)?);
+        encounter.note(Right, shuffle.most_rows_of_a_key(&border.right_keys)?);
         Ok(encounter)
     }
 
@@ -104,7 +107,7 @@ impl<'a> Encounter<'a> {
         let most_keys = portion / total(Parcel::working_bytes).div_ceil(total(Parcel::rows));
         std::iter::from_fn(move || {
             let fold = |parcels: &mut &[Parcel], most_keys| {
-                shuffle.fold_some(Right, parcels, Marking::Certain, (&keys, &sums), most_keys)
+                shuffle.fold_some(parcels, Marking::Certain, (&keys, &sums), most_keys)
             };
             (old.len() + new.len() > 0).then(|| {
                 let mut frames = vec![fold(&mut old, most_keys)?];
@@ -114,7 +117,7 @@ impl<'a> Encounter<'a> {
                 }
                 frames.retain(|frame| frame.rows() > 0);
                 let index = Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys)?;
-                Ok(Partners { indexes: vec![(index, old_rows as u32)] })
+                Partners::new(shuffle, vec![(index, old_rows as u32)])
             })
         })
     }
@@ -139,26 +142,23 @@ impl<'a> Encounter<'a> {
                 }
                 Ok((Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys)?, rows[0]))
             };
-            Ok(Partners { indexes: passes.iter().map(index).collect::<Result<_>>()? })
+            Partners::new(shuffle, passes.iter().map(index).collect::<Result<_>>()?)
         })
     }
 
     /// Joins the left side with one portion of the right.
     pub fn meet(&mut self, partners: &Partners) -> Result<()> {
         let Self { shuffle, border, portion, .. } = *self;
-        let (join, weights) = (shuffle.join, shuffle.weights(Right));
+        let join = shuffle.join;
+        self.key_rows += partners.key_rows;
+        self.note(Right, self.key_rows);
         let old_left: Vec<_> = border.old_left().cloned().collect();
         let new_left: Vec<_> = border.new_left().cloned().collect();
         for (margins, (index, old_rows)) in self.passes().into_iter().zip(&partners.indexes) {
             let marking = if margins == [false, true] { Marking::Partner } else { Marking::Own };
-            let passes_weight = margins[Left] && matches!(join.kind, JoinKind::Inner | JoinKind::Left);
-            let (mut sightings, mut matched) = (Sightings::default(), std::mem::take(&mut self.matched));
-            let mut meet = |frame: &Frame, from_row: u32, sink: Sink| {
-                let ids = index.find(frame, &join.left_keys)?;
-                if passes_weight {
-                    sightings += sight(index, &weights, (frame, &ids), join.kind == JoinKind::Left);
-                }
-                index.pair_up(join, frame, ids, from_row, sink)
+            let mut matched = std::mem::take(&mut self.matched);
+            let meet = |frame: &Frame, from_row: u32, sink: Sink| {
+                index.pair_up(join, frame, index.find(frame, &join.left_keys)?, from_row, sink)
             };
             self.add(margins, &mut |sink| {
                 shuffle.open_all(Left, &old_left, marking, portion, &mut |frame| {
@@ -172,7 +172,6 @@ impl<'a> Encounter<'a> {
                 })
             })?;
             self.matched = matched;
-            self.note(shuffle.lookup.rows.driver(), sightings);
         }
         Ok(())
     }
@@ -234,34 +233,33 @@ impl<'a> Encounter<'a> {
         Ok(())
     }
 
-    /// How often the sample of the right side has met the keys that outweigh the rest of the left.
-    fn sight_heavy_left_keys(&mut self) -> Result<()> {
+    /// A right row adds to a sum as much as its partners weigh, and they may be outliers.
+    fn weigh_left_keys(&mut self) -> Result<()> {
         let Self { shuffle, border, portion, .. } = *self;
-        let (left, weights) = (border.old_left().chain(border.new_left()), shuffle.weights(Left));
-        for parcels in portions(&left.cloned().collect::<Vec<_>>(), portion) {
+        let (left, mut heaviest) = (Vec::from_iter(border.old_left().chain(border.new_left()).cloned()), 0.0);
+        for parcels in portions(&left, portion) {
             let frames = parcels.iter().map(|parcel| shuffle.open(parcel)).collect::<Result<_>>()?;
             let index = Index::marked(shuffle.joined_up(Left, frames)?, &shuffle.join.left_keys)?;
-
-            for parcel in border.right.old.iter().chain(&border.right.new) {
-                let frame = shuffle.open(parcel)?;
-                let ids = index.find(&frame, &shuffle.lookup.keys)?;
-                self.note(shuffle.join.left.driver(), sight(&index, &weights, (&frame, &ids), false));
-            }
+            heaviest += heaviest_key(shuffle, Left, &index, |mark| Mark(mark).class(Left as usize).size())?;
         }
+        self.note(Left, heaviest);
         Ok(())
     }
 
-    fn note(&mut self, input: usize, sightings: Sightings) {
-        let mut counts = vec![Counts::default(); input + 1];
-        counts[input].sightings = sightings;
-        self.totals.count(&counts);
+    /// Semi and anti joins only remove rows, however many partners those have.
+    fn note(&mut self, side: Side, key_rows: f32) {
+        if matches!(self.shuffle.join.kind, JoinKind::Inner | JoinKind::Left) {
+            let input = self.shuffle.rows(side).driver();
+            let mut counts = vec![Counts::default(); input + 1];
+            counts[input].key_rows = key_rows;
+            self.totals.count(&counts);
+        }
     }
 }
 
-/// What the sampled rows of a frame, which found the keys with these ids, show of an index's heavy keys.
-fn sight(index: &Index, weights: &Weights, (frame, ids): (&Frame, &[u32]), is_outer: bool) -> Sightings {
-    let sampled = ids.iter().zip(&frame.origins).filter(|&(_, &mark)| Mark(mark) != Mark::CERTAIN);
-    index.sight(weights, Found { ids: &Vec::from_iter(sampled.map(|(&id, _)| id)), is_outer })
+fn heaviest_key(shuffle: Shuffle, side: Side, index: &Index, of_mark: fn(u32) -> f64) -> Result<f32> {
+    let counts = count_columns(shuffle.program.recipe(), shuffle.rows(side));
+    Ok(index.weights(&counts, of_mark)?.into_iter().fold(0.0, f32::max))
 }
 
 impl Border {
@@ -286,6 +284,10 @@ impl Border {
 }
 
 impl Partners {
+    fn new(shuffle: Shuffle, indexes: Vec<(Index, u32)>) -> Result<Self> {
+        Ok(Self { key_rows: heaviest_key(shuffle, Right, &indexes[0].0, |_| 1.0)?, indexes })
+    }
+
     pub fn bytes(&self) -> usize {
         self.indexes.iter().map(|(index, _)| index.bytes()).sum()
     }

@@ -38,7 +38,6 @@ pub use self::send::{Consignment, Sent};
 pub use self::summary::KeySummary;
 use crate::dictionary::key_hashes;
 use crate::frame::{Frame, concatenate};
-use crate::lineage::Weights;
 use crate::steps::Runner;
 use crate::{Program, Segments, Stop};
 
@@ -71,10 +70,6 @@ impl<'a> Shuffle<'a> {
         [&self.join.left_keys, &self.lookup.keys][side]
     }
 
-    fn weights(self, side: Side) -> Weights {
-        Weights::of(self.program.recipe(), &self.program.summed, self.rows(side))
-    }
-
     /// Whether the rows of a side that have no partner are part of the answer.
     fn keeps_unmatched(self, side: Side) -> bool {
         side == Side::Left && matches!(self.join.kind, JoinKind::Left | JoinKind::Anti)
@@ -90,9 +85,9 @@ impl<'a> Shuffle<'a> {
     }
 
     fn joined_up(self, side: Side, frames: Vec<Frame>) -> Result<Frame> {
-        let origins = frames.iter().map(|frame| &frame.origins[..]).collect::<Vec<_>>().concat();
+        let draws = frames.iter().map(|frame| &frame.draws[..]).collect::<Vec<_>>().concat();
         let columns: Vec<_> =
             frames.into_iter().filter(|frame| frame.rows() > 0).map(|frame| frame.columns).collect();
-        Ok(Frame { columns: concatenate(&columns, &self.rows(side).types(self.program.recipe()))?, origins })
+        Ok(Frame::new(concatenate(&columns, &self.rows(side).types(self.program.recipe()))?, draws))
     }
 }

@@ -49,7 +49,7 @@ impl Parcel {
     pub(super) fn of(frame: &Frame, packing: bool) -> Result<Self> {
         let column = |array| if packing { Column::packed(array) } else { Column::arrow(array) };
         let columns = frame.columns.iter().map(column).collect::<Result<Vec<_>>>()?;
-        let marks = if packing { Packed::of(&frame.origins) } else { Packed::with(&frame.origins, 0, 32) };
+        let marks = if packing { Packed::of(&frame.draws) } else { Packed::with(&frame.draws, 0, 32) };
         let bytes = postcard::to_stdvec(&(columns, marks)).map_err(Error::bug)?.into_boxed_slice().into();
         Ok(Self { rows: frame.rows(), opened_bytes: frame.bytes(), bytes })
     }
@@ -58,7 +58,7 @@ impl Parcel {
         let (columns, marks): (Vec<Column>, Packed) =
             postcard::from_bytes(&self.bytes).map_err(Error::bug)?;
         let columns = columns.into_iter().map(|column| column.open(self.rows)).collect::<Result<_>>()?;
-        Ok(Frame { columns, origins: marks.open(self.rows)? })
+        Ok(Frame::new(columns, marks.open(self.rows)?))
     }
 
     pub fn rows(&self) -> usize {
@@ -207,10 +207,10 @@ mod tests {
                 Arc::new(values().map(|value| value.map(|value| value as f64)).collect::<Float64Array>()),
                 Arc::new(values().map(|value| value.map(|value| value.to_string())).collect::<StringViewArray>()),
             ];
-            let origins = values().map(|value| (value.unwrap_or(0) as u32) << 3).collect();
-            let frame = Frame { columns: columns.into(), origins }.slice(skipped.min(offsets.len() - 1)..offsets.len());
+            let draws = values().map(|value| (value.unwrap_or(0) as u32) << 3).collect();
+            let frame = Frame::new(columns.into(), draws).slice(skipped.min(offsets.len() - 1)..offsets.len());
             let opened = Parcel::of(&frame, packing)?.open()?;
-            prop_assert_eq!((opened.columns, opened.origins), (frame.columns, frame.origins));
+            prop_assert_eq!((opened.columns, opened.draws), (frame.columns, frame.draws));
         }
     }
 }

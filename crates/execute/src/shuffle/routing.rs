@@ -33,11 +33,12 @@ impl Survey {
     /// Fewer sightings than this are chance.
     const LEAST_SIGHTINGS: u64 = 32;
 
-    /// Each row stands for `times` as many.
-    pub(super) fn add(&mut self, hashes: &[Option<u64>], times: u64) {
-        let mut counts = HashMap::<u64, u64>::new();
-        hashes.iter().flatten().for_each(|&hash| *counts.entry(hash).or_default() += times);
-        self.absorb(hashes.len() as u64 * times, counts, times);
+    /// Each row stands for its number of `times` as many.
+    pub(super) fn add(&mut self, hashes: &[Option<u64>], times: &[u32]) {
+        let (mut counts, times) = (HashMap::<u64, u64>::new(), times.iter().copied().map(u64::from));
+        let keys = hashes.iter().zip(times.clone()).filter_map(|(hash, times)| Some(((*hash)?, times)));
+        keys.for_each(|(hash, times)| *counts.entry(hash).or_default() += times);
+        self.absorb(times.clone().sum(), counts, times.max().unwrap_or(0));
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -145,7 +146,7 @@ mod tests {
         let right: Vec<_> = (0..20_000).map(|n| key(if n % 2 == 0 { 7 } else { n % 3000 })).collect();
         let surveys = [&left, &right].map(|hashes| {
             let mut survey = Survey::default();
-            hashes.chunks(1500).for_each(|chunk| survey.add(chunk, 1));
+            hashes.chunks(1500).for_each(|chunk| survey.add(chunk, &vec![1; chunk.len()]));
             survey
         });
         let routing = Routing::new(8, &surveys);

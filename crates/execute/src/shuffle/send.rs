@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ballpark_error::Result;
-use ballpark_estimate::{Mark, Sampling};
+use ballpark_estimate::{Draw, Mark, Sampling};
 use ballpark_memory::compact;
 use ballpark_plan::{Reach, Scalar, Side, Step};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use super::{KeySample, KeySummary, Parcel, Routing, Shuffle, Survey};
 use crate::dictionary::Dictionary;
 use crate::fold::{self, HashFold};
 use crate::frame::{FRAME_ROWS, Frame};
-use crate::slices::Slice;
+use crate::sample::Batch;
 use crate::steps::{Runner, Sink};
 use crate::{Counts, Extent};
 
@@ -56,7 +56,7 @@ pub struct Sent {
 pub type Ship<'a> = &'a mut dyn FnMut(Vec<(usize, Parcel)>) -> Result<()>;
 
 impl Shuffle<'_> {
-    /// About the most memory that sending takes, with a frame, a slice's fold and the rows that wait.
+    /// About the most memory that sending takes, with a frame, a batch's fold and the rows that wait.
     pub const SENDING_BYTES: usize = 4 * MOST_WAITING;
 
     /// Reads one partition into parcels. A range that has a summary gets only the rows that pass it.
@@ -83,16 +83,17 @@ impl Shuffle<'_> {
         };
         let (mut waiting, mut bytes, mut turn) = (vec![Vec::new(); ranges + 1], 0, partition);
         let runner = self.runner();
-        let itinerary = self.program.itinerary(sampling, from, to)?;
-        let cuts = self.program.cuts(self.rows(side), sampling, &[partition], self.segments, self.stop)?;
-        itinerary.each_slice(self.rows(side), &cuts, |slice, _, drawn| {
-            self.read(side, &runner, slice, &mut |mut frame| {
-                let mark =
-                    |at| drawn.filter(|_| is_sample).map(|it| Mark::new(side as usize, at, partition, it));
-                frame
-                    .origins
-                    .iter_mut()
-                    .for_each(|origin| *origin = mark(*origin).unwrap_or(Mark::CERTAIN).0);
+        let mut counts = self.program.partner_counts()?;
+        let sample = self.program.sample(
+            self.rows(side),
+            (sampling, partition),
+            (from, to),
+            (self.segments, self.stop),
+            &mut counts,
+        )?;
+        let mark = |draw| if is_sample { Mark::new(side as usize, partition, Draw(draw)).0 } else { 0 };
+        self.program.itinerary((from, to), is_sample)?.each_batch(&sample, |batch| {
+            self.read(side, (&runner, batch), &mark, &mut |frame| {
                 let hashes = self.hashes(side, &frame)?;
                 let routed = routing.route(side, &hashes, self.keeps_unmatched(side), &mut turn);
                 for (range, mut rows) in routed.into_iter().enumerate() {
@@ -117,32 +118,55 @@ impl Shuffle<'_> {
                 Ok(())
             })
         })?;
-        sent.counts.push(runner.into_counts());
+        Counts::add_all(&mut counts, &runner.into_counts());
+        sent.counts.push(counts);
         flush(&mut waiting)
     }
 
     /// Looks for hot join keys in the first pair of some partitions of one side.
     pub fn survey(self, side: Side, sampling: Sampling, partitions: &[u32]) -> Result<Survey> {
         let (runner, mut survey) = (self.runner(), Survey::default());
-        let first = self.program.itinerary(sampling, &Extent::default(), &Extent::even(1))?;
-        let cuts = self.program.cuts(self.rows(side), sampling, partitions, self.segments, self.stop)?;
-        first.each_slice(self.rows(side), &cuts, |slice, _, drawn| {
-            self.read(side, &runner, slice, &mut |frame| {
-                survey.add(&self.hashes(side, &frame)?, drawn.map_or(1, |_| sampling.pairs().into()));
-                Ok(())
-            })
-        })?;
+        let (first, fraction) = ((&Extent::default(), &Extent::even(1)), 1.0 / f64::from(sampling.pairs()));
+        for &partition in partitions {
+            let sample = self.program.sample(
+                self.rows(side),
+                (sampling, partition),
+                first,
+                (self.segments, self.stop),
+                &mut [],
+            )?;
+            let times = |draw| Draw(draw).class().chance(fraction).recip() as u32;
+            self.program.itinerary(first, true)?.each_batch(&sample, |batch| {
+                self.read(side, (&runner, batch), &times, &mut |frame| {
+                    survey.add(&self.hashes(side, &frame)?, &frame.draws);
+                    Ok(())
+                })
+            })?;
+        }
         Ok(survey)
     }
 
-    /// Runs a side's steps on one slice. A fold on top is passed over wherever it would merge next to nothing,
-    /// since it then costs more than all the rest of sending.
-    fn read(self, side: Side, runner: &Runner, slice: &Slice, sink: Sink) -> Result<()> {
-        let Step::Fold { input, keys, sums, reach: Reach::Hashed } = self.rows(side) else {
-            return runner.run(self.rows(side), slice, sink);
+    /// Runs a side's steps on one batch, and labels each row with what `label` makes of its draw. A fold on top is
+    /// passed over wherever it would merge next to nothing, since it then costs more than all the rest of sending.
+    fn read(
+        self,
+        side: Side,
+        (runner, batch): (&Runner, &Batch),
+        label: &dyn Fn(u32) -> u32,
+        sink: Sink,
+    ) -> Result<()> {
+        let relabelled = |mut frame: Frame| {
+            for draws in frame.draws.chunk_by_mut(|a, b| a == b) {
+                draws.fill(label(draws[0]));
+            }
+            frame
         };
-        let mut fold = HashFold::new(keys, sums, false);
-        runner.run(input, slice, &mut |frame| {
+        let Step::Fold { input, keys, sums, reach: Reach::Hashed } = self.rows(side) else {
+            return runner.run(self.rows(side), batch, &mut |frame| sink(relabelled(frame)));
+        };
+        let mut fold = HashFold::new(keys, sums, batch.is_labelled);
+        runner.run(input, batch, &mut |frame| {
+            let frame = relabelled(frame);
             if !has_repeats(&frame, keys)? {
                 return sink(fold::each_row(frame, keys, sums)?);
             }

@@ -2,17 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use arrow::array::Array;
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Estimator, PairedSample, Rectangle, Sampling, Width};
-use ballpark_plan::{Answer, Asked, Groups, OnlinePlan, Side, Stop};
+use ballpark_estimate::{Estimator, OneSided, Sampling, TwoSided, Width};
+use ballpark_plan::Side::{Left, Right};
+use ballpark_plan::{Answer, Asked, Groups, KeyOfAGroup, OnlinePlan, Side, Stop};
 
-use super::{Spread, Total, Totals};
-use crate::focus::{Extent, Focus, MOST_VALUES};
+use super::{Counts, Spread, Total, Totals};
 use crate::numbers::Numbers;
-use crate::warnings::warnings;
+use crate::sample::{Extent, Focus, MOST_VALUES};
 
 /// A focus on more of the rows than this saves too little.
 const MOST_FOCUSED_SHARE: f64 = 0.6;
+/// A key may have so many more units on a sampled side than the sample suggests: the rule of three.
+const UNSEEN_UNITS: f64 = 3.0;
+/// A relative half-width that only rounding makes.
+const CERTAIN: f64 = 1e-9;
 
 /// A value of the focus column that has a group which may be among the largest.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +34,15 @@ pub struct Blame {
     pub left_share: f64,
     /// How many partners a left row has met, on average.
     pub partners: f64,
+}
+
+/// How far a shuffled join has come.
+#[derive(Clone, Copy)]
+pub struct Rectangle {
+    /// The share of its right side that has been read.
+    pub right: f64,
+    /// For each side, over how many owners the rows of a key may be spread.
+    pub owners: [u32; 2],
 }
 
 impl Totals {
@@ -49,28 +63,41 @@ impl Totals {
             Total::Sum(sums) => sums.numbers().floats().into_owned(),
             Total::Extreme(_) => vec![0.0; self.groups()],
         };
-        let read = &self.measures.iter().map(floats).collect::<Vec<_>>();
         let Spread::OneSide(moments) = &self.spread else { return Err(Error::bug("two sides were sampled")) };
+        // A group within one key is read whole or not at all, unless that key is split.
+        let is_whole = |group: usize| match plan.key_of_a_group.filter(|_| plan.second_pass.is_none()) {
+            Some(KeyOfAGroup::Grouped(key)) if groups.keys[key].is_null(group) => false,
+            Some(_) => !moments.has_split_keys(group),
+            None => false,
+        };
         let values = self.focus_values(plan, &groups)?;
-        let pairs_done = &values.iter().map(|&value| extent.of(value)).collect::<Vec<_>>();
-        let sample = PairedSample {
+        let fraction = |(group, &value)| match is_whole(group) {
+            true => 1.0,
+            false => f64::from(extent.of(value)) / f64::from(sampling.pairs()),
+        };
+        let driver = plan.recipe.rows.driver();
+        let sample = OneSided {
             moments,
             distributions: &self.distributions,
-            read,
-            sampling,
-            pairs_done,
-            warnings: &warnings(plan, self, Side::Left),
+            counted: &self.measures.iter().map(floats).collect::<Vec<_>>(),
+            fractions: &values.iter().enumerate().map(fraction).collect::<Vec<_>>(),
+            limits: &plan.limits,
+            unit_rows: f64::from(self.counts[driver].unit_rows) * self.partners_but_in(&[driver]),
         };
-        let answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
+        let mut answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
+        if matches!(plan.key_of_a_group, Some(KeyOfAGroup::Grouped(_))) && asked.interest.is_none() {
+            // However certain such groups are, those that have not been met may be as large.
+            answer.error = answer.error.filter(|error| error.stated > CERTAIN || !extent.ahead.is_empty());
+        }
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         Ok((answer, contenders))
     }
 
-    /// The same for a shuffled join, once `extent` of its left side has met this share of its right.
+    /// The same for a shuffled join, of whose left side `extent` has been read.
     pub fn answer_rectangle(
         &self,
         plan: &OnlinePlan,
-        (sampling, extent, right): (Sampling, &Extent, f64),
+        (sampling, extent, rectangle): (Sampling, &Extent, Rectangle),
         asked: &Asked,
         stop: Stop,
     ) -> Result<(Answer, Vec<Contender>, Option<Blame>)> {
@@ -78,20 +105,41 @@ impl Totals {
         if extent.pairs == sampling.pairs() {
             return Ok((plan.finish.exact(&groups, stop)?, Vec::new(), None));
         }
-        let Spread::TwoSides(margins) = &self.spread else { return Err(Error::bug("one side was sampled")) };
+        let (Spread::TwoSides(margins), Some((_, right))) = (&self.spread, plan.recipe.shuffled()) else {
+            return Err(Error::bug("one side was sampled"));
+        };
         let values = self.focus_values(plan, &groups)?;
-        let left = |&value| f64::from(extent.of(value)) / f64::from(sampling.pairs());
-        let fractions: Vec<_> = values.iter().map(|value| [left(value), right]).collect();
-        let rectangle = Rectangle::new(
+        let fractions = |value| [f64::from(extent.of(value)) / f64::from(sampling.pairs()), rectangle.right];
+        let inputs = [plan.recipe.rows.driver(), right.rows.driver()];
+        // What one key weighs on a side is known only from the sample of that side.
+        let heaviest = [Left, Right].map(|side| {
+            let (Counts { unit_rows, key_rows, excess, .. }, fraction) =
+                (self.counts[inputs[side]], fractions(None)[side]);
+            let unseen = if fraction < 1.0 { UNSEEN_UNITS * f64::from(unit_rows) } else { 0.0 };
+            let seen = f64::from(key_rows) * f64::from(rectangle.owners[side]);
+            ((seen + unseen) / fraction).max(1.0) + f64::from(excess)
+        });
+        let unit_rows = |side: Side, other: Side| {
+            f64::from(self.counts[inputs[side]].unit_rows) * heaviest[other] * self.partners_but_in(&inputs)
+        };
+        let sample = TwoSided {
             margins,
-            &fractions,
-            [Side::Left, Side::Right].map(|side| warnings(plan, self, side)),
-        );
-        let answer = plan.finish.estimate(&groups, &rectangle, asked, stop)?;
-        let contenders = contenders(&answer, &values, &rectangle).unwrap_or_default();
+            fractions: &values.iter().copied().map(fractions).collect::<Vec<_>>(),
+            limits: &plan.limits,
+            unit_rows: [unit_rows(Left, Right), unit_rows(Right, Left)],
+            blame: Default::default(),
+        };
+        let answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
+        let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         let joined: f64 = Numbers::of(&groups.measures[0])?.floats().iter().sum();
-        let partners = joined / self.counts[plan.recipe.rows.driver()].passed as f64;
-        Ok((answer, contenders, rectangle.left_share().map(|left_share| Blame { left_share, partners })))
+        let partners = joined / self.counts[inputs[Left]].passed as f64;
+        Ok((answer, contenders, sample.left_share().map(|left_share| Blame { left_share, partners })))
+    }
+
+    /// What an ordinary row's partners can weigh, in the joins with all other inputs together.
+    fn partners_but_in(&self, inputs: &[usize]) -> f64 {
+        let others = self.counts.iter().enumerate().filter(|(input, _)| !inputs.contains(input));
+        others.map(|(_, counts)| counts.key_weight()).product()
     }
 
     /// Each group's value of the column that the query can be focused by.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Histograms, Margins, Moments, Pairs, Tail};
+use ballpark_estimate::{Histograms, Margins, Moments};
 use ballpark_plan::{Extreme, GROUPS_IN_A_STEP, Groups, Measure, Recipe, Stop};
 use bytes::Bytes;
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
@@ -19,12 +19,10 @@ use datafusion::physical_expr::expressions::Column;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::answer::{Blame, Contender};
+pub use self::answer::{Blame, Contender, Rectangle};
 use crate::dictionary::Keys;
 use crate::frame::{Frame, pack, unpack};
-use crate::heavy::Sightings;
 use crate::numbers::{Numbers, Sums};
-use crate::slices::LargestKey;
 
 /// Rows of one input.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -34,12 +32,23 @@ pub struct Counts {
     /// Given to the filters. Partners are read only where the driver has rows, and for a hot key, often.
     pub read: u64,
     pub passed: u64,
-    /// The greatest [`Slice::dealt`](crate::slices::Slice::dealt).
-    pub(crate) dealt: u64,
-    /// Of those that are left to sampling.
-    pub(crate) largest_left: LargestKey,
-    /// Of its heavy keys, by the sampled rows of the other side of its join.
-    pub(crate) sightings: Sightings,
+    /// If it is sampled, the most rows in a unit of size 1.
+    pub unit_rows: f32,
+    /// If it is joined to, the most rows of a key that leaves the size of its partners at 1.
+    pub key_rows: f32,
+    /// And how much more than their number those rows' sizes can add up to.
+    pub excess: f32,
+}
+
+impl Counts {
+    /// What the partners of an ordinary row can weigh in this input.
+    pub fn key_weight(&self) -> f64 {
+        f64::from(self.key_rows.max(1.0) + self.excess)
+    }
+
+    pub(crate) fn add_all(ours: &mut [Self], theirs: &[Self]) {
+        ours.iter_mut().zip(theirs).for_each(|(ours, &theirs)| *ours += theirs);
+    }
 }
 
 impl AddAssign for Counts {
@@ -47,9 +56,9 @@ impl AddAssign for Counts {
         self.covered += other.covered;
         self.read += other.read;
         self.passed += other.passed;
-        self.dealt = self.dealt.max(other.dealt);
-        self.largest_left = self.largest_left.or(other.largest_left);
-        self.sightings += other.sightings;
+        self.unit_rows = self.unit_rows.max(other.unit_rows);
+        self.key_rows = self.key_rows.max(other.key_rows);
+        self.excess = self.excess.max(other.excess);
     }
 }
 
@@ -62,7 +71,6 @@ pub struct Partial {
     columns: Bytes,
     spread: Spread,
     distributions: Vec<Histograms>,
-    tails: Vec<Tail>,
 }
 
 pub struct Totals {
@@ -70,8 +78,6 @@ pub struct Totals {
     measures: Vec<Total>,
     spread: Spread,
     pub(crate) distributions: Vec<Histograms>,
-    /// For each measure that is not linear, over the sampled rows of all groups.
-    pub(crate) tails: Vec<Tail>,
     counts: Vec<Counts>,
 }
 
@@ -100,7 +106,6 @@ impl Totals {
                 Some(_) => Spread::TwoSides(Margins::new(recipe.measures.len())),
             },
             distributions: vec![Histograms::default(); recipe.distributions.len()],
-            tails: vec![Tail::default(); recipe.measures.len()],
             counts: vec![Counts::default(); recipe.inputs.len()],
         })
     }
@@ -126,10 +131,10 @@ impl Totals {
             self.add(at, values, &ids)?;
         }
         match (&mut self.spread, &partial.spread) {
-            (Spread::OneSide(ours), Spread::OneSide(theirs)) if theirs.has_shape(count, groups) => {
+            (Spread::OneSide(ours), Spread::OneSide(theirs)) if ours.fits(theirs, groups) => {
                 ours.merge(theirs, &ids)
             }
-            (Spread::TwoSides(ours), Spread::TwoSides(theirs)) if theirs.has_shape(count, groups) => {
+            (Spread::TwoSides(ours), Spread::TwoSides(theirs)) if ours.fits(theirs, groups) => {
                 ours.merge(theirs, &ids)
             }
             (Spread::Needless, Spread::Needless) => {}
@@ -138,7 +143,6 @@ impl Totals {
         for (ours, theirs) in self.distributions.iter_mut().zip(&partial.distributions) {
             ours.merge(theirs, &ids);
         }
-        self.tails.iter_mut().zip(partial.tails).for_each(|(ours, theirs)| *ours += theirs);
         self.count(&partial.counts);
         Ok(())
     }
@@ -153,7 +157,6 @@ impl Totals {
             counts: self.counts,
             spread: self.spread,
             distributions: self.distributions,
-            tails: self.tails,
         })
     }
 
@@ -181,12 +184,6 @@ impl Totals {
         &self.counts
     }
 
-    /// Over all groups.
-    pub(crate) fn joined_rows(&self) -> f64 {
-        let Total::Sum(counts) = &self.measures[0] else { unreachable!("the first measure counts rows") };
-        counts.numbers().floats().iter().sum()
-    }
-
     pub(crate) fn keep_only_sums(&mut self) {
         self.spread = Spread::Needless;
     }
@@ -208,7 +205,7 @@ impl Totals {
             Measure::Min(_) | Measure::Max(_) => Ok(vec![0.0; ids.len()]),
         };
         let floats = values.iter().zip(&recipe.measures).map(floats).collect::<Result<Vec<_>>>()?;
-        (0..2).filter(|&side| sides[side]).for_each(|side| margins.add(side, &ids, &frame.origins, &floats));
+        (0..2).filter(|&side| sides[side]).for_each(|side| margins.add(side, &ids, &frame.draws, &floats));
         values.iter().enumerate().filter(|_| sides[0]).try_for_each(|(at, values)| self.add(at, values, &ids))
     }
 
@@ -268,17 +265,13 @@ impl Totals {
     }
 
     pub fn count(&mut self, counts: &[Counts]) {
-        self.counts.iter_mut().zip(counts).for_each(|(ours, &theirs)| *ours += theirs);
+        Counts::add_all(&mut self.counts, counts);
     }
 
-    /// Before a round in which the owners of a shuffled join look at its whole rectangle again.
-    pub fn forget_sightings(&mut self, input: usize) {
-        self.counts[input].sightings = Sightings::default();
-    }
-
-    pub(crate) fn close(&mut self, pairs: &mut Pairs) {
-        if let Spread::OneSide(moments) = &mut self.spread {
-            pairs.close(moments);
+    pub(crate) fn moments(&mut self) -> Result<&mut Moments> {
+        match &mut self.spread {
+            Spread::OneSide(moments) => Ok(moments),
+            _ => Err(Error::bug("these totals keep no moments")),
         }
     }
 }

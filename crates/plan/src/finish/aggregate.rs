@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Float64Array, UInt32Array
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Decimal128Type, i256};
 use ballpark_error::{Error, Result};
-use ballpark_estimate::Estimator;
+use ballpark_estimate::{Ends, Estimator};
 use itertools::izip;
 
 use super::Groups;
@@ -21,6 +21,8 @@ pub enum Aggregate {
         sum: usize,
         count: usize,
         scale: u32,
+        /// No value that is summed lies outside these.
+        ends: Ends,
     },
     /// No stored value is below the floor.
     Min {
@@ -42,7 +44,6 @@ pub enum Aggregate {
     },
     Percentile {
         distribution: usize,
-        count: usize,
         p: f64,
     },
 }
@@ -64,7 +65,7 @@ impl Aggregate {
         };
         let values: ArrayRef = match *self {
             Self::Count(count) => Arc::new(Decimal128Array::from(integers(count)?).with_data_type(EXACT_SUM)),
-            Self::Sum { sum, count, scale } => {
+            Self::Sum { sum, count, scale, .. } => {
                 let sums: ArrayRef = match of {
                     DataType::Decimal128(precision, _) => {
                         let sums = Decimal128Array::from(integers(sum)?).with_data_type(of.clone());
@@ -115,7 +116,7 @@ impl Aggregate {
         };
         let values = match *self {
             Self::Count(count) => each(&|total| Some(total(count).round())),
-            Self::Sum { sum, count, scale } => {
+            Self::Sum { sum, count, scale, .. } => {
                 let sums = each(&|total| (total(count) > 0.0).then(|| total(sum)));
                 if of.is_decimal() {
                     let unscaled: Decimal128Array = sums.unary(|sum| sum.round() as i128);
@@ -124,9 +125,8 @@ impl Aggregate {
                 sums.unary(|sum| sum / 10f64.powi(scale as i32))
             }
             Self::Min { .. } | Self::Max { .. } => return self.exact(of, groups, rows),
-            Self::Percentile { distribution, count, p } => {
-                let of_group =
-                    |&group: &u32| estimator.percentile(group as usize, distribution, count, p, 0.5);
+            Self::Percentile { distribution, p } => {
+                let of_group = |&group: &u32| estimator.percentile(group as usize, distribution, p, 0.5);
                 rows.values().iter().map(|group| of_group(group).map(|it| it.value)).collect()
             }
             Self::Variance { count, sum, squares, scale, of_sample, root } => each(&|total| {

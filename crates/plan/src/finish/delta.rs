@@ -6,14 +6,16 @@
 //!
 //! A straight line stands for the function only while the sample is sure of the function's shape. So there is
 //! no interval while a denominator may be near zero, or a CASE could still go the other way.
+//!
+//! No interval goes beyond [what is certain](super::certain), and those bounds are stated where there is no other.
 
 use arrow::array::{Array, Float64Array};
 use ballpark_estimate::{Estimator, Width};
 use datafusion::logical_expr::Operator;
 
-use super::Aggregate;
 use super::formula::{Curve, Formula, Node, Test, holds};
 use super::luck::Confidence;
+use super::{Aggregate, certain};
 
 /// The relative half-width within which a curve such as `1 / x` is close enough to its tangent.
 const NEARLY_STRAIGHT: f64 = 0.25;
@@ -23,7 +25,7 @@ pub struct Cell {
     pub value: Option<f64>,
     pub low: Option<f64>,
     pub high: Option<f64>,
-    /// The part of its half-width that is a widening for thin evidence.
+    /// The part of its half-width that allows for what the sample has not seen.
     pub widening: f64,
 }
 
@@ -31,7 +33,7 @@ impl Cell {
     pub fn relative_half_width(&self) -> Option<Width> {
         let half = (self.high? - self.low?) / 2.0;
         let size = if half == 0.0 { 1.0 } else { self.value?.abs() };
-        let width = Width { stated: half, lasting: (half - self.widening).max(0.0) };
+        let width = Width { stated: half, measured: (half - self.widening).max(0.0) };
         Some(width.map(|width| width / size)).filter(|share| share.stated.is_finite())
     }
 }
@@ -40,7 +42,8 @@ pub struct Evidence<'a> {
     pub estimator: &'a dyn Estimator,
     /// By row.
     pub confidences: &'a [Confidence],
-    pub measures: usize,
+    /// For each measure, each group's total over the rows that have been read.
+    pub counted: &'a [Float64Array],
     /// The values of [`Formula::given`], by row.
     pub given: Vec<Float64Array>,
 }
@@ -114,10 +117,9 @@ impl Site<'_> {
                     Cell { value: seen, low: limit, high: seen, widening: 0.0 }
                 }
             }
-            &Node::Aggregate(Aggregate::Percentile { distribution, count, p }) => {
+            &Node::Aggregate(Aggregate::Percentile { distribution, p }) => {
                 let Evidence { estimator, confidences, .. } = self.evidence;
-                let found =
-                    estimator.percentile(self.group, distribution, count, p, confidences[self.row].of_means);
+                let found = estimator.percentile(self.group, distribution, p, confidences[self.row].of_means);
                 found.map_or_else(Cell::default, |it| Cell {
                     value: Some(it.value),
                     low: it.low,
@@ -140,12 +142,19 @@ impl Site<'_> {
                     return Cell::default();
                 };
                 let half = self.half_width(&point).filter(|half| half.stated > 0.0);
-                let bound = |sign: f64| half.map(|half| point.value + sign * half.stated);
+                let (least, most) =
+                    certain::ends(node, &|measure| self.evidence.counted[measure].value(self.group), &|at| {
+                        self.given(at)
+                    });
+                let (value, reach) =
+                    (point.value.max(least).min(most), half.map_or(f64::INFINITY, |half| half.stated));
+                let (low, high) =
+                    ((point.value - reach).max(least).min(value), (point.value + reach).min(most).max(value));
                 Cell {
-                    value: Some(point.value),
-                    low: bound(-1.0),
-                    high: bound(1.0),
-                    widening: half.map_or(0.0, |half| half.stated - half.lasting),
+                    value: Some(value),
+                    low: low.is_finite().then_some(low),
+                    high: high.is_finite().then_some(high),
+                    widening: (high - low) / 2.0 * half.map_or(1.0, |half| 1.0 - half.measured / half.stated),
                 }
             }
         }
@@ -182,7 +191,7 @@ impl Site<'_> {
     }
 
     fn constant(&self, value: f64) -> Point {
-        Point { value, gradient: vec![0.0; self.evidence.measures], slack: 0.0 }
+        Point { value, gradient: vec![0.0; self.evidence.counted.len()], slack: 0.0 }
     }
 
     fn total(&self, measure: usize) -> Point {
@@ -260,7 +269,7 @@ impl Site<'_> {
         };
         match *aggregate {
             Aggregate::Count(count) => Some(self.total(count)),
-            Aggregate::Sum { sum, count, scale } => {
+            Aggregate::Sum { sum, count, scale, .. } => {
                 (self.total(count).value > 0.0).then(|| unscaled(sum, scale))
             }
             Aggregate::Variance { count, sum, squares, scale, of_sample, root } => {

@@ -5,6 +5,7 @@
 //! returned, and for the largest, which decide whether the answer is usable.
 
 mod aggregate;
+mod certain;
 mod delta;
 mod formula;
 mod interest;
@@ -186,7 +187,7 @@ impl Finish {
 
     pub fn exact(&self, groups: &Groups, stop: Stop) -> Result<Answer> {
         let groups = self.at_least_one(groups);
-        let view = View { finish: self, groups: &groups, estimator: None, stop };
+        let view = View { finish: self, groups: &groups, estimator: None, counted: &[], stop };
         let mut rows = self.passing(&view)?;
         if self.order.is_empty() {
             // As in the estimates, so that a table that is being watched does not jump at the end.
@@ -209,7 +210,10 @@ impl Finish {
         &Asked { confidence, max_rows, ref interest }: &Asked,
         stop: Stop,
     ) -> Result<Answer> {
-        let view = View { finish: self, groups, estimator: Some(estimator), stop };
+        let floats =
+            |totals| cast(totals, &DataType::Float64).map(|it| it.as_primitive::<Float64Type>().clone());
+        let counted: Vec<_> = groups.measures.iter().map(|totals| floats(totals.as_ref())).try_collect()?;
+        let view = View { finish: self, groups, estimator: Some(estimator), counted: &counted, stop };
         let passing = self.passing(&view)?;
         let returned = self.returned(&view, estimator, passing.clone())?;
         let met = interest.as_ref().map(|interest| interest.among(&view, &returned)).transpose()?;
@@ -346,8 +350,6 @@ fn rivals(
         (rows, estimator.half_width(group as usize, &count, confidence).map_or(rows, |doubt| doubt.stated))
     };
     let Some((least, doubt)) = deciding.last().map(|&group| size(group)) else { return Ok(None) };
-    // A group that is nearly all one hot key long has no interval, and yet its size is well known.
-    let doubt = doubt.min(least / 4.0);
     let mut rivals =
         view.largest(&view.finish.passing(view)?, |group| estimator.total(group, 0), MOST_CONTENDERS + 1)?;
     rivals.retain(|&group| {

@@ -17,6 +17,8 @@ pub struct View<'a> {
     pub finish: &'a Finish,
     pub groups: &'a Groups,
     pub estimator: Option<&'a dyn Estimator>,
+    /// The groups' measures as floats. Empty unless there is an estimator.
+    pub counted: &'a [Float64Array],
     pub stop: Stop<'a>,
 }
 
@@ -64,7 +66,7 @@ impl View<'_> {
         confidences: &[Confidence],
     ) -> Result<Vec<Cell>> {
         let given = formula.given.iter().map(|scalar| self.floats(scalar, rows)).try_collect()?;
-        let evidence = Evidence { estimator, confidences, measures: self.groups.measures.len(), given };
+        let evidence = Evidence { estimator, confidences, counted: self.counted, given };
         let cell = |(row, &group): (usize, &u32)| {
             (self.stop)().map(|()| evidence.cell(formula, row, group as usize))
         };

@@ -15,10 +15,10 @@ use super::scope::{Inputs, Scope};
 use super::sizes::{as_key, keys_of, largest, partners, sieve_of};
 use super::source::{CACHED_ROWS, GATHERED_ROWS};
 use super::{Planned, obstacle};
-use crate::{JoinKind, Source};
+use crate::{JoinKind, KeyOfAGroup, Source};
 
-/// Enough for a sample of one key to mean something.
-const LARGE_KEY_ROWS: f64 = 100.0;
+/// Too few for a sample of one key to mean much.
+const SMALL_KEY_ROWS: f64 = 256.0;
 
 #[derive(Clone)]
 pub struct Chain {
@@ -173,14 +173,18 @@ impl Chain {
         self.shard_keys.contains(scope.uncast(expr))
     }
 
-    /// Whether a group, or a filter, picks out one value of a shard key whose values have many rows each.
-    pub fn singles_out_large_keys(&self, groups: &[Expr], scope: &Scope) -> bool {
+    /// Whether a filter or a group's own keys pick out one value of the driver's shard key.
+    pub fn key_of_a_group(&self, groups: &[Expr], scope: &Scope) -> Option<KeyOfAGroup> {
         let facts = scope.facts(self.driver);
-        facts.table.shard_key.is_some_and(|key| {
-            let is_filtered = facts.ranges.get(&key).is_some_and(|(low, high)| low == high);
-            let is_large = facts.table_rows() >= LARGE_KEY_ROWS * facts.distinct(key);
-            is_large && (is_filtered || groups.iter().any(|group| self.is_shard_key(group, scope)))
-        })
+        match facts.ranges.get(&facts.table.shard_key?) {
+            Some((low, high)) if low == high => Some(KeyOfAGroup::Filtered),
+            _ => groups.iter().position(|group| self.is_shard_key(group, scope)).map(KeyOfAGroup::Grouped),
+        }
+    }
+
+    pub fn has_small_keys(&self, scope: &Scope) -> bool {
+        let facts = scope.facts(self.driver);
+        facts.table.shard_key.is_some_and(|key| facts.table_rows() <= SMALL_KEY_ROWS * facts.distinct(key))
     }
 
     fn learn_shard_keys(&mut self, predicates: &[Expr], scope: &Scope) {

@@ -1,117 +1,70 @@
-//! How far a summed expression can go, so that a sample which has not met such rows can be warned of them.
+//! How far a summed expression can go, given spans for its columns: interval arithmetic.
 //!
-//! A load lists extreme *stored* values. But `1 / x`, `EXP(x)` and `x * y` make extremes out of ordinary ones, and
-//! a value that is ordinary for its table can be extreme for a group. The query's text and the columns'
-//! statistics show both beforehand.
-//!
-//! Mostly the terms of a difference are high together and low together: a revenue of 300 to 6,500 less a cost of
-//! 250 to 5,400 is usually 50 to 1,100. But a rare row may pair one's low with the other's high, for -5,100 to 6,250.
-//!
-//! What cannot be bounded is infinite, and a sum of it has no interval until it is exact.
+//! A revenue of 300 to 6,500 less a cost of 250 to 5,400 lies between -5,100 and 6,250. Mostly the two are high together,
+//! but nothing says that they always are. What cannot be bounded is infinite, and a sum of it has no interval until it
+//! is exact.
 
+use std::collections::BTreeMap;
 use std::f64::consts::PI;
 
 use arrow::datatypes::{DataType, TimeUnit};
-use ballpark_estimate::{Ends, Values};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use ballpark_estimate::Ends;
+use ballpark_storage::Span;
 use datafusion::logical_expr::{Cast, Expr, Operator, TryCast};
 
 use super::monotone::stored_integer;
-use super::scope::{Inputs, Scope, branches, scale_of};
+use super::scope::{Scope, branches, scale_of};
 use crate::dialect::{Kernel, arithmetic};
 
 const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
 /// It adds nothing to a sum.
 const NULL: Ends = (0.0, 0.0);
-/// These change by no more than their arguments do.
-const GENTLE: [&str; 6] = ["abs", "coalesce", "greatest", "labelled", "least", "nullif"];
 const SECONDS_IN_A_YEAR: f64 = 31_556_952.0;
 
+/// In stored units, by input and column. A column that has none may have any of its values.
+pub type Spans = BTreeMap<(usize, usize), Span>;
+
 /// An expression that a measure sums.
-pub struct Summed<'a> {
-    pub value: &'a Expr,
+#[derive(Clone)]
+pub struct Summed {
+    pub value: Expr,
+    /// The measure that counts the rows in which it is summed.
+    pub count: usize,
     /// The sum is in units of so many digits after the point.
     pub scale: u32,
-    /// If it is squares that are summed, what the value's distance is taken from.
-    pub squared_about: Option<f64>,
-    /// By a FILTER, which can make its large values far rarer than they are in their table.
-    pub is_filtered: bool,
+    /// This is taken from each value first.
+    pub offset: f64,
+    pub is_squared: bool,
 }
 
-impl Summed<'_> {
-    pub fn values(&self, count: usize, driver: usize, scope: &Scope) -> Values {
-        let usual = Reckoner { scope, far: 0, with_listed: false, apart: false, centred: None };
+impl Summed {
+    /// Of what one row adds.
+    pub fn ends(&self, spans: &Spans, scope: &Scope) -> Ends {
         let unit = 10f64.powi(self.scale as i32);
-        let ends = |reckoner: Reckoner| {
-            let ends = map(reckoner.ends(self.value), |end| (end - self.squared_about.unwrap_or(0.0)) * unit);
-            if self.squared_about.is_some() { (0.0, size(ends).powi(2)) } else { ends }
-        };
-        let far = Reckoner { far: Inputs::MAX, ..usual };
-        let in_step = either(ends(usual), ends(far));
-        let apart = Reckoner { apart: true, ..far };
-        let sampled = either(in_step, ends(apart));
-        let sway = apart.sway(self.value, driver) * unit;
-        let mut curves = curves(self.value, scope);
-        if self.squared_about.is_some() || self.is_filtered {
-            curves.push(scope.inputs_of(self.value));
-        }
-        Values {
-            count,
-            usual: ends(usual),
-            in_step,
-            sampled,
-            central: ends(Reckoner { centred: Some(driver), ..apart }),
-            sway: if self.squared_about.is_some() { 2.0 * sampled.1.sqrt() * sway } else { sway },
-            curved_in: curves.iter().map(|inputs| inputs.count_ones()).min(),
-            joined: [!(1 << driver), 1 << driver]
-                .map(|far| ends(Reckoner { far, with_listed: true, ..usual })),
-            hot_deviation: unsteadiness(self.value, scope)
-                .map_or(0.0, |share| share * (sampled.1 - sampled.0)),
-        }
+        let ends = map(ends_of(&self.value, spans, scope), |end| (end - self.offset) * unit);
+        if self.is_squared { (0.0, size(ends).powi(2)) } else { ends }
     }
 }
 
-/// The most that a hot key varies in any of its columns, as a share of that column's range.
-fn unsteadiness(value: &Expr, scope: &Scope) -> Option<f64> {
-    let bulks = value.column_refs().into_iter().filter_map(|column| scope.bulk(&column.clone().into()));
-    let unsteady = bulks.filter(|bulk| bulk.hot_deviation > 0.0);
-    unsteady.map(|bulk| bulk.hot_deviation / (bulk.sampled.1 - bulk.sampled.0)).reduce(f64::max)
-}
-
-/// For each part that does more to stored values than to add them up and scale them, the inputs that it reads.
-fn curves(value: &Expr, scope: &Scope) -> Vec<Inputs> {
-    let mut curves = Vec::new();
-    let _ = value.apply(|node| {
-        curves.extend(match (node, arithmetic(node)) {
-            (_, Some((left, Operator::Multiply | Operator::Minus, right))) => {
-                let (left, right) = (scope.inputs_of(left), scope.inputs_of(right));
-                (left != 0 && right != 0).then_some(left | right)
-            }
-            (_, Some((_, Operator::Divide, divisor))) => Some(scope.inputs_of(divisor)),
-            (Expr::ScalarFunction(_) | Expr::Case(_), None) => Some(scope.inputs_of(node)),
-            _ => None,
-        });
-        Ok(TreeNodeRecursion::Continue)
-    });
-    curves.retain(|&inputs| inputs != 0);
-    curves
+pub fn ends_of(value: &Expr, spans: &Spans, scope: &Scope) -> Ends {
+    Reckoner { scope, spans }.ends(value)
 }
 
 #[derive(Clone, Copy)]
 struct Reckoner<'a> {
     scope: &'a Scope,
-    /// The inputs whose columns go as far as a sample can find them. The others keep to their usual values.
-    far: Inputs,
-    /// Whether they go further still, to the values that are listed as extreme.
-    with_listed: bool,
-    /// Whether one term of a difference may be high while the other is low.
-    apart: bool,
-    /// The input whose columns keep to their centres.
-    centred: Option<usize>,
+    spans: &'a Spans,
 }
 
 impl Reckoner<'_> {
     fn ends(self, expr: &Expr) -> Ends {
+        let (low, high) = self.unrounded(expr);
+        let is_rounded = self.scope.type_of(expr) == DataType::Float32 && expr.try_as_col().is_none();
+        let by = |end: f64| if is_rounded { end.abs() * f64::from(f32::EPSILON) } else { 0.0 };
+        hull([low - by(low), high + by(high)])
+    }
+
+    fn unrounded(self, expr: &Expr) -> Ends {
         if let Some((left, op, right)) = arithmetic(expr) {
             return self.combined(left, op, right);
         }
@@ -139,35 +92,6 @@ impl Reckoner<'_> {
         }
     }
 
-    /// The most by which the rows of one of the driver's keys, together, differ from what they would be with its columns
-    /// at their centres. That is each column's own sway, times the steepest slope that it can meet.
-    fn sway(self, expr: &Expr, driver: usize) -> f64 {
-        let of = |part: &Expr| self.sway(part, driver);
-        let times = |sway: f64, slope: f64| if sway == 0.0 { 0.0 } else { sway * slope };
-        match (expr, arithmetic(expr)) {
-            (_, Some((a, Operator::Plus | Operator::Minus, b))) => of(a) + of(b),
-            (_, Some((a, Operator::Multiply, b))) => {
-                times(of(a), size(self.ends(b))) + times(of(b), size(self.ends(a)))
-            }
-            (_, Some((a, Operator::Divide, b))) => {
-                times(of(a), size(self.reciprocal(b))) + times(of(b), f64::INFINITY)
-            }
-            (Expr::Column(_), _) => match self.scope.stored(expr) {
-                Some((input, at)) if input == driver => {
-                    self.scope.facts(input).sway(at).map_or(0.0, |it| it.1)
-                }
-                _ => 0.0,
-            },
-            (Expr::Cast(cast), _) if !self.rounds(expr, &cast.expr) => of(&cast.expr),
-            (Expr::Negative(value), _) => of(value),
-            (Expr::Case(case), _) => branches(case).map(of).sum(),
-            (Expr::ScalarFunction(call), None) if GENTLE.contains(&call.name()) => {
-                call.args.iter().map(of).sum()
-            }
-            _ => times(expr.column_refs().into_iter().map(|it| of(&it.clone().into())).sum(), f64::INFINITY),
-        }
-    }
-
     fn rounds(self, cast: &Expr, value: &Expr) -> bool {
         let [to, from] = [cast, value].map(|it| self.scope.type_of(it));
         !to.is_floating() && scale_of(&to).zip(scale_of(&from)).is_none_or(|(to, from)| to < from)
@@ -181,16 +105,22 @@ impl Reckoner<'_> {
         } else if self.scope.type_of(column).is_temporal() {
             return facts.range(at).map(|(low, high)| (low as f64, high as f64));
         }
-        if let Some((centres, _)) = self.centred.filter(|&it| it == input).and_then(|_| facts.sway(at)) {
-            return Some(centres);
-        }
-        let ends = match (facts.bulk(at), self.goes_far(column)) {
-            (Some(bulk), false) => bulk.usual,
-            (Some(bulk), true) if !self.with_listed => bulk.sampled,
-            _ => return facts.span(at),
+        let (Span { low: least, high: most, .. }, (low, high)) =
+            (self.span(column)?, facts.span(at).unwrap_or(UNBOUNDED));
+        Some(map((least, most), |end| end.max(low).min(high)))
+    }
+
+    /// Of a stored column, in numbers.
+    fn span(self, column: &Expr) -> Option<Span> {
+        let (input, at) = self.scope.stored(column)?;
+        let facts = self.scope.facts(input);
+        let Span { low, high, nearest_zero } = match (self.spans.get(&(input, at)), facts.bulk(at)) {
+            (Some(&span), _) => span,
+            (None, Some(bulk)) => bulk.all,
+            (None, None) => return facts.span(at).map(|(low, high)| Span { low, high, nearest_zero: 0.0 }),
         };
-        let (low, high) = facts.span(at).unwrap_or(UNBOUNDED);
-        Some(map(ends, |end| end.max(low).min(high)))
+        let unit = facts.unit(at);
+        Some(Span { low: low / unit, high: high / unit, nearest_zero: nearest_zero / unit })
     }
 
     fn combined(self, left: &Expr, op: Operator, right: &Expr) -> Ends {
@@ -198,8 +128,7 @@ impl Reckoner<'_> {
         let (c, d) = if op == Operator::Divide { self.reciprocal(right) } else { self.ends(right) };
         match op {
             Operator::Plus => hull([a + c, b + d]),
-            Operator::Minus if self.apart => hull([a - d, b - c]),
-            Operator::Minus => hull([a - c, b - d]),
+            Operator::Minus => hull([a - d, b - c]),
             Operator::Multiply | Operator::Divide => hull([a * c, a * d, b * c, b * d]),
             Operator::Modulo => (a.min(0.0).max(-size((c, d))), b.max(0.0).min(size((c, d)))),
             _ => UNBOUNDED,
@@ -216,7 +145,8 @@ impl Reckoner<'_> {
             ("round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", [_, places @ ..]) => {
                 rounded(first(), places.first().map_or(0.0, |places| self.ends(places).0))
             }
-            ("labelled", [value, _]) | ("date_trunc", [_, value]) => self.ends(value),
+            ("labelled", [value, _]) => self.ends(value),
+            ("date_trunc", [part, time]) => self.truncated(part, time).unwrap_or(UNBOUNDED),
             ("date_part", [part, time]) => self.part_of(part, time).map_or(UNBOUNDED, |it| rounded(it, 0.0)),
             ("quotient", [left, right]) => rounded(self.combined(left, Operator::Divide, right), 0.0),
             ("character_length" | "octet_length" | "strpos", [text, ..]) => {
@@ -238,7 +168,7 @@ impl Reckoner<'_> {
                 let ((a, b), (c, d)) =
                     if d < 0.0 { (self.reciprocal(base), (-d, -c)) } else { (first(), (c, d)) };
                 let sizes = hull([a.abs().powf(c), a.abs().powf(d), b.abs().powf(c), b.abs().powf(d)]);
-                if a < 0.0 { (-sizes.1, sizes.1) } else { sizes }
+                if a < 0.0 { (-sizes.1.max(0f64.powf(c)), sizes.1.max(0f64.powf(c))) } else { sizes }
             }
             _ => UNBOUNDED,
         }
@@ -256,6 +186,20 @@ impl Reckoner<'_> {
             .map(|it| sure.map_or(it.0, |sure| either(sure, pick(sure, it.0))))
             .reduce(either)
             .unwrap_or(NULL)
+    }
+
+    /// A time moves back by less than the longest such part.
+    fn truncated(self, part: &Expr, time: &Expr) -> Option<Ends> {
+        let days = match part.as_literal()?.try_as_str()??.to_lowercase().as_str() {
+            "microsecond" | "millisecond" | "second" | "minute" | "hour" => 1.0 / 24.0,
+            "day" => 1.0,
+            "week" => 7.0,
+            "month" => 31.0,
+            "quarter" | "year" => 366.0,
+            _ => return None,
+        };
+        let (low, high) = self.ends(time);
+        Some((low - days * 86_400.0 / self.seconds_in_a_unit(time)?, high))
     }
 
     fn part_of(self, part: &Expr, time: &Expr) -> Option<Ends> {
@@ -302,12 +246,13 @@ impl Reckoner<'_> {
     }
 
     fn reciprocal(self, divisor: &Expr) -> Ends {
-        if !self.goes_far(divisor) {
-            return map(self.ends(divisor), |end| if end == 0.0 { 0.0 } else { end.recip() });
-        }
-        let (low, high) = Self { apart: true, ..self }.ends(divisor);
+        let (low, high) = self.ends(divisor);
         let most = self.nearest_zero(divisor).max(low).max(-high).recip();
-        (if low >= 0.0 { 0.0 } else { -most }, most)
+        match (low, high) {
+            _ if low > 0.0 => (high.recip().min(most), most),
+            _ if low >= 0.0 => (0.0, most),
+            _ => (-most, most),
+        }
     }
 
     /// A size that a value is never under, unless it is zero. Nothing says how nearly two floats may cancel.
@@ -319,8 +264,8 @@ impl Reckoner<'_> {
             |parts: Vec<&Expr>| parts.into_iter().map(|it| self.nearest_zero(it)).fold(f64::MAX, f64::min);
         let by_parts = match (value, arithmetic(value)) {
             (Expr::Literal(..), _) if span(value) == NULL => f64::MAX,
-            (Expr::Column(_), _) => self.scope.bulk(value).map_or(0.0, |bulk| bulk.nearest_zero),
-            (Expr::Cast(cast), _) => self.nearest_zero(&cast.expr),
+            (Expr::Column(_), _) => self.span(value).map_or(0.0, |span| span.nearest_zero),
+            (Expr::Cast(cast), _) if !self.rounds(value, &cast.expr) => self.nearest_zero(&cast.expr),
             (Expr::Case(case), _) => least(branches(case).collect()),
             (_, Some((a, Operator::Plus, b))) if span(a).0 >= 0.0 && span(b).0 >= 0.0 => least(vec![a, b]),
             (_, Some((a, Operator::Multiply, b))) => self.nearest_zero(a) * self.nearest_zero(b),
@@ -351,10 +296,6 @@ impl Reckoner<'_> {
             }),
             _ => None,
         }
-    }
-
-    fn goes_far(self, expr: &Expr) -> bool {
-        self.scope.inputs_of(expr) & self.far != 0
     }
 }
 

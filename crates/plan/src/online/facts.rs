@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ballpark_catalog::{Stored, Table};
-use ballpark_estimate::Ends;
 use ballpark_storage::{Bulk, ColumnStats, SegmentInfo};
 use datafusion::logical_expr::Expr;
 
+use super::bulks::Bulks;
 use super::scope::scale_of;
 
 /// Stored integers from the first to the second, inclusive. Empty if they are the wrong way round.
@@ -48,7 +48,7 @@ struct Summary {
     has_values: bool,
     range: Option<Range>,
     float_range: Option<(f64, f64)>,
-    bulk: Option<Bulk>,
+    bulks: Bulks,
     /// The sum and the greatest of the segments' distinct counts.
     distinct_sum: f64,
     distinct_most: f64,
@@ -56,12 +56,13 @@ struct Summary {
 
 impl ballpark_catalog::Summary for Summary {
     fn of(segment: &SegmentInfo, column: usize) -> Self {
-        let ColumnStats { nulls, range, float_range, bulk, distinct, .. } = segment.columns[column];
+        let ColumnStats { nulls, range, float_range, distinct, .. } = segment.columns[column];
         let (has_values, distinct) = (nulls < segment.rows, distinct as f64);
         if !has_values {
             return Self { nulls, ..Self::default() };
         }
-        Self { nulls, has_values, range, float_range, bulk, distinct_sum: distinct, distinct_most: distinct }
+        let bulks = Bulks::of(segment, column);
+        Self { nulls, has_values, range, float_range, bulks, distinct_sum: distinct, distinct_most: distinct }
     }
 
     fn and(self, other: Self) -> Self {
@@ -74,7 +75,7 @@ impl ballpark_catalog::Summary for Summary {
             has_values: true,
             range: self.range.zip(other.range).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1))),
             float_range: self.float_range.zip(other.float_range).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1))),
-            bulk: self.bulk.into_iter().chain(other.bulk).reduce(Bulk::and),
+            bulks: self.bulks.and(other.bulks),
             distinct_sum: self.distinct_sum + other.distinct_sum,
             distinct_most: self.distinct_most.max(other.distinct_most),
         }
@@ -151,31 +152,13 @@ impl Facts {
         self.range(column).map(|(low, high)| (low as f64 / unit, high as f64 / unit))
     }
 
-    /// In numbers, and not in stored units.
+    /// Over the whole table. Its ordinary span is that of nearly all segments, and may not cover every one's.
     pub fn bulk(&self, column: usize) -> Option<Bulk> {
-        let unit = self.unit(column);
-        let Bulk { usual, sampled, nearest_zero, hot_deviation } = self.summary(column).bulk?;
-        let [usual, sampled] = [usual, sampled].map(|(low, high)| (low / unit, high / unit));
-        Some(Bulk { usual, sampled, nearest_zero: nearest_zero / unit, hot_deviation: hot_deviation / unit })
-    }
-
-    /// The least and the greatest of the segments' centres, and the most that the rows of one key, or of one piece, lie
-    /// from theirs in all. Small loads are left out, since a single row may be the centre of one.
-    pub fn sway(&self, column: usize) -> Option<(Ends, f64)> {
-        let (mut centres, mut of_keys, mut of_piece) = (None::<Ends>, BTreeMap::new(), 0.0);
-        for Stored { info, .. } in self.segments().iter().map(Arc::as_ref) {
-            let (Some(partition), Some(sway)) = (info.partition, info.columns[column].sway) else { continue };
-            let (low, high) = centres.unwrap_or((sway.centre, sway.centre));
-            centres = Some((low.min(sway.centre), high.max(sway.centre)));
-            *of_keys.entry(partition).or_insert(0.0) += sway.of_key;
-            of_piece = sway.of_piece.max(of_piece);
-        }
-        let ((low, high), unit) = (centres?, self.unit(column));
-        Some(((low / unit, high / unit), of_keys.into_values().fold(of_piece, f64::max) / unit))
+        self.summary(column).bulks.of_table()
     }
 
     /// How many stored units make 1.
-    fn unit(&self, column: usize) -> f64 {
+    pub fn unit(&self, column: usize) -> f64 {
         10f64.powi(scale_of(self.table.schema.field(column).data_type()).unwrap_or(0) as i32)
     }
 

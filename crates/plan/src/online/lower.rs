@@ -53,8 +53,17 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
         let Measure::Sum(rows) = measures[*count].clone() else { unreachable!("a count is a sum") };
         distributions.push(Distribution { value: scope.bind(value, &layout)?, rows });
     }
-    let recipe =
-        Recipe { inputs: inputs.into(), lookups: lowering.lookups, rows, groups, measures, distributions };
+    let recipe = Recipe {
+        inputs: inputs.into(),
+        lookups: lowering.lookups,
+        rows,
+        groups,
+        measures,
+        distributions,
+        sizings: Vec::new(),
+        partitions: scope.partitions,
+        groups_by_small_keys: false,
+    };
     match &sums.counted_key {
         Some(key) => by_key(recipe, scope.bind(key, &layout)?, sums),
         None => Ok(recipe),
@@ -127,7 +136,13 @@ impl Lowering<'_> {
                     Source::Shuffled => expected_rows(link.right.driver, self.scope),
                     _ => link.right_rows,
                 };
-                self.lookups.push(Lookup { rows, keys, source, expected_rows: expected as u64 });
+                self.lookups.push(Lookup {
+                    rows,
+                    keys,
+                    source,
+                    expected_rows: expected as u64,
+                    is_of_outliers: false,
+                });
                 Right::Lookup(self.lookups.len() - 1)
             }
         };

@@ -6,14 +6,13 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
-use ballpark_estimate::Values;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, cast, lit, when};
 
 use super::algebra::{Expander, Expansion, Terms};
 use super::chain::Chain;
-use super::ends::Summed;
+use super::ends::{Spans, Summed, ends_of};
 use super::monotone::Monotone;
 use super::ranges::distinct;
 use super::scope::{Scope, branches, scale_of};
@@ -32,7 +31,7 @@ pub struct Sums {
     /// Values whose percentiles are wanted, each with the measure that counts its rows.
     pub distributions: Vec<(Expr, usize)>,
     /// For each measure that does more than count rows.
-    pub values: BTreeMap<usize, Values>,
+    pub summed: BTreeMap<usize, Summed>,
     expected_groups: f64,
 }
 
@@ -63,7 +62,7 @@ impl Sums {
             measures: vec![Measure::Sum(Terms::one())],
             counted_key: None,
             distributions: Vec::new(),
-            values: BTreeMap::new(),
+            summed: BTreeMap::new(),
             expected_groups: groups.iter().map(|key| expected_values(key, scope)).product(),
         };
         let aggregates = calls.iter().map(|call| sums.add(call, chain, &expander)).collect::<Planned<_>>()?;
@@ -102,11 +101,7 @@ impl Sums {
                 let count = self.sum(expander.expand(argument).present.times(&passed))?;
                 let wanted = (cast(argument.clone(), DataType::Float64), count);
                 let distribution = number(&mut self.distributions, wanted);
-                Ok(Aggregate::Percentile {
-                    distribution,
-                    count,
-                    p: if p.is_sign_negative() { 1.0 + p } else { *p },
-                })
+                Ok(Aggregate::Percentile { distribution, p: if p.is_sign_negative() { 1.0 + p } else { *p } })
             }
             ("quantile_cont" | "quantile_disc", _) => {
                 obstacle("it takes a percentile of times, or of distinct values")
@@ -145,29 +140,26 @@ impl Sums {
                 let Expansion { value, present } = expander.expand(argument);
                 let (count, sum) = (self.sum(present.times(&passed))?, self.sum(value.times(&passed))?);
                 let scale = scale.unwrap_or(0);
-                let summed =
-                    Summed { value: argument, scale, squared_about: None, is_filtered: filter.is_some() };
-                self.values.insert(sum, summed.values(count, chain.driver, scope));
-                Ok(Aggregate::Sum { sum, count, scale })
+                self.summed.insert(
+                    sum,
+                    Summed { value: argument.clone(), count, scale, offset: 0.0, is_squared: false },
+                );
+                Ok(Aggregate::Sum { sum, count, scale, ends: ends_of(argument, &Spans::new(), scope) })
             }
             ("var" | "var_pop" | "stddev" | "stddev_pop", false) => {
                 let (centred, scale) = centre(argument, expander).ok_or_else(too_long)?;
                 let value = centred.value.times(&passed).ok_or_else(too_long)?;
                 let (count, squares) =
                     (self.sum(centred.present.times(&passed))?, self.sum(value.times(&value))?);
-                let (sum, squared_about) = (self.sum(Some(value))?, Some(offset(argument, scope)));
-                let summed = Summed {
-                    value: argument,
+                let (sum, offset) = (self.sum(Some(value))?, offset(argument, scope));
+                let plain = Summed {
+                    value: argument.clone(),
+                    count,
                     scale: scale.unwrap_or(0),
-                    squared_about,
-                    is_filtered: filter.is_some(),
+                    offset,
+                    is_squared: false,
                 };
-                self.values.insert(squares, summed.values(count, chain.driver, scope));
-                // Squares cannot tell a value from its opposite.
-                if scope.span(argument).is_none_or(|(low, high)| low < 0.0 && high > 0.0) {
-                    let plain = Summed { squared_about: None, ..summed };
-                    self.values.insert(sum, plain.values(count, chain.driver, scope));
-                }
+                self.summed.extend([(squares, Summed { is_squared: true, ..plain.clone() }), (sum, plain)]);
                 Ok(Aggregate::Variance {
                     count,
                     squares,
@@ -240,7 +232,7 @@ fn centre(argument: &Expr, expander: &Expander) -> Option<(Expansion, Option<u32
         let unit = 10f64.powi(scale as i32);
         if low.abs().max(high.abs()) * unit < LARGEST_EXACT {
             let Expansion { value, present } = expander.expand(exact);
-            let value = value.plus(&present.scaled(-(offset * unit) as i128)?)?;
+            let value = value.plus(&present.scaled(-(offset * unit).round() as i128)?)?;
             return Some((Expansion { value, present }, Some(scale)));
         }
     }

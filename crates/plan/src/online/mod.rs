@@ -5,7 +5,7 @@
 //! ranges      predicates as ranges of stored integers; segments pruned
 //! chain       the driver, the order of the joins, and the shape of each (by `sizes` and `source`)
 //! measures    each aggregate as a function of plain sums (by `algebra`)
-//! ends        how large one row of each sum can be
+//! design      which rows are read sooner, and how much the others can add (by `ends`)
 //! fold        those sums taken below the joins, where that saves work
 //! lower       names to column numbers: the recipe
 //! ```
@@ -13,7 +13,9 @@
 //! Any step may meet an [`Obstacle`]. That is never an error: the query then runs exactly, and says why.
 
 mod algebra;
+mod bulks;
 mod chain;
+mod design;
 mod ends;
 mod explain;
 mod facts;
@@ -41,6 +43,7 @@ use datafusion::logical_expr::LogicalPlan;
 use crate::sql::Reference;
 use crate::{Finish, Input, OnlinePlan, Source};
 use chain::Chain;
+use design::Design;
 pub use flatten::{Outline, constants};
 use measures::Sums;
 pub use ranges::segments_of;
@@ -76,7 +79,7 @@ pub fn plan(
     avoided: &[Source],
 ) -> Planned<(OnlinePlan, Option<&'static str>)> {
     let mut scope = Scope::default();
-    scope.avoided = avoided.to_vec();
+    (scope.avoided, scope.partitions) = (avoided.to_vec(), snapshot.partitions);
     let readers = u64::from(snapshot.partitions).min(snapshot.workers.len() as u64).max(1);
     scope.copied_bytes = snapshot.tables.values().map(|table| table.bytes()).max().unwrap_or(0) / readers;
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
@@ -84,8 +87,9 @@ pub fn plan(
         query.leave_out_unmatched(&scope).then_some("rows with no partner were left out of the sample");
     ranges::narrow(&mut query.block, &mut scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
-    let groups_are_keys = chain.singles_out_large_keys(&query.groups, &scope);
+    let key_of_a_group = chain.key_of_a_group(&query.groups, &scope);
     let (mut sums, aggregates) = Sums::of(&query.groups, &query.aggregates, &chain, &scope)?;
+    let design = Design::of(&chain, &sums, &scope);
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
     if sums.can_be_shuffled() && !avoided.contains(&Source::Shuffled) {
@@ -94,15 +98,18 @@ pub fn plan(
     }
     let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
     let second_pass = finish.needs_second_pass().or(leaves_out);
+    let mut recipe = lower::recipe(&chain, &sums, inputs, &scope)?;
+    recipe.groups_by_small_keys = key_of_a_group.is_some() && chain.has_small_keys(&scope);
+    design.apply(&mut recipe, &scope)?;
     let plan = OnlinePlan {
         finish,
-        recipe: lower::recipe(&chain, &sums, inputs, &scope)?,
-        explanation: explain::explain(&chain, &scope),
+        recipe,
+        explanation: explain::explain(&chain, &scope).into_iter().chain(design.explain(&scope)).collect(),
         segments: scope.into_segments(),
-        values: sums.values,
+        limits: design.limits,
         schema,
         second_pass: None,
-        groups_are_keys,
+        key_of_a_group,
     };
     Ok((plan, second_pass))
 }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
 use ballpark_catalog::{Stored, Table};
-use ballpark_storage::Bulk;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, ExprSchema, plan_datafusion_err};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
@@ -29,6 +28,8 @@ pub struct Scope {
     pub avoided: Vec<Source>,
     /// The largest table that is cheaper to copy to every worker than the cluster's largest is to shuffle once.
     pub copied_bytes: u64,
+    /// Of the cluster.
+    pub partitions: u32,
     columns: HashMap<String, Known>,
 }
 
@@ -128,11 +129,6 @@ impl Scope {
     /// The input and column number of a bare stored column.
     pub fn stored(&self, expr: &Expr) -> Option<(usize, usize)> {
         self.columns.get(&expr.try_as_col()?.name)?.stored
-    }
-
-    /// Where the numbers of a bare stored column lie.
-    pub fn bulk(&self, column: &Expr) -> Option<Bulk> {
-        self.stored(column).and_then(|(input, at)| self.facts(input).bulk(at))
     }
 
     /// Looks through casts that change no value.

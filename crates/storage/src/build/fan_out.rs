@@ -7,7 +7,6 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ballpark_error::Result;
-use ballpark_estimate::Tail;
 use itertools::Itertools;
 
 use super::Layout;
@@ -17,20 +16,12 @@ use crate::keys::{Counted, MOST_WARM, Roll, ShardKey, add_up, hot_rows, median};
 use crate::position::position_in;
 use crate::{Position, Segment, SegmentId};
 
-/// A hot key is dealt in pieces about as large as the usual key, which a sample can then not tell them from.
-const HOT_TIMES_PIECE: u64 = 16;
-pub const MOST_PIECE_ROWS: u32 = 16;
-/// A key with this many pieces has some in every slice.
-const PIECES_FOR_ALL: u64 = 1024;
-const LEAST_LONG_ROWS: u64 = 256;
 /// The median is taken over about this many keys from each segment.
 const SAMPLED_KEYS: u64 = 1024;
 
 #[derive(Default)]
 pub(super) struct FanOut {
     pub hot: Vec<Position>,
-    pub long: Vec<Position>,
-    pub sizes: Tail,
     key: Option<ShardKey>,
     over: Vec<SegmentId>,
     /// The rows of each key of the load, with those in earlier segments. In order.
@@ -55,13 +46,9 @@ impl FanOut {
         }
         let median = median(add_up(sample).into_iter().map(|(_, rows)| rows));
 
-        let hot = hot_rows(median);
-        let sized = || counts.iter().map(|&(hash, rows)| (position_in(hash), rows));
-        let over = |limit| sized().filter(|&(_, rows)| rows > limit).map(|(at, _)| at).dedup().collect();
+        let hot = counts.iter().filter(|&&(_, rows)| rows > hot_rows(median));
         Ok(Self {
-            hot: over(hot),
-            long: over(long_rows(hot)),
-            sizes: sizes(&counts, hot),
+            hot: hot.map(|&(hash, _)| position_in(hash)).dedup().collect(),
             key: Some(key),
             over: earlier.iter().map(|it| it.info().id).chain(bands.iter().map(|band| band.id)).collect(),
             counts,
@@ -76,9 +63,6 @@ impl FanOut {
         let sizes = keys.filter_map(|key| Some((key.position(), rest.find(|it| it.0 == key.hash)?.1)));
         let mut roll = Roll { hot_rows: hot, ..Roll::default() };
         for (key, rows) in sizes.filter(|&(_, rows)| rows <= hot) {
-            if rows <= long_rows(hot) {
-                roll.short = roll.short.max(rows);
-            }
             if rows <= self.median {
                 roll.unlisted = roll.unlisted.max(rows);
             } else {
@@ -90,10 +74,6 @@ impl FanOut {
     }
 }
 
-fn long_rows(hot_rows: u64) -> u64 {
-    hot_rows.min(LEAST_LONG_ROWS)
-}
-
 /// Both are in order. Keys that have no count yet are passed over.
 fn add_to(counts: &mut [(u64, u64)], more: &[(u64, u64)]) {
     let mut counts = counts.iter_mut().peekable();
@@ -103,22 +83,6 @@ fn add_to(counts: &mut [(u64, u64)], more: &[(u64, u64)]) {
             *count += rows;
         }
     }
-}
-
-pub(crate) fn piece_rows(hot_rows: u64) -> u32 {
-    (hot_rows / HOT_TIMES_PIECE).clamp(1, MOST_PIECE_ROWS.into()) as u32
-}
-
-/// What is sampled together is a key, or a piece of a hot one.
-fn sizes(counts: &[(u64, u64)], hot: u64) -> Tail {
-    let mut sizes = Tail::about(0.0);
-    for &(_, rows) in counts {
-        let pieces = if rows > hot { rows / u64::from(piece_rows(hot)) } else { 1 };
-        if pieces < PIECES_FOR_ALL {
-            sizes.add(rows as f64, pieces as f64, rows as f64 / pieces as f64);
-        }
-    }
-    sizes
 }
 
 /// Positions are hashes, so any range of them is a fair sample of keys. This one holds enough of them.

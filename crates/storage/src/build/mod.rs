@@ -4,12 +4,11 @@
 //! files. Each band is sorted by position and becomes a segment. The number of bands follows the number of
 //! rows: a slice reads from every segment in its window, so many small ones would make it all seeks.
 
-mod extremes;
 mod fan_out;
 mod load;
 mod order;
+mod outliers;
 mod stats;
-mod sway;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -23,12 +22,9 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Column, Encoding, Footer, Runs, Writer};
+use crate::format::{Column, Encoding, Footer, Outliers, Runs, Writer};
 use crate::{Position, Segment, SegmentInfo, positions_of_partition};
-use extremes::Extremes;
 use fan_out::FanOut;
-pub use fan_out::MOST_PIECE_ROWS;
-pub(crate) use fan_out::piece_rows;
 use load::Load;
 use order::Band;
 
@@ -53,7 +49,7 @@ impl Layout {
 
 /// Builds the segments of these rows, in order of time. Rows with no key are dealt afresh within the
 /// partition. `earlier` are segments that the table has already: they show which keys have grown hot over
-/// many loads, and what an ordinary value is. Bands are built side by side, on the caller's rayon pool.
+/// many loads. Bands are built side by side, on the caller's rayon pool.
 pub fn build_segments(
     batches: &[RecordBatch],
     layout: Layout,
@@ -70,18 +66,10 @@ pub fn build_segments(
     }
     let bands = order::cut(&rows, layout)?;
     let fan_out = FanOut::count(&rows, &bands, layout, earlier)?;
-    let largest = earlier.iter().map(Arc::as_ref).max_by_key(|segment| segment.info().rows);
-    bands.into_par_iter().map(|band| build_segment(&rows, band, layout, &fan_out, largest)).collect()
+    bands.into_par_iter().map(|band| build_segment(&rows, band, layout, &fan_out)).collect()
 }
 
-fn build_segment(
-    rows: &Load,
-    band: Band,
-    layout: Layout,
-    fan_out: &FanOut,
-    largest_earlier: Option<&Segment>,
-) -> Result<(SegmentInfo, Bytes)> {
-    let hot_rows = band.rows_at(&fan_out.hot);
+fn build_segment(rows: &Load, band: Band, layout: Layout, fan_out: &FanOut) -> Result<(SegmentInfo, Bytes)> {
     let (len, sorted) = (band.rows.len(), rows.take(&band.rows)?);
     let (run_starts, per_run) = choose_runs(&sorted, &band.key_starts)?;
 
@@ -98,15 +86,13 @@ fn build_segment(
 
     let pinned = runs.pinned();
     let (mut columns, mut all_stats) = (Vec::new(), Vec::new());
-    for (index, (values, per_run)) in sorted.iter().zip(per_run).enumerate() {
+    for (values, per_run) in sorted.iter().zip(per_run) {
         let stored = if per_run { take(values, &starts, None)? } else { values.clone() };
-        let extremes = match layout.shard_key {
-            Some(key) if key == index => Extremes::default(),
-            _ => Extremes::find(values, &band.key_starts, &hot_rows, index, largest_earlier)?,
-        };
-        all_stats.push(stats::describe(&stored, values.null_count() as u64, &extremes));
+        let (bulk, outliers) = outliers::find(values)?.unzip();
+        all_stats.push(stats::describe(&stored, values.null_count() as u64, bulk));
         let encoding = Encoding::write(&mut writer, &stored, if per_run { &pinned } else { &[] });
-        columns.push(Column { encoding, per_run, extreme_rows: extremes.rows, scale: extremes.scale });
+        let outliers = Outliers::write(&mut writer, &outliers.unwrap_or_default());
+        columns.push(Column { encoding, per_run, outliers });
     }
 
     let info = SegmentInfo {
@@ -115,18 +101,11 @@ fn build_segment(
         rows: len as u64,
         bytes: 0,
         columns: all_stats,
-        key_sizes: fan_out.sizes,
     };
     let here =
         |keys: &[Position]| keys.iter().copied().filter(|key| positions.binary_search(key).is_ok()).collect();
-    let footer = Footer {
-        info,
-        runs,
-        columns,
-        hot_keys: here(&fan_out.hot),
-        long_keys: here(&fan_out.long),
-        counted: fan_out.counted(&band),
-    };
+    let footer =
+        Footer { info, runs, columns, hot_keys: here(&fan_out.hot), counted: fan_out.counted(&band) };
     let file = footer.write(writer)?;
     Ok((SegmentInfo { bytes: file.len() as u64, ..footer.info }, file))
 }

@@ -1,7 +1,5 @@
 //! Which rows go in which segment, and in what order.
 
-use std::ops::Range;
-
 use arrow::array::{Array, AsArray, BooleanBufferBuilder};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
@@ -45,19 +43,6 @@ pub(super) struct Key {
 impl Key {
     pub fn position(&self) -> Position {
         position_in(self.hash)
-    }
-}
-
-impl Band {
-    /// Where in `rows` each key lies that is at one of these sorted positions.
-    pub fn rows_at(&self, positions: &[Position]) -> Vec<Range<usize>> {
-        let (mut positions, mut end) = (positions.iter().peekable(), 0);
-        let rows_if_named = |key: &Key| {
-            end += key.rows as usize;
-            while positions.next_if(|&&position| position < key.position()).is_some() {}
-            (positions.peek() == Some(&&key.position())).then(|| end - key.rows as usize..end)
-        };
-        self.keys.iter().filter_map(rows_if_named).collect()
     }
 }
 

@@ -4,13 +4,12 @@ use arrow::array::{Array, AsArray, Int64Array};
 use arrow::compute::{max, min};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 
-use super::extremes::Extremes;
 use crate::format::stored_integers;
 use crate::position::hash_values;
-use crate::{ColumnStats, DistinctSketch};
+use crate::{Bulk, ColumnStats, DistinctSketch};
 
 /// `values` holds every value of the column, but perhaps not as often as the column does.
-pub(super) fn describe(values: &dyn Array, nulls: u64, extremes: &Extremes) -> ColumnStats {
+pub(super) fn describe(values: &dyn Array, nulls: u64, bulk: Option<Bulk>) -> ColumnStats {
     let integers = stored_integers(values).map(|all| Int64Array::new(all.into(), values.nulls().cloned()));
     let float_range = match values.data_type() {
         DataType::Float32 => {
@@ -31,9 +30,7 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, extremes: &Extremes) -> C
         distinct,
         sketch,
         longest_text: values.as_string_view_opt().and_then(|texts| texts.lengths().max()).unwrap_or(0),
-        tail: extremes.tail,
-        bulk: extremes.bulk,
-        sway: extremes.sway,
+        bulk,
     }
 }
 

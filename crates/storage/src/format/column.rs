@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::numbers::Numbers;
 use super::text::{Dictionary, Text};
-use super::{Decoded, Selection, Strings, Writer};
+use super::{Decoded, Selection, Strings, Writer, corrupt};
+use crate::Outlier;
 use crate::schema::SHORT_DECIMAL_DIGITS;
 
 /// A dictionary stays in memory while its segment is open.
@@ -21,16 +22,37 @@ pub(crate) struct Column {
     pub encoding: Encoding,
     /// Whether there is a value for each run, or one for each row.
     pub per_run: bool,
-    pub extreme_rows: Vec<u32>,
-    /// Kept so that a later load, too small to have a scale of its own, can be judged by this one.
-    pub scale: Option<Scale>,
+    pub outliers: Outliers,
 }
 
-/// Where a column's ordinary values lie, in stored units.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Scale {
-    pub centre: f64,
-    pub deviation: f64,
+/// Some rows in ascending order, and the bits of each one's value as a double.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Outliers {
+    rows: Numbers,
+    values: Numbers,
+}
+
+impl Outliers {
+    pub fn write(writer: &mut Writer, outliers: &[Outlier]) -> Self {
+        let (rows, values): (Vec<_>, Vec<_>) =
+            outliers.iter().map(|&(row, value)| (i64::from(row), value.to_bits() as i64)).unzip();
+        Self {
+            rows: Numbers::write(writer, &rows, None, &[]),
+            values: Numbers::write(writer, &values, None, &[]),
+        }
+    }
+
+    /// Of a segment with so many rows.
+    pub fn read(&self, file: &[u8], segment_rows: u32) -> Result<Vec<Outlier>> {
+        let all = Selection::range(0..self.rows.len().min(segment_rows));
+        let (mut rows, mut values) = (Decoded::with_capacity(all.len()), Decoded::with_capacity(all.len()));
+        self.rows.read(file, &all, &mut rows, |row| row as u32)?;
+        self.values.read(file, &all, &mut values, |bits| f64::from_bits(bits as u64))?;
+        if !rows.values.iter().chain([&segment_rows]).is_sorted_by(|a, b| a < b) {
+            return Err(corrupt("its outliers are out of order"));
+        }
+        Ok(rows.values.into_iter().zip(values.values).collect())
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use ahead::Ahead;
-pub(crate) use column::{Column, Encoding, Scale, stored_integers};
+pub(crate) use column::{Column, Encoding, Outliers, stored_integers};
 pub(crate) use numbers::{Decoded, Numbers};
 pub(crate) use pages::Writer;
 pub(crate) use runs::{Runs, repeat_runs};
@@ -48,7 +48,6 @@ pub(crate) struct Footer {
     pub runs: Runs,
     pub columns: Vec<Column>,
     pub hot_keys: Vec<Position>,
-    pub long_keys: Vec<Position>,
     pub counted: Counted,
 }
 
@@ -85,13 +84,9 @@ impl Footer {
 
     fn is_consistent(&self) -> bool {
         let rows = self.info.rows;
-        let in_order = |listed: &[u32]| {
-            listed.is_sorted_by(|a, b| a < b) && listed.last().is_none_or(|&row| u64::from(row) < rows)
-        };
         rows <= MAX_ROWS as u64
             && rows == u64::from(self.runs.rows())
             && self.columns.len() == self.info.columns.len()
-            && self.columns.iter().all(|column| in_order(&column.extreme_rows))
     }
 }
 

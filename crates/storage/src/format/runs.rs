@@ -58,6 +58,11 @@ impl Runs {
         self.pinned.iter().map(|&(_, run)| run).collect()
     }
 
+    /// The rows of each pinned run, in order.
+    pub fn pinned_rows(&self) -> impl Iterator<Item = Range<u32>> {
+        self.pinned.iter().map(|(rows, _)| rows.start.min(self.rows)..rows.end.min(self.rows))
+    }
+
     pub fn rows(&self) -> u32 {
         self.rows
     }

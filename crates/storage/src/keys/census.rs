@@ -144,7 +144,7 @@ fn census(
 ) -> Result<Roll> {
     let begin = || {
         let hot_rows = segments.iter().map(|segment| segment.counted().roll.hot_rows).max().unwrap_or(0);
-        let roll = Roll { short: u64::MAX, hot_rows, ..Roll::default() };
+        let roll = Roll { hot_rows, ..Roll::default() };
         Ok(Mutex::new(Census { left: windows(segments, positions)?.collect(), roll }))
     };
     let Some(census) = remembered(segments, positions, |it| &it.censuses, begin)? else {

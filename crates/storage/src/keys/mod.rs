@@ -2,7 +2,7 @@
 //!
 //! A key is measured against the typical key, not against the table: one that is nothing to the table can be most
 //! of a small group. *Hot* keys are dealt over the slices. *Warm* ones are a few times the usual size, and are read
-//! in full while they are few. Intervals allow for the largest key that is left.
+//! sooner while they are few. Intervals allow for the largest key that is left.
 //!
 //! A key's rows may lie in any number of segments, and stand out in none. So a load counts each of its keys over the
 //! segments that came before it, and leaves a [`Roll`] of the largest in its footers. That is all a query needs, unless
@@ -44,8 +44,6 @@ pub(crate) struct Roll {
     pub listed: Vec<(Position, u64)>,
     /// No other key has more rows than this.
     pub unlisted: u64,
-    /// Nor any that no footer names as long more than this.
-    pub short: u64,
     /// A key with more rows than this is hot.
     pub hot_rows: u64,
 }
@@ -55,12 +53,8 @@ pub struct LargeKeys {
     pub hot: BTreeSet<Position>,
     /// The largest of the others, as many as are cheap to read.
     pub warm: BTreeSet<Position>,
-    /// No key that is left to sampling has more rows than this.
+    /// No other key has more rows than this.
     pub rows_left: u64,
-    /// The same, if the [long keys](Segment::long_keys) are not left either.
-    pub short_rows_left: u64,
-    /// Nor do small loads give a key, or a piece of one, more rows than this.
-    pub loose_rows: u64,
 }
 
 impl LargeKeys {
@@ -98,10 +92,7 @@ impl LargeKeys {
             left.map(|&(_, rows)| rows).fold(roll.unlisted, u64::max)
         };
         let rows_left = rolls.iter().map(largest_left).sum();
-        let short_rows_left = rolls.iter().map(|roll| largest_left(roll).min(roll.short)).sum();
-        let pieces = small.iter().map(|segment| 2 * u64::from(segment.piece_rows()));
-        let loose_rows = pieces.fold(largest_left(&rolls[0]), u64::max);
-        Ok(Self { hot, warm, rows_left, short_rows_left, loose_rows })
+        Ok(Self { hot, warm, rows_left })
     }
 }
 
@@ -111,7 +102,6 @@ impl Roll {
         let (mut all, mut listed) = (Self::default(), BTreeMap::new());
         for roll in rolls {
             all.unlisted = all.unlisted.max(roll.unlisted);
-            all.short = all.short.max(roll.short);
             all.hot_rows = all.hot_rows.max(roll.hot_rows);
             for &(key, rows) in roll.listed.iter().filter(|(key, _)| positions.contains(key)) {
                 listed.entry(key).and_modify(|most| *most = rows.max(*most)).or_insert(rows);

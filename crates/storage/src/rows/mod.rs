@@ -1,8 +1,8 @@
 //! Some rows of some segments of one table: what a query narrows down before it decodes anything else.
 //!
-//! A slice is a long range in each of a partition's segments, and some hundreds of short ones, its share
-//! of the hot keys. Filters cut them down. Only [`Rows::read`] makes Arrow arrays, one
-//! column at a time and only of the rows that are left.
+//! A sample is a few long ranges in each of a partition's segments, or a great many short ones, each with a
+//! *label* that says how it was drawn. Filters cut them down. Only [`Rows::read`] makes Arrow arrays, one column at
+//! a time and only of the rows that are left.
 
 mod piece;
 
@@ -20,6 +20,9 @@ use crate::format::{Ahead, Decoded, Encoding, Numbers, Selection, Strings};
 use crate::schema::SHORT_DECIMAL_DIGITS;
 use crate::{Position, Segment};
 use piece::Piece;
+
+/// Ranges that are shorter than this on average are quicker to read as a list of rows.
+const SHORT_RANGE: usize = 12;
 
 #[derive(Clone, Default)]
 pub struct Rows {
@@ -45,16 +48,40 @@ impl Rows {
         assert!(u64::from(rows.end) <= segment.info().rows, "rows {rows:?} are not in the segment");
         match self.pieces.last_mut() {
             _ if rows.is_empty() => {}
-            Some(Piece { segment: last, rows: Selection::Ranges(ranges), runs: None })
+            Some(Piece { segment: last, rows: Selection::Ranges(ranges), runs: None, labels: None })
                 if Arc::ptr_eq(last, segment) && ranges.last().is_some_and(|last| last.end <= rows.start) =>
             {
                 self.len += rows.len();
                 ranges.push(rows);
             }
-            _ => {
-                self.push_piece(Piece { segment: segment.clone(), rows: Selection::range(rows), runs: None })
-            }
+            _ => self.push_piece(Piece {
+                segment: segment.clone(),
+                rows: Selection::range(rows),
+                runs: None,
+                labels: None,
+            }),
         }
+    }
+
+    /// Adds some ascending ranges of one segment, none of them empty, each with a label that stays with its rows.
+    pub fn push_labelled(&mut self, segment: &Arc<Segment>, ranges: &[(Range<u32>, u32)]) {
+        let end = ranges.last().map_or(0, |(rows, _)| rows.end);
+        assert!(u64::from(end) <= segment.info().rows, "row {end} is not in the segment");
+        let bare = || ranges.iter().map(|(rows, _)| rows.clone());
+        let rows = match bare().map(|rows| rows.len()).sum::<usize>() < SHORT_RANGE * ranges.len() {
+            true => Selection::List(bare().flatten().collect()),
+            false => Selection::Ranges(bare().collect()),
+        };
+        let has_labels = ranges.iter().any(|&(_, label)| label != 0);
+        let labels = has_labels.then(|| ranges.iter().map(|(rows, label)| (rows.end, *label)).collect());
+        self.push_piece(Piece { segment: segment.clone(), rows, runs: None, labels });
+    }
+
+    /// The label of each row.
+    pub fn labels(&self) -> Vec<u32> {
+        let mut labels = Vec::with_capacity(self.len);
+        self.pieces.iter().for_each(|piece| piece.list_labels(&mut labels));
+        labels
     }
 
     pub fn len(&self) -> usize {
@@ -194,7 +221,7 @@ impl Rows {
         }
     }
 
-    /// Cuts the rows into runs within which the shard key and `columns` do not change. Each NULL key
+    /// Cuts the rows into runs within which the shard key, the label and `columns` do not change. Each NULL key
     /// begins a run.
     ///
     /// With no `columns`, nothing else does. Otherwise runs may be shorter than they could be: no values

@@ -19,6 +19,9 @@ pub(super) struct Piece {
     pub rows: Selection,
     /// The run of each listed row or of each range, if that has been looked up already.
     pub runs: Option<Selection>,
+    /// The row at which each stretch of one label ends, and that label. No range of `rows` spans two stretches.
+    /// Absent if every label is zero.
+    pub labels: Option<Arc<[(u32, u32)]>>,
 }
 
 /// Some runs, and a range of rows within each.
@@ -33,6 +36,24 @@ impl Piece {
             Selection::List(_) => self.runs.as_ref().map(|runs| runs.pick(offsets)),
         };
         self.with(self.rows.pick(offsets), runs)
+    }
+
+    /// Appends the label of each row.
+    pub fn list_labels(&self, out: &mut Vec<u32>) {
+        let Some(labels) = &self.labels else { return out.resize(out.len() + self.rows.len(), 0) };
+        let mut at = 0;
+        let mut label_of = |row: u32| {
+            while labels[at].0 <= row {
+                at += 1;
+            }
+            labels[at].1
+        };
+        match &self.rows {
+            Selection::Ranges(ranges) => {
+                ranges.iter().for_each(|rows| out.resize(out.len() + rows.len(), label_of(rows.start)));
+            }
+            Selection::List(rows) => out.extend(rows.iter().map(|&row| label_of(row))),
+        }
     }
 
     /// Where in the column's streams the value of each row lies.
@@ -106,12 +127,20 @@ impl Piece {
             return Ok((ranges.iter().map(offset).collect(), self.with(firsts, Some(runs.into_owned()))));
         }
         let runs = self.run_of_each()?;
-        let offsets = match runs.as_ref() {
-            Selection::List(runs) if !rejoins_keys => offsets_of_changes(runs),
-            _ => offsets_of_changes(&Vec::from_iter(
-                runs.iter().map(|run| if rejoins_keys { index.key_of(run) } else { run }),
-            )),
-        };
+        let mut changes = vec![false; self.rows.len()];
+        match runs.as_ref() {
+            Selection::List(runs) if !rejoins_keys => mark_changes(runs, &mut changes),
+            _ => {
+                let keys = runs.iter().map(|run| if rejoins_keys { index.key_of(run) } else { run });
+                mark_changes(&Vec::from_iter(keys), &mut changes);
+            }
+        }
+        if self.labels.is_some() {
+            let mut labels = Vec::with_capacity(changes.len());
+            self.list_labels(&mut labels);
+            mark_changes(&labels, &mut changes);
+        }
+        let offsets = offsets_where(&changes);
         let firsts = match self.rows.pick(&offsets) {
             Selection::Ranges(_) => self.clone(),
             firsts => self.with(firsts, Some(runs.pick(&offsets))),
@@ -150,15 +179,15 @@ impl Piece {
     }
 
     fn with(&self, rows: Selection, runs: Option<Selection>) -> Self {
-        Self { segment: self.segment.clone(), rows, runs }
+        Self { segment: self.segment.clone(), rows, runs, labels: self.labels.clone() }
     }
 }
 
-fn offsets_of_changes(values: &[u32]) -> Vec<u32> {
-    let mut changes = vec![true; values.len()];
-    let pairs = values.iter().zip(values.iter().skip(1));
-    changes.iter_mut().skip(1).zip(pairs).for_each(|(changes, (before, value))| *changes = before != value);
-    offsets_where(&changes)
+fn mark_changes(values: &[u32], changes: &mut [bool]) {
+    let Some((first, changes)) = changes.split_first_mut() else { return };
+    *first = true;
+    let pairs = values.iter().zip(&values[1..]);
+    changes.iter_mut().zip(pairs).for_each(|(changes, (before, value))| *changes |= before != value);
 }
 
 /// Goes by words of 64 tests, so that those which fail cost next to nothing.

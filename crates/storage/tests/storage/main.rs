@@ -1,7 +1,8 @@
 //! Storage through its public interface, against plain Arrow and real files.
 
 mod damage;
+mod large_keys;
+mod outliers;
 mod reading;
-mod set_aside;
 mod store;
 mod tables;

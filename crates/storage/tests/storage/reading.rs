@@ -44,7 +44,6 @@ proptest! {
         let keys = take(table.column(KEY), &ids(&rows), None).unwrap();
         for (row, hashed) in positions(Some(&keys), keys.len(), 0).into_iter().enumerate() {
             assert!(keys.is_null(row) || stored[row] == hashed);
-            assert_eq!(segment.position_of(row as u32).unwrap(), stored[row]);
         }
         for _ in 0..50 {
             let mut edge = || {
@@ -223,7 +222,7 @@ fn rows_with_no_key_are_dealt_over_their_own_partition() {
     let table = table(vec![Arc::new(Int64Array::new_null(8000))]);
     for shard_key in [Some(KEY), None] {
         let segments = build(&table, Layout { shard_key, partition: Some(5), ..KEYED }, &[]);
-        assert!(segments[0].long_keys().is_empty());
+        assert!(segments[0].hot_keys().is_empty());
         let half = |half| segments[0].rows_at(positions_of_partition(half, 64)).unwrap().len();
         assert_eq!(half(10) + half(11), 8000);
         assert!(half(10).abs_diff(4000) < 300);

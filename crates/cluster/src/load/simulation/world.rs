@@ -178,14 +178,7 @@ impl World {
         self.machine(name).custody.promise(id);
         self.machine(name).write(id)?;
         Ok(Built {
-            segments: vec![SegmentInfo {
-                id,
-                partition,
-                rows,
-                bytes: rows,
-                columns: Vec::new(),
-                key_sizes: Default::default(),
-            }],
+            segments: vec![SegmentInfo { id, partition, rows, bytes: rows, columns: Vec::new() }],
             holder,
         })
     }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
 use ballpark_execute::shuffle::{Consignment, Routing};
-use ballpark_execute::{Blame, Contender, Extent, Stop, Totals};
+use ballpark_execute::{Blame, Contender, Extent, Rectangle, Stop, Totals};
 use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{Answer, JoinKind, Side, Step};
 use itertools::Itertools;
@@ -114,15 +114,12 @@ impl Ripple {
         if self.is_whole(Right) {
             self.receipts.retain(|receipt| receipt.side == Right);
             self.sifting.keys[Left] = Default::default();
-        } else if let Some((join, lookup)) = query.plan.recipe.shuffled() {
-            query.harvest.forget_sightings(join.left.driver());
-            query.harvest.forget_sightings(lookup.rows.driver());
         }
         self.pairs_done[Left] = to.furthest();
         let mut right_end = self.right_end(query);
         if (self.pairs_done[Right], right_end) == (0, self.sampling[Right].pairs()) {
             // It will never be a sample, so its slices need not be many.
-            self.sampling[Right] = self.sampling[Right].coarsest(self.rows[Right]);
+            self.sampling[Right] = self.sampling[Right].census(self.rows[Right]);
             right_end = self.sampling[Right].pairs();
         }
         let sampled = [to.pairs < self.sampling[Left].pairs(), right_end < self.sampling[Right].pairs()];
@@ -164,9 +161,11 @@ impl Ripple {
 
     pub async fn answer(&mut self, query: &Online<'_>, extent: Extent) -> Result<(Answer, Vec<Contender>)> {
         let (plan, sampling, fractions) = (query.plan.clone(), self.sampling[Left], self.fractions());
-        let asked = query.run.asked();
+        let owners =
+            [Right, Left].map(|other| if self.routing.has_common(other) { self.routing.ranges() } else { 1 });
+        let (asked, rectangle) = (query.run.asked(), Rectangle { right: fractions[Right], owners });
         let answer = move |totals: &Totals, stop: Stop| {
-            totals.answer_rectangle(&plan, (sampling, &extent, fractions[Right]), &asked, stop)
+            totals.answer_rectangle(&plan, (sampling, &extent, rectangle), &asked, stop)
         };
         let (answer, contenders, blame) = query.harvest.read(query.rank(), answer).await?;
         if let Some(Blame { left_share, partners }) = blame.filter(|_| !self.is_whole(Right)) {

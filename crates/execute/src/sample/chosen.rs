@@ -1,6 +1,6 @@
-//! The rows of the driver that one visit to a slice is for, and how many of each input's rows it has then done.
+//! The rows of the driver that one visit to a pair is for, and how many of each input's rows it has then done.
 //!
-//! A [focused](crate::focus) query visits a slice several times, for different values. Each row must count toward
+//! A [focused](super::focus) query visits a pair several times, for different values. Each row must count toward
 //! its input's fraction exactly once. A row of the driver counts when its value is due. A partner may serve rows
 //! of several values, and counts with the first visit that is for any row at its position, or else with the last.
 
@@ -14,7 +14,7 @@ use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_storage::{Position, Rows};
 
-use crate::focus::{Focus, numbers};
+use super::focus::{Focus, numbers};
 
 /// A slice with more positions than this tells only groups of neighbours apart.
 const MOST_BITS: u32 = 22;
@@ -43,15 +43,14 @@ impl Choice {
 
 /// One visit.
 pub struct Chosen {
-    pub input: usize,
     choice: Arc<Choice>,
     /// Of the rows that were due, and of those that were done. Absent if there are no partners to count.
     met: Option<RefCell<[Vec<Position>; 2]>>,
 }
 
 impl Chosen {
-    pub fn new(input: usize, choice: Arc<Choice>, has_partners: bool) -> Self {
-        Self { input, choice, met: has_partners.then(RefCell::default) }
+    pub fn new(choice: Arc<Choice>, has_partners: bool) -> Self {
+        Self { choice, met: has_partners.then(RefCell::default) }
     }
 
     pub fn is_last(&self) -> bool {
@@ -92,7 +91,7 @@ impl Chosen {
     }
 
     /// Once the driver has been scanned: how many of a slice's rows of one partner this visit has done. Those
-    /// outside `home` were read for a dealt key, and count in their own slice.
+    /// outside `home` were sought for a hot or a heavy key, and count in their own slice.
     pub fn count_partners(&self, partners: &Rows, home: &RangeInclusive<Position>) -> Result<u64> {
         let Some(met) = &self.met else { return Ok(0) };
         let (first, width) = (*home.start(), home.end() - home.start());

@@ -1,4 +1,4 @@
-//! Hot keys and extreme rows.
+//! Which keys a load names as large.
 
 use std::cell::Cell;
 use std::iter::repeat_n;
@@ -11,8 +11,6 @@ use ballpark_storage::*;
 use rand::prelude::*;
 
 use crate::tables::*;
-
-const VALUE: usize = 2;
 
 fn position(key: i64) -> Position {
     positions(Some(&integers([key])), 1, 0)[0]
@@ -27,9 +25,9 @@ fn ordinary(first: i64, rows: usize) -> impl Iterator<Item = i64> {
 fn hot_is_measured_against_the_median_key() {
     let keys = |typical| ordinary(0, typical).chain(repeat_n(-1, 201)).chain(repeat_n(-2, 200));
     let segment = &build(&table(vec![integers(keys(10))]), KEYED, &[])[0];
-    assert_eq!((segment.hot_keys(), segment.long_keys()), (&[position(-1)][..], &[position(-1)][..]));
+    assert_eq!(segment.hot_keys(), [position(-1)]);
     let segment = &build(&table(vec![integers(keys(300))]), KEYED, &[])[0];
-    assert_eq!((segment.hot_keys().len(), segment.long_keys().len()), (0, 1000));
+    assert!(segment.hot_keys().is_empty());
 }
 
 #[test]
@@ -130,16 +128,6 @@ fn keys_that_share_a_position_are_not_one_key() {
     }
 }
 
-#[test]
-fn keys_that_are_named_as_long_can_be_left_out_of_the_reckoning() {
-    let load = table(vec![integers(ordinary(0, 300).chain(repeat_n(-1, 200)))]);
-    let left = |at_once| {
-        let large = large_keys(&in_waves(repeat_n(load.clone(), 2), at_once, KEYED));
-        (large.rows_left, large.short_rows_left)
-    };
-    assert_eq!((left(1), left(2)), ((600, 200), (600, 600)));
-}
-
 const WHOLE: Layout = Layout { partition: Some(0), partitions: 1, ..KEYED };
 
 #[test]
@@ -220,69 +208,4 @@ fn no_key_that_is_left_to_sampling_is_larger_than_is_said() {
         let is_left = |key: &i64| !hot.contains(&position(*key)) && !warm.contains(&position(*key));
         assert!((0..5000).filter(is_left).all(|key| sizes[key as usize] <= rows_left));
     }
-}
-
-/// The ids of the listed rows, in order, and how many of the others carry their variance.
-fn extremes(keys: ArrayRef, values: ArrayRef, earlier: &[Arc<Segment>]) -> (Vec<i64>, u64) {
-    let segments = build(&table(vec![keys, values]), KEYED, earlier);
-    let ids = ids(&all_rows(&segments));
-    assert!(segments[0].extreme_rows(KEY).is_empty());
-    let mut listed: Vec<i64> =
-        segments[0].extreme_rows(VALUE).iter().map(|&row| ids.value(row as usize)).collect();
-    listed.sort_unstable();
-    let carriers = segments[0].info().columns[VALUE].tail.and_then(|tail| tail.carriers());
-    (listed, carriers.unwrap_or(0.0).round() as u64)
-}
-
-fn extremes_of(values: impl IntoIterator<Item = i64>) -> (Vec<i64>, u64) {
-    let values = integers(values);
-    extremes(integers(0..values.len() as i64), values, &[])
-}
-
-#[test]
-fn rare_multiples_of_a_skewed_price_are_found_among_few_others() {
-    let random = &mut StdRng::seed_from_u64(1);
-    let price = |row: i64| {
-        let noise: f64 = (0..12).map(|_| random.random::<f64>() - 0.5).sum();
-        let price = (150.0 + 1800.0 * random.random::<f64>().powi(2)) * (0.3 * noise).exp();
-        (if row % 100_000 == 0 { price * 200.0 } else { price }) as i64
-    };
-    let (listed, carriers) = extremes_of((0..2_000_000).map(price));
-    assert!((0..20).all(|charter| listed.contains(&(charter * 100_000))));
-    assert!(listed.len() < 50 && carriers > 200_000, "{} listed", listed.len());
-}
-
-#[test]
-fn any_exception_to_a_constant_is_extreme() {
-    let value = |row| [(5, 8), (70_000, 6)].iter().find(|(at, _)| *at == row).map_or(7, |(_, value)| *value);
-    assert_eq!(extremes_of((0..100_000).map(value)), (vec![5, 70_000], 0));
-    assert_eq!(extremes_of([10, 12, 9, -5000, 11, 10]).0, [3]);
-    let floats =
-        Float64Array::from_iter((0..1000).map(|row| (row != 9).then_some(0.1 / f64::from(row != 4))));
-    assert_eq!(extremes(integers(0..1000), Arc::new(floats), &[]), (vec![4], 0));
-}
-
-#[test]
-fn a_tail_too_long_to_list_gives_its_far_end() {
-    let (listed, carriers) = extremes_of((0..100_000).map(|row| if row < 300 { row + 1 } else { 0 }));
-    assert_eq!((listed, carriers), ((250..300).collect(), 140));
-}
-
-#[test]
-fn a_small_load_is_judged_by_the_table() {
-    let earlier =
-        build(&table(vec![integers(0..1000), integers((0..1000).map(|row| row % 100))]), KEYED, &[]);
-    assert_eq!(extremes(integers(0..3), integers([90_000, 90_001, 50]), &earlier), (vec![0, 1], 0));
-}
-
-#[test]
-fn an_expensive_hot_key_neither_hides_nor_crowds_out_other_extremes() {
-    let keys = (0..100_000).map(|row| if row < 50_000 { -1 } else { row });
-    let values = (0..100_000).map(|row| match row {
-        7 => 900_000_000,
-        ..50_000 => 100_000 + row % 1000,
-        60_000 => 20_000,
-        _ => row % 100,
-    });
-    assert_eq!(extremes(integers(keys), integers(values), &[]).0, [7, 60_000]);
 }

@@ -76,6 +76,7 @@ impl Extent {
 }
 
 /// Values of the focus column.
+#[derive(PartialEq)]
 pub(crate) struct Due {
     /// Absent for all that are not done.
     pub values: Option<Vec<i64>>,

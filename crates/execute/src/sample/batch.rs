@@ -1,0 +1,130 @@
+//! Rows that are read together, and where their aligned partners are to be found.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use ballpark_error::Result;
+use ballpark_estimate::Draw;
+use ballpark_plan::Step;
+use ballpark_storage::{Position, Rows, Segment};
+
+use super::Chosen;
+use super::stretch::{Piece, merged};
+use crate::Segments;
+
+/// Segments, each with its input.
+pub type Partners = Arc<[(usize, Arc<Segment>)]>;
+
+/// Ascending ranges of rows, each with its draw.
+type Labelled = Vec<(Range<u32>, u32)>;
+
+/// A position to seek, with its key if that is an integer.
+pub type Sought = (Position, Option<i64>);
+
+#[derive(Default)]
+pub struct Batch {
+    /// Of one input.
+    pub rows: Vec<(Arc<Segment>, Labelled)>,
+    /// If not, every draw is zero.
+    pub is_labelled: bool,
+    /// Absent if it is read for all of its rows.
+    pub chosen: Option<Chosen>,
+    /// For each input, the rows that count as read by this batch and by no other.
+    pub(super) covered: Vec<(usize, u64)>,
+    /// Of the inputs that are aligned with it.
+    partners: Partners,
+    /// Most of its rows lie at these positions, whose partners are best read without seeking each.
+    home: Vec<RangeInclusive<Position>>,
+}
+
+impl Batch {
+    pub(super) fn new(partners: Partners, home: Vec<RangeInclusive<Position>>, is_labelled: bool) -> Self {
+        Self { partners, home, is_labelled, ..Self::default() }
+    }
+
+    /// Every row of a tree's driver at these positions, or else only those that are sought there.
+    pub fn at(step: &Step, segments: &Segments, positions: Option<RangeInclusive<Position>>) -> Self {
+        let of_input = |input: usize| segments[input].iter().map(move |segment| (input, segment.clone()));
+        Self::new(
+            step.aligned_inputs().into_iter().flat_map(of_input).collect(),
+            Vec::from_iter(positions),
+            false,
+        )
+    }
+
+    /// The rows of an aligned input at its home, and at these other positions. They are the values of `column`, if that
+    /// is known.
+    pub fn of(&self, input: usize, mut sought: Vec<Sought>, column: Option<usize>) -> Result<Self> {
+        sought.sort_unstable_by_key(|&(position, _)| position);
+        sought.dedup();
+        let mut batch = Self::new(self.partners.clone(), self.home.clone(), false);
+        for (_, segment) in self.partners.iter().filter(|(of, _)| *of == input) {
+            let mut rows =
+                self.home.iter().map(|home| segment.rows_of_slice(home)).collect::<Result<Vec<_>>>()?;
+            if !sought.is_empty() {
+                // Where keys grow with time, a key can be in only one of a partition's segments.
+                let (span, range) = (segment.span()?, column.and_then(|at| segment.info().columns[at].range));
+                let may_hold = |key: Option<i64>| {
+                    key.zip(range).is_none_or(|(key, (low, high))| (low..=high).contains(&key))
+                };
+                let here = &sought[sought.partition_point(|(position, _)| position < span.start())..];
+                let here = here.iter().take_while(|(position, _)| position <= span.end());
+                let mut here: Vec<_> = here.filter(|(_, key)| may_hold(*key)).map(|&(at, _)| at).collect();
+                here.dedup();
+                rows.extend(segment.rows_of_each(&here)?);
+            }
+            batch.add(segment, merged(rows).into_iter().map(|rows| (rows, Draw(0))).collect());
+        }
+        Ok(batch)
+    }
+
+    pub fn is_at_home(&self, position: Position) -> bool {
+        self.home.iter().any(|home| home.contains(&position))
+    }
+
+    /// For each input, the rows that this reading of it has done. The scan counts a chosen driver's.
+    pub fn done(&self) -> Result<Vec<(usize, u64)>> {
+        let Some(chosen) = &self.chosen else { return Ok(self.covered.clone()) };
+        let mut done = Vec::new();
+        for partners in self.partners.chunk_by(|a, b| a.0 == b.0) {
+            for home in &self.home {
+                let mut rows = Rows::new();
+                for (_, segment) in partners {
+                    rows.push(segment, segment.rows_of_slice(home)?);
+                }
+                done.push((partners[0].0, chosen.count_partners(&rows, home)?));
+            }
+        }
+        Ok(done)
+    }
+
+    pub(super) fn counts_partners(&self) -> bool {
+        !self.home.is_empty() && !self.partners.is_empty()
+    }
+
+    pub(super) fn cover(&mut self, input: usize, segment: &Arc<Segment>, pieces: Vec<Piece>) {
+        self.covered.push((input, pieces.iter().map(|(rows, _)| rows.len() as u64).sum()));
+        self.add(segment, pieces);
+    }
+
+    pub(super) fn cover_partners_at_home(&mut self) -> Result<()> {
+        for (input, segment) in self.partners.iter() {
+            for home in &self.home {
+                self.covered.push((*input, segment.rows_of_slice(home)?.len() as u64));
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, segment: &Arc<Segment>, mut pieces: Vec<Piece>) {
+        let ranges: Vec<_> = if self.is_labelled {
+            pieces.sort_by_key(|(rows, _)| rows.start);
+            pieces.into_iter().map(|(rows, draw)| (rows, draw.0)).collect()
+        } else {
+            merged(pieces.into_iter().map(|(rows, _)| rows)).into_iter().map(|rows| (rows, 0)).collect()
+        };
+        if !ranges.is_empty() {
+            self.rows.push((segment.clone(), ranges));
+        }
+    }
+}

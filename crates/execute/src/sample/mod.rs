@@ -1,0 +1,169 @@
+//! Which rows a round reads.
+//!
+//! ```text
+//! sizes       how many times more than an ordinary row each row can add to a sum
+//! heavy       the same for the keys of a lookup
+//! strata      a partition's rows as units and strata, which holds for every seed
+//! stretch     the strata that are cut from a range of rows
+//! focus       how far each group is to be read
+//! chosen      the rows of a batch that are due under a focus
+//! batch       rows that are read together, each labelled with its draw
+//! ```
+//!
+//! Nothing is moved on disk for any of this. It is all a pure function of the recipe, the seed and the snapshot's
+//! segments, so every copy names the same rows, and it is right from the moment that a load is acknowledged.
+
+mod batch;
+mod chosen;
+mod focus;
+mod heavy;
+mod sizes;
+mod strata;
+mod stretch;
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use ballpark_error::{Error, Result};
+use ballpark_estimate::{Class, Draw, Sampling};
+use ballpark_storage::Position;
+use itertools::Itertools;
+
+pub use self::batch::Batch;
+use self::chosen::Choice;
+pub use self::chosen::Chosen;
+pub use self::focus::{Extent, Focus, MOST_VALUES};
+pub use self::heavy::{HeavyKeys, OutlierKeys};
+pub use self::sizes::{Remembered, Sizer};
+pub use self::strata::{Strata, large_keys};
+use self::stretch::{Order, Piece, without};
+
+/// A batch of blocks has about this many rows at most, which bounds the memory of its tally.
+const BATCH_ROWS: u64 = 256 << 10;
+
+/// What a round wants of every partition: runs of pairs, each for all rows or for some values of the focus column.
+pub struct Itinerary {
+    visits: Vec<(Range<u32>, Option<Arc<Choice>>)>,
+    /// Whether an estimate will be made of it, so that rows must say how they were drawn.
+    is_labelled: bool,
+}
+
+impl Itinerary {
+    pub fn new(focus: Option<Focus>, (from, to): (&Extent, &Extent), is_labelled: bool) -> Result<Self> {
+        let mut visits = Vec::new();
+        for (due, pairs) in &from.span(to).chunk_by(|&pair| from.due(to, pair)) {
+            let choice = match due.values.as_deref() {
+                Some([]) => continue,
+                None if due.done.is_empty() => None,
+                values => {
+                    let focus = focus.ok_or_else(|| Error::bug("the query cannot be focused"))?;
+                    Some(Arc::new(Choice::new(focus, values, &due.done)))
+                }
+            };
+            visits.extend(pairs.minmax().into_option().map(|(first, last)| (first..last + 1, choice)));
+        }
+        Ok(Self { visits, is_labelled })
+    }
+
+    /// Gives `read` all that is due of one partition. Both slices of a pair come in one batch.
+    pub fn each_batch(&self, sample: &Sample, mut read: impl FnMut(&Batch) -> Result<()>) -> Result<()> {
+        let Sample { strata, order, .. } = sample;
+        let mut read = |mut batch: Batch, choice: &Option<Arc<Choice>>| {
+            batch.chosen = choice.as_ref().map(|it| Chosen::new(it.clone(), batch.counts_partners()));
+            read(&batch)
+        };
+        for (pairs, choice) in &self.visits {
+            if strata.keeps_keys {
+                pairs.clone().try_for_each(|pair| read(sample.by_keys(pair, self.is_labelled)?, choice))?;
+                continue;
+            }
+            for (at, share) in strata.shares.iter().enumerate() {
+                let most = BATCH_ROWS * u64::from(order.grain() / 2) / share.rows.len().max(1) as u64;
+                let most = if self.is_labelled { most.clamp(1, u32::MAX.into()) as u32 } else { u32::MAX };
+                for first in pairs.clone().step_by(most as usize) {
+                    let pairs = first..pairs.end.min(first.saturating_add(most));
+                    read(sample.by_blocks(at, pairs, self.is_labelled), choice)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One partition's strata, in the order of one seed.
+pub struct Sample {
+    strata: Strata,
+    order: Order,
+    /// For each of the driver's segments, the pieces of its short stretches, by the pair that they are read with.
+    pieces: Vec<Vec<Piece>>,
+}
+
+impl Sample {
+    /// It can be asked only for these pairs.
+    pub fn new(strata: Strata, sampling: Sampling, partition: u32, pairs: Range<u32>) -> Self {
+        let order = Order::new(sampling, partition, strata.block_rows);
+        let pieces_of = |share: &strata::Share| {
+            let mut pieces = Vec::new();
+            for stretch in share.stretches.iter().filter(|stretch| order.is_short(stretch)) {
+                order.list(stretch, &pairs, &mut pieces);
+            }
+            pieces.sort_unstable_by_key(|(_, draw)| draw.read_with());
+            pieces
+        };
+        Self { pieces: strata.shares.iter().map(pieces_of).collect(), strata, order }
+    }
+
+    /// A pair of ranges of positions in every segment, and all else that is read with that.
+    fn by_keys(&self, pair: u32, is_labelled: bool) -> Result<Batch> {
+        let Strata { shares, partners, .. } = &self.strata;
+        let places = [2 * pair, 2 * pair + 1];
+        let home = places.map(|place| self.positions_of(self.order.slice_at(place)));
+        let mut batch = Batch::new(partners.clone(), home.to_vec(), is_labelled);
+        for (at, share) in shares.iter().enumerate() {
+            let mut pieces = self.pieces_of(at, &(pair..pair + 1));
+            for (place, positions) in places.into_iter().zip(&home) {
+                let piece =
+                    (share.segment.rows_of_slice(positions)?, Draw::new(Class::ORDINARY, 0, place, false));
+                without([piece], &share.away, &mut pieces);
+            }
+            batch.cover(self.strata.input, &share.segment, pieces);
+        }
+        batch.cover_partners_at_home()?;
+        Ok(batch)
+    }
+
+    /// Partners are sought by key, like those of a lookup. So all of them count as read from the start.
+    fn by_blocks(&self, share: usize, pairs: Range<u32>, is_labelled: bool) -> Batch {
+        let Strata { input, shares, partners, partner_rows, .. } = &self.strata;
+        let mut batch = Batch::new(partners.clone(), Vec::new(), is_labelled);
+        batch.cover(*input, &shares[share].segment, self.pieces_of(share, &pairs));
+        if (share, pairs.start) == (0, 0) {
+            batch.covered.extend(partner_rows);
+        }
+        batch
+    }
+
+    /// Of one segment's stretches.
+    fn pieces_of(&self, at: usize, pairs: &Range<u32>) -> Vec<Piece> {
+        let (share, short) = (&self.strata.shares[at], &self.pieces[at]);
+        let end_of = |pair: u32| short.partition_point(|(_, draw)| draw.read_with() < pair);
+        let mut pieces = short[end_of(pairs.start)..end_of(pairs.end)].to_vec();
+        for stretch in &share.stretches[..share.stretches.partition_point(|it| !self.order.is_short(it))] {
+            self.order.list(stretch, pairs, &mut pieces);
+        }
+        // An ordinary stretch has holes where its large rows are.
+        let (mut ordinary, mut pieces): (Vec<_>, _) =
+            pieces.into_iter().partition(|(_, draw)| draw.class() == Class::ORDINARY);
+        ordinary.sort_unstable_by_key(|(rows, _)| rows.start);
+        without(ordinary, &share.large, &mut pieces);
+        pieces
+    }
+
+    fn positions_of(&self, slice: u32) -> RangeInclusive<Position> {
+        let (first, last) =
+            (u64::from(*self.strata.positions.start()), u64::from(*self.strata.positions.end()));
+        let width = (last - first + 1) / u64::from(self.order.grain());
+        let first = first + width * u64::from(slice);
+        first as Position..=(first + width - 1) as Position
+    }
+}

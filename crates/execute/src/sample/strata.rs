@@ -1,0 +1,354 @@
+//! Divides one partition of a sampled table into units, and those into strata.
+//!
+//! An interval must allow for one more unit as large as any that is unread. So units should be small, and whatever is
+//! large should be read sooner. There are two ways to cut a partition:
+//!
+//! - **By keys**, where every key is small but for a few. A slice is a range of positions, which is one long read in
+//!   each segment and holds its own partners. A unit is a key, which is a single row if the key is unique or absent.
+//!   The few *hot* keys are cut into blocks.
+//! - **By blocks** of a few rows, where keys are large. Partners are then sought by key.
+//!
+//! Either way, units of more than ordinary [size](super::sizes) are taken out, into strata of their class.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use ballpark_error::Result;
+use ballpark_estimate::{Class, Sampling};
+use ballpark_plan::{Step, Stop};
+use ballpark_storage::{LargeKeys, Position, Rows, Segment, positions_of_partition};
+use itertools::{Itertools, izip};
+
+use super::batch::Partners;
+use super::sizes::{Sizer, Sizes, combined};
+use super::stretch::{Stretch, Unit, merged, mix};
+use crate::lineage::{multiplying_inputs, needs_whole_keys};
+use crate::{Counts, Segments};
+
+/// A block's rows are read for the price of a page. So blocks are short where a round reads most pages anyway, and
+/// grow by a row for so many rows of the partition.
+const ROWS_PER_BLOCK_ROW: u64 = 512 << 10;
+const BLOCK_ROWS: RangeInclusive<u64> = 4..=16;
+/// A key is as good a unit as a block if it is no more than so many times as long, being far cheaper to read. It is
+/// cheaper again if it has aligned partners.
+const BLOCKS_IN_A_KEY: u64 = 4;
+
+pub struct Strata {
+    pub(super) input: usize,
+    pub(super) positions: RangeInclusive<Position>,
+    /// Whether the rows that are in no stretch are cut by keys. If not, there are none.
+    pub(super) keeps_keys: bool,
+    pub(super) block_rows: u32,
+    pub(super) shares: Vec<Share>,
+    pub(super) partners: Partners,
+    /// For each of those, its input and its rows in this partition.
+    pub(super) partner_rows: Vec<(usize, u64)>,
+    /// For each input, how large its ordinary units and keys are.
+    pub counts: Vec<Counts>,
+}
+
+/// One segment's part.
+pub(super) struct Share {
+    pub segment: Arc<Segment>,
+    pub rows: Range<u32>,
+    pub cut: Arc<Cut>,
+}
+
+/// It holds no segment, so that remembering it keeps no file open.
+#[derive(Default)]
+pub(super) struct Cut {
+    /// Those with the most pieces first.
+    pub stretches: Vec<Stretch>,
+    /// The rows of more than ordinary size.
+    pub large: Vec<Range<u32>>,
+    /// The rows of all stretches.
+    pub away: Vec<Range<u32>>,
+}
+
+impl std::ops::Deref for Share {
+    type Target = Cut;
+
+    fn deref(&self) -> &Cut {
+        &self.cut
+    }
+}
+
+/// What is remembered of a partition.
+struct Design {
+    keeps_keys: bool,
+    block_rows: u32,
+    cuts: Vec<Arc<Cut>>,
+    counts: Vec<Counts>,
+}
+
+impl Strata {
+    pub fn new(
+        sizer: Sizer,
+        step: &Step,
+        segments: &Segments,
+        sampling: Sampling,
+        partition: u32,
+    ) -> Result<Self> {
+        let positions = positions_of_partition(partition, sampling.partitions);
+        let here = |input: usize| {
+            let here =
+                segments[input].iter().filter(|it| it.info().partition.is_none_or(|at| at == partition));
+            here.map(|it| Ok((it.clone(), it.rows_of_slice(&positions)?))).collect::<Result<Vec<_>>>()
+        };
+        let (input, aligned) = (step.driver(), &step.aligned_inputs()[1..]);
+        let (mut partners, mut partner_rows) = (Vec::new(), Vec::new());
+        for &input in aligned {
+            for (segment, rows) in here(input)? {
+                partners.push((input, segment));
+                partner_rows.push((input, rows.len() as u64));
+            }
+        }
+        let recipe = sizer.program.recipe();
+        let designer = Designer {
+            sizer,
+            positions: &positions,
+            driver: (input, here(input)?),
+            partners: multiplying_inputs(step)
+                .into_iter()
+                .map(|it| here(it).map(|rows| (it, rows)))
+                .try_collect()?,
+            key_blocks: if aligned.is_empty() { BLOCKS_IN_A_KEY } else { 2 * BLOCKS_IN_A_KEY },
+            never_splits: needs_whole_keys(step),
+            prefers_keys: recipe.groups_by_small_keys,
+            takes_all_outliers: !recipe.distributions.is_empty(),
+        };
+        let design = match sampling.is_census {
+            true => Arc::new(designer.plain()),
+            false => sizer.program.remembered.get_or(designer.subject()?, || designer.design())?,
+        };
+        let shares = designer.driver.1.into_iter().zip(&design.cuts);
+        Ok(Self {
+            input,
+            keeps_keys: design.keeps_keys || design.cuts.is_empty(),
+            block_rows: design.block_rows,
+            shares: shares.map(|((segment, rows), cut)| Share { segment, rows, cut: cut.clone() }).collect(),
+            partners: partners.into(),
+            partner_rows,
+            counts: design.counts.clone(),
+            positions,
+        })
+    }
+}
+
+/// An input, and the rows of each of its segments that lie in the partition.
+type Table = (usize, Vec<(Arc<Segment>, Range<u32>)>);
+
+struct Designer<'a> {
+    sizer: Sizer<'a>,
+    positions: &'a RangeInclusive<Position>,
+    driver: Table,
+    /// Those that can give a row several partners, or large ones.
+    partners: Vec<Table>,
+    key_blocks: u64,
+    never_splits: bool,
+    prefers_keys: bool,
+    /// A histogram knows only rows that are sampled and rows that are certain.
+    takes_all_outliers: bool,
+}
+
+impl Designer<'_> {
+    fn subject(&self) -> Result<impl std::hash::Hash + use<>> {
+        let table = |(input, segments): &Table| {
+            self.sizer
+                .digest(*input)
+                .map(|it| (*input, it, segments.iter().map(|it| it.0.info().id).collect_vec()))
+        };
+        let tables: Vec<_> = [&self.driver].into_iter().chain(&self.partners).map(table).try_collect()?;
+        let manner = (self.key_blocks, self.never_splits, self.prefers_keys, self.takes_all_outliers);
+        Ok((tables, self.positions.clone(), manner, self.no_counts().len()))
+    }
+
+    fn no_counts(&self) -> Vec<Counts> {
+        vec![Counts::default(); self.sizer.program.recipe().inputs.len()]
+    }
+
+    fn plain(&self) -> Design {
+        let cuts = vec![Arc::default(); self.driver.1.len()];
+        Design { keeps_keys: true, block_rows: 1, cuts, counts: self.no_counts() }
+    }
+
+    fn design(&self) -> Result<(Design, usize)> {
+        let ((input, segments), mut counts) = (&self.driver, self.no_counts());
+        let LargeKeys { mut hot, mut warm, rows_left } = self.large_keys(&self.driver)?;
+        let rows: u64 = segments.iter().map(|(_, rows)| rows.len() as u64).sum();
+        let block_rows = (rows / ROWS_PER_BLOCK_ROW).clamp(*BLOCK_ROWS.start(), *BLOCK_ROWS.end());
+        let key_blocks = std::env::var("KEY_BLOCKS").map_or(self.key_blocks, |it| it.parse().unwrap());
+        let block_rows = std::env::var("BLOCK_ROWS").map_or(block_rows, |it| it.parse().unwrap());
+        let keeps_keys = self.never_splits || self.prefers_keys || rows_left <= key_blocks * block_rows;
+        let unit_rows = if keeps_keys { rows_left.max(1) } else { block_rows };
+        counts[*input].unit_rows = unit_rows as f32;
+
+        let mut sizes: Vec<Sizes> = segments
+            .iter()
+            .map(|(segment, rows)| self.sizer.sizes(*input, segment, rows, &mut counts))
+            .try_collect()?;
+        for partner in &self.partners {
+            let LargeKeys { hot, warm, rows_left } = self.large_keys(partner)?;
+            let of_rows = partner
+                .1
+                .iter()
+                .map(|(segment, rows)| self.sizer.sizes(partner.0, segment, rows, &mut counts));
+            let heavy =
+                self.heavy_keys(partner, &of_rows.collect::<Result<Vec<_>>>()?, &hot | &warm, rows_left)?;
+            counts[partner.0].key_rows = rows_left as f32;
+            for ((segment, _), sizes) in segments.iter().zip(&mut sizes) {
+                *sizes = combined(sizes, &self.rows_of(segment, &heavy)?, |a, b| a * b);
+            }
+        }
+
+        if self.never_splits {
+            warm.append(&mut hot);
+        }
+        let mut heavy = BTreeMap::new();
+        if keeps_keys {
+            heavy = self.heavy_keys(&self.driver, &sizes, warm, unit_rows)?;
+            heavy.retain(|key, _| !hot.contains(key));
+        }
+        let mut cuts = Vec::new();
+        for ((segment, rows), sizes) in segments.iter().zip(&sizes) {
+            let mut cutter =
+                Cutter { segment, sizes, takes_all_outliers: self.takes_all_outliers, cut: Cut::default() };
+            if keeps_keys {
+                let keys = heavy.keys().copied().collect_vec();
+                izip!(segment.rows_of_each(&keys)?, &heavy)
+                    .for_each(|(rows, (&key, &size))| cutter.keep(rows, key, size));
+                segment
+                    .rows_of_each(&Vec::from_iter(hot.iter().copied()))?
+                    .into_iter()
+                    .for_each(|it| cutter.split(it, Unit::Row));
+            } else {
+                cutter.split_all(rows);
+            }
+            cuts.push(Arc::new(cutter.finish()));
+        }
+        let bytes = cuts.iter().map(|cut| size_of_val(&*cut.stretches) + 2 * size_of_val(&*cut.large)).sum();
+        Ok((Design { keeps_keys, block_rows: unit_rows.min(*BLOCK_ROWS.end()) as u32, cuts, counts }, bytes))
+    }
+
+    fn large_keys(&self, (_, segments): &Table) -> Result<LargeKeys> {
+        LargeKeys::of(
+            &segments.iter().map(|(segment, _)| segment).collect_vec(),
+            self.positions,
+            self.sizer.stop,
+        )
+    }
+
+    /// The keys whose rows' sizes add up to more than `usual`, each with how many times more. Only the `long` ones and
+    /// those with a large row can.
+    fn heavy_keys(
+        &self,
+        (_, segments): &Table,
+        sizes: &[Sizes],
+        long: BTreeSet<Position>,
+        usual: u64,
+    ) -> Result<BTreeMap<Position, f32>> {
+        let mut weights: BTreeMap<Position, f64> = long.into_iter().map(|key| (key, 0.0)).collect();
+        for ((segment, _), sizes) in segments.iter().zip(sizes) {
+            let mut rows = Rows::new();
+            rows.push_labelled(
+                segment,
+                &Vec::from_iter(sizes.iter().map(|(rows, size)| (rows.clone(), size.to_bits()))),
+            );
+            let each = rows.positions()?.into_iter().zip(rows.labels());
+            for (key, rows) in &each.chunk_by(|&(key, _)| key) {
+                *weights.entry(key).or_default() +=
+                    rows.map(|(_, size)| f64::from(f32::from_bits(size)) - 1.0).sum::<f64>();
+            }
+        }
+        let keys = weights.keys().copied().collect_vec();
+        for (segment, _) in segments {
+            (self.sizer.stop)()?;
+            weights
+                .values_mut()
+                .zip(segment.rows_of_each(&keys)?)
+                .for_each(|(weight, rows)| *weight += rows.len() as f64);
+        }
+        let sizes = weights.into_iter().map(|(key, weight)| (key, (weight / usual.max(1) as f64) as f32));
+        Ok(sizes.filter(|&(_, size)| size > 1.0).collect())
+    }
+
+    fn rows_of(&self, segment: &Segment, keys: &BTreeMap<Position, f32>) -> Result<Sizes> {
+        (self.sizer.stop)()?;
+        let rows = segment.rows_of_each(&keys.keys().copied().collect_vec())?;
+        Ok(rows.into_iter().zip(keys.values().copied()).filter(|(rows, _)| !rows.is_empty()).collect())
+    }
+}
+
+/// The hot and warm keys of a table, and the most rows that any other has.
+pub fn large_keys(segments: &[Arc<Segment>], partitions: u32, stop: Stop) -> Result<(Vec<Position>, u64)> {
+    let mut by_partition = segments.iter().into_group_map_by(|segment| segment.info().partition);
+    let (small, mut keys, mut most) = (by_partition.remove(&None).unwrap_or_default(), Vec::new(), 1);
+    for partition in 0..partitions {
+        let here = [by_partition.remove(&Some(partition)).unwrap_or_default(), small.clone()].concat();
+        let large = LargeKeys::of(&here, &positions_of_partition(partition, partitions), stop)?;
+        keys.extend(&large.hot | &large.warm);
+        most = most.max(large.rows_left);
+    }
+    Ok((keys, most))
+}
+
+/// Makes the stretches of one segment.
+struct Cutter<'a> {
+    segment: &'a Segment,
+    sizes: &'a Sizes,
+    takes_all_outliers: bool,
+    cut: Cut,
+}
+
+impl Cutter<'_> {
+    /// A heavy key's rows are drawn together, in all segments.
+    fn keep(&mut self, rows: Range<u32>, key: Position, size: f32) {
+        self.add(rows, size, Unit::Key, mix(key.into()));
+    }
+
+    /// Makes one ordinary stretch of these rows, and others of those among them that are large.
+    fn split(&mut self, rows: Range<u32>, unit: Unit) {
+        let salt = |rows: &Range<u32>, size: f32| {
+            mix(self.segment.info().id.as_u128() as u64
+                ^ (u64::from(size.to_bits()) << 32 | u64::from(rows.start)))
+        };
+        let large = &self.sizes[self.sizes.partition_point(|(large, _)| large.end <= rows.start)..];
+        let large = large.iter().take_while(|(large, _)| large.start < rows.end);
+        let large = large.map(|(large, size)| (large.start.max(rows.start)..large.end.min(rows.end), *size));
+        let all = large
+            .chain([(rows.clone(), 1.0)])
+            .map(|(rows, size)| (salt(&rows, size), rows, size))
+            .collect_vec();
+        all.into_iter().for_each(|(salt, rows, size)| self.add(rows, size, unit, salt));
+    }
+
+    fn split_all(&mut self, rows: &Range<u32>) {
+        let mut first = rows.start;
+        for run in self.segment.longest_runs() {
+            if first <= run.start && run.start < run.end && run.end <= rows.end {
+                self.split(first..run.start, Unit::Block);
+                first = run.end;
+                self.split(run, Unit::Row);
+            }
+        }
+        self.split(first..rows.end, Unit::Block);
+    }
+
+    fn add(&mut self, rows: Range<u32>, size: f32, unit: Unit, salt: u64) {
+        let class = if self.takes_all_outliers && size > 1.0 { Class::TAKE_ALL } else { Class::of(size) };
+        if !rows.is_empty() {
+            self.cut.stretches.push(Stretch { rows, class, unit, salt });
+        }
+    }
+
+    fn finish(self) -> Cut {
+        let mut stretches = self.cut.stretches;
+        let rows_of = |is_wanted: fn(&&Stretch) -> bool| {
+            merged(stretches.iter().filter(is_wanted).map(|it| it.rows.clone()))
+        };
+        let (large, away) = (rows_of(|it| it.class != Class::ORDINARY), rows_of(|_| true));
+        stretches.sort_by_key(|stretch| std::cmp::Reverse(stretch.cut_rows()));
+        Cut { stretches, large, away }
+    }
+}

@@ -1,0 +1,196 @@
+//! Cuts a range of one segment's rows into strata of small units.
+//!
+//! The range is cut evenly into *pieces*, and every `grain` neighbouring pieces are the slices of one stratum. Each
+//! stratum has an order of its own. So however the rows are sorted, no more than a piece of them is ever drawn at once.
+
+use std::ops::Range;
+
+use ballpark_estimate::{Class, Draw, Sampling};
+
+/// Some rows that are drawn together.
+pub type Piece = (Range<u32>, Draw);
+
+#[derive(Clone)]
+pub struct Stretch {
+    pub rows: Range<u32>,
+    pub class: Class,
+    pub unit: Unit,
+    /// Stretches are drawn independently unless they have the same.
+    pub salt: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Unit {
+    /// It is one key's rows in this segment, or a row that is a key by itself. They stay together.
+    Key,
+    /// It is cut into blocks.
+    Block,
+    /// Its rows were shuffled when they were loaded. Any piece of a full stratum is then a random sample of single
+    /// rows, and may be of any length.
+    Row,
+}
+
+impl Stretch {
+    /// The longer of two stretches never has fewer pieces.
+    pub fn cut_rows(&self) -> usize {
+        if self.unit == Unit::Key { 0 } else { self.rows.len() }
+    }
+}
+
+/// The order of one partition's slices. Those of a stratum are shuffled further by a mask.
+pub struct Order {
+    seed: u64,
+    block_rows: u32,
+    slices: Vec<u32>,
+    /// The inverse of `slices`.
+    places: Vec<u32>,
+}
+
+impl Order {
+    pub fn new(sampling: Sampling, partition: u32, block_rows: u32) -> Self {
+        let slices = sampling.order(partition);
+        let mut places = vec![0; slices.len()];
+        (0..).zip(&slices).for_each(|(place, &slice)| places[slice as usize] = place);
+        Self { seed: mix(sampling.seed), block_rows, slices, places }
+    }
+
+    pub fn grain(&self) -> u32 {
+        self.slices.len() as u32
+    }
+
+    pub fn slice_at(&self, place: u32) -> u32 {
+        self.slices[place as usize]
+    }
+
+    /// Whether it is quicker to ask of each of its pieces when it is read, than of each slice whether it has one.
+    pub fn is_short(&self, stretch: &Stretch) -> bool {
+        self.pieces(stretch) <= (self.grain() / 4).max(1)
+    }
+
+    /// Appends the pieces of a stretch that are read with these pairs.
+    pub fn list(&self, stretch: &Stretch, pairs: &Range<u32>, out: &mut Vec<Piece>) {
+        let &Stretch { ref rows, class, unit, salt } = stretch;
+        let (pieces, grain, places) = (self.pieces(stretch), self.grain(), class.places(pairs, self.grain()));
+        let edge =
+            |piece: u32| rows.start + (rows.len() as u64 * u64::from(piece) / u64::from(pieces)) as u32;
+        let salt = mix(self.seed ^ salt);
+        for stratum in 0..pieces.div_ceil(grain) {
+            let (first, mask) = (stratum * grain, mix(salt.wrapping_add(stratum.into())) as u32 % grain);
+            let mut add = |piece: u32, place: u32| {
+                let draw =
+                    Draw::new(class, stratum.wrapping_add((salt >> 32) as u32), place, unit != Unit::Key);
+                out.push((edge(piece)..edge(piece + 1), draw));
+            };
+            if pieces - first < places.len() as u32 {
+                let each =
+                    (first..pieces).map(|piece| (piece, self.places[((piece - first) ^ mask) as usize]));
+                each.filter(|(_, place)| places.contains(place)).for_each(|(piece, place)| add(piece, place));
+            } else {
+                let each = places.clone().map(|place| (first + (self.slice_at(place) ^ mask), place));
+                each.filter(|&(piece, _)| piece < pieces).for_each(|(piece, place)| add(piece, place));
+            }
+        }
+    }
+
+    fn pieces(&self, stretch: &Stretch) -> u32 {
+        let blocks = (stretch.cut_rows() as u32).div_ceil(self.block_rows).max(1);
+        // A group may lie wholly in this stretch, and needs enough strata to tell its variance by.
+        if stretch.unit == Unit::Row { blocks.min(Draw::STRATA * self.grain()) } else { blocks }
+    }
+}
+
+/// SplitMix64's finaliser.
+pub fn mix(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+/// Appends the parts of some ascending pieces that lie outside the ascending `holes`.
+pub fn without(pieces: impl IntoIterator<Item = Piece>, mut holes: &[Range<u32>], out: &mut Vec<Piece>) {
+    for (Range { mut start, end }, draw) in pieces {
+        if holes.first().is_some_and(|hole| hole.end <= start) {
+            holes = &holes[holes.partition_point(|hole| hole.end <= start)..];
+        }
+        for hole in holes.iter().take_while(|hole| hole.start < end) {
+            if start < hole.start {
+                out.push((start..hole.start, draw));
+            }
+            start = hole.end;
+        }
+        if start < end {
+            out.push((start..end, draw));
+        }
+    }
+}
+
+/// The same rows, in ascending ranges that do not touch.
+pub fn merged(ranges: impl IntoIterator<Item = Range<u32>>) -> Vec<Range<u32>> {
+    let mut ranges: Vec<_> = ranges.into_iter().filter(|rows| !rows.is_empty()).collect();
+    ranges.sort_by_key(|rows| rows.start);
+    ranges.dedup_by(|next, last| {
+        let touches = next.start <= last.end;
+        if touches {
+            last.end = last.end.max(next.end);
+        }
+        touches
+    });
+    ranges
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn pieces(stretch: &Stretch, seed: u64, grain: u32, pairs: Range<u32>) -> Vec<Piece> {
+        let mut pieces = Vec::new();
+        Order::new(Sampling { seed, partitions: 1, grain, is_census: false }, 0, 4).list(
+            stretch,
+            &pairs,
+            &mut pieces,
+        );
+        pieces
+    }
+
+    #[test]
+    fn each_row_has_the_chance_of_its_class() {
+        for (size, len, chance) in [(1.0, 3, 3.0), (1.0, 700, 3.0), (4.0, 700, 12.0), (64.0, 50, 32.0)] {
+            let stretch = Stretch { rows: 0..len, class: Class::of(size), unit: Unit::Block, salt: 7 };
+            let mut times = vec![0.0; len as usize];
+            let read = (0..3200).flat_map(|seed| pieces(&stretch, seed, 64, 0..3)).flat_map(|(rows, _)| rows);
+            read.for_each(|row| times[row as usize] += 0.01);
+            assert!(times.iter().all(|times: &f64| (times - chance).abs() < 1.2), "{size}, {len}: {times:?}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn rounds_read_every_row_once(
+            start in 0..1000_u32, len in 1..5000_u32, seed: u64, bits in 1..9_u32, size in 1..40_u8, unit in 0..3_usize, step in 1..9_usize,
+        ) {
+            let (rows, unit, all) = (start..start + len, [Unit::Key, Unit::Block, Unit::Row][unit], 1 << (bits - 1));
+            let stretch = Stretch { rows: rows.clone(), class: Class::of(size.into()), unit, salt: !seed };
+            let mut read = Vec::new();
+            for first in (0..all).step_by(step) {
+                let pairs = first..all.min(first + step as u32);
+                for (rows, draw) in pieces(&stretch, seed, 2 * all, pairs.clone()) {
+                    prop_assert!(pairs.contains(&draw.read_with()) && (unit != Unit::Block || rows.len() <= 4));
+                    read.extend(rows);
+                }
+            }
+            read.sort_unstable();
+            prop_assert!(read.into_iter().eq(rows));
+        }
+
+        #[test]
+        fn holes_are_left_out(ends in proptest::collection::vec((0..60_u32, 0..8_u32), 0..9), from in 0..35_u32, to in 35..70_u32) {
+            let holes: Vec<_> = ends.iter().map(|&(start, len)| start..start + len).collect();
+            let mut left = Vec::new();
+            without([from..35, 35..to].map(|rows| (rows, Draw(0))), &merged(holes.clone()), &mut left);
+            let wanted = (from..to).filter(|row| !holes.iter().any(|hole| hole.contains(row)));
+            prop_assert!(left.into_iter().flat_map(|(rows, _)| rows).eq(wanted));
+        }
+    }
+}

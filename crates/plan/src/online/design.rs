@@ -1,0 +1,227 @@
+//! Which rows are to be read sooner than the rest, and what the rest can add to a sum.
+//!
+//! A row's *size* is how many times more than an ordinary row it can add. It follows from the row's own values and
+//! from those of its partners. So this works out two things:
+//!
+//! - **Steps.** Each summed column gets nested spans, from its ordinary values to its furthest outliers, and each
+//!   step the size that the query's own expressions make of it. A step that doubles a price has size 2 in
+//!   `SUM(price)`, and 4 in `SUM(price * price)`.
+//! - **Probes.** A table's outliers matter to the rows that join them. Those can be found if the join's keys come
+//!   from one table, whose own rows can be found in turn. A table that cannot be traced back to the driver like that
+//!   has no steps: every row is feared to have its furthest values.
+
+use std::collections::BTreeMap;
+
+use ballpark_estimate::{Addend, Class, Ends, Limits};
+use ballpark_storage::Span;
+use datafusion::logical_expr::Expr;
+use itertools::Itertools;
+
+use super::Planned;
+use super::chain::{Chain, Link, Shape};
+use super::ends::{Spans, Summed};
+use super::measures::{Measure, Sums};
+use super::scope::{Inputs, Scope, is_strict};
+use crate::{JoinKind, Lookup, Probe, Recipe, Sizing, Source, Step};
+
+/// Outliers are left to sampling as long as all that are so left widen a sum's range by no more than this.
+const NEGLIGIBLE: f64 = 1.3;
+/// A step that is this little over a power of two has that size.
+const ROUNDED_DOWN: f64 = 1.1;
+/// A column that is constant but for its outliers is taken to span this share of their range.
+const LEAST_SPAN: f64 = 1.0 / 1024.0;
+const MOST_STEPS: i32 = 32;
+
+pub struct Design {
+    pub limits: Limits,
+    /// By input and column.
+    steps: BTreeMap<(usize, usize), Vec<Span>>,
+    /// Each after the join that brings its parent.
+    joins: Vec<Traced>,
+}
+
+/// A join whose partners' sizes can be traced to the rows of one table on its left.
+struct Traced {
+    parent: usize,
+    input: usize,
+    /// Left, then right. Absent if it is aligned.
+    keys: Option<(Vec<Expr>, Vec<Expr>)>,
+    fans_out: bool,
+}
+
+impl Design {
+    /// Before any fold has renamed the chain's columns.
+    pub fn of(chain: &Chain, sums: &Sums, scope: &Scope) -> Self {
+        let mut joins = Vec::new();
+        trace(chain, chain.driver, &mut joins, scope);
+        let traced = joins.iter().fold(1 << chain.driver, |inputs, join| inputs | 1 << join.input);
+        let (spans, sizes) = steps(&sums.summed, traced, scope);
+
+        let is_count = |at: usize| at == 0 || sums.summed.values().any(|summed| summed.count == at);
+        let addend = |(at, measure): (usize, &Measure)| match (measure, sums.summed.get(&at)) {
+            (Measure::Keys(_), _) => Addend::Key,
+            (_, Some(summed)) if !is_count(at) => Addend::Value {
+                count: summed.count,
+                steps: spans.iter().map(|spans| summed.ends(spans, scope)).collect(),
+            },
+            _ => Addend::Count,
+        };
+        let of_column = |column| (column, spans.iter().map(|spans| spans[&column]).collect());
+        Self {
+            limits: Limits { addends: sums.measures.iter().enumerate().map(addend).collect(), sizes },
+            steps: spans[0].keys().copied().map(of_column).collect(),
+            joins,
+        }
+    }
+
+    /// Tells the recipe how to size each input's rows, and gives it a lookup of outliers for each join that needs one.
+    pub fn apply(&self, recipe: &mut Recipe, scope: &Scope) -> Planned<()> {
+        let mut sizings = vec![Sizing::default(); recipe.inputs.len()];
+        for (&(input, column), spans) in &self.steps {
+            let steps = spans.iter().copied().zip(self.limits.sizes.iter().copied());
+            sizings[input].columns.push((column, steps.collect()));
+        }
+        // The inputs that are likely to have a row of more than ordinary size.
+        let mut uneven: Inputs = self.steps.keys().fold(0, |inputs, (input, _)| inputs | 1 << input);
+        for &Traced { parent, input, ref keys, fans_out } in self.joins.iter().rev() {
+            let Some((left, right)) = keys else { continue };
+            let bind =
+                |keys: &[Expr], layout: &[Expr]| keys.iter().map(|key| scope.bind(key, layout)).try_collect();
+            let keys: Vec<_> = bind(left, &scope.facts(parent).columns)?;
+            let joined = recipe.lookups.iter().position(|lookup| lookup.rows.driver() == input);
+            let joined = joined.expect("a join that is not aligned has a lookup");
+            let source = recipe.lookups[joined].source;
+            if source != Source::Shuffled {
+                sizings[parent].probes.push(Probe { keys: keys.clone(), lookup: joined });
+                uneven |= Inputs::from(fans_out) << parent;
+            }
+            if uneven >> input & 1 == 0 {
+                sizings[input].probes.clear();
+                continue;
+            }
+            let is_key = |column: &Expr| {
+                right.iter().flat_map(Expr::column_refs).any(|it| column.try_as_col() == Some(it))
+            };
+            let (columns, layout): (_, Vec<_>) =
+                scope.facts(input).columns.iter().cloned().enumerate().filter(|(_, it)| is_key(it)).unzip();
+            sizings[parent].probes.push(Probe { keys, lookup: recipe.lookups.len() });
+            recipe.lookups.push(Lookup {
+                rows: Step::Scan { input, filters: Vec::new(), columns },
+                keys: bind(right, &layout)?,
+                source: if source.is_kept_by_workers() { Source::Cached } else { Source::Gathered },
+                expected_rows: 0,
+                is_of_outliers: true,
+            });
+            uneven |= 1 << parent;
+        }
+        recipe.sizings = sizings;
+        Ok(())
+    }
+
+    pub fn explain(&self, scope: &Scope) -> impl Iterator<Item = String> {
+        let columns =
+            self.steps.keys().map(|&(input, column)| &scope.facts(input).columns[column]).join(", ");
+        (!columns.is_empty()).then(|| format!("read sooner the rows with outliers in {columns}")).into_iter()
+    }
+}
+
+/// Semi and anti joins only remove rows, so they make none larger. `root` is the table that `chain` is aligned with.
+fn trace(chain: &Chain, root: usize, joins: &mut Vec<Traced>, scope: &Scope) {
+    for link in chain.links.iter().filter(|link| matches!(link.kind, JoinKind::Inner | JoinKind::Left)) {
+        let (input, fans_out) = (link.right.driver, link.fans_out);
+        if link.shape == Shape::Aligned {
+            joins.push(Traced { parent: root, input, keys: None, fans_out });
+            trace(&link.right, root, joins, scope);
+        } else if let Some(parent) = parent_of(link, scope)
+            && (parent == root || joins.iter().any(|join| join.input == parent))
+        {
+            joins.push(Traced { parent, input, keys: Some(link.keys.iter().cloned().unzip()), fans_out });
+        }
+    }
+}
+
+/// The one table that a link's left keys come from, if its right keys come from the first table on that side.
+fn parent_of(link: &Link, scope: &Scope) -> Option<usize> {
+    let reads = link.keys.iter().fold(0, |inputs, (left, _)| inputs | scope.inputs_of(left));
+    let parent = (reads.count_ones() == 1).then_some(reads.trailing_zeros() as usize)?;
+    let is_plain = |(left, right): &(Expr, Expr)| {
+        // A key that is made up for a row with no partner belongs to no row of the parent.
+        (is_strict(left) || !scope.facts(parent).optional)
+            && scope.inputs_of(right) == 1 << link.right.driver
+            && !scope.may_fail(right)
+    };
+    link.keys.iter().all(is_plain).then_some(parent)
+}
+
+/// For each step, the spans of the columns that have any, and its size. What lies beyond the last is read whole.
+fn steps(summed: &BTreeMap<usize, Summed>, traced: Inputs, scope: &Scope) -> (Vec<Spans>, Vec<f32>) {
+    let columns = summed.values().flat_map(|summed| summed.value.column_refs());
+    let columns = columns.filter_map(|column| scope.stored(&column.clone().into()));
+    let bulks: BTreeMap<_, _> = columns
+        .filter(|(input, _)| traced >> input & 1 == 1)
+        .filter_map(|(input, at)| Some(((input, at), scope.facts(input).bulk(at)?)))
+        .filter(|(_, bulk)| bulk.ordinary != bulk.all && width(bulk.ordinary).is_finite())
+        .collect();
+    let mut first: Spans =
+        bulks.iter().map(|(&column, bulk)| (column, spread(bulk.ordinary, bulk.all))).collect();
+
+    let widths = |spans: &Spans| -> Vec<f64> {
+        summed.values().map(|summed| summed.ends(spans, scope)).map(|(low, high): Ends| high - low).collect()
+    };
+    // A sum that nothing bounds has no interval whatever is read.
+    let growth = |from: &[f64], to: Vec<f64>| {
+        from.iter()
+            .zip(to)
+            .filter(|(from, _)| from.is_finite())
+            .map(|(from, to)| to / from)
+            .fold(1.0, f64::max)
+    };
+    let narrowest = widths(&first);
+    for (column, bulk) in &bulks {
+        let ends: [fn(&mut Span) -> &mut f64; 3] =
+            [|it| &mut it.nearest_zero, |it| &mut it.low, |it| &mut it.high];
+        for end in ends {
+            let mut wider = first.clone();
+            wider.entry(*column).and_modify(|span| *end(span) = *end(&mut { bulk.all }));
+            if growth(&narrowest, widths(&wider)) <= NEGLIGIBLE {
+                first = wider;
+            }
+        }
+    }
+    first.retain(|column, span| !span.covers(bulks[column].all));
+
+    let ordinary = widths(&first);
+    let (mut steps, mut sizes) = (vec![first.clone()], vec![1.0_f32]);
+    for step in 1..MOST_STEPS {
+        let doubled = first.iter().map(|(column, &span)| (*column, doubled(span, bulks[column].all, step)));
+        let spans: Spans = doubled.collect();
+        let class = Class::of((growth(&ordinary, widths(&spans)) / ROUNDED_DOWN) as f32);
+        if class == Class::TAKE_ALL || steps.last() == Some(&spans) {
+            break;
+        }
+        sizes.push(sizes[sizes.len() - 1].max(class.size() as f32));
+        steps.push(spans);
+    }
+    (steps, sizes)
+}
+
+fn width(span: Span) -> f64 {
+    span.high - span.low
+}
+
+fn spread(ordinary: Span, all: Span) -> Span {
+    let least = Some(LEAST_SPAN * width(all)).filter(|least| width(ordinary) == 0.0 && least.is_finite());
+    let by = least.unwrap_or(0.0);
+    Span { low: (ordinary.low - by).max(all.low), high: (ordinary.high + by).min(all.high), ..ordinary }
+}
+
+/// A span that is `2^times` as wide, and comes as many times nearer zero, but no further than `all`.
+fn doubled(span: Span, all: Span, times: i32) -> Span {
+    let open_ends = f64::from(u8::from(all.low < span.low) + u8::from(span.high < all.high)).max(1.0);
+    let by = width(span) * (2f64.powi(times) - 1.0) / open_ends;
+    Span {
+        low: (span.low - by).max(all.low),
+        high: (span.high + by).min(all.high),
+        nearest_zero: (span.nearest_zero / 2f64.powi(times)).max(all.nearest_zero),
+    }
+}
