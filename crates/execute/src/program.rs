@@ -57,9 +57,9 @@ impl Program {
         let samples = partitions.iter().map(sample).collect::<Result<Vec<_>>>()?;
         let round = |ends: &[Extent]| {
             let (runner, mut totals) = (self.runner(segments, stop), Totals::new(&self.recipe)?);
-            let is_last = ends[1].pairs == sampling.pairs();
-            let itinerary = self.itinerary((&ends[0], &ends[1]), !is_last)?;
-            if is_last {
+            let needs_only_sums = sampling.is_census || ends[1].pairs == sampling.pairs();
+            let itinerary = self.itinerary((&ends[0], &ends[1]), !needs_only_sums)?;
+            if needs_only_sums {
                 totals.keep_only_sums();
                 for sample in &samples {
                     let add = &mut |frame| totals.add_rows(&self.recipe, &frame);

@@ -30,8 +30,6 @@ pub struct Recipe {
     /// For each input.
     pub sizings: Vec<Sizing>,
     pub partitions: u32,
-    /// Whether each group lies within one of the driver's keys, most of which are small enough to read at once.
-    pub groups_by_small_keys: bool,
 }
 
 /// How to tell the *size* of an input's rows: how many times more than an ordinary row each can add to a sum. It is
@@ -42,6 +40,19 @@ pub struct Sizing {
     pub columns: Vec<(usize, Vec<(Span, f32)>)>,
     /// For its joins that are not aligned.
     pub probes: Vec<Probe>,
+    /// If it is sampled.
+    pub units: Units,
+}
+
+/// Which of a table's rows are drawn together.
+#[derive(Clone, Copy, Debug, Default, Hash, Serialize, Deserialize)]
+pub struct Units {
+    /// Whole keys are, in a partition where none but the hot ones has more rows than this.
+    pub most_key_rows: u64,
+    /// Otherwise blocks of so many are.
+    pub block_rows: u64,
+    /// Each group lies within one key, and most keys are small. They are kept whole, and so are certain once read.
+    pub are_groups: bool,
 }
 
 /// A lookup that knows which of its keys outweigh the rest.

@@ -53,7 +53,11 @@ const MOST_ON_ROUTE: usize = 4 * MOST_AHEAD;
 
 /// Seconds for each row read, until a round has shown better.
 const GUESSED_COST: f64 = 10e-9;
-/// What a focus leaves of that, likewise.
+/// A plain scan is taken to cost no more than this, whatever a sample did.
+const SCAN_COST: f64 = 30e-9;
+/// So many full rounds may pass with no new estimate, if the exact answer follows.
+const SILENT_ROUNDS: u32 = 3;
+/// What a focus leaves of a round's cost, until one has shown better.
 const GUESSED_FOCUS: f64 = 0.3;
 
 pub(super) struct Online<'a> {
@@ -146,7 +150,14 @@ impl<'a> Online<'a> {
         }
         let mut wanted = pacing.aim(target, &self.done, None, &[]);
         let (mut was_within, mut interest) = (false, None);
+        let mut may_coarsen = false;
         loop {
+            let is_free = self.named.is_empty() && replayed.leg_after(&self.done).is_none();
+            if is_free && let Some((sampling, pairs)) = self.cheaper_way(&wanted, may_coarsen) {
+                self.begin_again(sampling)?;
+                pacing = Pacing::new(sampling, self.sampled_rows(), None);
+                (replayed, wanted) = (Route::even(pairs), Extent::even(sampling.pairs()));
+            }
             // A new focus does not wait for rounds that were named for the old one.
             if std::mem::replace(&mut interest, self.run.asked().interest) != interest {
                 self.named.truncate(self.at_hand);
@@ -203,10 +214,7 @@ impl<'a> Online<'a> {
             {
                 tokio::time::sleep(GRACE).await;
             }
-            if is_settled && let Some(pairs) = self.coarsen()? {
-                pacing = Pacing::new(self.sampling, self.sampled_rows(), None);
-                (replayed, wanted) = (Route::even(pairs), Extent::even(self.sampling.pairs()));
-            }
+            may_coarsen = is_settled;
         }
     }
 
@@ -223,21 +231,31 @@ impl<'a> Online<'a> {
         end.pairs < self.sampling.pairs() || self.plan.second_pass.is_none()
     }
 
-    /// Fine slices keep the first rounds small where partitions are many, but cost half as much again on the way
-    /// to exact. So a query that has read little begins again with coarse ones, like one that is resumed. Returns
-    /// the pairs that it must have read before it publishes, which are as many as any group had.
-    fn coarsen(&mut self) -> Result<Option<u32>> {
-        let coarse = self.sampling.coarse(self.rows[self.plan.recipe.rows.driver()]);
-        let is_free = self.ripple.is_none() && self.run.request.max_step.is_none();
-        if !is_free || coarse.grain >= self.sampling.grain || self.done.furthest() > coarse.pairs() / 2 {
-            return Ok(None);
+    /// A sample is cut for narrow intervals and small first rounds, and costs half as much again on the way to exact.
+    /// So a query that has read little begins again, like one that is resumed: with a plain scan if that is soon over,
+    /// or else, once it `is_settled`, with coarse slices. With the new sampling come the pairs that it must have read
+    /// before it publishes.
+    fn cheaper_way(&self, wanted: &Extent, is_settled: bool) -> Option<(Sampling, u32)> {
+        let (rows, all) = (self.rows[self.plan.recipe.rows.driver()], self.sampling.pairs());
+        if self.ripple.is_some() || self.run.request.max_step.is_some() || wanted.pairs < all {
+            return None;
         }
-        tracing::debug!(from = self.sampling.grain, to = coarse.grain, "beginning again with coarser slices");
-        self.bulk *= u64::from(self.sampling.grain / coarse.grain);
-        (self.sampling, self.route) = (coarse, Route::default());
+        let (census, coarse) = (self.sampling.census(rows), self.sampling.coarse(rows));
+        let scan = Duration::from_secs_f64(self.cost.min(SCAN_COST) * self.sampled_rows() as f64);
+        if self.plan.second_pass.is_none() && scan <= SILENT_ROUNDS * self.full_round(census) {
+            return (self.done.pairs <= all / 4).then_some((census, census.pairs()));
+        }
+        let pays = coarse.grain < self.sampling.grain && self.done.furthest() <= coarse.pairs() / 2;
+        (is_settled && pays).then_some((coarse, self.done.furthest()))
+    }
+
+    fn begin_again(&mut self, sampling: Sampling) -> Result<()> {
+        tracing::debug!(from = ?self.sampling, to = ?sampling, "beginning again with coarser slices");
+        self.bulk *= u64::from(self.sampling.grain / sampling.grain);
+        (self.sampling, self.route, self.done) = (sampling, Route::default(), Extent::default());
         self.harvest = Harvest::new(&self.run.coordinator.queries.dispatcher, &self.plan.recipe)?;
         self.plan.recipe.rows.aligned_inputs().into_iter().for_each(|input| self.read[input] = 0);
-        Ok(Some(std::mem::take(&mut self.done).furthest()))
+        Ok(())
     }
 
     /// Reads, where they lie, the lookups that are too large for workers to keep.

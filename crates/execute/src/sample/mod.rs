@@ -154,7 +154,7 @@ impl Sample {
         // An ordinary stretch has holes where its large rows are.
         let (mut ordinary, mut pieces): (Vec<_>, _) =
             pieces.into_iter().partition(|(_, draw)| draw.class() == Class::ORDINARY);
-        ordinary.sort_unstable_by_key(|(rows, _)| rows.start);
+        ordinary.sort_by_key(|(rows, _)| rows.start);
         without(ordinary, &share.large, &mut pieces);
         pieces
     }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_estimate::{Class, Sampling};
-use ballpark_plan::{Step, Stop};
+use ballpark_plan::{Step, Stop, Units};
 use ballpark_storage::{LargeKeys, Position, Rows, Segment, positions_of_partition};
 use itertools::{Itertools, izip};
 
@@ -26,13 +26,8 @@ use super::stretch::{Stretch, Unit, merged, mix};
 use crate::lineage::{multiplying_inputs, needs_whole_keys};
 use crate::{Counts, Segments};
 
-/// A block's rows are read for the price of a page. So blocks are short where a round reads most pages anyway, and
-/// grow by a row for so many rows of the partition.
-const ROWS_PER_BLOCK_ROW: u64 = 512 << 10;
-const BLOCK_ROWS: RangeInclusive<u64> = 4..=16;
-/// A key is as good a unit as a block if it is no more than so many times as long, being far cheaper to read. It is
-/// cheaper again if it has aligned partners.
-const BLOCKS_IN_A_KEY: u64 = 4;
+/// Where keys are units, a hot one is cut into blocks as long as the others, up to this.
+const MOST_BLOCK_ROWS: u64 = 16;
 
 pub struct Strata {
     pub(super) input: usize,
@@ -113,9 +108,8 @@ impl Strata {
                 .into_iter()
                 .map(|it| here(it).map(|rows| (it, rows)))
                 .try_collect()?,
-            key_blocks: if aligned.is_empty() { BLOCKS_IN_A_KEY } else { 2 * BLOCKS_IN_A_KEY },
+            units: recipe.sizings[input].units,
             never_splits: needs_whole_keys(step),
-            prefers_keys: recipe.groups_by_small_keys,
             takes_all_outliers: !recipe.distributions.is_empty(),
         };
         let design = match sampling.is_census {
@@ -145,9 +139,8 @@ struct Designer<'a> {
     driver: Table,
     /// Those that can give a row several partners, or large ones.
     partners: Vec<Table>,
-    key_blocks: u64,
+    units: Units,
     never_splits: bool,
-    prefers_keys: bool,
     /// A histogram knows only rows that are sampled and rows that are certain.
     takes_all_outliers: bool,
 }
@@ -160,7 +153,7 @@ impl Designer<'_> {
                 .map(|it| (*input, it, segments.iter().map(|it| it.0.info().id).collect_vec()))
         };
         let tables: Vec<_> = [&self.driver].into_iter().chain(&self.partners).map(table).try_collect()?;
-        let manner = (self.key_blocks, self.never_splits, self.prefers_keys, self.takes_all_outliers);
+        let manner = (self.units, self.never_splits, self.takes_all_outliers);
         Ok((tables, self.positions.clone(), manner, self.no_counts().len()))
     }
 
@@ -176,13 +169,15 @@ impl Designer<'_> {
     fn design(&self) -> Result<(Design, usize)> {
         let ((input, segments), mut counts) = (&self.driver, self.no_counts());
         let LargeKeys { mut hot, mut warm, rows_left } = self.large_keys(&self.driver)?;
-        let rows: u64 = segments.iter().map(|(_, rows)| rows.len() as u64).sum();
-        let block_rows = (rows / ROWS_PER_BLOCK_ROW).clamp(*BLOCK_ROWS.start(), *BLOCK_ROWS.end());
-        let key_blocks = std::env::var("KEY_BLOCKS").map_or(self.key_blocks, |it| it.parse().unwrap());
+        let Units { most_key_rows, block_rows, are_groups } = self.units;
+        let most_key_rows = std::env::var("KEY_ROWS").map_or(most_key_rows, |it| it.parse().unwrap());
         let block_rows = std::env::var("BLOCK_ROWS").map_or(block_rows, |it| it.parse().unwrap());
-        let keeps_keys = self.never_splits || self.prefers_keys || rows_left <= key_blocks * block_rows;
-        let unit_rows = if keeps_keys { rows_left.max(1) } else { block_rows };
-        counts[*input].unit_rows = unit_rows as f32;
+        let keeps_keys = self.never_splits || are_groups || rows_left <= most_key_rows;
+        let usual_rows = if keeps_keys { rows_left.max(1) } else { block_rows };
+        // A group that is one whole key is certain, so only the blocks of hot keys are ever feared.
+        let block_rows = if are_groups { block_rows } else { usual_rows.min(MOST_BLOCK_ROWS) };
+        counts[*input].unit_rows =
+            if are_groups && !self.never_splits { block_rows } else { usual_rows } as f32;
 
         let mut sizes: Vec<Sizes> = segments
             .iter()
@@ -207,7 +202,7 @@ impl Designer<'_> {
         }
         let mut heavy = BTreeMap::new();
         if keeps_keys {
-            heavy = self.heavy_keys(&self.driver, &sizes, warm, unit_rows)?;
+            heavy = self.heavy_keys(&self.driver, &sizes, warm, usual_rows)?;
             heavy.retain(|key, _| !hot.contains(key));
         }
         let mut cuts = Vec::new();
@@ -228,7 +223,7 @@ impl Designer<'_> {
             cuts.push(Arc::new(cutter.finish()));
         }
         let bytes = cuts.iter().map(|cut| size_of_val(&*cut.stretches) + 2 * size_of_val(&*cut.large)).sum();
-        Ok((Design { keeps_keys, block_rows: unit_rows.min(*BLOCK_ROWS.end()) as u32, cuts, counts }, bytes))
+        Ok((Design { keeps_keys, block_rows: block_rows as u32, cuts, counts }, bytes))
     }
 
     fn large_keys(&self, (_, segments): &Table) -> Result<LargeKeys> {

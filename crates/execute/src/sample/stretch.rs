@@ -7,6 +7,9 @@ use std::ops::Range;
 
 use ballpark_estimate::{Class, Draw, Sampling};
 
+/// More strata tell a variance better, but are not worth pieces shorter than this.
+const SHORTEST_SAMPLE: u32 = 4;
+
 /// Some rows that are drawn together.
 pub type Piece = (Range<u32>, Draw);
 
@@ -31,7 +34,7 @@ pub enum Unit {
 }
 
 impl Stretch {
-    /// The longer of two stretches never has fewer pieces.
+    /// Of two stretches, the one with more of these is never the only short one.
     pub fn cut_rows(&self) -> usize {
         if self.unit == Unit::Key { 0 } else { self.rows.len() }
     }
@@ -64,38 +67,58 @@ impl Order {
 
     /// Whether it is quicker to ask of each of its pieces when it is read, than of each slice whether it has one.
     pub fn is_short(&self, stretch: &Stretch) -> bool {
-        self.pieces(stretch) <= (self.grain() / 4).max(1)
+        self.pieces(stretch).0 <= (self.grain() / 4).max(1)
     }
 
-    /// Appends the pieces of a stretch that are read with these pairs.
+    /// Appends the pieces of a stretch that are read with these pairs, in order.
     pub fn list(&self, stretch: &Stretch, pairs: &Range<u32>, out: &mut Vec<Piece>) {
         let &Stretch { ref rows, class, unit, salt } = stretch;
-        let (pieces, grain, places) = (self.pieces(stretch), self.grain(), class.places(pairs, self.grain()));
-        let edge =
-            |piece: u32| rows.start + (rows.len() as u64 * u64::from(piece) / u64::from(pieces)) as u32;
-        let salt = mix(self.seed ^ salt);
+        let (grain, places) = (self.grain(), class.places(pairs, self.grain()));
+        let (pieces, is_of_rows) = self.pieces(stretch);
+        // Rounded up, in 32 bits after the point, so that the last piece ends with the stretch.
+        let length = ((rows.len() as u64) << 32).div_ceil(pieces.into());
+        let edge = |piece: u32| rows.start + ((length * u64::from(piece)) >> 32) as u32;
+        let (salt, mut due) = (mix(self.seed ^ salt), Vec::new());
         for stratum in 0..pieces.div_ceil(grain) {
-            let (first, mask) = (stratum * grain, mix(salt.wrapping_add(stratum.into())) as u32 % grain);
-            let mut add = |piece: u32, place: u32| {
-                let draw =
-                    Draw::new(class, stratum.wrapping_add((salt >> 32) as u32), place, unit != Unit::Key);
-                out.push((edge(piece)..edge(piece + 1), draw));
+            let (first, mask) =
+                (stratum * grain, mix(salt.wrapping_add(stratum.into())) as u32 & (grain - 1));
+            let (count, place_of) =
+                (grain.min(pieces - first), |slice: u32| self.places[(slice ^ mask) as usize]);
+            // Only a long run of one key can hold most of a group, which then needs its strata told apart.
+            let number = (salt >> 32) as u32 % Draw::STRATA + if is_of_rows { stratum } else { 0 };
+            let mut add = |slice: u32| {
+                let draw = Draw::new(class, number, place_of(slice), unit != Unit::Key);
+                out.push((edge(first + slice)..edge(first + slice + 1), draw));
             };
-            if pieces - first < places.len() as u32 {
-                let each =
-                    (first..pieces).map(|piece| (piece, self.places[((piece - first) ^ mask) as usize]));
-                each.filter(|(_, place)| places.contains(place)).for_each(|(piece, place)| add(piece, place));
+            if count <= places.len() as u32 {
+                (0..count).filter(|&slice| places.contains(&place_of(slice))).for_each(add);
+                continue;
+            }
+            let slices =
+                places.clone().map(|place| self.slice_at(place) ^ mask).filter(|&slice| slice < count);
+            if grain <= u128::BITS {
+                let mut bits = slices.fold(0_u128, |bits, slice| bits | 1 << slice);
+                while bits != 0 {
+                    add(bits.trailing_zeros());
+                    bits &= bits - 1;
+                }
             } else {
-                let each = places.clone().map(|place| (first + (self.slice_at(place) ^ mask), place));
-                each.filter(|&(piece, _)| piece < pieces).for_each(|(piece, place)| add(piece, place));
+                due.extend(slices);
+                due.sort_unstable();
+                due.drain(..).for_each(add);
             }
         }
     }
 
-    fn pieces(&self, stretch: &Stretch) -> u32 {
-        let blocks = (stretch.cut_rows() as u32).div_ceil(self.block_rows).max(1);
-        // A group may lie wholly in this stretch, and needs enough strata to tell its variance by.
-        if stretch.unit == Unit::Row { blocks.min(Draw::STRATA * self.grain()) } else { blocks }
+    /// How many it has, and whether they are samples of single rows.
+    fn pieces(&self, stretch: &Stretch) -> (u32, bool) {
+        let (rows, grain) = (stretch.cut_rows() as u32, self.grain());
+        match stretch.unit == Unit::Row && rows >= grain * self.block_rows {
+            true => {
+                (grain * (rows / grain / SHORTEST_SAMPLE.max(self.block_rows)).clamp(1, Draw::STRATA), true)
+            }
+            false => (rows.div_ceil(self.block_rows).max(1), false),
+        }
     }
 }
 

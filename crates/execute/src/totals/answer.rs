@@ -65,7 +65,7 @@ impl Totals {
         };
         let Spread::OneSide(moments) = &self.spread else { return Err(Error::bug("two sides were sampled")) };
         // A group within one key is read whole or not at all, unless that key is split.
-        let is_whole = |group: usize| match plan.key_of_a_group.filter(|_| plan.second_pass.is_none()) {
+        let is_whole = |group: usize| match plan.key_of_a_group {
             Some(KeyOfAGroup::Grouped(key)) if groups.keys[key].is_null(group) => false,
             Some(_) => !moments.has_split_keys(group),
             None => false,

@@ -17,9 +17,6 @@ use super::source::{CACHED_ROWS, GATHERED_ROWS};
 use super::{Planned, obstacle};
 use crate::{JoinKind, KeyOfAGroup, Source};
 
-/// Too few for a sample of one key to mean much.
-const SMALL_KEY_ROWS: f64 = 256.0;
-
 #[derive(Clone)]
 pub struct Chain {
     pub driver: usize,
@@ -180,11 +177,6 @@ impl Chain {
             Some((low, high)) if low == high => Some(KeyOfAGroup::Filtered),
             _ => groups.iter().position(|group| self.is_shard_key(group, scope)).map(KeyOfAGroup::Grouped),
         }
-    }
-
-    pub fn has_small_keys(&self, scope: &Scope) -> bool {
-        let facts = scope.facts(self.driver);
-        facts.table.shard_key.is_some_and(|key| facts.table_rows() <= SMALL_KEY_ROWS * facts.distinct(key))
     }
 
     fn learn_shard_keys(&mut self, predicates: &[Expr], scope: &Scope) {

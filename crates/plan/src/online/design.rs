@@ -11,6 +11,7 @@
 //!   has no steps: every row is feared to have its furthest values.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use ballpark_estimate::{Addend, Class, Ends, Limits};
 use ballpark_storage::Span;
@@ -20,9 +21,10 @@ use itertools::Itertools;
 use super::Planned;
 use super::chain::{Chain, Link, Shape};
 use super::ends::{Spans, Summed};
+use super::facts::Facts;
 use super::measures::{Measure, Sums};
 use super::scope::{Inputs, Scope, is_strict};
-use crate::{JoinKind, Lookup, Probe, Recipe, Sizing, Source, Step};
+use crate::{JoinKind, Lookup, Probe, Recipe, Sizing, Source, Step, Units};
 
 /// Outliers are left to sampling as long as all that are so left widen a sum's range by no more than this.
 const NEGLIGIBLE: f64 = 1.3;
@@ -31,6 +33,14 @@ const ROUNDED_DOWN: f64 = 1.1;
 /// A column that is constant but for its outliers is taken to span this share of their range.
 const LEAST_SPAN: f64 = 1.0 / 1024.0;
 const MOST_STEPS: i32 = 32;
+
+/// A unit may have one row for so many in a partition. A whole key is far cheaper to read than a block.
+const ROWS_PER_KEY_ROW: u64 = 64 << 10;
+const ROWS_PER_BLOCK_ROW: u64 = 4 << 20;
+const KEY_ROWS: RangeInclusive<u64> = 2..=64;
+const BLOCK_ROWS: RangeInclusive<u64> = 1..=16;
+/// Too few for a sample of one key to mean much.
+const SMALL_KEY_ROWS: f64 = 256.0;
 
 pub struct Design {
     pub limits: Limits,
@@ -75,7 +85,7 @@ impl Design {
     }
 
     /// Tells the recipe how to size each input's rows, and gives it a lookup of outliers for each join that needs one.
-    pub fn apply(&self, recipe: &mut Recipe, scope: &Scope) -> Planned<()> {
+    pub fn apply(&self, recipe: &mut Recipe, groups_are_keys: bool, scope: &Scope) -> Planned<()> {
         let mut sizings = vec![Sizing::default(); recipe.inputs.len()];
         for (&(input, column), spans) in &self.steps {
             let steps = spans.iter().copied().zip(self.limits.sizes.iter().copied());
@@ -114,6 +124,11 @@ impl Design {
             });
             uneven |= 1 << parent;
         }
+        let shuffled = recipe.shuffled().map(|(_, right)| right.rows.driver());
+        for input in shuffled.into_iter().chain([recipe.rows.driver()]) {
+            sizings[input].units =
+                units(scope.facts(input), groups_are_keys && shuffled.is_none(), recipe.partitions);
+        }
         recipe.sizings = sizings;
         Ok(())
     }
@@ -122,6 +137,18 @@ impl Design {
         let columns =
             self.steps.keys().map(|&(input, column)| &scope.facts(input).columns[column]).join(", ");
         (!columns.is_empty()).then(|| format!("read sooner the rows with outliers in {columns}")).into_iter()
+    }
+}
+
+/// Small units make narrow intervals, but cost a page for each. That is no loss in a small table, of which a round
+/// reads most pages anyway.
+fn units(facts: &Facts, groups_are_keys: bool, partitions: u32) -> Units {
+    let is_small = |key| facts.table_rows() <= SMALL_KEY_ROWS * facts.distinct(key);
+    let rows = facts.scanned_rows() as u64 / u64::from(partitions.max(1));
+    Units {
+        most_key_rows: (rows / ROWS_PER_KEY_ROW).clamp(*KEY_ROWS.start(), *KEY_ROWS.end()),
+        block_rows: (rows / ROWS_PER_BLOCK_ROW).clamp(*BLOCK_ROWS.start(), *BLOCK_ROWS.end()),
+        are_groups: groups_are_keys && facts.table.shard_key.is_some_and(is_small),
     }
 }
 

@@ -62,7 +62,6 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
         distributions,
         sizings: Vec::new(),
         partitions: scope.partitions,
-        groups_by_small_keys: false,
     };
     match &sums.counted_key {
         Some(key) => by_key(recipe, scope.bind(key, &layout)?, sums),

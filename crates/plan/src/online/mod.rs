@@ -99,8 +99,7 @@ pub fn plan(
     let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
     let second_pass = finish.needs_second_pass().or(leaves_out);
     let mut recipe = lower::recipe(&chain, &sums, inputs, &scope)?;
-    recipe.groups_by_small_keys = key_of_a_group.is_some() && chain.has_small_keys(&scope);
-    design.apply(&mut recipe, &scope)?;
+    design.apply(&mut recipe, key_of_a_group.is_some(), &scope)?;
     let plan = OnlinePlan {
         finish,
         recipe,
