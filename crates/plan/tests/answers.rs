@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, AsArray, Decimal128Array, Int64Array};
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type, Schema};
 use ballpark_catalog::{Snapshot, Stored, Table};
 use ballpark_estimate::{Estimator, Width};
-use ballpark_plan::{Answer, Asked, Groups, Statement, plan};
+use ballpark_plan::{Answer, Asked, Groups, Measure, Statement, plan};
 use ballpark_storage::{ColumnStats, SegmentId, SegmentInfo};
 
 /// One table, `t (k, a, b)`, whose values lie between 0 and 500.
@@ -50,12 +50,18 @@ impl Estimator for Known {
     }
 }
 
-/// Group `i` has the key `i`.
+/// Group `i` has the key `i`. A tenth of each total has been counted.
 fn estimate(sql: &str, known: Known, max_rows: usize) -> Answer {
     let Ok(Statement::Online(plan)) = plan(sql, &snapshot()) else { panic!("{sql} is not online") };
     assert_eq!(plan.recipe.measures.len(), known.0[0].len(), "the number of measures");
     let totals = |measure: usize| -> ArrayRef {
-        let totals = Decimal128Array::from_iter_values(known.0.iter().map(|group| group[measure].0 as i128));
+        let share = if matches!(plan.recipe.measures[measure], Measure::Min(_) | Measure::Max(_)) {
+            1.0
+        } else {
+            0.1
+        };
+        let totals =
+            Decimal128Array::from_iter_values(known.0.iter().map(|group| (share * group[measure].0) as i128));
         Arc::new(totals.with_precision_and_scale(38, 0).unwrap())
     };
     let groups = Groups {
@@ -92,8 +98,16 @@ fn a_ratio_has_the_errors_of_both_its_parts() {
 }
 
 #[test]
+fn no_bound_passes_what_is_certain() {
+    assert_eq!(cell("SUM(a)", &[(600.0, 1e6)]), [600.0, 60.0, 1_000_600.0].map(Some));
+    assert_eq!(cell("SUM(-a)", &[(-600.0, 1e6)]), [-600.0, -1_000_600.0, -60.0].map(Some));
+    assert_eq!(cell("AVG(a)", &[(600.0, 1e6)]), [6.0, 0.0, 500.0].map(Some));
+    assert_eq!(cell("COUNT(*) FILTER (a > 7)", &[(70.0, 1e3)]), [70.0, 7.0, 1070.0].map(Some));
+}
+
+#[test]
 fn no_interval_is_stated_where_the_shape_of_the_function_is_in_doubt() {
-    assert_eq!(cell("SUM(a) / SUM(b)", &[(60.0, 1.0), (20.0, 15.0)]), [Some(3.0), None, None]);
+    assert_eq!(cell("SUM(a) / SUM(b)", &[(60.0, 1.0), (20.0, 15.0)]), [Some(3.0), Some(0.0), None]);
     assert_eq!(cell("CASE WHEN SUM(a) > 55 THEN SUM(a) END", &[(60.0, 8.0)]), [Some(60.0), None, None]);
     assert_eq!(cell("CASE WHEN SUM(a) > 45 THEN SUM(a) END", &[(60.0, 8.0)]), [60.0, 52.0, 68.0].map(Some));
     assert_eq!(cell("SUM(a) % 7", &[(60.0, 0.1)]), [Some(4.0), None, None]);

@@ -15,6 +15,8 @@ use crate::{Interval, Question, Update};
 const CONFIDENCE: f64 = 0.95;
 /// With fewer runs than this a shortfall cannot be told from bad luck.
 const ENOUGH_RUNS: usize = 30;
+/// An interval that is narrower than this share of its estimate allows only for rounding.
+const NO_WIDTH: f64 = 1e-9;
 
 #[derive(Default)]
 pub struct Coverage {
@@ -26,6 +28,8 @@ pub struct Coverage {
 struct Run {
     covered: f64,
     median_error: f64,
+    /// For each interval that has a width, the estimate's error as a share of its reach on that side.
+    reaches: Vec<f64>,
 }
 
 pub struct Verdict {
@@ -35,6 +39,9 @@ pub struct Verdict {
     pub covered: f64,
     /// The median relative half-width, which shows bounds that cover only by being useless.
     pub median_error: f64,
+    /// How many times narrower the intervals could have been, and still have covered 95%. Infinite if the estimates
+    /// were right, and `None` if the intervals had no width.
+    pub slack: Option<f64>,
     /// Whether coverage is more than three standard errors under 95%.
     pub short: bool,
 }
@@ -56,6 +63,7 @@ impl Coverage {
             let run = Run {
                 covered: hits.count() as f64 / stated.len() as f64,
                 median_error: median(stated.iter().map(|(interval, _)| interval.error()).collect()),
+                reaches: stated.iter().filter_map(|&(interval, truth)| reach(interval, truth?)).collect(),
             };
             self.runs.entry(label).or_default().push(run);
         }
@@ -101,6 +109,8 @@ impl Verdict {
             runs: runs.len(),
             covered,
             median_error: median(runs.iter().map(|run| run.median_error).collect()),
+            slack: quantile(runs.iter().flat_map(|run| &run.reaches).copied().collect(), CONFIDENCE)
+                .map(f64::recip),
             short: covered + 3.0 * standard_error < CONFIDENCE,
         }
     }
@@ -123,9 +133,19 @@ fn covers(Interval { low, high, .. }: Interval, truth: f64) -> bool {
     (low..=high).contains(&truth) || close(low, truth) || close(high, truth)
 }
 
-fn median(mut values: Vec<f64>) -> f64 {
-    let middle = values.len() / 2;
-    *values.select_nth_unstable_by(middle, f64::total_cmp).1
+fn reach(interval @ Interval { value, low, high }: Interval, truth: f64) -> Option<f64> {
+    let side = if truth > value { high - value } else { value - low };
+    (interval.error() > NO_WIDTH)
+        .then(|| if close(value, truth) { 0.0 } else { (truth - value).abs() / side })
+}
+
+fn median(values: Vec<f64>) -> f64 {
+    quantile(values, 0.5).unwrap_or(f64::NAN)
+}
+
+fn quantile(mut values: Vec<f64>, share: f64) -> Option<f64> {
+    let at = (values.len() as f64 * share) as usize;
+    (!values.is_empty()).then(|| *values.select_nth_unstable_by(at, f64::total_cmp).1)
 }
 
 #[cfg(test)]
@@ -133,9 +153,17 @@ mod tests {
     use super::*;
 
     fn is_short(hits: usize, runs: usize) -> bool {
-        let runs: Vec<_> =
-            (0..runs).map(|i| Run { covered: f64::from(i < hits), median_error: 0.0 }).collect();
+        let runs: Vec<_> = (0..runs)
+            .map(|i| Run { covered: f64::from(i < hits), median_error: 0.0, reaches: Vec::new() })
+            .collect();
         Verdict::new("", &runs).short
+    }
+
+    #[test]
+    fn intervals_that_are_twice_as_wide_as_the_errors_have_a_slack_of_two() {
+        let interval = Interval { value: 0.0, low: -190.0, high: 190.0 };
+        let reaches = (0..100).filter_map(|truth| reach(interval, f64::from(truth))).collect();
+        assert_eq!(Verdict::new("", &[Run { covered: 1.0, median_error: 0.0, reaches }]).slack, Some(2.0));
     }
 
     #[test]

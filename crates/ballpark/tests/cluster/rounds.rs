@@ -294,3 +294,18 @@ fn a_group_that_is_one_hot_shard_key_gets_an_early_interval() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_group_that_has_been_read_whole_is_not_scaled_up() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    let rows = "SELECT i // 4 AS order_id, 10 + i // 4 % 50 AS amount FROM range(3000000) r(i)";
+    harness.load("orders", rows, "--shard-key order_id")?;
+    let sql = "SELECT order_id, SUM(amount) FROM orders GROUP BY 1 ORDER BY 2 DESC LIMIT 3";
+    let mut updates = harness.client().query(json!({"sql": sql, "seed": 1, "max_step": 0.1}))?;
+    let first = read_until(&mut updates, |update| !update.table.rows.is_empty())?;
+    assert!(first.inputs["orders"] < 0.5, "the first rows came at {:?}", first.inputs);
+    for row in &first.table.rows {
+        assert_eq!(row[1]["value"].as_f64(), Some(4.0 * 59.0), "{row:?}");
+    }
+    Ok(())
+}

@@ -336,7 +336,8 @@ fn worse(a: Option<Width>, b: Option<Width>) -> Option<Width> {
     Some(a?.zip(b?, f64::max))
 }
 
-/// The other groups that may be as large as the least of `deciding`, unless there are too many.
+/// The other groups that may be as large as the least of `deciding`, unless there are too many. They only steer what
+/// is read next, so the variance alone judges them.
 fn rivals(
     view: &View,
     estimator: &dyn Estimator,
@@ -347,7 +348,7 @@ fn rivals(
     count[0] = 1.0;
     let size = |group: u32| {
         let rows = estimator.total(group as usize, 0);
-        (rows, estimator.half_width(group as usize, &count, confidence).map_or(rows, |doubt| doubt.stated))
+        (rows, estimator.half_width(group as usize, &count, confidence).map_or(rows, |doubt| doubt.measured))
     };
     let Some((least, doubt)) = deciding.last().map(|&group| size(group)) else { return Ok(None) };
     let mut rivals =

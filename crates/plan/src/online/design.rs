@@ -34,7 +34,8 @@ const ROUNDED_DOWN: f64 = 1.1;
 const LEAST_SPAN: f64 = 1.0 / 1024.0;
 const MOST_STEPS: i32 = 32;
 
-/// A unit may have one row for so many in a partition. A whole key is far cheaper to read than a block.
+/// A unit may have one row for so many in a partition. A whole key is far cheaper to read than a block, and the more
+/// so in an aligned join, whose partners would otherwise be sought one by one. That keeps keys at any size of table.
 const ROWS_PER_KEY_ROW: u64 = 64 << 10;
 const ROWS_PER_BLOCK_ROW: u64 = 4 << 20;
 const KEY_ROWS: RangeInclusive<u64> = 2..=64;
@@ -124,10 +125,10 @@ impl Design {
             });
             uneven |= 1 << parent;
         }
-        let shuffled = recipe.shuffled().map(|(_, right)| right.rows.driver());
-        for input in shuffled.into_iter().chain([recipe.rows.driver()]) {
-            sizings[input].units =
-                units(scope.facts(input), groups_are_keys && shuffled.is_none(), recipe.partitions);
+        let shuffled = recipe.shuffled().map(|(_, right)| &right.rows);
+        for rows in shuffled.into_iter().chain([&recipe.rows]) {
+            let (facts, are_groups) = (scope.facts(rows.driver()), groups_are_keys && shuffled.is_none());
+            sizings[rows.driver()].units = units(facts, rows, are_groups, recipe.partitions);
         }
         recipe.sizings = sizings;
         Ok(())
@@ -142,11 +143,12 @@ impl Design {
 
 /// Small units make narrow intervals, but cost a page for each. That is no loss in a small table, of which a round
 /// reads most pages anyway.
-fn units(facts: &Facts, groups_are_keys: bool, partitions: u32) -> Units {
+fn units(facts: &Facts, step: &Step, groups_are_keys: bool, partitions: u32) -> Units {
     let is_small = |key| facts.table_rows() <= SMALL_KEY_ROWS * facts.distinct(key);
     let rows = facts.scanned_rows() as u64 / u64::from(partitions.max(1));
+    let key_rows = if step.aligned_inputs().len() > 1 { u64::MAX } else { rows / ROWS_PER_KEY_ROW };
     Units {
-        most_key_rows: (rows / ROWS_PER_KEY_ROW).clamp(*KEY_ROWS.start(), *KEY_ROWS.end()),
+        most_key_rows: key_rows.clamp(*KEY_ROWS.start(), *KEY_ROWS.end()),
         block_rows: (rows / ROWS_PER_BLOCK_ROW).clamp(*BLOCK_ROWS.start(), *BLOCK_ROWS.end()),
         are_groups: groups_are_keys && facts.table.shard_key.is_some_and(is_small),
     }

@@ -30,7 +30,12 @@ impl Report {
                 let (covered, width) = (100.0 * verdict.covered, 100.0 * verdict.median_error);
                 let digits = (1.0 - width.log10().floor()).clamp(0.0, 4.0) as usize;
                 let mark = if verdict.short { " **short**" } else { "" };
-                format!("{covered:.1} ±{width:.digits$} ({stated:.0}){mark}")
+                let slack = match verdict.slack {
+                    Some(slack @ ..100.0) => format!(" {slack:.1}×"),
+                    Some(_) => " >99×".into(),
+                    None => String::new(),
+                };
+                format!("{covered:.1} ±{width:.digits$}{slack} ({stated:.0}){mark}")
             });
             let case = if report.lines.is_empty() { case } else { "" };
             report.lines.push(format!("| {case} | {} | {size} | {} |", column.name, cells.join(" | ")));
