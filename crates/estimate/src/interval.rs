@@ -46,7 +46,8 @@ impl Evidence {
         // A variance from two or three squares is very doubtful, but none can pass that of units all at the bound.
         let doubted = variance * student(z, confidence, freedom).powi(2);
         let measured = doubted.min(z * z * rows * bound * bound);
-        let unseen = z * z * -(1.0 - confidence).ln() * bound * bound;
+        let kappa = -(1.0 - confidence).ln();
+        let unseen = kappa.max(z * z) * kappa * bound * bound;
         let width = Width { stated: (measured + unseen).sqrt(), measured: measured.sqrt() };
         (variance.is_finite() && width.stated.is_finite()).then(|| width.map(|half| FOR_STOPPING * half))
     }
@@ -117,7 +118,7 @@ mod tests {
     /// The worst case for a total is some units at the very bound, among zeros. Its coverage can be worked out exactly.
     #[test]
     fn any_number_of_units_at_the_bound_is_covered_at_any_confidence() {
-        for confidence in [0.8, 0.95, 0.99, 0.9999] {
+        for confidence in [0.5, 0.8, 0.95, 0.99, 0.9999] {
             for chance in [0.01, 0.05, 0.25, 0.5, 0.9, 0.97] {
                 for units in (1..60).map(|expected| (f64::from(expected) / 4.0 / chance).ceil() as u64) {
                     let is_covered = |&seen: &u64| {

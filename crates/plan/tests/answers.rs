@@ -102,7 +102,7 @@ fn no_bound_passes_what_is_certain() {
     assert_eq!(cell("SUM(a)", &[(600.0, 1e6)]), [600.0, 60.0, 1_000_600.0].map(Some));
     assert_eq!(cell("SUM(-a)", &[(-600.0, 1e6)]), [-600.0, -1_000_600.0, -60.0].map(Some));
     assert_eq!(cell("AVG(a)", &[(600.0, 1e6)]), [6.0, 0.0, 500.0].map(Some));
-    assert_eq!(cell("COUNT(*) FILTER (a > 7)", &[(70.0, 1e3)]), [70.0, 7.0, 1070.0].map(Some));
+    assert_eq!(cell("COUNT(*) FILTER (WHERE a > 7)", &[(70.0, 1e3)]), [70.0, 7.0, 1070.0].map(Some));
 }
 
 #[test]

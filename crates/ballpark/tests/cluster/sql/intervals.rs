@@ -60,7 +60,7 @@ fn common_functions_of_a_row_get_an_interval() -> Result<()> {
 fn expressions_over_aggregates_cover_the_truth() -> Result<()> {
     let harness = Harness::start("--workers 2")?;
     harness.load_larkspur(DataSet::new(2_000_000, 3), Part::WHOLE)?;
-    // A lane this small gets no interval for the deviation of a difference, whose strangers are squared.
+    // A lane this small gets no interval for the deviation of a difference, whose bound is squared.
     let by_kind = ("q.kind", "STDDEV(e.revenue - q.cost)", "TRUE");
     for (key, column, filter) in
         COLUMNS.map(|it| ("e.lane_id", it, "e.lane_id <= 100")).into_iter().chain([by_kind])
