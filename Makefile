@@ -15,8 +15,9 @@ LONG_TESTS := coverage:: random:: sql::intervals::
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
-.PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-faults bare-machine
-.PHONY: faults coverage demo bench bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
+.PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-faults
+.PHONY: test-superset test-monitoring bare-machine bare-wheel
+.PHONY: faults coverage demo bench bench-fairness bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
@@ -61,8 +62,16 @@ test-faults:
 	.tools/venv/bin/python tests/faults/run.py --short
 	.tools/venv/bin/python -m pytest --quiet --numprocesses $(TEST_THREADS) tests/faults
 
+# Clients that are too large or slow for `make test`.
+test-superset test-monitoring: test-%: build tools
+	@scripts/install-tools $*
+	.tools/venv/bin/python -m pytest --quiet tests/clients/heavy/test_$*.py
+
 bare-machine:
 	scripts/bare-machine $(NSPAWN_FLAGS)
+
+bare-wheel: wheel
+	scripts/bare-machine --wheel target/wheels/*.whl $(NSPAWN_FLAGS)
 
 # For other runs: make faults FAULTS="--seed 7 --hold 30 workers"
 faults: build tools
@@ -76,6 +85,9 @@ demo: build
 
 bench: build tools
 	target/release/ballpark bench --events $(EVENTS)
+
+bench-fairness: build tools
+	.tools/venv/bin/python tests/bench_fairness.py
 
 bench-joins: tools
 	cargo build $(CARGO_FLAGS) --bins --example false_positives

@@ -13,26 +13,32 @@ export class Refusal extends Error {
 
 export const isFinal = (update) => !['running', 'waiting'].includes(update.state);
 export const setToken = (token) => sessionStorage.setItem('token', token);
-export const hasToken = () => Boolean(sessionStorage.getItem('token'));
+export const token = () => sessionStorage.getItem('token');
 
 async function request(method, path, options) {
-  const headers = { authorization: `Bearer ${sessionStorage.getItem('token')}` };
+  const headers = { authorization: `Bearer ${token()}` };
   const reply = await fetch(`v1/${path}`, { method, headers, ...options });
   if (!reply.ok) throw new Refusal((await reply.json()).error);
   return reply;
 }
 
 export const status = async () => (await request('GET', 'status')).json();
+export const me = async () => (await request('GET', 'me')).json();
+export const offersSignIn = async () => (await fetch('sign-in/offered')).json();
+export const saved = async () => (await request('GET', 'saved')).json();
+export const save = (name, query) =>
+  request('PUT', `saved/${encodeURIComponent(name)}`, { body: JSON.stringify(query) });
+export const unsave = (name) => request('DELETE', `saved/${encodeURIComponent(name)}`);
 export const focus = (id, groups) =>
   request('PUT', `query/${encodeURIComponent(id)}/focus`, { body: JSON.stringify(groups) });
 export const cancel = (id) => request('DELETE', `query/${encodeURIComponent(id)}`);
 
 /**
  * A query's updates, resumed if the connection breaks or falls silent. Meanwhile the last one is repeated with
- * `disconnected` set. Aborting `signal` cancels it.
+ * `disconnected` set. Aborting `signal` cancels it. Given its `last` update, a query that has ended carries on.
  */
-export async function* updates(query, signal) {
-  let [last, heardAt, patience] = [undefined, undefined, SILENCE_MS];
+export async function* updates(query, signal, last) {
+  let [heardAt, patience] = [undefined, SILENCE_MS];
   for (;;) {
     const resume = last?.resume;
     try {

@@ -46,10 +46,11 @@ export function estimate({ value, low, high }) {
   if (low === null) return [`≤ ${plain(high)}`, ''];
   if (low === high) return [plain(value), '± 0'];
   const halfWidth = Math.max(high - value, value - low);
-  const power = place(halfWidth, halfWidth / 10 ** place(halfWidth, 1) < 3 ? 2 : 1);
+  const finest = value ? Math.min(place(value, 6), -2) : -Infinity;
+  const power = Math.max(place(halfWidth, halfWidth / 10 ** place(halfWidth, 1) < 3 ? 2 : 1), finest);
   const unit = 10 ** power;
   const shown = Math.round(value / unit) * unit;
-  const spread = Math.ceil(Math.max(high - shown, shown - low) / unit - 1e-9) * unit;
+  const spread = Math.max(Math.ceil(Math.max(high - shown, shown - low) / unit - 1e-9), 1) * unit;
   return [atPlace(shown, power), `± ${atPlace(spread, power)}`];
 }
 

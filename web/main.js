@@ -1,13 +1,16 @@
-// The console: signing in, running one query at a time, and the two pages. Updates can come faster than
+// The console: running one query at a time, and the two pages. Updates can come faster than
 // frames, so they are only recorded as they arrive, and drawn once a frame.
 
 import * as api from './api.js';
+import { Chart } from './chart.js';
 import { drawCluster, drawUnreachable } from './cluster.js';
-import { byId } from './dom.js';
+import { byId, visible } from './dom.js';
 import { Editor } from './editor.js';
 import { download } from './export.js';
 import { Grid } from './grid.js';
 import { Plot } from './plot.js';
+import { Saved } from './saved.js';
+import { askToSignIn, takeFromAddress, wireSession } from './session.js';
 import { drawSidebar, remember } from './sidebar.js';
 import { Trail } from './trail.js';
 import { announce, drawVerdict } from './verdict.js';
@@ -15,6 +18,8 @@ import { announce, drawVerdict } from './verdict.js';
 const editor = new Editor();
 const grid = new Grid(redraw);
 const plot = new Plot();
+const chart = new Chart();
+const saved = new Saved(editor, toast);
 let running = null;
 let query = null;
 let trail = null;
@@ -25,18 +30,22 @@ function redraw() {
     frame = 0;
     const hasTable = Boolean(trail?.last?.columns.length);
     byId('results').hidden = byId('export').disabled = !hasTable;
-    byId('focus').disabled = !(running && trail?.followedGroup());
-    if (trail?.last) drawVerdict(trail);
-    if (hasTable) [plot, grid].forEach((part) => part.draw(trail));
+    const [isInexact, missing] = [hasTable && trail.last.state !== 'exact', hasTable && trail.missingGroup()];
+    byId('focus').disabled = !(isInexact && trail.followedGroup());
+    byId('carry-on').hidden = !isInexact || Boolean(running);
+    byId('seek').hidden = !missing;
+    if (missing) byId('seek').textContent = visible(`Read on for ${missing.column} ${missing.values}`);
+    const asChart = byId('as-chart').checked;
+    [byId('grid').hidden, byId('chart').hidden] = [asChart, !asChart];
+    if (trail?.last) drawVerdict(trail, query.focus);
+    if (hasTable) [plot, grid, ...(asChart ? [chart] : [])].forEach((part) => part.draw(trail));
   });
 }
 
-async function run() {
+function run() {
   const sql = editor.text.trim();
   if (!sql) return;
   editor.dismissCompletions();
-  running?.abort();
-  const [mine, began] = [(running = new AbortController()), performance.now()];
   query = {
     sql,
     until: Number(byId('until').value) || undefined,
@@ -46,26 +55,50 @@ async function run() {
   trail = new Trail();
   remember(sql);
   announce('thin', 'Starting', '');
+  follow();
+}
+
+/** Runs the query from its trail's end. The clock does not count the time for which it stood still. */
+async function follow() {
+  running?.abort();
+  const mine = (running = new AbortController());
+  const began = performance.now() - (trail.moments.at(-1)?.ms ?? 0);
+  const wasEnded = trail.last?.state;
   byId('cancel').disabled = false;
   redraw();
   try {
-    for await (const update of api.updates(query, mine.signal)) {
+    for await (const update of api.updates(query, mine.signal, trail.last)) {
       if (running !== mine) return;
       trail.add(update, performance.now() - began);
       redraw();
     }
   } catch (error) {
-    if (running === mine) showEnd(error, mine.signal.aborted);
+    // What was shown still stands if the query merely could not be carried on.
+    if (running === mine && wasEnded && !mine.signal.aborted) {
+      trail.last = { ...trail.last, state: wasEnded, notice: `It could not carry on: ${error.message}` };
+    } else if (running === mine) showEnd(error, mine.signal.aborted);
   }
   if (running !== mine) return;
   running = null;
-  byId('cancel').disabled = byId('focus').disabled = true;
+  byId('cancel').disabled = true;
+  redraw();
   await refresh();
 }
 
-/** The query keeps its focus if it has to be resumed. */
-async function focus() {
-  query.focus = trail.followedGroup();
+/** To the chosen error if it is not yet there, and otherwise to exact. */
+function carryOn() {
+  const [until, error] = [Number(byId('until').value), trail.last.relative_error ?? Infinity];
+  query.until = until && until < error ? until : undefined;
+  follow();
+}
+
+/** The query keeps its focus if it has to be resumed. One that has ended carries on. */
+async function focus(group) {
+  query.focus = group;
+  if (!running) {
+    query.until = Number(byId('until').value) || undefined;
+    return follow();
+  }
   const done = api.focus(trail.last.query_id, query.focus);
   toast(await done.then(() => `Reading first for ${query.focus.values}.`).catch(({ message }) => message));
 }
@@ -86,10 +119,12 @@ async function refresh() {
     if (!byId('cluster-page').hidden) return drawCluster(status);
     editor.learn(status.tables);
     drawSidebar(status.tables, editor);
+    const me = await api.me();
+    byId('me').textContent = visible(me.name);
+    await saved.draw(me);
   } catch (error) {
     if (error.code !== 'unauthenticated') return drawUnreachable(error);
-    byId('refusal').textContent = api.hasToken() ? 'That token is wrong, or has been revoked.' : '';
-    byId('sign-in').showModal();
+    await askToSignIn();
   }
 }
 
@@ -104,12 +139,20 @@ function showPage(name) {
 /** A link carries the query, never the token, and opening it runs nothing. */
 async function share() {
   history.replaceState(null, '', `#${new URLSearchParams({ sql: editor.text, until: byId('until').value })}`);
-  const copied = await navigator.clipboard?.writeText(location.href).then(
+  toast((await copy(location.href)) ? 'Link copied.' : 'The link is in the address bar.');
+}
+
+async function copyToken() {
+  if (await copy(api.token())) return toast('Token copied. It is BALLPARK_TOKEN, or a PostgreSQL password.');
+  prompt('Your token', api.token());
+}
+
+/** A page without TLS may not. */
+const copy = (text) =>
+  navigator.clipboard?.writeText(text).then(
     () => true,
     () => false,
   );
-  toast(copied ? 'Link copied.' : 'The link is in the address bar.');
-}
 
 function toast(text) {
   byId('toast').textContent = text;
@@ -119,11 +162,8 @@ function toast(text) {
 }
 
 function openLink() {
+  takeFromAddress();
   const link = new URLSearchParams(location.hash.slice(1));
-  if (link.has('token')) {
-    api.setToken(link.get('token'));
-    history.replaceState(null, '', location.pathname);
-  }
   if (link.has('sql')) editor.text = link.get('sql');
   byId('until').value = link.get('until') ?? '';
   refresh();
@@ -132,21 +172,19 @@ function openLink() {
 byId('run').onclick = run;
 byId('cancel').onclick = () => running?.abort();
 byId('export').onclick = () => download(trail.last);
-byId('focus').onclick = focus;
+byId('carry-on').onclick = carryOn;
+byId('focus').onclick = () => focus(trail.followedGroup());
+byId('seek').onclick = () => focus(trail.missingGroup());
+byId('as-chart').onchange = redraw;
+byId('copy-token').onclick = copyToken;
 byId('share').onclick = share;
 byId('show-query').onclick = () => showPage('query');
 byId('show-cluster').onclick = () => showPage('cluster');
-byId('sign-out').onclick = () => {
-  api.setToken('');
-  location.reload();
-};
-byId('sign-in').onclose = () => {
-  api.setToken(byId('token').value.trim());
-  refresh().then(() => editor.view.focus());
-};
+wireSession(() => refresh().then(() => editor.view.focus()));
 addEventListener(
   'keydown',
   (event) => {
+    if (document.querySelector('dialog[open]')) return;
     if (event.key === 'Escape' && event.target !== byId('find') && !editor.dismissCompletions())
       running?.abort();
     if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) {

@@ -4,14 +4,28 @@ import { isBounded, isEstimate } from './digits.js';
 import { byId, visible } from './dom.js';
 import { uPlot } from './vendor/libraries.js';
 
-const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(name);
+export const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(name);
+export const axis = () => ({
+  stroke: colour('--soft'),
+  grid: { stroke: colour('--wash') },
+  ticks: { show: false },
+});
+export const valueAxis = () => ({
+  ...axis(),
+  size: (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((label) => label.length)),
+});
+
+/** Keeps whichever chart is in the box as large as the box. */
+export function fit(box, chart) {
+  new ResizeObserver(() => chart()?.setSize({ width: box.clientWidth, height: box.clientHeight })).observe(
+    box,
+  );
+}
 
 export class Plot {
   constructor() {
     const [estimate, box] = [colour('--estimate'), byId('plot')];
-    const axis = { stroke: colour('--soft'), grid: { stroke: colour('--wash') }, ticks: { show: false } };
     const line = (stroke, width, dash) => ({ stroke, width, dash, points: { show: false } });
-    const labelWidth = (_, labels) => 20 + 7 * Math.max(3, ...(labels ?? []).map((label) => label.length));
     this.chart = new uPlot(
       {
         width: 400,
@@ -19,10 +33,7 @@ export class Plot {
         legend: { show: false },
         cursor: { show: false },
         scales: { x: { time: false } },
-        axes: [
-          { ...axis, values: (_, ticks) => ticks.map((tick) => `${tick} s`) },
-          { ...axis, size: labelWidth },
-        ],
+        axes: [{ ...axis(), values: (_, ticks) => ticks.map((tick) => `${tick} s`) }, valueAxis()],
         series: [
           {},
           line(`${estimate}66`, 1),
@@ -35,9 +46,7 @@ export class Plot {
       [[], [], [], [], []],
       box,
     );
-    new ResizeObserver(() =>
-      this.chart.setSize({ width: box.clientWidth, height: box.clientHeight }),
-    ).observe(box);
+    fit(box, () => this.chart);
   }
 
   draw(trail) {

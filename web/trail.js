@@ -1,4 +1,4 @@
-// What a query's updates have been, which no single update tells: the course of its estimates, and its pace.
+// What a query's updates have been, which no single update tells: the course of its estimates.
 
 import { isEstimate, isNumeric } from './digits.js';
 
@@ -39,7 +39,9 @@ export class Trail {
       const sought = this.sought.toLowerCase();
       const matches = (cell, at) =>
         !this.measures.has(at) && `${cell ?? 'NULL'}`.toLowerCase().includes(sought);
-      const rows = sought ? this.last.rows.filter((row) => row.some(matches)) : this.last.rows;
+      const isIt = (row) => row.some((cell, at) => matches(cell, at) && `${cell}`.length === sought.length);
+      const found = sought ? this.last.rows.filter((row) => row.some(matches)) : this.last.rows;
+      const rows = sought ? found.sort((a, b) => isIt(b) - isIt(a)) : found;
       this.arranged = { rows: this.order ? sorted(rows, this.last.columns, this.order) : rows };
     }
     return this.arranged.rows;
@@ -63,12 +65,24 @@ export class Trail {
     return this.arranged.followed;
   }
 
-  /** The followed row, by the first column that tells rows apart. */
+  /** The first column that tells rows apart, if there are estimates to focus. */
+  groupColumn() {
+    const at = this.measures.size ? this.last.columns.findIndex((_, at) => !this.measures.has(at)) : -1;
+    return at < 0 ? null : { at, name: this.last.columns[at].name };
+  }
+
   followedGroup() {
-    if (!this.measures.size) return null;
-    const at = this.last.columns.findIndex((_, at) => !this.measures.has(at));
-    const value = this.rows[this.followedRow()]?.[at] ?? null;
-    return value === null ? null : { column: this.last.columns[at].name, values: [String(value)] };
+    const column = this.groupColumn();
+    const value = column && (this.rows[this.followedRow()]?.[column.at] ?? null);
+    return value === null ? null : { column: column.name, values: [String(value)] };
+  }
+
+  /** The group that was sought, if an estimate lacks it: it may be too small to be among those sent, or seen. */
+  missingGroup() {
+    const column = this.sought && this.last.state !== 'exact' && this.groupColumn();
+    if (!column || this.last.rows.some((row) => `${row[column.at]}` === this.sought)) return null;
+    if (isNumeric(this.last.columns[column.at]) && Number.isNaN(Number(this.sought))) return null;
+    return { column: column.name, values: [this.sought] };
   }
 
   followedColumn() {
@@ -87,14 +101,6 @@ export class Trail {
     return this.moments.flatMap(({ ms, rows }) =>
       rows.get(key) ? [{ ms, cell: rows.get(key)[column] }] : [],
     );
-  }
-
-  /** At the pace of the later half of the query so far, or null while that is unknown. */
-  msToExact() {
-    const [earlier, now] = [this.moments[(this.moments.length - 1) >> 1], this.moments.at(-1)];
-    const sum = (fractions) => fractions.reduce((total, fraction) => total + fraction, 0);
-    const [left, gained] = [now.inputs.length - sum(now.inputs), sum(now.inputs) - sum(earlier.inputs)];
-    return gained > 0 ? (left * (now.ms - earlier.ms)) / gained : null;
   }
 }
 

@@ -1,8 +1,9 @@
 // The line above the result, which says how far it can be trusted, and the progress of each input.
 
 import { count, percent, seconds } from './digits.js';
-import { byId, element } from './dom.js';
+import { byId, element, visible } from './dom.js';
 import { MAX_ROWS } from './grid.js';
+import { msToExact } from './pace.js';
 
 export function announce(look, word, detail, notice, inputs = {}) {
   byId('verdict').dataset.state = look;
@@ -17,9 +18,9 @@ export function announce(look, word, detail, notice, inputs = {}) {
   );
 }
 
-export function drawVerdict(trail) {
+export function drawVerdict(trail, focus) {
   const update = trail.last;
-  const [look, word, ...details] = judge(update, trail.msToExact());
+  const [look, word, ...details] = judge(update, msToExact(trail.moments), focus);
   announce(
     look,
     word,
@@ -29,12 +30,13 @@ export function drawVerdict(trail) {
   );
 }
 
-function judge(update, msToExact) {
+function judge(update, msToExact, focus) {
   const { state, rows, groups, unreachable, relative_error: error } = update;
+  const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : 'largest groups';
   const bounds =
     error === null
-      ? 'no bounds on the largest groups'
-      : `largest groups within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%, at 95% confidence`;
+      ? `no bounds on ${focus ? '' : 'the '}${groupsJudged}`
+      : `${groupsJudged} within ±${(Math.ceil(error * 1e4) / 100).toFixed(2)}%, at 95% confidence`;
   const shown = groups > rows.length && `${rows.length.toLocaleString('en-US')} of ${count(groups, 'group')}`;
   const left = msToExact !== null && `exact in about ${Math.ceil(msToExact / 1000)} s`;
   switch (state) {

@@ -58,8 +58,10 @@ class Estimate:
             return f"{value:,.10g} ± 0"
         half_width = max(high - value, value - low)
         place = _place(half_width, 2 if half_width / 10.0 ** _place(half_width, 1) < 3 else 1)
+        if value:
+            place = max(place, min(_place(value, 6), -2))
         shown, unit = round(value, -place), 10.0**place
-        spread = math.ceil(max(high - shown, shown - low) / unit - 1e-9) * unit
+        spread = max(math.ceil(max(high - shown, shown - low) / unit - 1e-9), 1) * unit
         return f"{_at_place(shown, place)} ± {_at_place(spread, place)}"
 
 

@@ -6,7 +6,9 @@ it then waits for the coordinators to stop listing it, which a held query never 
 
 import json
 import os
+import shutil
 import signal
+import socket
 import subprocess
 import time
 import urllib.request
@@ -17,6 +19,7 @@ from urllib.parse import urlsplit
 
 import duckdb
 import pytest
+from playwright.sync_api import sync_playwright
 
 ROOT = Path(__file__).parents[2]
 BINARY = os.environ.get("BALLPARK_BINARY", ROOT / "target/release/ballpark")
@@ -43,6 +46,11 @@ def eventually(condition):
         assert time.monotonic() < deadline, "it never came about"
         time.sleep(0.05)
     return outcome
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        return free.getsockname()[1]
 
 
 def address(cluster, token=None):
@@ -73,6 +81,9 @@ class Cluster:
     def sql(self, sql):
         """The rows of the exact answer."""
         return json.loads(self.run("query", "--format", "ndjson", sql).splitlines()[-1])["rows"]
+
+    def issue(self, name, *flags):
+        return self.run("token", name, *flags, "--file", self.folder / "credentials/tokens").strip()
 
     def get(self, path):
         request = urllib.request.Request(
@@ -142,6 +153,12 @@ def cluster(tmp_path_factory, reference):
         yield cluster
     finally:
         cluster.manage("down")
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
 
 
 @pytest.fixture

@@ -1,20 +1,14 @@
 import csv
 import os
-import shutil
+import re
 import signal
 from contextlib import ExitStack
 
 import pytest
 from conftest import BY_REGION, HOSTILE, eventually, require_estimate
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 expect.set_options(timeout=60_000)
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
 
 
 @pytest.fixture
@@ -147,6 +141,7 @@ def test_digits_follow_the_bounds(page):
     )
     assert page.evaluate(write, [74.9312, 74.1203, 75.7421]) == "74.9 ± 0.9"
     assert page.evaluate(write, [-1234567, -1246000, -1223134]) == "-1,235,000 ± 12,000"
+    assert page.evaluate(write, [1234.5, 1234.5 - 8e-9, 1234.5 + 8e-9]) == "1,234.50 ± 0.01"
     assert page.evaluate(write, [31.456, None, None]) == "~31 ± ?"
 
 
@@ -173,3 +168,99 @@ def test_a_running_query_is_focused_on_a_row(page, cluster):
         shop = request.value.post_data_json["values"][0]
         expect(page.locator("#toast")).to_have_text(f"Reading first for {shop}.")
     expect_state(page, "Exact")
+
+
+def test_a_small_group_is_found_after_a_stop_and_the_query_carries_on(page):
+    page.get_by_label("Stop at").select_option("0.05")
+    page.get_by_label("Small steps").check()
+    with page.expect_request("**/query") as first:
+        run(page, "SELECT CASE WHEN shop < 10000 THEN shop ELSE -1 - shop % 20 END AS lane, AVG(amount) AS mean FROM sales GROUP BY 1 ORDER BY 1")
+    expect_state(page, "Estimate")
+    before = page.locator("progress").evaluate("bar => bar.value")
+
+    page.get_by_label("Find a row").fill("9999")
+    expect(page.locator("#found")).to_have_text("0 rows found")
+    with page.expect_request("**/query") as second:
+        page.get_by_text("Read on for lane 9999").click()
+    assert second.value.post_data_json["resume"] and not first.value.post_data_json.get("resume")
+    expect(page.get_by_role("gridcell").first).to_have_text("9999")
+    expect(page.locator("#state")).to_have_text(re.compile("^(Estimate|Exact)$"))
+    assert page.locator("progress").evaluate("bar => bar.value") > before
+
+
+def test_a_stopped_query_carries_on_to_exact(page, reference):
+    page.get_by_label("Stop at").select_option("0.01")
+    page.get_by_label("Small steps").check()
+    run(page, BY_REGION)
+    expect_state(page, "Estimate")
+    with page.expect_request("**/query") as request:
+        page.get_by_text("Carry on").click()
+    assert request.value.post_data_json["resume"]
+    expect_state(page, "Exact")
+    assert float(page.get_by_role("gridcell").nth(1).inner_text()) == pytest.approx(reference(BY_REGION)[0][1])
+
+
+def test_the_answer_is_charted_with_its_bounds(page):
+    def pixels(colour):
+        """How many of the chart's pixels are close to red, green, blue and opacity."""
+        count = """(canvas, colour) => {
+            const { data } = canvas.getContext('2d').getImageData(0, 0, canvas.width, canvas.height);
+            const matches = (at) => colour.every((part, offset) => Math.abs(data[at + offset] - part) < 8);
+            return data.filter((_, at) => at % 4 === 0 && matches(at)).length;
+        }"""
+        return page.locator("#chart canvas").evaluate(count, colour)
+
+    bar, whisker, band = [143, 84, 0, 85], [28, 35, 48, 255], [0, 114, 178, 51]
+    page.get_by_label("Stop at").select_option("0.05")
+    page.get_by_label("Small steps").check()
+    run(page, BY_REGION)
+    expect_state(page, "Estimate")
+    page.get_by_label("Chart", exact=True).check()
+    expect(page.get_by_role("img", name="A chart of mean by region")).to_be_visible()
+    eventually(lambda: pixels(bar) > 10_000 and pixels(whisker) > 10)
+
+    run(page, "SELECT DATE '2026-01-01' + shop % 9 AS day, region, AVG(amount) AS mean FROM sales GROUP BY 1, 2")
+    expect(page.locator("#chart-caption")).to_contain_text("northsouthwest")
+    expect_state(page, "Estimate")
+    wide = eventually(lambda: pixels(band))
+    page.get_by_text("Carry on").click()
+    expect_state(page, "Exact")
+    eventually(lambda: pixels(band) < wide / 2)
+
+
+def test_time_left_is_given_only_at_a_steady_pace(page):
+    def left(*moments):
+        moments = [{"ms": ms, "inputs": [read, 1 if ms else 0]} for ms, read in [(0, 0), *moments]]
+        return page.evaluate("async (moments) => (await import('./pace.js')).msToExact(moments)", moments)
+
+    steady = [(1000, 0.05), (2000, 0.1), (3000, 0.15)]
+    assert left(*steady) == pytest.approx(17_000) and left(*steady, (3700, 0.15)) == pytest.approx(16_300)
+    assert left(steady[0]) is left(*steady, (4000, 0.5)) is left(*steady, (9000, 0.15)) is None
+
+
+def test_queries_are_saved_for_oneself_or_a_team(page, cluster):
+    def become(name, *flags):
+        page.goto(f"{cluster.urls[0]}/#token={cluster.issue(name, *flags)}")
+        expect(page.locator("#me")).to_have_text(name)
+
+    saved = page.locator("#saved")
+    become("ada", "--group", "pricing")
+    page.get_by_label("Stop at").select_option("0.02")
+    for name, team in [("<b>mine</b>/1", "Only me"), ("ours", "pricing")]:
+        page.get_by_label("SQL").fill(f"SELECT '{team}'")
+        page.get_by_role("button", name="Save", exact=True).click()
+        page.get_by_label("Name").fill(name)
+        page.get_by_label("Who sees it").select_option(label=team)
+        page.get_by_text("Save query").click()
+        expect(saved).to_contain_text(name)
+
+    become("cy")
+    expect(saved).to_have_text("None yet.")
+    become("bo", "--group", "pricing")
+    expect(saved.get_by_role("button")).to_have_text(["adaours"])
+    saved.get_by_role("button").click()
+    expect(page.get_by_label("SQL")).to_have_text("SELECT 'pricing'")
+    expect(page.get_by_label("Stop at")).to_have_value("0.02")
+    become("ada")
+    page.get_by_label("Delete ours").click()
+    expect(saved).not_to_contain_text("ours")

@@ -29,7 +29,7 @@ enum Command {
     /// Run a worker, which keeps segments and reads them
     Worker(WorkerCommand),
     /// Run a coordinator, which takes queries and loads
-    Coordinator(CoordinatorCommand),
+    Coordinator(Box<CoordinatorCommand>),
     /// Run one member of an etcd catalog
     Catalog(MemberCommand),
 }

@@ -9,7 +9,7 @@ use arrow_schema::SchemaRef;
 use ballpark_storage::{SegmentId, SegmentInfo};
 use serde::{Deserialize, Serialize};
 
-use crate::{Correction, Provenance, Publication, Snapshot, Stored, Table, Worker};
+use crate::{AccessChange, Correction, Provenance, Publication, Snapshot, Stored, Table, Worker};
 
 /// A change that names files carries `begun`: a version read before any of those files was written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +90,7 @@ pub enum Change {
     CoordinatorGone {
         name: String,
     },
+    Access(AccessChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -160,6 +161,7 @@ impl Snapshot {
             Change::Coordinator { name, address } => {
                 Arc::make_mut(&mut self.coordinators).insert(name.clone(), address.clone());
             }
+            Change::Access(change) => Arc::make_mut(&mut self.access).apply(change),
             Change::CoordinatorGone { name } => drop(Arc::make_mut(&mut self.coordinators).remove(name)),
         }
     }

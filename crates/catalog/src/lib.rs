@@ -7,10 +7,11 @@
 //! writer was paused, and nothing here needs a lock, a lease or a leader.
 //!
 //! - `change`: what can happen, and `rules`: when it may. `revision` has both for long loads and corrections.
-//! - `snapshot`, `segments`, `placement`: what is true at one version.
+//! - `snapshot`, `segments`, `placement`, `access`: what is true at one version.
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
 
+mod access;
 mod catalog;
 mod change;
 mod follower;
@@ -25,6 +26,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
+pub use access::{Access, AccessChange, PUBLIC, QUERY_HISTORY, SavedQuery, Setting};
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, Placed};
 pub use history::{History, Receipt};

@@ -24,6 +24,11 @@ pub fn staging_name(table: &str, key: &str) -> String {
     format!("{table}{STAGING}{key})")
 }
 
+/// The table that a staging table's rows are for. Any other table is its own.
+pub fn staged_for(table: &str) -> &str {
+    table.split_once(STAGING).filter(|_| is_staging(table)).map_or(table, |(table, _)| table)
+}
+
 pub fn is_staging(table: &str) -> bool {
     table.contains(STAGING) && table.ends_with(')')
 }
@@ -186,6 +191,9 @@ impl Snapshot {
         let Correction { table_id, mark, removed, forgotten_files, publication, .. } = correction;
         let name = self.tables.values().find(|table| table.id == *table_id).map(|table| table.name.clone());
         let Some(table) = name.and_then(|name| self.tables.remove(&name)) else { return };
+        if table.name != correction.table.name {
+            Arc::make_mut(&mut self.access).follow_rename(&table.name, &correction.table.name);
+        }
         let Table { segments, mut provenance, retention, .. } = Arc::unwrap_or_clone(table);
         for file in forgotten_files {
             Arc::make_mut(&mut provenance).files.remove(file);

@@ -45,6 +45,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::Sweep { horizon } if *horizon > now.version + 1 => {
             Err(Error::bug(format!("a sweep's horizon, {horizon}, lies in the future")))
         }
+        Change::Access(change) => now.access.check(change),
         Change::Retire { worker } => can_retire(now, named(now, worker)?),
         Change::Remove { worker } => can_remove(now, named(now, worker)?),
         Change::Found { .. }

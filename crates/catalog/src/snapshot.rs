@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
-use crate::{Definition, Holder, Provenance, Segments};
+use crate::{Access, Definition, Holder, Provenance, Segments};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -29,6 +29,7 @@ pub struct Snapshot {
     /// Changes begun before this version can no longer commit: their files may have been removed.
     pub horizon: u64,
     pub placement: Arc<Placement>,
+    pub access: Arc<Access>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

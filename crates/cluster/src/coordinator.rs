@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::access::history::{self, History};
 use crate::{exact, load, membership, query, reachability, upkeep, witness};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
@@ -44,7 +45,7 @@ pub struct CoordinatorOptions {
 pub struct Coordinator {
     pub name: String,
     pub address: String,
-    /// For files that need not outlive the process.
+    /// For files that need not outlive the process, and the latest of the history of queries.
     pub dir: PathBuf,
     pub catalog: Catalog,
     pub peers: Peers,
@@ -62,6 +63,7 @@ pub struct Coordinator {
     pub(crate) upkeep: upkeep::Upkeep,
     pub(crate) queries: query::Queries,
     pub(crate) exact: exact::Lanes,
+    pub(crate) history_log: Arc<History>,
 }
 
 impl Coordinator {
@@ -99,6 +101,7 @@ impl Coordinator {
             loads: load::Loads::new(allowed_sources.clone()),
             upkeep: upkeep::Upkeep::new(*upkeep),
             exact: exact::Lanes::new(dir, *exact_limits),
+            history_log: History::new(dir),
             catalog,
         }))
     }
@@ -116,10 +119,15 @@ impl Coordinator {
         router = reachability::routes(router, self);
         router = upkeep::routes(router, self);
         router = query::coordinator_routes(router, self);
-        tokio::select! {
+        router = history::routes(router, self);
+        let ended = tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             failed = self.work() => failed,
+        };
+        if let Err(error) = self.history_log.write() {
+            tracing::warn!(%error, "the last of the history of queries is lost");
         }
+        ended
     }
 
     pub async fn until_caught_up(&self) {
@@ -140,6 +148,7 @@ impl Coordinator {
             () = self.follow_catalog() => Ok(()),
             () = self.bound_history() => Ok(()),
             () = self.repeat_cancels() => Ok(()),
+            () = self.keep_history() => Ok(()),
             () = self.compare_backlogs() => Ok(()),
             failed = self.keep_up_apart() => failed,
         }

@@ -1,10 +1,11 @@
 //! Rounds, hedging and the merge tree; loading and repair.
 
-mod caller;
+mod access;
 mod coordinator;
 mod copies;
 mod correct;
 mod exact;
+mod fairness;
 mod load;
 mod membership;
 mod pool;
@@ -16,7 +17,8 @@ mod upkeep;
 mod witness;
 mod worker;
 
-pub use caller::{Caller, Role};
+pub use access::history::HistoryEntry;
+pub use access::{Caller, Role};
 pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;
 pub use exact::ExactLimits;

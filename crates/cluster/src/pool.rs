@@ -2,7 +2,7 @@
 //! renews leases and hears cancels.
 //!
 //! There are two lanes, each with threads of its own. Jobs of queries that are not yet usable take the
-//! urgent lane, the oldest query's first. The rest take the background lane, whose threads the kernel sets
+//! urgent lane, in the order of [`crate::fairness`]. The rest take the background lane, whose threads the kernel sets
 //! aside whenever an urgent one wants their core, and leaves about a tenth of it. A shared queue with a
 //! priority would not do: a job cannot be interrupted, and on a slow machine one lasts for seconds.
 //!
@@ -12,7 +12,6 @@
 //! Threads start when there is work for them and end when there has been none, since a thousand idle
 //! workers may share a host.
 
-use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
@@ -22,10 +21,12 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::oneshot;
 
+use crate::fairness::{FairQueue, Share};
+
 const MAX_QUEUED: usize = 16_384;
 const IDLE_LIFE: Duration = Duration::from_secs(10);
 
-/// Sorts in the order of service.
+/// Sorts in the order in which one user's work is served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
     /// An analyst has been waiting since this many microseconds on this process's own clock. It is sent as an age,
@@ -33,22 +34,37 @@ pub enum Priority {
     Urgent {
         #[serde(serialize_with = "to_age", deserialize_with = "from_age")]
         since: i64,
+        share: Share,
     },
     Background,
 }
 
 impl Priority {
     /// For a job that others wait on.
-    pub const FIRST: Self = Self::Urgent { since: i64::MIN };
+    pub const FIRST: Self = Self::Urgent { since: i64::MIN, share: Share::NOBODY };
 
     pub fn urgent_for(age: Duration) -> Self {
-        Self::Urgent { since: now() - age.as_micros() as i64 }
+        Self::Urgent { since: now() - age.as_micros() as i64, share: Share::NOBODY }
+    }
+
+    pub fn of(self, share: Share) -> Self {
+        match self {
+            Self::Urgent { since, .. } => Self::Urgent { since, share },
+            Self::Background => self,
+        }
+    }
+
+    pub fn share(self) -> Share {
+        match self {
+            Self::Urgent { share, .. } => share,
+            Self::Background => Share::NOBODY,
+        }
     }
 
     /// For how long the analyst has been waiting, if one is.
     pub fn age(self) -> Duration {
         match self {
-            Self::Urgent { since } => Duration::from_micros(now().saturating_sub(since).max(0) as u64),
+            Self::Urgent { since, .. } => Duration::from_micros(now().saturating_sub(since).max(0) as u64),
             Self::Background => Duration::ZERO,
         }
     }
@@ -87,7 +103,7 @@ type Ticket = (Priority, u64);
 
 #[derive(Default)]
 struct Queue {
-    jobs: BTreeMap<Ticket, Job>,
+    jobs: FairQueue<Ticket, Job>,
     tickets: u64,
     threads: usize,
 }
@@ -135,7 +151,7 @@ impl Pool {
         }
         queue.tickets += 1;
         let ticket = (priority, queue.tickets);
-        queue.jobs.insert(ticket, job);
+        queue.jobs.push(priority.share(), ticket, job);
         Ok(Place { lane, ticket })
     }
 }
@@ -148,7 +164,7 @@ struct Place<'a> {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let job = self.lane.queue.lock().jobs.remove(&self.ticket);
+        let job = self.lane.queue.lock().jobs.remove(self.ticket.0.share(), self.ticket);
         drop(job);
     }
 }
@@ -157,10 +173,10 @@ impl Lane {
     fn serve(&self) {
         let mut queue = self.queue.lock();
         loop {
-            if let Some((_, job)) = queue.jobs.pop_first() {
+            if let Some(job) = queue.jobs.pop() {
                 ballpark_memory::begin_work();
                 MutexGuard::unlocked(&mut queue, job);
-            } else if self.arrival.wait_for(&mut queue, IDLE_LIFE).timed_out() && queue.jobs.is_empty() {
+            } else if self.arrival.wait_for(&mut queue, IDLE_LIFE).timed_out() && queue.jobs.len() == 0 {
                 queue.threads -= 1;
                 return;
             }
@@ -214,7 +230,7 @@ mod tests {
                 order.lock().push(since);
                 Ok(())
             };
-            let mut job = pool.run(Priority::Urgent { since }, job).boxed();
+            let mut job = pool.run(Priority::Urgent { since, share: Share::NOBODY }, job).boxed();
             assert!((&mut job).now_or_never().is_none());
             jobs.push(job);
         }

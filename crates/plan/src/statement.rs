@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::Stored;
+use ballpark_catalog::{AccessChange, Stored};
 use ballpark_estimate::Limits;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
@@ -30,6 +30,8 @@ pub enum Statement {
         if_exists: bool,
     },
     Write(Box<crate::Write>),
+    /// GRANT, REVOKE and ALTER USER.
+    Access(AccessChange),
     ExplainAnalyze(Box<Statement>),
 }
 

@@ -19,6 +19,10 @@ const UNANSWERED_RETRIES: u8 = 2;
 pub struct Earshot(pub Arc<Socket>);
 
 impl Earshot {
+    pub fn address(&self) -> Option<String> {
+        Some(self.0.peer_addr().ok()?.as_socket()?.ip().to_canonical().to_string())
+    }
+
     pub fn has_client(&self) -> bool {
         // SAFETY: `tcp_info` is plain numbers, and the kernel writes no more of it than `length`.
         let tcp = unsafe {

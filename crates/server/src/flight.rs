@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch};
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow::util::display::array_value_to_string;
 use arrow_flight::decode::FlightRecordBatchStream;
@@ -84,15 +84,24 @@ impl Flight {
         self.0.authenticate(crate::http::bearer(headers.as_ref())).map_err(status)
     }
 
+    async fn describe(&self, sql: &str, headers: &MetadataMap) -> Result<SchemaRef, Status> {
+        let caller = self.caller(headers)?;
+        self.0.describe(sql, precision(self.0.precision(&caller), headers)?, &caller).await.map_err(status)
+    }
+
     async fn plan(&self, sql: String, request: Asked) -> Info {
-        let schema = self.0.describe(&sql, precision(request.metadata())?).await.map_err(status)?;
+        let schema = self.describe(&sql, request.metadata()).await?;
         self.info(&schema, sql::TicketStatementQuery { statement_handle: sql.into() }, request)
     }
 
     async fn run(&self, sql: &str, request: Request<()>) -> Result<Whole, Status> {
         let (headers, earshot) = (request.metadata(), request.extensions().get::<Earshot>().cloned());
         let earshot = earshot.ok_or_else(|| status(Error::bug("a call came without a connection")))?;
-        self.0.whole(sql, precision(headers)?, &self.caller(headers)?, earshot).await.map_err(status)
+        let caller = self.caller(headers)?;
+        self.0
+            .whole(sql, precision(self.0.precision(&caller), headers)?, &caller, earshot)
+            .await
+            .map_err(status)
     }
 
     fn info(&self, schema: &Schema, ticket: impl ProstMessageExt, request: Asked) -> Info {
@@ -131,8 +140,7 @@ impl FlightSqlService for Flight {
         // With parameters, the columns are known only once their values are.
         let mut dataset_schema = Bytes::new();
         if text::parameter_count(&action.query) == 0 {
-            let schema =
-                self.0.describe(&action.query, precision(request.metadata())?).await.map_err(status)?;
+            let schema = self.describe(&action.query, request.metadata()).await?;
             IpcMessage(dataset_schema) = SchemaAsIpc::new(&schema, &IpcWriteOptions::default())
                 .try_into()
                 .map_err(status::<arrow::error::ArrowError>)?;
@@ -208,9 +216,9 @@ impl FlightSqlService for Flight {
         self.info(&command.clone().into_builder().schema(), command, request)
     }
 
-    async fn do_get_tables(&self, command: sql::CommandGetTables, _: Request<Ticket>) -> Rows {
+    async fn do_get_tables(&self, command: sql::CommandGetTables, request: Request<Ticket>) -> Rows {
         let mut listing = command.into_builder();
-        for table in self.0.coordinator.catalog.latest().await.map_err(status)?.tables.values() {
+        for table in self.0.relations(&self.caller(request.metadata())?).await.map_err(status)? {
             let fields = table.schema.fields().iter();
             let fields =
                 fields.map(|field| (**field).clone().with_data_type(widely_known(field.data_type())));
@@ -218,7 +226,7 @@ impl FlightSqlService for Flight {
                 CATALOG,
                 SCHEMA,
                 &table.name,
-                "TABLE",
+                if table.is_view { "VIEW" } else { "TABLE" },
                 &Schema::new(fields.collect::<Vec<_>>()),
             )?;
         }
@@ -236,12 +244,12 @@ impl FlightSqlService for Flight {
     async fn register_sql_info(&self, _: i32, _: &SqlInfo) {}
 }
 
-fn precision(headers: &MetadataMap) -> Result<Precision, Status> {
+fn precision(usual: Precision, headers: &MetadataMap) -> Result<Precision, Status> {
     let set = |precision: Precision, name: &&str| match headers.get(format!("ballpark-{name}")) {
         Some(value) => precision.with(name, value.to_str().unwrap_or_default()),
         None => Ok(precision),
     };
-    SETTINGS.iter().try_fold(Precision::default(), set).map_err(status)
+    SETTINGS.iter().try_fold(usual, set).map_err(status)
 }
 
 fn literal(value: &dyn Array) -> Result<String, Status> {
@@ -273,8 +281,9 @@ fn status<E: Into<Error>>(error: E) -> Status {
         (_, "unauthenticated") => Code::Unauthenticated,
         (_, "forbidden") => Code::PermissionDenied,
         (_, "cancelled") => Code::Cancelled,
+        (_, "timeout") => Code::DeadlineExceeded,
         (_, "unknown_table") => Code::NotFound,
-        (_, "overloaded" | "too_large") => Code::ResourceExhausted,
+        (_, "overloaded" | "too_large" | "too_many_queries") => Code::ResourceExhausted,
         (Kind::User, _) => Code::InvalidArgument,
         (Kind::Transient, _) => Code::Unavailable,
         (Kind::Bug, _) => Code::Internal,

@@ -3,13 +3,17 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use ballpark_cluster::{Caller, Coordinator, LoadRequest, Loaded, QueryRequest, Rows, Update};
+use ballpark_catalog::{QUERY_HISTORY, Setting};
+use ballpark_cluster::{Caller, Coordinator, LoadRequest, Loaded, QueryRequest, Role, Rows, Update};
 use ballpark_error::{Error, Result};
+use futures::StreamExt;
 use futures::stream::BoxStream;
 
 use crate::door::{Door, Visitor};
 use crate::earshot::Earshot;
 use crate::metrics::Metrics;
+use crate::oidc::Oidc;
+use crate::precision::Precision;
 use crate::tokens::Tokens;
 
 pub const MAX_SQL_BYTES: usize = 1 << 20;
@@ -19,23 +23,50 @@ pub struct Gateway {
     pub metrics: Metrics,
     pub door: Arc<Door>,
     tokens: Tokens,
+    pub oidc: Option<Oidc>,
 }
 
 impl Gateway {
-    pub fn new(coordinator: Arc<Coordinator>, tokens: Tokens, door: Arc<Door>) -> Self {
-        Self { metrics: Metrics::new(&coordinator), coordinator, door, tokens }
+    pub fn new(coordinator: Arc<Coordinator>, tokens: Tokens, oidc: Option<Oidc>, door: Arc<Door>) -> Self {
+        Self { metrics: Metrics::new(&coordinator), coordinator, door, tokens, oidc }
     }
 
     /// Makes a guest of a stranger with a valid token. One without is left for `authenticate` to refuse.
     pub fn greet(&self, visitor: &Visitor, token: &str) -> Result<()> {
-        if visitor.is_guest() || self.tokens.authenticate(token).is_err() {
+        if visitor.is_guest() || self.caller(token).is_err() {
             return Ok(());
         }
         visitor.welcome()
     }
 
     pub fn authenticate(&self, token: &str) -> Result<Caller> {
-        self.tokens.authenticate(token).inspect_err(|error| self.metrics.refused(error))
+        self.caller(token).inspect_err(|error| self.metrics.refused(error))
+    }
+
+    fn caller(&self, token: &str) -> Result<Caller> {
+        let session = self.oidc.as_ref().and_then(|oidc| oidc.session(token));
+        session.map_or_else(|| self.tokens.authenticate(token), Ok)
+    }
+
+    pub async fn require_loader(&self, caller: &Caller, table: &str) -> Result<()> {
+        caller.require(Role::Loader, "load")?;
+        caller.require_write(&self.coordinator.catalog.latest().await?.access, table)
+    }
+
+    /// What holds for the caller until a connection or a request says otherwise.
+    pub fn precision(&self, caller: &Caller) -> Precision {
+        let (access, usual) = (&self.coordinator.catalog.known().access, Precision::default());
+        let confidence = caller.setting(access, Setting::Confidence).unwrap_or(usual.confidence);
+        Precision { until: caller.setting(access, Setting::Until), confidence, ..usual }
+    }
+
+    /// Call this before planning, so that whoever reads the history finds the latest of it.
+    pub async fn gather_history_for(&self, sql: &str, caller: &Caller) {
+        if caller.may_read(&self.coordinator.catalog.known().access, QUERY_HISTORY)
+            && sql.to_lowercase().contains(QUERY_HISTORY)
+        {
+            self.coordinator.gather_history().await;
+        }
     }
 
     /// Dropping the stream cancels the query.
@@ -45,16 +76,32 @@ impl Gateway {
         caller: &Caller,
         earshot: Earshot,
     ) -> Result<BoxStream<'static, Update>> {
+        let mut audit =
+            self.audit(caller, if request.resume.is_some() { "resume" } else { "query" }, &request.sql);
+        audit.entry.client = earshot.address();
         let starting = async {
             check_length(&request.sql)?;
+            if request.resume.is_none() {
+                self.gather_history_for(&request.sql, caller).await;
+            }
             self.coordinator.query(request, caller, move || earshot.has_client()).await
         };
-        starting.await.inspect_err(|error| self.metrics.refused(error))
+        let updates = starting.await.inspect_err(|error| {
+            self.metrics.refused(error);
+            audit.refused(error);
+        })?;
+        Ok(updates.inspect(move |update| audit.note(update)).boxed())
     }
 
     pub async fn load(&self, request: LoadRequest, rows: Rows<'static>, caller: &Caller) -> Result<Loaded> {
-        let (began, table, caller) = (Instant::now(), request.table.clone(), &caller.name);
-        let outcome = self.coordinator.unless_cut_off(self.coordinator.load(request, rows)).await;
+        let (began, table) = (Instant::now(), request.table.clone());
+        let mut audit = self.audit(caller, "load", &table);
+        let loading = async {
+            self.require_loader(caller, &table).await?;
+            self.coordinator.load(request, rows).await
+        };
+        let (outcome, caller) = (audit.of(self.coordinator.unless_cut_off(loading)).await, &caller.name);
+        audit.entry.rows_read = outcome.as_ref().ok().map(|loaded| loaded.rows);
         match &outcome {
             Ok(loaded @ Loaded { rows, snapshot, repeated }) => {
                 self.metrics.loaded(loaded, began.elapsed());

@@ -5,6 +5,7 @@
 //! Each of them only translates. None plans a query or talks to a worker, and none outlives its client:
 //! a closed connection drops the query's stream, which is what cancels it.
 
+mod audit;
 mod door;
 mod earshot;
 mod flight;
@@ -12,8 +13,10 @@ mod gateway;
 mod http;
 mod listen;
 mod metrics;
+mod oidc;
 mod postgres;
 mod precision;
+mod relations;
 mod status;
 mod text;
 mod tokens;
@@ -23,6 +26,7 @@ mod wrapper;
 pub use ballpark_cluster::Role;
 pub use http::{Export, FILES_KEY, ImportLine, ImportRequest, Sources};
 pub use listen::{Tls, serve};
+pub use oidc::OidcOptions;
 pub use status::{ColumnStatus, NodeStatus, Status, TableStatus};
 pub use text::{changes_tables, parse_share, statements};
 pub use tokens::{Tokens, parse_role};

@@ -30,6 +30,7 @@ use crate::door::{Door, Visitor};
 use crate::earshot::{Earshot, HEARTBEAT};
 use crate::gateway::Gateway;
 use crate::http;
+use crate::oidc::{Oidc, OidcOptions};
 use crate::postgres::Postgres;
 use crate::tokens::Tokens;
 
@@ -76,11 +77,13 @@ pub async fn serve(
     listener: TcpListener,
     coordinator: Arc<Coordinator>,
     tokens: Tokens,
+    oidc: Option<OidcOptions>,
     tls: Option<Tls>,
     shutdown: CancellationToken,
 ) -> Result<()> {
     let door = Door::new(shutdown);
-    let gateway = Arc::new(Gateway::new(coordinator, tokens, door.clone()));
+    let oidc = oidc.map(|options| Oidc::new(options, coordinator.catalog.secret())).transpose()?;
+    let gateway = Arc::new(Gateway::new(coordinator, tokens, oidc, door.clone()));
     let server = Arc::new(Server {
         routes: http::routes(&gateway),
         postgres: Postgres::new(gateway),

@@ -20,6 +20,7 @@ pub struct Metrics {
     refusals: Family<Label, Counter>,
     loaded_rows: Counter,
     load_seconds: Histogram,
+    catalog_answers: Gauge,
     workers: Family<Label, Gauge>,
     segments: Family<Label, Gauge>,
 }
@@ -31,6 +32,7 @@ impl Metrics {
             refusals: Family::default(),
             loaded_rows: Counter::default(),
             load_seconds: Histogram::new(exponential_buckets(0.01, 4.0, 10)),
+            catalog_answers: Gauge::default(),
             workers: Family::default(),
             segments: Family::default(),
         };
@@ -43,6 +45,7 @@ impl Metrics {
             "From a load's start to its acknowledgment",
             metrics.load_seconds.clone(),
         );
+        registry.register("catalog_answers", "1 while the catalog does", metrics.catalog_answers.clone());
         registry.register("workers", "Workers, by whether they answer", metrics.workers.clone());
         registry.register(
             "segments",
@@ -67,6 +70,7 @@ impl Metrics {
         let set = |family: &Family<Label, Gauge>, state: &str, count: usize| {
             family.get_or_create(&[("state", state.into())]).set(count as i64);
         };
+        self.catalog_answers.set(status.catalog_answers.into());
         let up = status.workers.iter().filter(|worker| worker.up).count();
         set(&self.workers, "up", up);
         set(&self.workers, "down", status.workers.len() - up);

@@ -20,7 +20,7 @@ pub fn statements(script: &str) -> Vec<&str> {
 
 /// Such a statement has an effect and no rows, and must not be sent twice.
 pub fn changes_tables(sql: &str) -> bool {
-    matches!(verb(sql).as_str(), "CREATE" | "DROP" | "ALTER" | "INSERT" | "UPDATE" | "DELETE")
+    ["CREATE", "DROP", "ALTER", "INSERT", "UPDATE", "DELETE", "GRANT", "REVOKE"].contains(&verb(sql).as_str())
 }
 
 /// A statement's first word, in capitals.

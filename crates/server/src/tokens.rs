@@ -1,7 +1,7 @@
 //! Who is asking. A token is a random secret, and the tokens file holds one line for each:
 //!
 //! ```text
-//! NAME ROLE SHA-256-OF-THE-SECRET
+//! NAME ROLE SHA-256-OF-THE-SECRET GROUP...
 //! ```
 //!
 //! Only hashes are stored and compared, so neither the file nor the time that a lookup takes gives a secret
@@ -40,9 +40,11 @@ impl Tokens {
     }
 
     /// Adds a token to the file, which is created if need be, and returns its secret.
-    pub fn issue(path: &Path, name: &str, role: Role) -> Result<String> {
-        if name.is_empty() || name.starts_with('#') || name.contains(char::is_whitespace) {
-            return Err(Error::user("bad_request", "a token's name is one word"));
+    pub fn issue(path: &Path, name: &str, role: Role, groups: &[String]) -> Result<String> {
+        let is_word =
+            |word: &str| !(word.is_empty() || word.starts_with('#') || word.contains(char::is_whitespace));
+        if !is_word(name) || !groups.iter().all(|group| is_word(group)) {
+            return Err(Error::user("bad_request", "the name of a token, or of a group, is one word"));
         }
         let secret = format!("bp_{:032x}", rand::random::<u128>());
         let (role, _) = ROLES.iter().find(|(_, listed)| *listed == role).expect("every role has a name");
@@ -50,7 +52,8 @@ impl Tokens {
         // An editor may have left the last line open, and two entries on one line would lock everybody out.
         let is_open = io::read_to_string(&file)?.ends_with(|last| last != '\n');
         let start = if is_open { "\n" } else { "" };
-        file.write_all(format!("{start}{name} {role} {}\n", hash(&secret)).as_bytes())?;
+        let groups: String = groups.iter().flat_map(|group| [" ", group]).collect();
+        file.write_all(format!("{start}{name} {role} {}{groups}\n", hash(&secret)).as_bytes())?;
         file.sync_all()?;
         Ok(secret)
     }
@@ -65,7 +68,8 @@ impl Tokens {
             })?;
         }
         let caller = known.callers.get(&hash(secret)).cloned();
-        caller.ok_or_else(|| Error::user("unauthenticated", "the token is missing, wrong or revoked"))
+        caller
+            .ok_or_else(|| Error::user("unauthenticated", "the token is missing, wrong, expired or revoked"))
     }
 }
 
@@ -92,11 +96,15 @@ fn read(path: &Path) -> Result<Known> {
         match line.split_whitespace().collect::<Vec<_>>()[..] {
             [] => {}
             [first, ..] if first.starts_with('#') => {}
-            [name, role, hash] => {
+            [name, role, hash, ref groups @ ..] => {
                 let role = parse_role(role).map_err(|error| error.during(place()))?;
-                callers.insert(hash.to_owned(), Caller { name: name.into(), role });
+                let groups = groups.iter().map(|group| group.to_string()).collect();
+                callers.insert(hash.to_owned(), Caller { name: name.into(), role, groups });
             }
-            _ => return Err(Error::user("bad_request", "expected NAME ROLE HASH").during(place())),
+            _ => {
+                return Err(Error::user("bad_request", "expected NAME ROLE HASH, and then any groups")
+                    .during(place()));
+            }
         }
     }
     Ok(Known { edition, callers })
@@ -110,9 +118,9 @@ mod tests {
     fn tokens_are_issued_and_revoked_without_reopening() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("tokens");
-        let first = Tokens::issue(&path, "ada", Role::Admin).unwrap();
+        let first = Tokens::issue(&path, "ada", Role::Admin, &[]).unwrap();
         let tokens = Tokens::open(&path).unwrap();
-        let second = Tokens::issue(&path, "bo", Role::Reader).unwrap();
+        let second = Tokens::issue(&path, "bo", Role::Reader, &[]).unwrap();
         assert_eq!(tokens.authenticate(&first).unwrap().name, "ada");
         assert_eq!(tokens.authenticate(&second).unwrap().role, Role::Reader);
 
@@ -131,7 +139,7 @@ mod tests {
     fn a_token_is_issued_on_a_line_of_its_own() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, format!("ada admin {}", hash("secret"))).unwrap();
-        let issued = Tokens::issue(file.path(), "bo", Role::Reader).unwrap();
+        let issued = Tokens::issue(file.path(), "bo", Role::Reader, &[]).unwrap();
         let tokens = Tokens::open(file.path()).unwrap();
         assert!(tokens.authenticate("secret").is_ok() && tokens.authenticate(&issued).is_ok());
     }

@@ -32,12 +32,19 @@ pub struct Whole {
 
 impl Gateway {
     /// The columns that [`Self::whole`] will give: none for a statement without rows.
-    pub async fn describe(&self, sql: &str, precision: Precision) -> Result<SchemaRef> {
+    pub async fn describe(&self, sql: &str, precision: Precision, caller: &Caller) -> Result<SchemaRef> {
+        // Most drivers ask this first, and never send a query that it refuses.
+        let columns = self.columns(sql, precision, caller).await;
+        columns.inspect_err(|error| self.audit(caller, "query", sql).refused(error))
+    }
+
+    async fn columns(&self, sql: &str, precision: Precision, caller: &Caller) -> Result<SchemaRef> {
         check_length(sql)?;
-        if let Some((_, plan)) = self.wrapper(sql).await? {
+        self.gather_history_for(sql, caller).await;
+        if let Some((_, plan)) = self.wrapper(sql, caller).await? {
             return Ok(columns(&plan.schema, &[], false));
         }
-        Ok(match self.coordinator.plan(sql).await? {
+        Ok(match self.coordinator.plan(sql, caller).await? {
             Statement::Online(plan) if precision.until.is_some() => {
                 columns(&plan.schema, &plan.finish.estimated_columns(), precision.bounds)
             }
@@ -47,9 +54,10 @@ impl Gateway {
             Statement::ExplainAnalyze(_) => {
                 Schema::new(vec![Field::new("analysis", DataType::Utf8, true)]).into()
             }
-            Statement::CreateTable { .. } | Statement::DropTable { .. } | Statement::Write(_) => {
-                Schema::empty().into()
-            }
+            Statement::CreateTable { .. }
+            | Statement::DropTable { .. }
+            | Statement::Write(_)
+            | Statement::Access(_) => Schema::empty().into(),
         })
     }
 
@@ -61,7 +69,7 @@ impl Gateway {
         earshot: Earshot,
     ) -> Result<Whole> {
         check_length(sql)?;
-        let Some((Wrapper { subquery, .. }, plan)) = self.wrapper(sql).await? else {
+        let Some((Wrapper { subquery, .. }, plan)) = self.wrapper(sql, caller).await? else {
             let last = self.last_update(sql, precision, caller, earshot).await?;
             let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
             let rows = match changes_tables(sql) {
@@ -79,16 +87,17 @@ impl Gateway {
     }
 
     /// The SQL's wrapper and its plan, if it names a subquery's bounds and so has no plan as it stands.
-    async fn wrapper(&self, sql: &str) -> Result<Option<(Wrapper, ExactPlan)>> {
+    async fn wrapper(&self, sql: &str, caller: &Caller) -> Result<Option<(Wrapper, ExactPlan)>> {
         let lower = sql.to_lowercase();
         let lacks_column = |error: Error| error.code == "unknown_column";
         if !(lower.contains("_low") || lower.contains("_high"))
-            || !self.coordinator.plan(sql).await.is_err_and(lacks_column)
+            || !self.coordinator.plan(sql, caller).await.is_err_and(lacks_column)
         {
             return Ok(None);
         }
         for wrapper in Wrapper::candidates(sql) {
-            let Ok(Statement::Online(subquery)) = self.coordinator.plan(&wrapper.subquery).await else {
+            let Ok(Statement::Online(subquery)) = self.coordinator.plan(&wrapper.subquery, caller).await
+            else {
                 continue;
             };
             let estimated = subquery.finish.estimated_columns();

@@ -2,7 +2,8 @@
 //!
 //! The half-width keeps one significant digit, or two if it begins with 1 or 2, and the value is rounded to
 //! the same place. The half-width is then rounded up, so the interval that is shown holds the one that was
-//! stated: 74.9312 between 74.1203 and 75.7421 is shown as `74.9 ± 0.9`.
+//! stated: 74.9312 between 74.1203 and 75.7421 is shown as `74.9 ± 0.9`. However narrow it is, no more is
+//! shown than six digits or two decimals, whichever is finer.
 
 /// The value, and what follows it.
 pub fn estimate(value: f64, low: Option<f64>, high: Option<f64>) -> (String, String) {
@@ -10,10 +11,11 @@ pub fn estimate(value: f64, low: Option<f64>, high: Option<f64>) -> (String, Str
         (Some(low), Some(high)) if low == high => (plain(value), "± 0".into()),
         (Some(low), Some(high)) => {
             let half_width = (high - value).max(value - low);
-            let place = place(half_width, if leading_digit(half_width) < 3.0 { 2 } else { 1 });
+            let finest = if value == 0.0 { i32::MIN } else { place(value, 6).min(-2) };
+            let place = place(half_width, if leading_digit(half_width) < 3.0 { 2 } else { 1 }).max(finest);
             let unit = 10f64.powi(place);
             let shown = (value / unit).round() * unit;
-            let half_width = ((high - shown).max(shown - low) / unit - 1e-9).ceil() * unit;
+            let half_width = ((high - shown).max(shown - low) / unit - 1e-9).ceil().max(1.0) * unit;
             (at_place(shown, place), format!("± {}", at_place(half_width, place)))
         }
         (Some(low), None) => (format!("≥ {}", plain(low)), String::new()),
@@ -73,6 +75,7 @@ mod tests {
         assert_eq!(text(74.9312, Some(74.1203), Some(75.7421)), "74.9 ± 0.9");
         assert_eq!(text(-1234567.0, Some(-1246000.0), Some(-1223134.0)), "-1,235,000 ± 12,000");
         assert_eq!(text(-0.0001, Some(-0.5), Some(0.4998)), "0.0 ± 0.5");
+        assert_eq!(text(1234.5, Some(1234.5 - 8e-9), Some(1234.5 + 8e-9)), "1,234.50 ± 0.01");
         assert_eq!(text(31.456, None, None), "~31 ± ?");
         assert_eq!(text(7.25, Some(7.25), None), "≥ 7.25 ");
         assert_eq!(plain(1200.0), "1,200");
@@ -85,7 +88,7 @@ mod tests {
             let [shown, spread] = [shown, spread].map(|text| text.replace([',', '±', ' '], "").parse::<f64>().unwrap());
             let slack = 1.0 + 1e-6;
             prop_assert!(shown - spread * slack <= value - below && value + above <= shown + spread * slack);
-            prop_assert!(spread <= 1.5 * below.max(above));
+            prop_assert!(spread <= (1.5 * below.max(above)).max(0.02));
         }
     }
 }

@@ -70,6 +70,9 @@ pub enum Command {
         /// reader, loader or admin
         #[arg(long, value_parser = parse_role, default_value = "reader")]
         role: Role,
+        /// A group that they are in, for grants, settings and saved queries. May be repeated
+        #[arg(long)]
+        group: Vec<String>,
         /// The coordinators' tokens file
         #[arg(long)]
         file: PathBuf,
@@ -112,8 +115,8 @@ impl Command {
             Self::Retire { worker } => Client::from_env()?.retire(&worker).await,
             Self::Backup { dir } => backup::back_up(&Client::from_env()?, &dir).await,
             Self::Restore { dir, tables } => backup::restore(&Client::from_env()?, &dir, &tables).await,
-            Self::Token { name, role, file } => {
-                Ok(writeln!(stdout(), "{}", Tokens::issue(&file, &name, role)?)?)
+            Self::Token { name, role, group, file } => {
+                Ok(writeln!(stdout(), "{}", Tokens::issue(&file, &name, role, &group)?)?)
             }
         }
     }

@@ -13,6 +13,7 @@ use ballpark_transport::Credentials;
 use tokio_util::sync::CancellationToken;
 
 use super::idle::KEEP_FREED;
+use super::oidc::OidcFlags;
 use super::{
     AddressFlags, MemoryFlags, NodeFlags, announce_ready, catalog_access, cores, listen, occupy,
     start_logging, until_stopped,
@@ -71,6 +72,8 @@ pub struct CoordinatorCommand {
     /// The most MiB that the groups of all running queries may take [default: an eighth of the machine]
     #[arg(long, env = "BALLPARK_QUERY_MEMORY")]
     query_memory: Option<u32>,
+    #[command(flatten)]
+    oidc: OidcFlags,
 }
 
 impl CoordinatorCommand {
@@ -84,6 +87,7 @@ impl CoordinatorCommand {
         let _folder = occupy(&self.node.data_dir)?;
         let credentials = Credentials::load(&self.node.credentials)?;
         let tokens = Tokens::open(&self.tokens.clone().unwrap_or(self.node.credentials.join("tokens")))?;
+        let oidc = self.oidc.options()?;
         let tls = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());
         let tls = tls.map(|(certificate, key)| Tls::load(certificate, key)).transpose()?;
         if tls.is_none() && !self.clients.ip().is_loopback() {
@@ -103,7 +107,7 @@ impl CoordinatorCommand {
             announce_ready();
             // SIGTERM waits for queries and loads to end. Ctrl-C does not.
             tokio::select! {
-                served = ballpark_server::serve(clients, coordinator.clone(), tokens, tls, shutdown.clone()) => served,
+                served = ballpark_server::serve(clients, coordinator.clone(), tokens, oidc, tls, shutdown.clone()) => served,
                 interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
             }
         };

@@ -53,7 +53,7 @@ impl CredentialsCommand {
     pub fn generate(&self) -> Result<FirstTokens> {
         Credentials::generate(&self.dir)?;
         Credentials::generate_for(self.dir.join(CATALOG_FOLDER), &self.catalog_hosts)?;
-        let issue = |name, role| Tokens::issue(&self.dir.join("tokens"), name, role);
+        let issue = |name, role| Tokens::issue(&self.dir.join("tokens"), name, role, &[]);
         Ok(FirstTokens {
             admin: issue("admin", Role::Admin)?,
             loader: issue("loader", Role::Loader)?,

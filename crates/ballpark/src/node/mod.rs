@@ -7,6 +7,7 @@ mod coordinator;
 mod credentials;
 mod idle;
 mod member;
+mod oidc;
 mod worker;
 
 use std::fs::File;

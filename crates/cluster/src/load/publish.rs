@@ -6,8 +6,8 @@ use ballpark_plan::{CorrectionPlan, Statement, Write, quoted};
 use serde::{Deserialize, Serialize};
 
 use super::Loaded;
-use crate::Coordinator;
 use crate::correct::Besides;
+use crate::{Caller, Coordinator, Role};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Publish {
@@ -67,7 +67,9 @@ impl Coordinator {
 
     pub(crate) async fn plan_deletion(&self, table: &str, condition: Option<&str>) -> Result<CorrectionPlan> {
         let condition = condition.map_or(String::new(), |condition| format!(" WHERE {condition}"));
-        match self.plan(&format!("DELETE FROM {}{condition}", quoted(table))).await? {
+        // Only an admin gets this far.
+        let admin = Caller::new(&self.name, Role::Admin);
+        match self.plan(&format!("DELETE FROM {}{condition}", quoted(table)), &admin).await? {
             Statement::Write(ref write) if let Write::Correct(plan) = &**write => Ok(plan.clone()),
             _ => Err(Error::bug("a DELETE was planned as something else")),
         }

@@ -27,7 +27,7 @@ mod write;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use ballpark_catalog::Snapshot;
+use ballpark_catalog::{Setting, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_plan::Statement;
 use ballpark_transport::Peers;
@@ -49,10 +49,11 @@ use self::ripple::Ended;
 use self::run::Run;
 use self::statement::{Query, Reading};
 pub use self::update::{QueryRequest, RunningQuery, State, Update};
+use crate::fairness::Share;
 use crate::pool::Priority;
 use crate::scatter::Crew;
 use crate::task::{Dispatcher, Memory};
-use crate::{Caller, Coordinator};
+use crate::{Caller, Coordinator, access};
 
 /// What the queries of one coordinator share.
 pub(crate) struct Queries {
@@ -87,11 +88,6 @@ impl Queries {
         }
     }
 
-    fn admit(&self, is_resumed: bool) -> Result<(Ticket, Admitted)> {
-        let ticket = if is_resumed { Ok(self.admission.readmit()) } else { self.admission.admit() };
-        ticket.and_then(|ticket| Ok((ticket, self.registry.admit()?))).inspect_err(|_| self.metrics.refused())
-    }
-
     /// Whether a worker has lately been far slower than the others.
     pub fn is_shunned(&self, worker: &str) -> bool {
         self.dispatcher.crew.is_shunned(&worker.into())
@@ -104,14 +100,29 @@ impl Queries {
 }
 
 impl Coordinator {
+    fn admit_query(&self, caller: &Caller, is_resumed: bool) -> Result<(Ticket, Admitted)> {
+        let Queries { admission, registry, metrics, .. } = &self.queries;
+        let most = caller
+            .setting(&self.catalog.known().access, Setting::MaxQueries)
+            .map_or(usize::MAX, |most| most as usize);
+        let admit = || {
+            // A resumed query may come from a coordinator where its user had as many again.
+            let admitted =
+                registry.admit(&caller.name, most.saturating_mul(if is_resumed { 2 } else { 1 }))?;
+            // An overload is not the doing of a user who is waiting for nothing else.
+            let ticket =
+                if is_resumed || admitted.rivals == 0 { admission.readmit() } else { admission.admit()? };
+            Ok((ticket, admitted))
+        };
+        admit().inspect_err(|_| metrics.refused())
+    }
+
     /// Plans a statement without running it. It is admitted, and waits its turn, like any query.
-    pub async fn plan(&self, sql: &str) -> Result<Statement> {
-        let _admitted = self.queries.admit(false)?;
-        let (snapshot, sql) = (self.newest_snapshot().await?, sql.to_owned());
-        self.queries
-            .planner
-            .plan(Priority::urgent_for(Duration::ZERO), move || ballpark_plan::plan(&sql, &snapshot))
-            .await
+    pub async fn plan(&self, sql: &str, caller: &Caller) -> Result<Statement> {
+        let (_ticket, admitted) = self.admit_query(caller, false)?;
+        let plan = self.planning(&QueryRequest::new(sql), self.newest_snapshot().await?, caller);
+        let share = Share::new(&caller.name, admitted.rivals);
+        self.queries.planner.plan(Priority::urgent_for(Duration::ZERO).of(share), plan).await
     }
 
     /// Runs one statement. The stream ends with an update in a final state; dropping it sooner cancels.
@@ -126,7 +137,7 @@ impl Coordinator {
         request.check()?;
         let open = |token: &String| Bookmark::open(token, &self.secret, &request.sql, caller);
         let resumed = request.resume.as_ref().map(open).transpose()?;
-        let (ticket, admitted) = self.queries.admit(resumed.is_some())?;
+        let (ticket, admitted) = self.admit_query(caller, resumed.is_some())?;
         let _arriving = self.queries.planner.arrive();
 
         let (snapshot, bookmark) = match resumed {
@@ -136,12 +147,15 @@ impl Coordinator {
                 (snapshot.clone(), Bookmark::new(&request, caller, asked, snapshot.version))
             }
         };
-        let urgent = Priority::urgent_for(bookmark.age());
+        let urgent = Priority::urgent_for(bookmark.age()).of(Share::new(&caller.name, admitted.rivals));
+        let timeout = caller
+            .setting(&self.catalog.known().access, Setting::StatementTimeout)
+            .map(Duration::from_secs_f64);
         let mut planning = self.clone().plan_query(&request, &snapshot, urgent, caller).boxed();
         let (query, planning) = tokio::select! {
             biased;
             query = &mut planning => (query?, None),
-            Some(outline) = self.outline(&request, &snapshot), if request.may_leave => (outline, Some(planning)),
+            Some(outline) = self.outline(&request, &snapshot, caller), if request.may_leave => (outline, Some(planning)),
         };
         let helm = steer::Helm::of(&query);
         helm.turn(request.focus.clone())?;
@@ -166,7 +180,7 @@ impl Coordinator {
         };
 
         let listed = admitted.list(run.publisher.owner(), &run.request.sql, &feed, helm);
-        let task = tokio::spawn(run.finish(query, feed.cancellation(), has_client).instrument(span));
+        let task = tokio::spawn(run.finish(query, timeout, feed.cancellation(), has_client).instrument(span));
         Ok(feed.into_stream((listed, AbortOnDropHandle::new(task))))
     }
 
@@ -177,16 +191,30 @@ impl Coordinator {
         urgent: Priority,
         caller: &Caller,
     ) -> impl Future<Output = Result<Query>> + use<> {
-        let (avoided, sql, snapshot, caller) =
-            (request.avoided_sources(), request.sql.clone(), snapshot.clone(), caller.clone());
-        let plan = move || ballpark_plan::plan_avoiding(&avoided, &sql, &snapshot);
+        let (plan, caller) = (self.planning(request, snapshot.clone(), caller), caller.clone());
         async move { self.prepare(self.queries.planner.plan(urgent, plan).await?, &caller).await }
     }
 
+    /// The job that makes a plan, if the caller's grants of the moment allow it.
+    fn planning(
+        &self,
+        request: &QueryRequest,
+        snapshot: Arc<Snapshot>,
+        caller: &Caller,
+    ) -> impl FnOnce() -> Result<Statement> + use<> {
+        let (avoided, sql, caller) = (request.avoided_sources(), request.sql.clone(), caller.clone());
+        let grants = self.catalog.known().access.clone();
+        move || access::plan(&caller, &grants, &avoided, &sql, &snapshot)
+    }
+
     /// Enough for a first line. Only a query that reads rows has an outline.
-    async fn outline(&self, request: &QueryRequest, snapshot: &Arc<Snapshot>) -> Option<Query> {
-        let (sql, snapshot) = (request.sql.clone(), snapshot.clone());
-        let outline = self.queries.planner.outline(move || ballpark_plan::plan(&sql, &snapshot.emptied()));
+    async fn outline(
+        &self,
+        request: &QueryRequest,
+        snapshot: &Arc<Snapshot>,
+        caller: &Caller,
+    ) -> Option<Query> {
+        let outline = self.queries.planner.outline(self.planning(request, snapshot.emptied().into(), caller));
         let reading = match outline.await.ok()? {
             Statement::Online(plan) => Reading::Online(Arc::new(plan)),
             Statement::Exact(plan) if request.focus.is_none() => Reading::Exact(Box::new(plan)),

@@ -27,7 +27,7 @@ use crate::pool::Priority;
 use crate::task::{Effort, Harvest, Job, Stage, Supplies};
 
 /// The relative half-width at which an answer is usable.
-const USABLE: f64 = 0.01;
+pub(super) const USABLE: f64 = 0.01;
 
 /// Most analysts cancel at the first usable update. Nothing more is read until they have had time to.
 const GRACE: Duration = Duration::from_millis(50);

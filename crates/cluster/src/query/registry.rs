@@ -1,6 +1,6 @@
-//! The queries in progress on this coordinator, and how many it admits.
+//! The queries in progress on this coordinator, and how many it admits, in all and of each user.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -8,6 +8,7 @@ use ballpark_error::{Error, Result};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use super::online::USABLE;
 use super::publisher::Feed;
 use super::steer::{Helm, Steer};
 use super::{RunningQuery, Update};
@@ -23,6 +24,7 @@ pub(super) struct Registry(Mutex<Places>);
 struct Places {
     /// Empty while a query is being planned.
     taken: BTreeMap<u64, Option<Entry>>,
+    by_user: HashMap<String, BTreeSet<u64>>,
     issued: u64,
 }
 
@@ -40,11 +42,24 @@ struct Entry {
 pub(super) struct Admitted {
     registry: Arc<Registry>,
     place: u64,
+    user: String,
+    /// How many other queries of its user were waiting for a usable answer when it came.
+    pub rivals: usize,
 }
 
 impl Registry {
-    pub fn admit(self: &Arc<Self>) -> Result<Admitted> {
+    /// The user may have `most` queries here at once.
+    pub fn admit(self: &Arc<Self>, user: &str, most: usize) -> Result<Admitted> {
         let mut places = self.0.lock();
+        let own = places.by_user.get(user).into_iter().flatten();
+        let is_waiting = |place: &&u64| places.taken[place].as_ref().is_none_or(|entry| !entry.is_usable());
+        let (running, rivals) = (own.clone().count(), own.filter(is_waiting).count());
+        if running >= most {
+            let advice =
+                format!("wait or cancel one, or ask an admin for ALTER USER \"{user}\" SET max_queries");
+            let message = format!("{user} is running {running} queries here, and may run no more; {advice}");
+            return Err(Error::user("too_many_queries", message));
+        }
         if places.taken.len() >= MAX_QUERIES {
             let advice = "cancel some, try another coordinator, or try again shortly";
             let message = format!("this coordinator is running {MAX_QUERIES} queries already; {advice}");
@@ -53,7 +68,8 @@ impl Registry {
         places.issued += 1;
         let place = places.issued;
         places.taken.insert(place, None);
-        Ok(Admitted { registry: self.clone(), place })
+        places.by_user.entry(user.into()).or_default().insert(place);
+        Ok(Admitted { registry: self.clone(), place, user: user.into(), rivals })
     }
 
     pub fn len(&self) -> usize {
@@ -95,6 +111,10 @@ impl Places {
 }
 
 impl Entry {
+    fn is_usable(&self) -> bool {
+        self.latest.lock().answer.error.is_some_and(|error| error.stated <= USABLE)
+    }
+
     fn describe(&self) -> RunningQuery {
         let latest = self.latest.lock();
         RunningQuery {
@@ -128,7 +148,11 @@ impl Admitted {
 
 impl Drop for Admitted {
     fn drop(&mut self) {
-        self.registry.0.lock().taken.remove(&self.place);
+        let mut places = self.registry.0.lock();
+        places.taken.remove(&self.place);
+        if places.by_user.get_mut(&self.user).is_some_and(|own| own.remove(&self.place) && own.is_empty()) {
+            places.by_user.remove(&self.user);
+        }
     }
 }
 
@@ -139,9 +163,10 @@ mod tests {
     #[test]
     fn a_full_coordinator_refuses_until_a_query_ends() {
         let registry = Arc::new(Registry::default());
-        let mut admitted: Vec<_> = (0..MAX_QUERIES).map(|_| registry.admit().unwrap()).collect();
-        assert!(registry.admit().is_err_and(|error| error.code == "overloaded"));
+        let mut admitted: Vec<_> =
+            (0..MAX_QUERIES).map(|_| registry.admit("ada", usize::MAX).unwrap()).collect();
+        assert!(registry.admit("ada", usize::MAX).is_err_and(|error| error.code == "overloaded"));
         admitted.pop();
-        assert!(registry.admit().is_ok());
+        assert!(registry.admit("ada", usize::MAX).is_ok());
     }
 }

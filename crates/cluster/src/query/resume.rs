@@ -101,7 +101,7 @@ mod tests {
 
     #[test]
     fn a_clock_that_is_a_day_out_hardly_changes_a_resumed_querys_age() {
-        let (caller, day) = (Caller { name: "ann".into(), role: Role::Reader }, Duration::from_secs(86_400));
+        let (caller, day) = (Caller::new("ann", Role::Reader), Duration::from_secs(86_400));
         for asked in [SystemTime::now() - day, SystemTime::now() + day] {
             let bookmark = Bookmark::new(&QueryRequest::new("SELECT 1"), &caller, asked, 17);
             let bookmark = Bookmark { age_at_round: Duration::from_secs(30), ..bookmark };
@@ -111,7 +111,7 @@ mod tests {
 
     #[test]
     fn a_token_opens_only_unaltered_for_its_owner_and_its_sql() {
-        let caller = |name: &str, role| Caller { name: name.into(), role };
+        let caller = Caller::new;
         let ann = caller("ann", Role::Reader);
         let bookmark = Bookmark::new(&QueryRequest::new("SELECT 1"), &ann, SystemTime::now(), 17);
         let token = bookmark.seal(b"secret");

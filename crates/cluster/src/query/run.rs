@@ -69,6 +69,7 @@ impl Run {
     pub async fn finish(
         mut self,
         query: Either<Query, BoxFuture<'static, Result<Query>>>,
+        timeout: Option<Duration>,
         cancellation: CancellationToken,
         has_client: impl Fn() -> bool,
     ) {
@@ -85,7 +86,11 @@ impl Run {
             match query {
                 Query::Answered(_) => Ok(None),
                 Query::Reads { reading, analyze } => {
-                    self.read_while(has_client, &reading, analyze).await.map(Some)
+                    let overdue = overdue(timeout, self.urgent.age());
+                    tokio::select! {
+                        ending = self.read_while(has_client, &reading, analyze) => ending.map(Some),
+                        error = overdue => Err(error),
+                    }
                 }
                 Query::Writes(write) => Ok(Some(Ending::Exact(lines("result", [self.write(&write).await?])))),
             }
@@ -198,6 +203,14 @@ async fn until_better_elsewhere(coordinator: &Coordinator, is_waiting: impl Fn()
             return coordinator.cut_off("resume the query on another");
         }
     }
+}
+
+/// A resumed query keeps its `age`, so moving it gains no time.
+async fn overdue(timeout: Option<Duration>, age: Duration) -> Error {
+    let Some(timeout) = timeout else { return std::future::pending().await };
+    tokio::time::sleep(timeout.saturating_sub(age)).await;
+    let advice = "stop at an error such as 1%, or ask an admin for ALTER USER ... SET statement_timeout";
+    Error::user("timeout", format!("the query ran for longer than its user's limit of {timeout:?}; {advice}"))
 }
 
 async fn until(holds: impl Fn() -> bool) {

@@ -82,12 +82,13 @@ impl Coordinator {
                     dropped => dropped.map(|_| format!("dropped {name}"))?,
                 }
             }
+            Statement::Access(change) => self.define(Change::Access(change)).await.map(|()| "done".into())?,
             _ => return Err(Error::user("unsupported", "EXPLAIN ANALYZE takes a SELECT")),
         };
         Ok(Query::Answered(lines("result", [outcome])))
     }
 
-    pub(super) async fn define(&self, change: Change) -> Result<()> {
+    pub(crate) async fn define(&self, change: Change) -> Result<()> {
         let version = self.catalog.commit(change).await?.version;
         // No row depends on it yet, so it need not wait for workers that are down.
         let _ = self.witness(version).await;

@@ -5,7 +5,7 @@
 //! late, are taken for dead, and their work is done again, so that an overloaded cluster finishes less and less.
 //! Rounds therefore wait here, where waiting costs nothing.
 //!
-//! The oldest query's goes first. If all took turns, a backlog would advance together, and nothing in it would end
+//! The oldest query's goes first, as far as that is fair among users. If all took turns, a backlog would advance together, and nothing in it would end
 //! for a long time. But some places go to the round that has waited longest, so that a giant starves nobody.
 
 use std::collections::VecDeque;
@@ -14,6 +14,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use crate::fairness::FairQueue;
 use crate::pool::Priority;
 
 /// At 32 partitions that is a round for each of 192 queries; at 512, for 12.
@@ -79,7 +80,11 @@ impl Lane {
     fn next(&self) -> Option<Waiter> {
         let Queue { taken, granted, waiting } = &mut *self.queue.lock();
         waiting.retain(|waiter| !waiter.grant.is_closed());
-        let oldest = (0..waiting.len()).min_by_key(|&at| waiting[at].seniority)?;
+        let mut line = FairQueue::default();
+        for (at, waiter) in waiting.iter().enumerate() {
+            line.push(waiter.seniority.share(), (waiter.seniority, at), at);
+        }
+        let oldest = line.pop()?;
         let at = if (*granted + 1).is_multiple_of(IN_TURN_EVERY) { 0 } else { oldest };
         if *taken + waiting[at].partitions > self.partitions {
             return None;
@@ -119,7 +124,8 @@ mod tests {
     #[tokio::test]
     async fn the_oldest_query_goes_first_but_not_every_time() {
         let throttle = Throttle::new();
-        let admit = |since| throttle.admit(Priority::Background, Priority::Urgent { since }, GIANT);
+        let share = Priority::FIRST.share();
+        let admit = |since| throttle.admit(Priority::Background, Priority::Urgent { since, share }, GIANT);
         let first = admit(0).await;
         let mut waiting: FuturesUnordered<_> =
             [9, 4, 3, 2, 1].map(|since| admit(since).map(move |_| since)).into_iter().collect();

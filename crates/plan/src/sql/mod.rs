@@ -40,6 +40,21 @@ pub fn check_limits(sql: &str) -> Result<()> {
     parse::parse(sql).map(drop)
 }
 
+/// The tables and views that a statement is written with, by the last part of their names, and its WITH tables
+/// too. `None` unless it is one of the statements that only read.
+pub fn relations_read(sql: &str) -> Result<Option<Vec<String>>> {
+    let mut statement = parse::parse(sql)?;
+    while let ast::Statement::Explain { statement: inner, .. } = statement {
+        statement = *inner;
+    }
+    let mut names = Vec::new();
+    let _ = ast::visit_relations(&statement, |name| {
+        names.extend(name.0.last().and_then(|part| Some(part.as_ident()?.value.clone())));
+        std::ops::ControlFlow::<()>::Continue(())
+    });
+    Ok(matches!(statement, ast::Statement::Query(_) | ast::Statement::ExplainTable { .. }).then_some(names))
+}
+
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
     plan_avoiding(&[], sql, snapshot)
 }

@@ -12,7 +12,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use ballpark_cluster::Coordinator;
+use ballpark_cluster::{Caller, Coordinator};
 use ballpark_error::{Error, Result};
 use ballpark_storage::Segment;
 use futures::stream::BoxStream;
@@ -51,7 +51,10 @@ pub async fn export(
         Export::Table(view) if gateway.coordinator.catalog.latest().await?.views.contains_key(&view) => {
             format!("SELECT * FROM {}", ballpark_plan::quoted(&view))
         }
-        Export::Table(table) => return reply(rows_of(&gateway.coordinator, &table).await?),
+        Export::Table(table) => {
+            let rows = rows_of(&gateway.coordinator, &table, &caller);
+            return reply(gateway.audit(&caller, "export", &table).of(rows).await?);
+        }
         Export::Sql(sql) if changes_tables(&sql) => {
             return Err(Error::user("bad_sql", "export a SELECT").into());
         }
@@ -61,8 +64,13 @@ pub async fn export(
     reply((rows.schema(), stream::iter([Ok(vec![rows])]).boxed()))
 }
 
-async fn rows_of(coordinator: &Arc<Coordinator>, table: &str) -> Result<(SchemaRef, Batches)> {
+async fn rows_of(
+    coordinator: &Arc<Coordinator>,
+    table: &str,
+    caller: &Caller,
+) -> Result<(SchemaRef, Batches)> {
     let (snapshot, coordinator) = (coordinator.catalog.latest().await?, coordinator.clone());
+    caller.require_read(&snapshot.access, table)?;
     let (table, version) = (snapshot.table(table)?.clone(), snapshot.version);
     let schema = table.schema.clone();
     let batches = stream::iter(Vec::from_iter(table.segments.iter().cloned())).map(move |stored| {

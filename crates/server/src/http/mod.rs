@@ -4,6 +4,7 @@ mod console;
 mod export;
 mod load;
 mod parameters;
+mod people;
 mod render;
 
 use std::convert::Infallible;
@@ -50,6 +51,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
         .route_service("/arrow.flight.protocol.FlightService/{method}", Flight::service(gateway.clone()))
+        .merge(people::routes())
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .fallback(async || Refusal(Error::user("not_found", "there is nothing at this path")))
@@ -115,7 +117,7 @@ async fn cancel(
     Authenticated(caller): Authenticated,
     Path(id): Path<String>,
 ) -> Result<Json<Value>, Refusal> {
-    gateway.coordinator.cancel(&id, &caller).await?;
+    gateway.audit(&caller, "cancel", &id).of(gateway.coordinator.cancel(&id, &caller)).await?;
     Ok(Json(json!({ "query_id": id })))
 }
 
@@ -137,8 +139,11 @@ async fn retire(
     Authenticated(caller): Authenticated,
     Path(name): Path<String>,
 ) -> Result<Json<Value>, Refusal> {
-    caller.require(Role::Admin, "retire a worker")?;
-    gateway.coordinator.retire(&name).await?;
+    let retiring = async {
+        caller.require(Role::Admin, "retire a worker")?;
+        gateway.coordinator.retire(&name).await
+    };
+    gateway.audit(&caller, "retire", &name).of(retiring).await?;
     Ok(Json(json!({ "retiring": name })))
 }
 
@@ -146,8 +151,11 @@ async fn backup(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
 ) -> Result<Json<Backup>, Refusal> {
-    caller.require(Role::Admin, "back up")?;
-    Ok(Json(gateway.coordinator.backup().await?))
+    let listing = async {
+        caller.require(Role::Admin, "back up")?;
+        gateway.coordinator.backup().await
+    };
+    Ok(Json(gateway.audit(&caller, "backup", "").of(listing).await?))
 }
 
 async fn segment_file(
@@ -162,14 +170,19 @@ async fn segment_file(
 /// A table's Arrow schema, which a loader needs in order to read text as the right types.
 async fn table(
     State(gateway): State<Arc<Gateway>>,
-    _: Authenticated,
+    Authenticated(caller): Authenticated,
     Path(name): Path<String>,
 ) -> Result<Json<SchemaRef>, Refusal> {
-    Ok(Json(gateway.coordinator.catalog.latest().await?.table(&name)?.schema.clone()))
+    let snapshot = gateway.coordinator.catalog.latest().await?;
+    caller.require_read(&snapshot.access, &name)?;
+    Ok(Json(snapshot.table(&name)?.schema.clone()))
 }
 
 async fn status(State(gateway): State<Arc<Gateway>>, Authenticated(caller): Authenticated) -> Json<Status> {
-    Json(Status::gather(&gateway.coordinator, &caller).await)
+    let mut status = Status::gather(&gateway.coordinator, &caller).await;
+    let access = &gateway.coordinator.catalog.known().access;
+    status.tables.retain(|table| caller.may_read(access, &table.name));
+    Json(status)
 }
 
 async fn metrics(State(gateway): State<Arc<Gateway>>, Authenticated(caller): Authenticated) -> Response {
@@ -224,7 +237,7 @@ impl IntoResponse for Refusal {
             (_, "not_found" | "unknown_query") => StatusCode::NOT_FOUND,
             (_, "bad_method") => StatusCode::METHOD_NOT_ALLOWED,
             (_, "too_large") => StatusCode::PAYLOAD_TOO_LARGE,
-            (_, "overloaded") => StatusCode::TOO_MANY_REQUESTS,
+            (_, "overloaded" | "too_many_queries") => StatusCode::TOO_MANY_REQUESTS,
             (Kind::User, _) => StatusCode::BAD_REQUEST,
             (Kind::Transient, _) => StatusCode::SERVICE_UNAVAILABLE,
             (Kind::Bug, _) => StatusCode::INTERNAL_SERVER_ERROR,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
+use ballpark_cluster::Caller;
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
@@ -123,7 +124,9 @@ impl Command {
             ["reset", name @ ..] => Self::Set(name.concat(), None),
             ["show", "transaction", "isolation", "level"] => Self::Show("transaction_isolation".into()),
             ["show", "ballpark", ".", name] => Self::Show(format!("ballpark.{name}")),
-            ["show", name] if *name != "tables" => Self::Show(name.to_string()),
+            ["show", name] if !["tables", "views", "grants", "projections"].contains(name) => {
+                Self::Show(name.to_string())
+            }
             ["deallocate", .., name] => Self::Deallocate(name.to_string()),
             ["discard", "all"] => Self::Discard,
             ["copy", ..] => Self::Copy,
@@ -138,18 +141,21 @@ impl Session {
         Self { gateway, earshot, token, options, settings: Settings::new(), in_transaction: false }
     }
 
-    fn precision(&self) -> Result<Precision> {
+    fn precision(&self, caller: &Caller) -> Result<Precision> {
         let mut settings = self.options.iter().chain(&self.settings);
-        settings.try_fold(Precision::default(), |precision, (name, value)| precision.with(name, value))
+        settings
+            .try_fold(self.gateway.precision(caller), |precision, (name, value)| precision.with(name, value))
     }
 
     /// The columns that running the statement would give, if it gives rows.
     pub async fn describe(&self, sql: &str) -> Result<Option<SchemaRef>> {
-        self.gateway.authenticate(&self.token)?;
+        let caller = self.gateway.authenticate(&self.token)?;
         let schema = match Command::of(sql) {
-            Command::Show(name) => self.show(&name)?.schema(),
-            Command::Catalog => self.ask_catalog(sql).await?.schema(),
-            Command::Planned if !sql.is_empty() => self.gateway.describe(sql, self.precision()?).await?,
+            Command::Show(name) => self.show(&name, &caller)?.schema(),
+            Command::Catalog => self.ask_catalog(sql, &caller).await?.schema(),
+            Command::Planned if !sql.is_empty() => {
+                self.gateway.describe(sql, self.precision(&caller)?, &caller).await?
+            }
             _ => return Ok(None),
         };
         Ok(Some(schema).filter(|schema| !schema.fields().is_empty()))
@@ -170,7 +176,7 @@ impl Session {
             Command::Set(name, value) => {
                 Reply { notice: self.set(&name, value.as_deref())?, ..Reply::tag("SET") }
             }
-            Command::Show(name) => Reply::rows(self.show(&name)?),
+            Command::Show(name) => Reply::rows(self.show(&name, &caller)?),
             Command::Deallocate(name) => Reply { forgets: Some(name), ..Reply::tag("DEALLOCATE") },
             Command::Discard => {
                 self.settings.clear();
@@ -188,7 +194,7 @@ impl Session {
                 let reply = Box::pin(self.run(query)).await?;
                 Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }
             }
-            Command::Catalog => Reply::rows(self.ask_catalog(sql).await?),
+            Command::Catalog => Reply::rows(self.ask_catalog(sql, &caller).await?),
             Command::Planned
                 if self.in_transaction && ["INSERT", "UPDATE", "DELETE"].contains(&&*text::verb(sql)) =>
             {
@@ -196,7 +202,8 @@ impl Session {
                 return Err(Error::user("unsupported", why));
             }
             Command::Planned => {
-                match self.gateway.whole(sql, self.precision()?, &caller, self.earshot.clone()).await? {
+                match self.gateway.whole(sql, self.precision(&caller)?, &caller, self.earshot.clone()).await?
+                {
                     Whole { rows, notice, .. } if rows.num_columns() > 0 => {
                         Reply { notice, ..Reply::rows(rows) }
                     }
@@ -209,15 +216,15 @@ impl Session {
                         notice: self
                             .in_transaction
                             .then(|| "this took effect at once: ROLLBACK cannot undo it".into()),
-                        ..Reply::tag(&format!("{} TABLE", text::verb(sql)))
+                        ..Reply::tag(&tag(sql))
                     },
                 }
             }
         })
     }
 
-    async fn ask_catalog(&self, sql: &str) -> Result<RecordBatch> {
-        pg_catalog::answer(sql, self.gateway.coordinator.catalog.latest().await?).await
+    async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
+        pg_catalog::answer(sql, self.gateway.relations(caller).await?).await
     }
 
     /// Returns a notice if the setting is one that Ballpark ignores.
@@ -239,12 +246,24 @@ impl Session {
         Ok(None)
     }
 
-    fn show(&self, name: &str) -> Result<RecordBatch> {
+    fn show(&self, name: &str, caller: &Caller) -> Result<RecordBatch> {
         let value = match name.strip_prefix("ballpark.") {
-            Some(own) => self.precision()?.show(own),
+            Some(own) => self.precision(caller)?.show(own),
             None => fixed_setting(name).map(String::from),
         };
         let value = value.ok_or_else(|| unknown_setting(name))?;
         Ok(RecordBatch::try_from_iter([(name, Arc::new(StringArray::from(vec![value])) as ArrayRef)])?)
+    }
+}
+
+/// PostgreSQL's name for a statement that has no rows, such as `DROP TABLE` or `GRANT`.
+fn tag(sql: &str) -> String {
+    let verb = text::verb(sql);
+    let words =
+        text::tokens(sql).into_iter().flatten().take(4).map(|(token, _)| token.to_string().to_uppercase());
+    let mut kinds = words.filter(|word| ["TABLE", "VIEW", "USER", "ROLE"].contains(&word.as_str()));
+    match kinds.next().filter(|_| ["CREATE", "DROP", "ALTER"].contains(&verb.as_str())) {
+        Some(kind) => format!("{verb} {kind}"),
+        None => verb,
     }
 }

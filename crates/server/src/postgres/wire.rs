@@ -159,7 +159,8 @@ pub fn error(severity: &str, error: &Error) -> Out {
     let sql_state = match (error.kind, error.code.as_str()) {
         (_, "unauthenticated") => "28P01",
         (_, "forbidden") => "42501",
-        (_, "cancelled") => "57014",
+        (_, "cancelled" | "timeout") => "57014",
+        (_, "too_many_queries") => "53400",
         // The one code on which libpq and JDBC go on to the next host.
         (_, "stopping") => "57P03",
         (_, "bad_sql") => "42601",

@@ -133,12 +133,15 @@ async fn publish(
     Path(table): Path<String>,
     body: Body,
 ) -> Result<Json<Loaded>, Refusal> {
-    caller.require(Role::Loader, "load")?;
-    let request: Publish = json_body(body).await?;
-    if request.replacing.is_some() {
-        caller.require(Role::Admin, "replace rows")?;
-    }
-    Ok(Json(gateway.coordinator.publish(&table, request).await?))
+    let publishing = async {
+        gateway.require_loader(&caller, &table).await?;
+        let request: Publish = json_body(body).await?;
+        if request.replacing.is_some() {
+            caller.require(Role::Admin, "replace rows")?;
+        }
+        gateway.coordinator.publish(&table, request).await
+    };
+    Ok(Json(gateway.audit(&caller, "publish", &table).of(publishing).await?))
 }
 
 /// What a client needs to know to plan a load.
@@ -159,7 +162,7 @@ async fn sources(
     Path(table): Path<String>,
     Query(options): Query<BTreeMap<String, String>>,
 ) -> Result<Json<Sources>, Refusal> {
-    caller.require(Role::Loader, "load")?;
+    gateway.require_loader(&caller, &table).await?;
     let coordinator = &gateway.coordinator;
     let snapshot = coordinator.catalog.latest().await?;
     Ok(Json(Sources {
@@ -175,8 +178,12 @@ async fn undo(
     Authenticated(caller): Authenticated,
     Path((table, load_id)): Path<(String, String)>,
 ) -> Result<Json<Value>, Refusal> {
-    caller.require(Role::Admin, "undo a load")?;
-    Ok(Json(json!({ "rows": gateway.coordinator.undo_load(&table, &load_id).await? })))
+    let undoing = async {
+        caller.require(Role::Admin, "undo a load")?;
+        gateway.coordinator.undo_load(&table, &load_id).await
+    };
+    let rows = gateway.audit(&caller, "undo", &format!("{load_id} of {table}")).of(undoing).await?;
+    Ok(Json(json!({ "rows": rows })))
 }
 
 pub(super) async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T> {

@@ -12,8 +12,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Int64Type, SchemaRef};
-use ballpark_catalog::Snapshot;
+use arrow::datatypes::{DataType, Int64Type};
 use ballpark_error::{Error, Result};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
@@ -34,6 +33,7 @@ use tokio::time::timeout;
 use self::plain::{MakePlain, constant};
 use super::session::FIXED;
 use super::values::pg_type;
+use crate::relations::Relation;
 use crate::text;
 
 /// These queries run on the coordinator, outside the scheduler, so they are kept small.
@@ -50,26 +50,8 @@ const FIRST_OID: i64 = 16_384;
 static TURNS: Semaphore = Semaphore::const_new(2);
 static VIEWS: LazyLock<Vec<&str>> = LazyLock::new(|| text::statements(include_str!("views.sql")));
 
-/// A table, as PostgreSQL would list it.
-struct Relation {
-    oid: i64,
-    name: String,
-    kind: String,
-    rows: i64,
-    schema: SchemaRef,
-}
-
-impl Relation {
-    fn all(snapshot: &Snapshot) -> Vec<Self> {
-        let tables = snapshot.tables.values().map(|table| Self {
-            oid: FIRST_OID + table.id as i64,
-            name: table.name.clone(),
-            kind: "r".into(),
-            rows: table.rows() as i64,
-            schema: table.schema.clone(),
-        });
-        tables.collect()
-    }
+fn oid(relation: &Relation) -> i64 {
+    FIRST_OID + i64::from(relation.id)
 }
 
 pub fn is_asked_by(sql: &str) -> bool {
@@ -87,7 +69,7 @@ pub fn is_asked_by(sql: &str) -> bool {
     })
 }
 
-pub async fn answer(sql: &str, snapshot: Arc<Snapshot>) -> Result<RecordBatch> {
+pub async fn answer(sql: &str, relations: Vec<Relation>) -> Result<RecordBatch> {
     let too_large = || Error::user("too_large", "this is too much to ask of the PostgreSQL catalog");
     if sql.len() > MAX_SQL_BYTES {
         return Err(too_large());
@@ -101,7 +83,7 @@ pub async fn answer(sql: &str, snapshot: Arc<Snapshot>) -> Result<RecordBatch> {
         // The planner's limits on size hold at once. What it does not support may yet be rewritten away.
         ballpark_plan::check_limits(&sql)
             .or_else(|error| (error.code == "unsupported").then_some(()).ok_or(error))?;
-        let (mut query, relations) = (parse(&sql)?, Relation::all(&snapshot));
+        let mut query = parse(&sql)?;
         if Visit::visit(&query, &mut Depth(0)).is_break() {
             return Err(too_large());
         }
@@ -187,15 +169,15 @@ async fn context(tables: &[Relation]) -> Result<SessionContext> {
     context.register_udf(format_type());
 
     let rows = [
-        ("oid", numbers(tables.iter().map(|table| table.oid))),
+        ("oid", numbers(tables.iter().map(oid))),
         ("name", names(tables.iter().map(|table| &table.name))),
-        ("kind", names(tables.iter().map(|table| &table.kind))),
-        ("row_count", numbers(tables.iter().map(|table| table.rows))),
+        ("kind", names(tables.iter().map(|table| if table.is_view { "v" } else { "r" }))),
+        ("row_count", numbers(tables.iter().map(|table| table.rows as i64))),
     ];
     context.register_batch("ballpark_tables", RecordBatch::try_from_iter(rows)?)?;
     let columns = tables
         .iter()
-        .flat_map(|table| (1..).zip(table.schema.fields()).map(|(at, field)| (table.oid, at, field)));
+        .flat_map(|table| (1..).zip(table.schema.fields()).map(|(at, field)| (oid(table), at, field)));
     let columns: Vec<_> = columns.collect();
     let types = || columns.iter().map(|(.., field)| pg_type(field.data_type()));
     let rows = [
@@ -220,7 +202,7 @@ fn numbers(values: impl Iterator<Item = i64>) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(values))
 }
 
-fn names<'a>(values: impl Iterator<Item = &'a String>) -> ArrayRef {
+fn names(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
     Arc::new(StringArray::from_iter_values(values))
 }
 

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{
     ObjectName, Query, SelectItem, SetExpr, Value, VisitorMut,
 };
 
-use super::{Relation, absent, parse, plain_name};
+use super::{Relation, absent, oid, parse, plain_name};
 use crate::postgres::session::fixed_setting;
 use crate::postgres::wire::SERVER_VERSION;
 
@@ -123,7 +123,7 @@ impl<'a> MakePlain<'a> {
         let last = name.strip_prefix("public.").or(name.strip_prefix("\"public\".")).unwrap_or(name);
         let name = if last.starts_with('"') { last.trim_matches('"').into() } else { last.to_lowercase() };
         let found = self.relations.iter().find(|relation| relation.name == name);
-        found.map_or(Value::Null, |relation| Value::Number(relation.oid.to_string(), false))
+        found.map_or(Value::Null, |relation| Value::Number(oid(relation).to_string(), false))
     }
 
     fn plain(&self, expr: &mut Expr) -> Option<Expr> {

@@ -37,6 +37,9 @@ CREATE VIEW pg_settings AS SELECT * FROM ballpark_settings;
 CREATE VIEW pg_tables AS
 SELECT 'public' AS schemaname, name AS tablename, 'ballpark' AS tableowner FROM ballpark_tables WHERE kind = 'r';
 
+CREATE VIEW pg_views AS
+SELECT 'public' AS schemaname, name AS viewname, 'ballpark' AS viewowner FROM ballpark_tables WHERE kind = 'v';
+
 CREATE VIEW information_schema_schemata AS SELECT 'ballpark' AS catalog_name, 'public' AS schema_name;
 
 CREATE VIEW information_schema_tables AS

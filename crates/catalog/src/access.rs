@@ -1,0 +1,144 @@
+//! What the catalog knows about people: who may read what, each one's settings, and the queries that they saved.
+//!
+//! It keeps no list of people. A *grantee* is any name: a user's, a group's, or [`PUBLIC`]. Tables are known here
+//! by name too, so one can be closed before its first load, and stays closed if it is dropped and made again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ballpark_error::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::revision::staged_for;
+
+/// The group that everybody is in.
+pub const PUBLIC: &str = "public";
+/// The table in which the coordinators record what was asked of them. Only a grant that names it opens it.
+pub const QUERY_HISTORY: &str = "query_history";
+
+/// Every reader can save queries, and every coordinator keeps them all in memory.
+const MOST_SAVED_BYTES_EACH: usize = 256 << 10;
+
+type Grantees = BTreeSet<String>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Access {
+    /// Of the tables and views that no grant has named.
+    pub default_readers: Grantees,
+    pub readers: BTreeMap<String, Grantees>,
+    pub settings: BTreeMap<(String, Setting), f64>,
+    pub saved: Vec<SavedQuery>,
+}
+
+/// Infinity means none, even if a group has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Setting {
+    Until,
+    Confidence,
+    MaxQueries,
+    /// In seconds.
+    StatementTimeout,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedQuery {
+    pub owner: String,
+    pub name: String,
+    pub sql: String,
+    pub until: Option<f64>,
+    /// The group that sees it too.
+    pub team: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AccessChange {
+    /// With no `relations`, it is of every table and view, and of those to come.
+    Grant {
+        relations: Vec<String>,
+        grantees: Vec<String>,
+        may_read: bool,
+    },
+    Set {
+        grantee: String,
+        setting: Setting,
+        value: Option<f64>,
+    },
+    Save(SavedQuery),
+    Unsave {
+        owner: String,
+        name: String,
+    },
+}
+
+impl Default for Access {
+    fn default() -> Self {
+        Self {
+            default_readers: [PUBLIC.into()].into(),
+            readers: [(QUERY_HISTORY.into(), Grantees::new())].into(),
+            settings: BTreeMap::new(),
+            saved: Vec::new(),
+        }
+    }
+}
+
+impl Access {
+    pub fn readers_of(&self, relation: &str) -> &Grantees {
+        self.readers.get(staged_for(relation)).unwrap_or(&self.default_readers)
+    }
+
+    /// A closed table must not open by being renamed. A name that has grants of its own keeps them.
+    pub(crate) fn follow_rename(&mut self, old: &str, new: &str) {
+        if let Some(readers) = self.readers.get(old).cloned() {
+            self.readers.entry(new.into()).or_insert(readers);
+        }
+    }
+
+    pub(crate) fn check(&self, change: &AccessChange) -> Result<()> {
+        let AccessChange::Save(new) = change else { return Ok(()) };
+        let kept = self.saved.iter().filter(|old| old.owner == new.owner && old.name != new.name);
+        let bytes = |it: &SavedQuery| {
+            size_of::<SavedQuery>() + it.name.len() + it.sql.len() + it.team.as_ref().map_or(0, String::len)
+        };
+        if kept.chain([new]).map(bytes).sum::<usize>() > MOST_SAVED_BYTES_EACH {
+            let most = MOST_SAVED_BYTES_EACH >> 10;
+            return Err(Error::user(
+                "too_large",
+                format!("each user may save {most} KiB of queries; delete some"),
+            ));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn apply(&mut self, change: &AccessChange) {
+        match change {
+            AccessChange::Grant { relations, grantees, may_read } => {
+                let edit = |readers: &mut Grantees| match may_read {
+                    true => readers.extend(grantees.iter().cloned()),
+                    false => readers.retain(|reader| !grantees.contains(reader)),
+                };
+                for name in relations {
+                    edit(self.readers.entry(name.clone()).or_insert_with(|| self.default_readers.clone()));
+                }
+                if relations.is_empty() {
+                    let named =
+                        self.readers.iter_mut().filter(|(name, _)| !may_read || *name != QUERY_HISTORY);
+                    named.map(|(_, readers)| readers).chain([&mut self.default_readers]).for_each(edit);
+                }
+            }
+            AccessChange::Set { grantee, setting, value: Some(value) } => {
+                self.settings.insert((grantee.clone(), *setting), *value);
+            }
+            AccessChange::Set { grantee, setting, value: None } => {
+                self.settings.remove(&(grantee.clone(), *setting));
+            }
+            AccessChange::Save(query) => {
+                self.unsave(&query.owner, &query.name);
+                self.saved.push(query.clone());
+            }
+            AccessChange::Unsave { owner, name } => self.unsave(owner, name),
+        }
+    }
+
+    fn unsave(&mut self, owner: &str, name: &str) {
+        self.saved.retain(|query| query.owner != owner || query.name != name);
+    }
+}

@@ -1,0 +1,228 @@
+//! The table `query_history`: who asked what, when, at what cost, and how it ended. It is the audit log too.
+//!
+//! It is an ordinary table, so it has copies, is backed up, and can grow to any size. But a load for each query
+//! would cost more than the query. So a coordinator appends to a file of its own, and loads that file every few
+//! minutes, and whenever somebody is about to read the table. A file's name is its load's id, so it lands once.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use ballpark_catalog::QUERY_HISTORY;
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Request, Router};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::{Coordinator, LoadRequest, Rows};
+
+/// A crash loses no more than this much of the record.
+const WRITE_EVERY: Duration = Duration::from_millis(250);
+/// The loss of a coordinator's disk, no more than this.
+const LOAD_EVERY: Duration = Duration::from_secs(600);
+/// A query's first line is due at once, so a reader does not wait long for the latest entries.
+const READER_WAITS: Duration = Duration::from_secs(1);
+/// Beyond this many that a full disk has not taken, the log has to do.
+const MOST_UNWRITTEN: usize = 20_000;
+const MOST_STATEMENT_BYTES: usize = 16 << 10;
+const OPEN_FILE: &str = "open";
+
+/// A row of the table.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct HistoryEntry {
+    /// Microseconds after 1970.
+    pub began: i64,
+    pub user_name: String,
+    /// The address that it came from.
+    pub client: Option<String>,
+    pub coordinator: String,
+    pub action: String,
+    pub statement: String,
+    pub query_id: Option<String>,
+    pub outcome: String,
+    pub error: Option<String>,
+    pub elapsed_ms: u64,
+    pub usable_ms: Option<u64>,
+    pub rows_read: Option<u64>,
+    pub bytes_moved: Option<u64>,
+}
+
+impl HistoryEntry {
+    /// Of something that begins now.
+    pub fn new(user_name: &str, action: &str, statement: &str) -> Self {
+        Self {
+            began: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64,
+            user_name: user_name.into(),
+            action: action.into(),
+            statement: statement[..statement.floor_char_boundary(MOST_STATEMENT_BYTES)].into(),
+            ..Self::default()
+        }
+    }
+
+    fn schema() -> SchemaRef {
+        let of = |kind: DataType| move |name: &str| Field::new(name, kind.clone(), true);
+        let texts =
+            ["user_name", "client", "coordinator", "action", "statement", "query_id", "outcome", "error"];
+        let fields = [
+            &["began"].map(of(DataType::Timestamp(TimeUnit::Microsecond, None)))[..],
+            &texts.map(of(DataType::Utf8)),
+            &["elapsed_ms", "usable_ms", "rows_read", "bytes_moved"].map(of(DataType::Int64)),
+        ];
+        Schema::new(fields.concat()).into()
+    }
+}
+
+pub(crate) struct History {
+    dir: PathBuf,
+    unwritten: Mutex<Vec<HistoryEntry>>,
+    news: Notify,
+    /// Held by whoever writes or renames the open file.
+    file: Mutex<()>,
+    loading: tokio::sync::Mutex<()>,
+}
+
+impl History {
+    pub fn new(dir: &Path) -> Arc<Self> {
+        let (unwritten, news, file, loading) = Default::default();
+        Arc::new(Self { dir: dir.join("history"), unwritten, news, file, loading })
+    }
+
+    /// Blocks. What cannot be written is kept for the next time.
+    pub fn write(&self) -> io::Result<()> {
+        let _file = self.file.lock();
+        let entries = std::mem::take(&mut *self.unwritten.lock());
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let append = || {
+            // Each line begins with its own break, so one that a crash or a full disk tore spoils no other.
+            let lines =
+                entries.iter().map(|entry| serde_json::to_string(entry).map(|json| format!("\n{json}")));
+            let lines = lines.collect::<Result<String, _>>()?;
+            fs::create_dir_all(&self.dir)?;
+            let mut file = OpenOptions::new().append(true).create(true).open(self.dir.join(OPEN_FILE))?;
+            let before = file.metadata()?.len();
+            file.write_all(lines.as_bytes()).inspect_err(|_| drop(file.set_len(before)))
+        };
+        append().inspect_err(|_| drop(self.unwritten.lock().splice(..0, entries.iter().cloned())))
+    }
+
+    /// Blocks. Closes the open file, and returns all that are yet to be loaded.
+    fn seal(&self) -> io::Result<Vec<PathBuf>> {
+        self.write()?;
+        let _file = self.file.lock();
+        fs::create_dir_all(&self.dir)?;
+        if self.dir.join(OPEN_FILE).exists() {
+            File::open(self.dir.join(OPEN_FILE))?.sync_all()?;
+            fs::rename(self.dir.join(OPEN_FILE), self.dir.join(uuid::Uuid::new_v4().to_string()))?;
+            File::open(&self.dir)?.sync_all()?;
+        }
+        fs::read_dir(&self.dir)?.map(|file| Ok(file?.path())).collect()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct LoadHistory;
+
+impl Request for LoadHistory {
+    const METHOD: &'static str = "load_history";
+    type Reply = ();
+}
+
+pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    let coordinator = coordinator.clone();
+    router.call(move |LoadHistory| coordinator.clone().load_history_aside())
+}
+
+impl Coordinator {
+    pub fn record(&self, entry: HistoryEntry) {
+        let mut unwritten = self.history_log.unwritten.lock();
+        if unwritten.len() >= MOST_UNWRITTEN {
+            let HistoryEntry { user_name, action, statement, outcome, .. } = entry;
+            return tracing::error!(user_name, action, statement, outcome, "left out of the history");
+        }
+        unwritten.push(HistoryEntry { coordinator: self.name.clone(), ..entry });
+        self.history_log.news.notify_one();
+    }
+
+    /// Brings the table up to date, from the coordinators that can do so in time.
+    pub async fn gather_history(self: &Arc<Self>) {
+        let others = self.others();
+        let others = join_all(others.iter().map(|other| self.peers.call(other, &LoadHistory)));
+        let _ =
+            timeout(READER_WAITS, async { tokio::join!(others, self.clone().load_history_aside()) }).await;
+    }
+
+    /// Runs for as long as the coordinator does.
+    pub(crate) async fn keep_history(&self) {
+        let writing = async {
+            loop {
+                self.history_log.news.notified().await;
+                sleep(WRITE_EVERY).await;
+                let history = self.history_log.clone();
+                if let Ok(Err(error)) = spawn_blocking(move || history.write()).await {
+                    tracing::warn!(%error, "cannot write the history of queries");
+                }
+            }
+        };
+        let loading = async {
+            loop {
+                sleep(LOAD_EVERY).await;
+                let _ = self.load_history().await;
+            }
+        };
+        tokio::join!(writing, loading);
+    }
+
+    /// The load goes on if its caller stops waiting.
+    async fn load_history_aside(self: Arc<Self>) -> Result<()> {
+        tokio::spawn(async move { self.load_history().await }).await.map_err(Error::bug)?
+    }
+
+    async fn load_history(&self) -> Result<()> {
+        let _loading = self.history_log.loading.lock().await;
+        let history = self.history_log.clone();
+        let loading = async {
+            for path in spawn_blocking(move || history.seal()).await.map_err(Error::bug)?? {
+                self.load_history_file(&path).await?;
+                fs::remove_file(path)?;
+            }
+            Ok(())
+        };
+        loading.await.inspect_err(|error| tracing::warn!(%error, "cannot load the history of queries yet"))
+    }
+
+    async fn load_history_file(&self, path: &Path) -> Result<()> {
+        let request = LoadRequest {
+            table: QUERY_HISTORY.into(),
+            time_column: Some("began".into()),
+            load_id: path.file_name().map(|name| name.to_string_lossy().into()),
+            schema: HistoryEntry::schema(),
+            ..LoadRequest::default()
+        };
+        let mut lines = BufReader::new(File::open(path)?).split(b'\n');
+        let batches = std::iter::from_fn(move || {
+            let lines: io::Result<Vec<_>> = lines.by_ref().take(1024).try_collect();
+            (!lines.as_ref().is_ok_and(Vec::is_empty)).then(|| batch(&lines?))
+        });
+        self.load(request, Rows::Sent(stream::iter(batches).boxed())).await.map(drop)
+    }
+}
+
+fn batch(lines: &[Vec<u8>]) -> Result<RecordBatch> {
+    let entries: Vec<HistoryEntry> =
+        lines.iter().filter_map(|line| serde_json::from_slice(line).ok()).collect();
+    let mut decoder = arrow::json::ReaderBuilder::new(HistoryEntry::schema()).build_decoder()?;
+    decoder.serialize(&entries)?;
+    Ok(decoder.flush()?.unwrap_or_else(|| RecordBatch::new_empty(HistoryEntry::schema())))
+}

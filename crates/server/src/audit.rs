@@ -1,0 +1,59 @@
+//! Writing down what a caller did, however it ends. Most queries end by being dropped, so that is when it is written.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use ballpark_cluster::{Caller, Coordinator, HistoryEntry, Update};
+use ballpark_error::{Error, Result};
+
+use crate::gateway::Gateway;
+
+/// As in the metric of the time to a usable answer.
+const USABLE: f64 = 0.01;
+
+pub struct Audit {
+    coordinator: Arc<Coordinator>,
+    began: Instant,
+    pub entry: HistoryEntry,
+}
+
+impl Gateway {
+    pub fn audit(&self, caller: &Caller, action: &str, statement: &str) -> Audit {
+        let entry = HistoryEntry {
+            outcome: "cancelled".into(),
+            ..HistoryEntry::new(&caller.name, action, statement)
+        };
+        Audit { coordinator: self.coordinator.clone(), began: Instant::now(), entry }
+    }
+}
+
+impl Audit {
+    pub async fn of<T>(&mut self, action: impl Future<Output = Result<T>>) -> Result<T> {
+        action.await.inspect(|_| self.entry.outcome = "done".into()).inspect_err(|error| self.refused(error))
+    }
+
+    pub fn refused(&mut self, error: &Error) {
+        self.entry.outcome = if error.code == "forbidden" { "forbidden" } else { "failed" }.into();
+        self.entry.error = Some(error.to_string());
+    }
+
+    pub fn note(&mut self, update: &Update) {
+        let entry = &mut self.entry;
+        entry.query_id.get_or_insert_with(|| update.query_id.clone());
+        (entry.rows_read, entry.bytes_moved) = (Some(update.rows_read), Some(update.bytes_moved));
+        if update.answer.error.is_some_and(|error| error.stated <= USABLE) {
+            entry.usable_ms.get_or_insert(update.elapsed.as_millis() as u64);
+        }
+        if update.state.is_final() {
+            (entry.outcome, entry.error) =
+                (update.state.name().into(), update.error.as_ref().map(Error::to_string));
+        }
+    }
+}
+
+impl Drop for Audit {
+    fn drop(&mut self) {
+        let elapsed_ms = self.began.elapsed().as_millis() as u64;
+        self.coordinator.record(HistoryEntry { elapsed_ms, ..std::mem::take(&mut self.entry) });
+    }
+}

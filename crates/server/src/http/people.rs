@@ -1,0 +1,137 @@
+//! The routes about the person at the console: signing in, who they are, and the queries that they have saved.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, header};
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::{get, put};
+use axum::{Json, Router};
+use ballpark_catalog::SavedQuery;
+use ballpark_error::Error;
+use reqwest::Url;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Authenticated, Refusal};
+use crate::gateway::Gateway;
+use crate::oidc::{Oidc, SIGN_IN_WITHIN};
+
+const COOKIE: &str = "ballpark_sign_in";
+
+type Shared = State<Arc<Gateway>>;
+
+pub fn routes() -> Router<Arc<Gateway>> {
+    Router::new()
+        .route("/sign-in/offered", get(async |State(gateway): Shared| Json(gateway.oidc.is_some())))
+        .route("/sign-in", get(begin))
+        .route("/signed-in", get(finish))
+        .route("/v1/me", get(async |Authenticated(caller)| Json(caller)))
+        .route("/v1/saved", get(saved))
+        .route("/v1/saved/{name}", put(save).delete(unsave))
+}
+
+fn provider(gateway: &Gateway) -> Result<&Oidc, Error> {
+    let advice = "use a token, or give the coordinators --oidc-issuer";
+    gateway
+        .oidc
+        .as_ref()
+        .ok_or_else(|| Error::user("not_found", format!("there is no sign-in here; {advice}")))
+}
+
+#[derive(Deserialize)]
+struct Begin {
+    /// Only the browser knows its way here, past any proxy. The provider refuses an address that is not registered.
+    #[serde(default)]
+    console: String,
+}
+
+async fn begin(State(gateway): Shared, Query(Begin { console }): Query<Begin>) -> Result<Response, Refusal> {
+    let redirect = Url::parse(&console).and_then(|console| console.join("signed-in"));
+    let redirect = redirect.map_err(|_| Error::user("bad_request", "sign in from the console's page"))?;
+    let secure = if redirect.scheme() == "https" { "; Secure" } else { "" };
+    let (url, attempt) = provider(&gateway)?.begin(redirect.into()).await?;
+    let cookie =
+        format!("{COOKIE}={attempt}; Max-Age={}; HttpOnly; SameSite=Lax{secure}", SIGN_IN_WITHIN.as_secs());
+    Ok(([(header::SET_COOKIE, cookie)], Redirect::to(&url)).into_response())
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Finish {
+    state: String,
+    code: String,
+    error: Option<String>,
+}
+
+/// Either way the console is told in the fragment of its address, which no server is sent.
+async fn finish(
+    State(gateway): Shared,
+    Query(back): Query<Finish>,
+    headers: HeaderMap,
+) -> Result<Response, Refusal> {
+    let cookies = headers.get_all(header::COOKIE).iter().filter_map(|cookies| cookies.to_str().ok());
+    let cookie =
+        cookies.flat_map(|it| it.split(';')).find_map(|it| it.trim().strip_prefix(COOKIE)?.strip_prefix('='));
+    let outcome = match back.error {
+        Some(error) => Err(Error::user("unauthenticated", format!("the provider refused: {error}"))),
+        None => provider(&gateway)?.finish(cookie.unwrap_or_default(), &back.state, &back.code).await,
+    };
+    let mut fragment = url::form_urlencoded::Serializer::new(String::new());
+    match outcome {
+        Ok((caller, session)) => {
+            let terms = format!("as {:?}, in {:?}", caller.role, caller.groups);
+            gateway.audit(&caller, "sign-in", &terms).entry.outcome = "done".into();
+            fragment.append_pair("token", &session)
+        }
+        Err(error) => {
+            gateway.metrics.refused(&error);
+            tracing::info!(%error, "a sign-in was refused");
+            fragment.append_pair("refusal", &error.message)
+        }
+    };
+    let forget = [(header::SET_COOKIE, format!("{COOKIE}=; Max-Age=0"))];
+    Ok((forget, Redirect::to(&format!("./#{}", fragment.finish()))).into_response())
+}
+
+async fn saved(
+    State(gateway): Shared,
+    Authenticated(caller): Authenticated,
+) -> Result<Json<Vec<SavedQuery>>, Refusal> {
+    Ok(Json(gateway.coordinator.saved_queries(&caller).await?))
+}
+
+#[derive(Deserialize)]
+struct Save {
+    sql: String,
+    until: Option<f64>,
+    team: Option<String>,
+}
+
+async fn save(
+    State(gateway): Shared,
+    Authenticated(caller): Authenticated,
+    Path(name): Path<String>,
+    body: Bytes,
+) -> Result<Json<Value>, Refusal> {
+    let advice =
+        r#"send {"sql": "SELECT ...", "until": 0.01, "team": "pricing"}, of which only sql is needed"#;
+    let Save { sql, until, team } = serde_json::from_slice(&body)
+        .map_err(|error| Error::user("bad_request", format!("{error}; {advice}")))?;
+    let query = SavedQuery { owner: caller.name.clone(), name: name.clone(), sql, until, team };
+    gateway.audit(&caller, "save", &name).of(gateway.coordinator.save_query(query, &caller)).await?;
+    Ok(Json(json!({ "saved": name })))
+}
+
+async fn unsave(
+    State(gateway): Shared,
+    Authenticated(caller): Authenticated,
+    Path(name): Path<String>,
+) -> Result<Json<Value>, Refusal> {
+    gateway
+        .audit(&caller, "unsave", &name)
+        .of(gateway.coordinator.unsave_query(name.clone(), &caller))
+        .await?;
+    Ok(Json(json!({ "deleted": name })))
+}

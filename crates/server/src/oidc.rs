@@ -1,0 +1,227 @@
+//! Signing in through an OpenID Connect provider, by the authorization code flow with PKCE.
+//!
+//! The provider is asked once, at sign-in. The user is then given a *session*: a token of Ballpark's own that names
+//! them, their role and their groups, and that works wherever any token does until it expires. Sessions, and
+//! sign-ins under way, are signed with a key that all coordinators derive, so no coordinator remembers anything.
+
+use std::time::Duration;
+
+use ballpark_cluster::{Caller, Role};
+use ballpark_error::{Error, Result};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use jsonwebtoken::jwk::{AlgorithmParameters, Jwk};
+use jsonwebtoken::{DecodingKey, EncodingKey, Header, Validation, get_current_timestamp};
+use reqwest::{RequestBuilder, Url};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+
+pub const SIGN_IN_WITHIN: Duration = Duration::from_secs(600);
+const PROVIDER_WITHIN: Duration = Duration::from_secs(10);
+
+pub struct OidcOptions {
+    pub issuer: String,
+    pub client_id: String,
+    pub client_secret: Option<String>,
+    pub scopes: String,
+    pub name_claim: String,
+    pub groups_claim: String,
+    /// A user has the highest role that is given to their name or to one of their groups.
+    pub roles: Vec<(String, Role)>,
+    pub session: Duration,
+    /// A PEM certificate to trust besides the public authorities.
+    pub authority: Option<Vec<u8>>,
+}
+
+pub struct Oidc {
+    options: OidcOptions,
+    http: reqwest::Client,
+    key: [u8; 32],
+}
+
+/// What the browser keeps in a cookie while it is away at the provider.
+#[derive(Serialize, Deserialize)]
+struct Attempt {
+    state: String,
+    nonce: String,
+    verifier: String,
+    redirect: String,
+}
+
+/// The purpose keeps an attempt from passing for a session.
+#[derive(Serialize, Deserialize)]
+struct Signed<T> {
+    aud: String,
+    exp: u64,
+    content: T,
+}
+
+#[derive(Deserialize)]
+struct Discovery {
+    issuer: String,
+    authorization_endpoint: String,
+    token_endpoint: String,
+    jwks_uri: String,
+}
+
+impl Oidc {
+    /// `secret` is the one that all coordinators share.
+    pub fn new(options: OidcOptions, secret: [u8; 32]) -> Result<Self> {
+        let unusable =
+            |error| Error::user("bad_settings", format!("cannot reach out to the provider: {error}"));
+        require_tls(&options.issuer)?;
+        let mut http =
+            reqwest::Client::builder().timeout(PROVIDER_WITHIN).redirect(reqwest::redirect::Policy::none());
+        if let Some(pem) = &options.authority {
+            http = http.add_root_certificate(reqwest::Certificate::from_pem(pem).map_err(unusable)?);
+        }
+        // So changing the provider, or who has which role, ends every session.
+        let terms = format!("sign-in {} {} {:?}", options.issuer, options.client_id, options.roles);
+        let key = Sha256::new().chain_update(terms).chain_update(secret).finalize().into();
+        Ok(Self { options, http: http.build().map_err(unusable)?, key })
+    }
+
+    /// Where to send the browser, and the cookie that it must come back with.
+    pub async fn begin(&self, redirect: String) -> Result<(String, String)> {
+        let random = || BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>());
+        let attempt = Attempt { state: random(), nonce: random(), verifier: random(), redirect };
+        let mut url = require_tls(&self.discover().await?.authorization_endpoint)?;
+        url.query_pairs_mut().extend_pairs([
+            ("response_type", "code"),
+            ("client_id", &self.options.client_id),
+            ("scope", &self.options.scopes),
+            ("redirect_uri", &attempt.redirect),
+            ("state", &attempt.state),
+            ("nonce", &attempt.nonce),
+            ("code_challenge", &BASE64_URL_SAFE_NO_PAD.encode(Sha256::digest(&attempt.verifier))),
+            ("code_challenge_method", "S256"),
+        ]);
+        Ok((url.into(), self.sign("attempt", SIGN_IN_WITHIN, attempt)?))
+    }
+
+    /// Who has come back from the provider, and their session.
+    pub async fn finish(&self, cookie: &str, state: &str, code: &str) -> Result<(Caller, String)> {
+        let attempt = self.open::<Attempt>("attempt", cookie).filter(|attempt| attempt.state == state);
+        let attempt =
+            attempt.ok_or_else(|| refused("this browser began no such sign-in, or began it too long ago"))?;
+        let claims = self.redeem(code, &attempt).await?;
+        if claims["nonce"] != attempt.nonce.as_str() {
+            return Err(refused("the provider's answer is for another sign-in"));
+        }
+        let caller = self.options.caller(&claims)?;
+        Ok((caller.clone(), self.sign("session", self.options.session, caller)?))
+    }
+
+    pub fn session(&self, token: &str) -> Option<Caller> {
+        self.open("session", token)
+    }
+
+    /// The claims of the ID token that the code is good for.
+    async fn redeem(&self, code: &str, attempt: &Attempt) -> Result<Value> {
+        let (provider, OidcOptions { client_id, client_secret, .. }) =
+            (self.discover().await?, &self.options);
+        let mut form = vec![
+            ("grant_type", "authorization_code"),
+            ("code", code),
+            ("redirect_uri", &attempt.redirect),
+            ("code_verifier", &attempt.verifier),
+        ];
+        let mut request = self.http.post(require_tls(&provider.token_endpoint)?);
+        match client_secret {
+            Some(secret) => request = request.basic_auth(client_id, Some(secret)),
+            None => form.push(("client_id", client_id)),
+        }
+        let tokens: Value = ask(request.form(&form)).await?;
+        let token = tokens["id_token"].as_str().ok_or_else(|| refused("the provider gave no ID token"))?;
+
+        let invalid = |error| refused(&format!("the provider's ID token is not valid ({error})"));
+        let header = jsonwebtoken::decode_header(token).map_err(invalid)?;
+        let mut validation = Validation::new(header.alg);
+        validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
+        validation.set_issuer(&[&provider.issuer]);
+        validation.set_audience(&[client_id]);
+        let published: Value = ask(self.http.get(require_tls(&provider.jwks_uri)?)).await?;
+        let keys =
+            published["keys"].as_array().into_iter().flatten().filter_map(|key| Jwk::deserialize(key).ok());
+        let mut outcome = Err(refused("the provider publishes no key for its ID token"));
+        for key in keys.filter(|key| !matches!(key.algorithm, AlgorithmParameters::OctetKey(_))) {
+            if outcome.is_err() && (header.kid.is_none() || header.kid == key.common.key_id) {
+                let decoded = DecodingKey::from_jwk(&key)
+                    .and_then(|key| jsonwebtoken::decode(token, &key, &validation));
+                outcome = decoded.map(|decoded| decoded.claims).map_err(invalid);
+            }
+        }
+        outcome
+    }
+
+    async fn discover(&self) -> Result<Discovery> {
+        let issuer = self.options.issuer.trim_end_matches('/');
+        let provider: Discovery =
+            ask(self.http.get(format!("{issuer}/.well-known/openid-configuration"))).await?;
+        if provider.issuer.trim_end_matches('/') != issuer {
+            return Err(refused(&format!("the provider at {issuer} calls itself {}", provider.issuer)));
+        }
+        Ok(provider)
+    }
+
+    fn sign(&self, purpose: &str, life: Duration, content: impl Serialize) -> Result<String> {
+        let signed = Signed { aud: purpose.into(), exp: get_current_timestamp() + life.as_secs(), content };
+        jsonwebtoken::encode(&Header::default(), &signed, &EncodingKey::from_secret(&self.key))
+            .map_err(Error::bug)
+    }
+
+    fn open<T: DeserializeOwned>(&self, purpose: &str, token: &str) -> Option<T> {
+        let mut validation = Validation::default();
+        validation.leeway = 0;
+        validation.set_audience(&[purpose]);
+        let opened =
+            jsonwebtoken::decode::<Signed<T>>(token, &DecodingKey::from_secret(&self.key), &validation);
+        Some(opened.ok()?.claims.content)
+    }
+}
+
+impl OidcOptions {
+    fn caller(&self, claims: &Value) -> Result<Caller> {
+        let claim = &self.name_claim;
+        let name = claims[claim].as_str().filter(|name| !name.is_empty());
+        let name =
+            name.ok_or_else(|| refused(&format!("the provider gave no {claim}; see --oidc-name-claim")))?;
+        if claim == "email" && claims["email_verified"] == false {
+            return Err(refused(&format!("the provider has not verified {name}")));
+        }
+        let groups = claims[&self.groups_claim].as_array().into_iter().flatten();
+        let groups = groups.filter_map(|group| Some(group.as_str()?.into())).collect();
+        let caller = Caller { groups, ..Caller::new(name, Role::Reader) };
+        let role = self.roles.iter().filter(|(grantee, _)| caller.is(grantee)).map(|(_, role)| *role).max();
+        let role = role.ok_or_else(|| {
+            let advice = "ask whoever runs the cluster to name one of your groups in --oidc-role";
+            Error::user("forbidden", format!("{name} has no role here; {advice}"))
+        })?;
+        Ok(Caller { role, ..caller })
+    }
+}
+
+async fn ask<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
+    let away =
+        |error: reqwest::Error| Error::transient("unavailable", format!("the provider fails: {error}"));
+    let reply = request.send().await.map_err(away)?;
+    if reply.status().is_client_error() {
+        let (status, complaint) = (reply.status(), reply.json::<Value>().await.unwrap_or_default());
+        return Err(refused(&format!("the provider answered {status} {}", complaint["error"])));
+    }
+    reply.error_for_status().map_err(away)?.json().await.map_err(away)
+}
+
+fn require_tls(url: &str) -> Result<Url> {
+    let is_safe = |url: &Url| {
+        url.scheme() == "https" || matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]"))
+    };
+    let unsafe_url = || Error::user("bad_settings", format!("the provider needs an https URL, not {url}"));
+    Url::parse(url).ok().filter(is_safe).ok_or_else(unsafe_url)
+}
+
+fn refused(why: &str) -> Error {
+    Error::user("unauthenticated", format!("{why}; sign in again"))
+}
