@@ -39,7 +39,9 @@ def main(events="100e6", *flags):
     with LocalCluster(" ".join(flags) or "--workers 3 --copies 1") as cluster:
         cluster.run("generate", "--events", events)
         issue = [BINARY, "token", "--file", cluster.folder / "credentials/tokens"]
-        light, heavy = (subprocess.check_output([*issue, name], text=True).strip() for name in ("light", "heavy"))
+        light, heavy = (
+            subprocess.check_output([*issue, name], text=True).strip() for name in ("light", "heavy")
+        )
         alone, beside, looped = [], [], []
         wait(cluster, light)
         for _ in range(TURNS):

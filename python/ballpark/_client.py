@@ -12,11 +12,12 @@ import time
 import uuid
 from collections import deque
 from collections.abc import Generator, Iterable, Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from datetime import date, datetime, timezone
 from decimal import Decimal
 from functools import cache
+from http.client import HTTPResponse
 from typing import Any
 from urllib.parse import quote, urlencode
 
@@ -40,7 +41,8 @@ EVERY_GROUP = 2**31
 BATCH_BYTES = 8 << 20
 #: Such a statement may have taken effect though its reply was lost, so it is never sent twice.
 CHANGES_TABLES = re.compile(
-    r"(\s|--.*\n|/\*([^*]|\*(?!/))*\*/)*(create|drop|alter|insert|update|delete|grant|revoke)\b", re.IGNORECASE
+    r"(\s|--.*\n|/\*([^*]|\*(?!/))*\*/)*(create|drop|alter|insert|update|delete|grant|revoke)\b",
+    re.IGNORECASE,
 )
 
 
@@ -230,6 +232,7 @@ class Query:
                         fields = json.loads(line)
                         if "error" in fields:
                             raise Error(**fields["error"])
+                        fields["rows"] = _read_rows(reply, fields["row_count"])
                         # While a coordinator replays, what has been shown is still the newest answer.
                         if fields["resume"] == resume and not fields["rows"] and fields["state"] != "exact":
                             fields = {**last, "state": fields["state"], "unreachable": fields["unreachable"]}
@@ -252,6 +255,14 @@ class Query:
                     raise
                 if failures % len(self._coordinators) == 0:
                     time.sleep(_pause(failures // len(self._coordinators), error))
+
+
+def _read_rows(reply: HTTPResponse, count: int) -> pa.Table:
+    """Arrow takes a stream that breaks off between two batches for a whole one."""
+    with suppress(pa.ArrowInvalid):
+        if len(rows := pa.ipc.open_stream(reply).read_all()) == count:
+            return rows
+    raise ConnectionError("it broke off in the middle of an answer")
 
 
 def _parameter(value: Any) -> Any:

@@ -62,7 +62,10 @@ class Coordinators:
         try:
             # A refusal may come before the body has all been sent, and says more than a broken pipe does.
             with suppress(BrokenPipeError, ConnectionResetError):
-                headers = {"Authorization": f"Bearer {self._token}"}
+                headers = {
+                    "Authorization": f"Bearer {self._token}",
+                    "Accept": "application/vnd.ballpark.arrow",
+                }
                 connection.request("POST", urlsplit(url).path.rstrip("/") + path, body, headers)
             with self._slow_reply(connection, url, patience) if slow else connection.getresponse() as reply:
                 if reply.status != 200:

@@ -20,11 +20,18 @@ class Embedded:
         pipe = subprocess.PIPE
         # In a session of its own, interrupting a notebook does not reach it.
         holder = subprocess.Popen(
-            [self._binary, "cluster", "hold"], stdin=pipe, stdout=pipe, stderr=pipe, text=True, start_new_session=True
+            [self._binary, "cluster", "hold"],
+            stdin=pipe,
+            stdout=pipe,
+            stderr=pipe,
+            text=True,
+            start_new_session=True,
         )
         line = holder.stdout.readline() if holder.stdout else ""
         if not line:
-            raise Error("node_failed", f"the embedded cluster did not start: {_complaint(holder.communicate()[1])}")
+            raise Error(
+                "node_failed", f"the embedded cluster did not start: {_complaint(holder.communicate()[1])}"
+            )
         self.release = weakref.finalize(self, _release, holder)
         address = json.loads(line)
         self.url: str = address["url"]
@@ -34,7 +41,11 @@ class Embedded:
         """Loads the files that the SQL names, unless they are there, and returns it with their tables."""
         if "'" not in sql:
             return sql
-        environment = {name: value for name, value in os.environ.items() if name not in ("BALLPARK_URL", "BALLPARK_TOKEN")}
+        environment = {
+            name: value
+            for name, value in os.environ.items()
+            if name not in ("BALLPARK_URL", "BALLPARK_TOKEN")
+        }
         done = subprocess.run(
             [self._binary, "load-files-of"], input=sql, capture_output=True, encoding="utf-8", env=environment
         )
@@ -65,4 +76,7 @@ def _find_binary() -> str:
     if found := shutil.which("ballpark"):
         return found
     advice = "Give a cluster's URL and token, or set BALLPARK_URL and BALLPARK_TOKEN"
-    raise Error("no_binary", f"the embedded cluster needs the `ballpark` binary, which only the wheel for Linux has. {advice}")
+    raise Error(
+        "no_binary",
+        f"the embedded cluster needs the `ballpark` binary, which only the wheel for Linux has. {advice}",
+    )

@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import math
-import re
 from dataclasses import dataclass
 from functools import cached_property
 from html import escape
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 if TYPE_CHECKING:
     import pandas
@@ -18,18 +18,6 @@ if TYPE_CHECKING:
 State = Literal["running", "waiting", "exact", "stopped", "cancelled"]
 
 ROWS_SHOWN = 20
-ARROW_TYPES = {
-    "BOOLEAN": pa.bool_(),
-    "TINYINT": pa.int8(),
-    "SMALLINT": pa.int16(),
-    "INTEGER": pa.int32(),
-    "BIGINT": pa.int64(),
-    "UBIGINT": pa.uint64(),
-    "FLOAT": pa.float32(),
-    "DOUBLE": pa.float64(),
-    "DATE": pa.date32(),
-    "TIMESTAMP": pa.timestamp("us"),
-}
 
 
 class Column(NamedTuple):
@@ -90,16 +78,13 @@ class Update:
     @cached_property
     def rows(self) -> list[tuple[Any, ...]]:
         """Each cell is a plain value, or an Estimate."""
-        return list(
-            zip(
-                *(
-                    [Estimate(**cell) for cell in cells]
-                    if _is_estimated(cells)
-                    else _array(column, cells).to_pylist()
-                    for column, cells in self._cells()
-                )
-            )
-        )
+        columns = [
+            list(map(Estimate, *(part.to_pylist() for part in (values, *bounds))))
+            if bounds
+            else values.to_pylist()
+            for values, bounds in self._arrays()
+        ]
+        return list(zip(*columns))
 
     def to_arrow(self) -> pa.Table:
         """Each estimated column `x` is followed by `x_low` and `x_high`.
@@ -107,17 +92,16 @@ class Update:
         An exact answer has them only if it came from `until`, whose columns do not depend on where it stopped.
         """
         names, arrays = [], []
-        for (column, cells), estimable in zip(self._cells(), self._fields["estimated"]):
+        for column, (values, bounds), estimable in zip(
+            self.columns, self._arrays(), self._fields["estimated"]
+        ):
             if estimable and (self._always_bounded or self.state != "exact"):
-                cells = [cell if isinstance(cell, dict) else _certain(cell) for cell in cells]
+                values = _doubles(values)
                 names += [column.name, f"{column.name}_low", f"{column.name}_high"]
-                arrays += [
-                    pa.array([cell[part] for cell in cells], pa.float64())
-                    for part in ("value", "low", "high")
-                ]
+                arrays += [values, *(bounds or [values, values])]
             else:
                 names.append(column.name)
-                arrays.append(_array(column, cells))
+                arrays.append(values)
         return pa.table(arrays, names=names)
 
     def to_pandas(self) -> pandas.DataFrame:
@@ -171,8 +155,15 @@ class Update:
     def _cancelled(self) -> Update:
         return Update({**self._fields, "state": "cancelled"}, self.confidence)
 
-    def _cells(self) -> list[tuple[Column, list[Any]]]:
-        return [(column, [row[at] for row in self._fields["rows"]]) for at, column in enumerate(self.columns)]
+    def _arrays(self) -> list[tuple[pa.ChunkedArray, list[pa.ChunkedArray]]]:
+        """Each column's values, and its two bounds if it has them."""
+        arrays, width = self._fields["rows"].columns, len(self.columns)
+        sides = [pc.if_else(pc.is_finite(side), side, None) for side in arrays[width:]]
+        bounds = {column: sides[2 * at : 2 * at + 2] for at, column in enumerate(self._fields["bounded"])}
+        return [
+            (_doubles(values), bounds[at]) if at in bounds else (values, [])
+            for at, values in enumerate(arrays[:width])
+        ]
 
 
 def _text(cell: Any) -> str:
@@ -180,21 +171,8 @@ def _text(cell: Any) -> str:
     return "NULL" if cell is None else f"{cell:,.10g}" if isinstance(cell, float) else str(cell)
 
 
-def _is_estimated(cells: list[Any]) -> bool:
-    return bool(cells) and isinstance(cells[0], dict)
-
-
-def _certain(value: Any) -> dict[str, float | None]:
-    return dict.fromkeys(("value", "low", "high"), None if value is None else float(value))
-
-
-def _array(column: Column, cells: list[Any]) -> pa.Array:
-    """Any type can arrive as text, since JSON has no exact form for dates, decimals or large integers."""
-    decimal = re.fullmatch(r"DECIMAL\((\d+), ?(\d+)\)", column.type)
-    kind = (
-        pa.decimal128(*map(int, decimal.groups())) if decimal else ARROW_TYPES.get(column.type, pa.string())
-    )
-    return pa.array([None if cell is None else str(cell) for cell in cells], pa.string()).cast(kind)
+def _doubles(values: pa.ChunkedArray) -> pa.ChunkedArray:
+    return values.cast(pa.float64(), safe=False)
 
 
 def _place(value: float, digits: int) -> int:

@@ -41,7 +41,9 @@ def over_postgres(cluster, token, sql):
 
 def flight(cluster, token):
     header = {"adbc.flight.sql.authorization_header": f"Bearer {token}"}
-    return adbc_driver_flightsql.dbapi.connect(f"grpc://127.0.0.1:{cluster.port}", db_kwargs=header, autocommit=True)
+    return adbc_driver_flightsql.dbapi.connect(
+        f"grpc://127.0.0.1:{cluster.port}", db_kwargs=header, autocommit=True
+    )
 
 
 def over_flight(cluster, token, sql):
@@ -66,9 +68,17 @@ def admin(cluster):
 
 @pytest.mark.parametrize("ask", [over_http, over_postgres, over_flight])
 def test_a_grant_holds_through_every_way_in(cluster, admin, ask):
-    ada, bo, count = cluster.issue("ada"), cluster.issue("bo", "--group", "hr"), "SELECT COUNT(*) FROM payroll"
-    assert admin("REVOKE SELECT ON payroll FROM PUBLIC", "GRANT SELECT ON TABLE public.payroll TO hr") == "GRANT"
-    with pytest.raises(Exception, match='ada may not read payroll; an admin can allow it: GRANT SELECT ON "payroll" TO "ada"'):
+    ada, bo, count = (
+        cluster.issue("ada"),
+        cluster.issue("bo", "--group", "hr"),
+        "SELECT COUNT(*) FROM payroll",
+    )
+    assert (
+        admin("REVOKE SELECT ON payroll FROM PUBLIC", "GRANT SELECT ON TABLE public.payroll TO hr") == "GRANT"
+    )
+    with pytest.raises(
+        Exception, match='ada may not read payroll; an admin can allow it: GRANT SELECT ON "payroll" TO "ada"'
+    ):
         ask(cluster, ada, count)
     with pytest.raises(Exception, match="admin role"):
         ask(cluster, ada, "GRANT SELECT ON payroll TO ada")
@@ -107,7 +117,9 @@ def test_a_closed_table_is_in_no_list_and_takes_no_load(cluster, admin):
     ada = cluster.issue("ada", "--role", "loader")
     admin("REVOKE SELECT ON ALL TABLES IN SCHEMA public FROM PUBLIC", "GRANT SELECT ON lanes TO ada")
     assert [row[0] for row in over_http(cluster, ada, "SHOW TABLES")] == ["lanes"]
-    assert over_postgres(cluster, ada, "SELECT DISTINCT table_name FROM information_schema.columns") == [("lanes",)]
+    assert over_postgres(cluster, ada, "SELECT DISTINCT table_name FROM information_schema.columns") == [
+        ("lanes",)
+    ]
     assert [table["name"] for table in get(cluster, ada, "/v1/status")["tables"]] == ["lanes"]
     with flight(cluster, ada) as db:
         assert "payroll" not in str(db.adbc_get_objects().read_all().to_pylist())
@@ -137,9 +149,16 @@ def test_a_view_shares_part_of_a_closed_table_and_nothing_else_does(cluster, adm
         with pytest.raises(ballpark.Error, match="ada may not read"):
             over_http(cluster, ada, sql)
     for name in ("payroll", "secret"):
-        assert "may not read" in cluster.run("export", name, tmp_path / "out.parquet", check=False, BALLPARK_TOKEN=ada)
+        assert "may not read" in cluster.run(
+            "export", name, tmp_path / "out.parquet", check=False, BALLPARK_TOKEN=ada
+        )
 
-    admin("DROP VIEW staff", "DROP VIEW secret", "CREATE TABLE old AS SELECT 1 AS n", "REVOKE SELECT ON old FROM PUBLIC")
+    admin(
+        "DROP VIEW staff",
+        "DROP VIEW secret",
+        "CREATE TABLE old AS SELECT 1 AS n",
+        "REVOKE SELECT ON old FROM PUBLIC",
+    )
     admin("ALTER TABLE old RENAME TO renamed")
     with pytest.raises(ballpark.Error, match="ada may not read"):
         over_http(cluster, ada, "SELECT * FROM renamed")
@@ -149,7 +168,9 @@ def test_a_view_shares_part_of_a_closed_table_and_nothing_else_does(cluster, adm
 def test_a_revoked_query_cannot_be_resumed(cluster, admin):
     def post(**fields):
         body = json.dumps({"sql": "SELECT COUNT(*) FROM payroll", **fields}).encode()
-        request = urllib.request.Request(cluster.urls[0] + "/v1/query", body, {"Authorization": f"Bearer {ada}"})
+        request = urllib.request.Request(
+            cluster.urls[0] + "/v1/query", body, {"Authorization": f"Bearer {ada}"}
+        )
         with urllib.request.urlopen(request) as reply:
             return json.loads(reply.readline())
 
@@ -168,8 +189,14 @@ def test_until_can_be_set_for_a_user_or_a_group(cluster, admin):
     assert over_http(cluster, di, count) == over_postgres(cluster, cluster.token, count) == [(1000,)]
     admin("ALTER USER di SET until TO exact")
     assert over_postgres(cluster, di, count) == [(1000,)]
-    assert over_postgres(cluster, di, "SHOW USER SETTINGS") == [("dashboards", "until", "0.02"), ("di", "until", "off")]
-    for sql, complaint in [("ALTER USER di SET until = soon", "is not a share"), ("GRANT di", "the forms are")]:
+    assert over_postgres(cluster, di, "SHOW USER SETTINGS") == [
+        ("dashboards", "until", "0.02"),
+        ("di", "until", "off"),
+    ]
+    for sql, complaint in [
+        ("ALTER USER di SET until = soon", "is not a share"),
+        ("GRANT di", "the forms are"),
+    ]:
         with pytest.raises(psycopg.Error, match=complaint):
             admin(sql)
 
@@ -181,7 +208,9 @@ def test_a_users_limits_hold_through_every_way_in(cluster, admin, ask):
     ask = partial(ask, coordinator=0) if ask is over_http else ask
     with cluster.expecting_a_cancel():
         for _ in ballpark.Client(cluster.urls[0], flo).query(total):
-            with pytest.raises(Exception, match='flo is running 1 queries here.*ALTER USER "flo" SET max_queries'):
+            with pytest.raises(
+                Exception, match='flo is running 1 queries here.*ALTER USER "flo" SET max_queries'
+            ):
                 ask(cluster, flo, total)
             assert ask(cluster, cluster.tokens["reader"], "SELECT 1") == [(1,)]
             break
@@ -240,5 +269,7 @@ def test_the_history_and_the_grants_outlive_a_crash(cluster, admin):
     cluster.manage("start", "coordinator-1")
     with pytest.raises(ballpark.Error, match="may not read"):
         over_http(cluster, cluster.tokens["reader"], "SELECT 'after the crash' FROM payroll", coordinator=1)
-    history = "SELECT outcome FROM query_history WHERE statement LIKE 'SELECT ''% the crash''%' ORDER BY began"
+    history = (
+        "SELECT outcome FROM query_history WHERE statement LIKE 'SELECT ''% the crash''%' ORDER BY began"
+    )
     eventually(lambda: admin(history) == [("exact",), ("forbidden",)])

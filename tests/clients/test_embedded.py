@@ -75,7 +75,9 @@ def test_files_join_as_in_duckdb_and_other_strings_are_left_alone():
 
 def test_clients_that_come_together_share_one_cluster_and_one_load():
     with ThreadPoolExecutor(6) as pool:
-        assert {done.stdout or done.stderr for done in pool.map(query, [TOTAL] * 12)} == {"n,total\n1000,499500\n"}
+        assert {done.stdout or done.stderr for done in pool.map(query, [TOTAL] * 12)} == {
+            "n,total\n1000,499500\n"
+        }
 
 
 def test_refusals_say_what_to_do(monkeypatch):
@@ -97,7 +99,9 @@ def test_python_holds_the_cluster_while_other_clients_come_and_go():
 def test_the_cluster_stops_when_its_client_is_killed():
     program = f"import ballpark; print(ballpark.query({TOTAL!r}).exact().rows[0][0], flush=True); input()"
     environment, pipe = {**os.environ, "PYTHONPATH": str(ROOT / "python")}, subprocess.PIPE
-    with subprocess.Popen([sys.executable, "-c", program], env=environment, stdin=pipe, stdout=pipe) as client:
+    with subprocess.Popen(
+        [sys.executable, "-c", program], env=environment, stdin=pipe, stdout=pipe
+    ) as client:
         assert client.stdout.readline() == b"1000\n" and is_running()
         client.kill()
     eventually(lambda: not is_running())

@@ -1,3 +1,4 @@
+import io
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -8,7 +9,10 @@ import nbclient
 import nbformat
 import pandas as pd
 import polars as pl
+import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
+from ballpark._client import _read_rows
 from conftest import BY_REGION, HOSTILE, KINDS, ROOT, eventually, require_estimate
 
 
@@ -174,3 +178,14 @@ def test_every_type_can_be_a_parameter(client, reference):
         assert client.query(among, [ids]).exact().rows == [(len(ids),)]
     with pytest.raises(ballpark.Error, match="takes 1 parameters"):
         client.query(among, [1, 2]).exact()
+
+
+def test_a_large_answer_arrives_whole_and_a_broken_one_not_at_all(client, reference):
+    table = client.query("SELECT id, region, amount FROM sales").exact().to_arrow()
+    assert [(len(table), pc.sum(table["amount"]).as_py())] == reference("SELECT COUNT(*), SUM(amount) FROM sales")
+    sink = io.BytesIO()
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write(table[:10])
+    for length in (0, 50, -50, -8):
+        with pytest.raises(OSError):
+            _read_rows(io.BytesIO(sink.getvalue()[:length]), 20)

@@ -65,7 +65,9 @@ def cluster(tmp_path_factory, provider):
 def page(browser):
     with browser.new_context(permissions=["clipboard-read", "clipboard-write"]) as context:
         # The provider's pages would fetch a style sheet from elsewhere.
-        context.route(lambda url: urlsplit(url).hostname not in ("localhost", "127.0.0.1"), lambda route: route.abort())
+        context.route(
+            lambda url: urlsplit(url).hostname not in ("localhost", "127.0.0.1"), lambda route: route.abort()
+        )
         yield context.new_page()
 
 
@@ -108,7 +110,8 @@ def test_a_session_has_its_role_and_groups_through_every_coordinator_and_way_in(
 
 
 @pytest.mark.parametrize(
-    "choice, refusal", [("outsider", "has no role here"), ("impostor", "has not verified"), ("Deny", "access_denied")]
+    "choice, refusal",
+    [("outsider", "has no role here"), ("impostor", "has not verified"), ("Deny", "access_denied")],
 )
 def test_others_are_told_why_not(page, cluster, choice, refusal):
     go_to_provider(page, cluster)
@@ -117,7 +120,8 @@ def test_others_are_told_why_not(page, cluster, choice, refusal):
 
 
 @pytest.mark.parametrize(
-    "field, refusal", [("state", "began no such sign-in"), ("nonce", "another sign-in"), ("client_id", "provider")]
+    "field, refusal",
+    [("state", "began no such sign-in"), ("nonce", "another sign-in"), ("client_id", "provider")],
 )
 def test_an_answer_to_another_request_is_refused(page, cluster, field, refusal):
     go_to_provider(page, cluster)

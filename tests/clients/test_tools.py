@@ -39,12 +39,16 @@ def test_ibis(cluster, reference, means):
     assert str(sales.schema()["amount"]) == "decimal(12, 2)"
     mean = sales.group_by("region").agg(mean=sales.amount.cast("float64").mean()).order_by("region")
     assert list(mean.to_pandas().itertuples(index=False, name=None)) == means
-    assert [tuple(row.values()) for row in db.table("kinds").order_by("id").to_pyarrow().to_pylist()] == reference(KINDS)
+    assert [
+        tuple(row.values()) for row in db.table("kinds").order_by("id").to_pyarrow().to_pylist()
+    ] == reference(KINDS)
     by_shop = sales.group_by("shop").agg(n=sales.count())
     assert [len(batch) for batch in by_shop.to_pyarrow_batches(chunk_size=15_000)] == [15_000, 5_000]
 
     db.raw_sql("SET ballpark.until = '1%'; SET ballpark.bounds = off")
-    assert list(mean.to_pandas()["mean"]) == pytest.approx([mean for _, mean in reference(BY_REGION)], rel=0.05)
+    assert list(mean.to_pandas()["mean"]) == pytest.approx(
+        [mean for _, mean in reference(BY_REGION)], rel=0.05
+    )
     db.disconnect()
 
 
@@ -59,13 +63,20 @@ def test_adbc(cluster, reference):
         assert db.adbc_get_table_schema("sales").names == ["id", "shop", "region", "amount"]
         (catalog,) = db.adbc_get_objects(table_name_filter="sales").read_all().to_pylist()
         (table,) = catalog["catalog_db_schemas"][0]["db_schema_tables"]
-        assert [column["column_name"] for column in table["table_columns"]] == ["id", "shop", "region", "amount"]
+        assert [column["column_name"] for column in table["table_columns"]] == [
+            "id",
+            "shop",
+            "region",
+            "amount",
+        ]
         cursor.execute("SET ballpark.until = '1%'")
         require_estimate(cursor.execute(BY_REGION).fetchall(), reference)
 
 
 def test_psql_copies_an_answer_to_a_file(cluster, tmp_path):
-    copy = rf"\copy (SELECT id, label, 'a,\"b' AS c FROM kinds ORDER BY id) TO '{tmp_path}/out.csv' CSV HEADER"
+    copy = (
+        rf"\copy (SELECT id, label, 'a,\"b' AS c FROM kinds ORDER BY id) TO '{tmp_path}/out.csv' CSV HEADER"
+    )
     subprocess.run(["psql", "-X", address(cluster), "-c", copy.replace('\\"', '"')], check=True)
     text = (tmp_path / "out.csv").read_text()
     assert text.endswith('2,"","a,""b"\n3,,"a,""b"\n')
@@ -80,7 +91,10 @@ def test_until_comes_with_the_connection(cluster, reference, means, monkeypatch)
         assert db.execute(BY_REGION).fetchall() == means
         db.execute("RESET ALL")
         assert db.execute("SHOW ballpark.until").fetchall() == [("0.01",)]
-    for options, complaint in [("-c ballpark.until=soon", "not a share"), ("--ballpark.untill=1%", "no setting")]:
+    for options, complaint in [
+        ("-c ballpark.until=soon", "not a share"),
+        ("--ballpark.untill=1%", "no setting"),
+    ]:
         with pytest.raises(psycopg.OperationalError, match=complaint):
             psycopg.connect(address(cluster), options=options)
 
@@ -88,7 +102,14 @@ def test_until_comes_with_the_connection(cluster, reference, means, monkeypatch)
 def test_bounds_come_after_the_columns_that_a_tool_asked_for(cluster):
     with psycopg.connect(address(cluster), options=AT_ONE_PERCENT) as db:
         cursor = db.execute("SELECT AVG(amount) AS a, AVG(amount + 1000) AS b FROM sales")
-        assert [column.name for column in cursor.description] == ["a", "b", "a_low", "a_high", "b_low", "b_high"]
+        assert [column.name for column in cursor.description] == [
+            "a",
+            "b",
+            "a_low",
+            "a_high",
+            "b_low",
+            "b_high",
+        ]
         a, b, a_low, a_high, b_low, b_high = cursor.fetchone()
         assert a_low <= a <= a_high < 1000 < b_low <= b <= b_high
 
@@ -110,7 +131,9 @@ def test_bounds_can_be_selected_from_a_subquery(cluster, reference, means, sql, 
         require_estimate(db.execute(sql, binary=binary).fetchall(), reference)
         assert "is an estimate" in notices.pop()
         db.execute("SET ballpark.until = exact")
-        assert db.execute(sql, binary=binary).fetchall() == [(region, mean, mean, mean) for region, mean in means]
+        assert db.execute(sql, binary=binary).fetchall() == [
+            (region, mean, mean, mean) for region, mean in means
+        ]
 
 
 def test_a_wrapper_changes_the_meaning_of_nothing(cluster):

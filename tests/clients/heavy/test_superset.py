@@ -27,7 +27,9 @@ def superset(tmp_path_factory):
         with suppress(OSError), urllib.request.urlopen(f"http://127.0.0.1:{port}/health"):
             return True
 
-    with subprocess.Popen([SUPERSET, "run", "--with-threads", "--port", str(port)], env=environment) as process:
+    with subprocess.Popen(
+        [SUPERSET, "run", "--with-threads", "--port", str(port)], env=environment
+    ) as process:
         try:
             eventually(serves)
             yield f"http://127.0.0.1:{port}"
@@ -107,5 +109,9 @@ def test_a_chart_of_a_table_is_of_estimates(page, cluster, database, reference):
 
 
 def test_a_chart_of_an_analysts_sql_has_its_bounds(page, database, reference):
-    dataset = api(page, "dataset/", database=database, schema="public", table_name="by_region", sql=BY_REGION)["id"]
-    require_estimate(draw(page, "bounds", dataset, ["MAX(mean)", "MAX(mean_low)", "MAX(mean_high)"]), reference)
+    dataset = api(
+        page, "dataset/", database=database, schema="public", table_name="by_region", sql=BY_REGION
+    )["id"]
+    require_estimate(
+        draw(page, "bounds", dataset, ["MAX(mean)", "MAX(mean_low)", "MAX(mean_high)"]), reference
+    )

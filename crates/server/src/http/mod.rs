@@ -1,5 +1,6 @@
 //! The HTTP routes, which docs/http.md describes. Whatever refuses a request, the reply is the same JSON.
 
+mod arrow;
 mod console;
 mod export;
 mod load;
@@ -11,7 +12,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::datatypes::SchemaRef;
+use ::arrow::datatypes::SchemaRef;
 use axum::body::{Body, Bytes};
 use axum::extract::{FromRequestParts, Path, Request, State};
 use axum::http::request::Parts;
@@ -91,6 +92,7 @@ async fn query(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
     Extension(earshot): Extension<Earshot>,
+    asked: HeaderMap,
     body: Body,
 ) -> Result<Response, Refusal> {
     let body = timeout(STALL, axum::body::to_bytes(body, 2 * MAX_SQL_BYTES)).await;
@@ -102,14 +104,19 @@ async fn query(
     if let Some(values) = parameters {
         request.sql = parameters::bind(&request.sql, &values)?;
     }
-    let lines =
-        render::lines(gateway.query(QueryRequest { may_leave: true, ..request }, &caller, earshot).await?);
+    let updates = gateway.query(QueryRequest { may_leave: true, ..request }, &caller, earshot).await?;
+    let (media_type, body) = match asked.get(header::ACCEPT).is_some_and(|kind| kind == arrow::MEDIA_TYPE) {
+        true => (arrow::MEDIA_TYPE, Body::from_stream(arrow::frames(updates))),
+        false => {
+            ("application/x-ndjson", Body::from_stream(render::lines(updates).map(Ok::<Bytes, Infallible>)))
+        }
+    };
     let headers = [
-        (header::CONTENT_TYPE, "application/x-ndjson"),
+        (header::CONTENT_TYPE, media_type),
         (header::CACHE_CONTROL, "no-store"),
         (header::HeaderName::from_static("x-accel-buffering"), "no"),
     ];
-    Ok((headers, Body::from_stream(lines.map(Ok::<Bytes, Infallible>))).into_response())
+    Ok((headers, body).into_response())
 }
 
 async fn cancel(

@@ -66,6 +66,14 @@ pub fn error(error: &Error) -> Value {
 
 /// The line up to the opening bracket of its rows, which come last.
 fn head(update: &Update) -> Vec<u8> {
+    let mut line = fields(update).to_string().into_bytes();
+    line.pop();
+    line.extend(br#","rows":["#);
+    line
+}
+
+/// All but the rows.
+pub fn fields(update: &Update) -> Value {
     let inputs: Map<_, _> = update.inputs.iter().map(|(alias, part)| (alias.clone(), json!(part))).collect();
     let fields = update.schema.fields().iter();
     let columns: Vec<_> =
@@ -92,10 +100,7 @@ fn head(update: &Update) -> Vec<u8> {
     if let Some(failure) = &update.error {
         head["error"] = error(failure);
     }
-    let mut line = head.to_string().into_bytes();
-    line.pop();
-    line.extend(br#","rows":["#);
-    line
+    head
 }
 
 enum Column {

@@ -1,0 +1,56 @@
+//! Updates for a client that wants its rows as Arrow, which costs either end far less than JSON.
+//!
+//! Each update is its line of JSON without the rows, and then one Arrow IPC stream that has them. After the answer's own
+//! columns come a low and a high bound for each column that the line lists as `bounded`.
+
+use arrow::array::{Array, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::ipc::writer::StreamWriter;
+use ballpark_cluster::Update;
+use ballpark_error::Result;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use serde_json::json;
+
+use super::render;
+use crate::whole::widely_known;
+
+pub const MEDIA_TYPE: &str = "application/vnd.ballpark.arrow";
+const ROWS_AT_A_TIME: usize = 8192;
+
+pub fn frames(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Result<Bytes>> {
+    async_stream::try_stream! {
+        while let Some(update) = updates.next().await {
+            let answer = &update.answer;
+            let bounds = answer.bounds.iter().enumerate();
+            let bounded = || bounds.clone().filter_map(|(at, bounds)| Some((at, bounds.as_ref()?)));
+            let mut head = render::fields(&update);
+            head["row_count"] = json!(answer.rows.num_rows());
+            head["bounded"] = bounded().map(|(at, _)| at).collect();
+
+            let mut arrays: Vec<&dyn Array> = answer.rows.columns().iter().map(AsRef::as_ref).collect();
+            arrays.extend(bounded().flat_map(|(_, bounds)| [&bounds.low as &dyn Array, &bounds.high]));
+            let field = |(at, array): (usize, &&dyn Array)| {
+                Field::new(at.to_string(), widely_known(array.data_type()), true)
+            };
+            let schema = SchemaRef::new(Schema::new(Vec::from_iter(arrays.iter().enumerate().map(field))));
+
+            let mut writer = StreamWriter::try_new(format!("{head}\n").into_bytes(), &schema)?;
+            for first in (0..answer.rows.num_rows()).step_by(ROWS_AT_A_TIME) {
+                writer.write(&piece(&arrays, &schema, first)?)?;
+                yield std::mem::take(writer.get_mut()).into();
+            }
+            yield writer.into_inner()?.into();
+        }
+    }
+}
+
+/// Texts are copied only here, since a slice of views would carry all the strings of its column.
+fn piece(arrays: &[&dyn Array], schema: &SchemaRef, first: usize) -> Result<RecordBatch> {
+    let columns = arrays.iter().zip(schema.fields()).map(|(array, field)| {
+        cast(&array.slice(first, ROWS_AT_A_TIME.min(array.len() - first)), field.data_type())
+    });
+    Ok(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)
+}
