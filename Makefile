@@ -17,7 +17,7 @@ FUZZ_SECONDS ?= 3600
 
 .PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-faults
 .PHONY: test-superset test-monitoring bare-machine bare-wheel
-.PHONY: faults coverage demo bench bench-fairness bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
+.PHONY: faults coverage demo bench bench-fairness bench-import bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
@@ -88,6 +88,9 @@ bench: build tools
 
 bench-fairness: build tools
 	.tools/venv/bin/python tests/bench_fairness.py
+
+bench-import: build tools
+	.tools/venv/bin/python tests/bench_import.py 32e6 1 2 4 8 16
 
 bench-joins: tools
 	cargo build $(CARGO_FLAGS) --bins --example false_positives

@@ -2,6 +2,7 @@
 
 import json
 from concurrent.futures import ThreadPoolExecutor
+from urllib.request import Request, urlopen
 
 import duckdb
 import psycopg
@@ -72,6 +73,23 @@ def test_rows_are_deleted_updated_and_inserted_as_in_duckdb(twins):
         twins.check("SELECT COUNT(*), MAX(id) FROM $t WHERE amount > 130 OR day > DATE '2027-01-01'")
     twins.change("DELETE FROM $t")
     twins.check("SELECT COUNT(*) FROM $t")
+
+
+def test_intervals_allow_for_outliers_that_a_correction_has_made(twins):
+    """Forty rows then hold most of the sum. An honest interval misses 16 times in 100 once in 30,000 runs."""
+    twins.change("UPDATE $t SET amount = 1000000 + id WHERE id % 10007 = 1")
+    twins.change("DELETE FROM $t WHERE k < 1000 AND amount < 60")
+    sql = f"SELECT SUM(amount) FROM {twins.name}"
+    truth = float(twins.duckdb.execute(sql).fetchone()[0])
+
+    def first_interval(seed):
+        body = json.dumps({"sql": sql, "seed": seed, "max_step": 0.1}).encode()
+        headers = {"Authorization": f"Bearer {twins.cluster.token}"}
+        with urlopen(Request(f"{twins.cluster.urls[0]}/v1/query", body, headers)) as reply:
+            cells = (row[0] for line in reply for row in json.loads(line)["rows"])
+            return next(cell for cell in cells if isinstance(cell, dict) and None not in cell.values())
+
+    assert sum(cell["low"] <= truth <= cell["high"] for cell in map(first_interval, range(100))) >= 85
 
 
 def test_what_cannot_be_done_changes_nothing(twins):
@@ -148,6 +166,9 @@ def test_a_range_is_replaced_in_one_step_and_that_can_be_undone(twins):
     twins.duckdb.execute(f"CREATE TABLE before AS FROM {twins.name}; DELETE FROM {twins.name} WHERE {march}")
     twins.load(events(60_000, 60_010), "--replace-where", march, "--load-id", "march")
     twins.cluster.run("load", twins.name, twins.folder / "rows.parquet", "--replace-where", march, "--load-id", "march")
+    for other in ([], ["--replace"]):
+        command = ["load", twins.name, twins.folder / "rows.parquet", "--load-id", "march", *other]
+        assert "another load id" in twins.cluster.run(*command, check=False)
     twins.compare()
     twins.cluster.run("undo", twins.name, "march")
     twins.duckdb.execute(f"CREATE OR REPLACE TABLE {twins.name} AS FROM before")

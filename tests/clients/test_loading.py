@@ -15,7 +15,7 @@ import pandas
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import BINARY, eventually
+from conftest import BINARY, Cluster, eventually
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.types import StringType
@@ -187,8 +187,34 @@ def test_sync_loads_each_file_once_though_it_crashes_and_races(cluster, table, t
     (tmp_path / "drop/0.parquet").unlink()
     assert "0.parquet was loaded" in cluster.run("sync", table, "drop", check=False)
     cluster.run("sync", table, "drop", "--follow-deletions")
+    assert "no files at all" in cluster.run("sync", table, "drop/*.csv", "--follow-deletions", check=False)
     assert cluster.sql(totals) == [[380_000, 380_000, 20_000]]
     assert "nothing new" in cluster.run("sync", table, "drop")
+
+
+def test_a_source_with_no_files_is_not_passed_over(cluster, table):
+    write("rows.parquet", numbers(0, 1))
+    for sources in (["*.csv"], ["*.csv", "rows.parquet"], ["rows.parquet", "*.csv"]):
+        assert "no files" in cluster.run("load", table, *sources, check=False)
+
+
+def test_a_backup_keeps_views_retention_and_which_files_were_loaded(tmp_path):
+    write("rows.parquet", "SELECT DATE '2026-01-01' AS day")
+    cluster = Cluster(tmp_path / "cluster")
+    cluster.manage("up", "--workers", "1")
+    try:
+        cluster.run("sync", "t", "*.parquet", "--time-column", "day")
+        for sql in ["CREATE VIEW b AS SELECT * FROM t", "CREATE VIEW a AS SELECT COUNT(*) FROM b"]:
+            cluster.sql(sql)
+        cluster.sql("ALTER TABLE t SET (retention = '2 years')")
+        cluster.run("backup", "backup")
+        for made in ["VIEW a", "VIEW b", "TABLE t"]:
+            cluster.sql(f"DROP {made}")
+        cluster.run("restore", "backup")
+        assert "nothing new" in cluster.run("sync", "t", "*.parquet")
+        assert cluster.sql("SELECT * FROM a") == [[1]] and "2 years" in str(cluster.sql("DESCRIBE t"))
+    finally:
+        cluster.manage("down")
 
 
 def test_a_delta_table_is_read_by_its_log(cluster, table):
@@ -253,6 +279,13 @@ def test_an_iceberg_table_is_read_by_its_manifests_and_field_ids(cluster, table,
     cluster.run("load", table, "db/t")
     expected = [[1, "a", 1.5, None], [3, "c", 1.5, None], [4, "d", 2, "back"]]
     assert cluster.sql(f"SELECT * FROM {table} ORDER BY n") == expected
+
+    pq.write_table(pa.table({"n": [1], "old": ["a"]}), "adopted.parquet")
+    adopter = catalog.create_table("db.adopter", pq.read_schema("adopted.parquet"))
+    adopter.add_files([f"file://{tmp_path}/adopted.parquet"])
+    cluster.run("load", f"{table}_adopted", "db/adopter")
+    adopter.update_schema().rename_column("old", "new").commit()
+    assert "no field ids" in cluster.run("load", f"{table}_renamed", "db/adopter", check=False)
 
 
 def test_tables_and_answers_are_exported_whole(cluster, reference, tmp_path):

@@ -113,7 +113,7 @@ def test_workers_read_only_the_places_that_are_allowed(cluster, table, link):
     assert totals(cluster, table) == TOTALS and link.allowance < 1 << 40
 
     options = dict.fromkeys(["columns", "skip", "rename", "types", "nulls"], [])
-    options |= {"merge_schema": False, "ignore_folders": False}
+    options |= {"merge_schema": False, "ignore_folders": False, "no_quotes": False}
     column = {"name": "line", "data_type": "Utf8View", "origin": "Given", "nulls": []}
     reading = {"columns": [column], "stored": 1, "options": options, "field_names": []}
     for place in ["/etc/passwd", "s3://lake/private/x", "s3://lake/open/../private/x", link.url]:

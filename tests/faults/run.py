@@ -21,6 +21,7 @@ from pathlib import Path
 
 import cancels
 import clocks
+import corrections
 import cut_off
 import old_catalog
 import overload
@@ -56,13 +57,14 @@ SCENARIOS = {
     "cut_off": partial(cut_off.run, catalog="etcd"),
     "cut_off_embedded": partial(cut_off.run, catalog="embedded"),
     "clocks": clocks.run,
+    "corrections": corrections.run,
     "cancels": cancels.run,
     "after_cancels": cancels.aftermath,
     "overload": overload.run,
     "brief": storm.brief,
 }
 FULL = [name for name in SCENARIOS if name != "brief"]
-SHORT = ["brief", "rush", "every_copy_slow", "strangers", "cancels"]
+SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "cancels"]
 # These use every core, or measure what their cores can do.
 ALONE = ("cancels", "after_cancels", "overload")
 # A scenario is ended after so long, and so many times `--hold`.

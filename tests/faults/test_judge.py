@@ -684,6 +684,39 @@ def a_restart_breaks_a_stream(history):
     append(history, "sent", at=restart["at"], query=stopped_analysts(history)[0]["query"], resumes=True)
 
 
+def misread(history: History, state: list[int]) -> None:
+    """In the last reading, of a lot that has had an update acknowledged."""
+    lot, reading = history.all("correction_acknowledged")[0]["lot"], history.all("ledger_read")[-1]
+    reading["lots"] = [row for row in reading["lots"] if row[0] != lot] + [[lot, *state]]
+
+
+@caught_by("corrections_are_atomic_and_last", "corrections")
+def a_correction_is_lost(history):
+    misread(history, history.all("ledger_made")[0]["state"])
+
+
+@caught_by("corrections_are_atomic_and_last", "corrections")
+def an_update_is_made_twice(history):
+    rows, total = history.all("ledger_made")[0]["state"]
+    misread(history, [rows, total + 2 * rows])
+
+
+@caught_by("corrections_are_atomic_and_last", "corrections")
+def a_correction_takes_a_row_of_another_lot(history):
+    max(history.all("ledger_read")[-1]["lots"])[1] -= 1
+
+
+@caught_by("corrections_are_atomic_and_last", "corrections")
+def refused_corrections_take_effect(history):
+    for event in history.all("correction_acknowledged"):
+        event["event"] = "correction_refused"
+
+
+@caught_by("corrections_carry_on", "corrections")
+def corrections_stall(history):
+    append(history, "corrections_stalled", done={})
+
+
 @functools.cache
 def original(scenario: str) -> tuple[bytes, list]:
     events = record.read(RECORDS / scenario / "record.jsonl.gz")

@@ -22,7 +22,7 @@ use crate::mirror::Lineage;
 use crate::{Change, Snapshot, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 9;
+const FORMAT: u32 = 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -206,7 +206,7 @@ impl History {
         Some((
             &publication.table.name,
             &publication.load_id,
-            Receipt { rows, version, digest: publication.digest },
+            Receipt { rows, version, digest: publication.identity },
         ))
     }
 

@@ -47,6 +47,8 @@ pub struct Publication {
     pub staging: String,
     /// The staging table's, when it was seen to be complete.
     pub digest: u128,
+    /// What the receipt has in its place. It also tells apart loads that replace different rows.
+    pub identity: u128,
     /// These three are as for a [`Load`](crate::Change::Load).
     pub table: Definition,
     pub table_id: Option<u64>,

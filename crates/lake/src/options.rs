@@ -49,6 +49,9 @@ pub struct Options {
     /// What separates the fields of CSV [default: the comma, tab, semicolon or bar that the first line uses most]
     #[arg(long, value_name = "CHARACTER", value_parser = one_byte)]
     pub delimiter: Option<u8>,
+    /// Take a quote in CSV for a character like any other
+    #[arg(long)]
+    pub no_quotes: bool,
 }
 
 impl Options {

@@ -341,6 +341,7 @@ fn no_row_of_csv_is_swallowed() {
         "row 1: a field goes on after its closing quote",
     );
     assert_eq!(rows("f.csv", "n,note\n1,a 5\" pipe\n", &[]), "n,note\n1,\"a 5\"\" pipe\"\n");
+    assert_eq!(rows("f.tsv", "n\tnote\n1\t\"a\" b\n", &["--no-quotes"]), "n,note\n1,\"\"\"a\"\" b\"\n");
     assert_advises("f.csv", "a,b\nx,y\na,b\nz,w\n", "row 2: it repeats the header");
 }
 

@@ -6,10 +6,11 @@ A rule is a generator that takes the history and yields (event, complaint). Its 
 from collections import Counter
 from dataclasses import dataclass
 
-from . import analysts, chores, coverage, naive, overload, promises
+from . import analysts, chores, corrections, coverage, naive, overload, promises
 from .history import Event, History
 
 RULES = [*promises.RULES, *coverage.RULES, *analysts.RULES, *chores.RULES, *overload.RULES, naive.stragglers_bite]
+RULES += corrections.RULES
 SHOWN = 4
 
 
@@ -41,7 +42,8 @@ def judge(events: list[Event], rules=RULES) -> Report:
         for rule in rules
         for event, complaint in rule(history)
     ]
-    figures = [line for part in (analysts, chores, coverage, naive, overload) for line in part.figures(history)]
+    parts = (analysts, chores, corrections, coverage, naive, overload)
+    figures = [line for part in parts for line in part.figures(history)]
     return Report(_counts(history) + figures, violations)
 
 

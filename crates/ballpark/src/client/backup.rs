@@ -8,6 +8,7 @@
 //! Restoring is loading: each table's rows are read from the folder and sent as one load. So a backup fits a
 //! cluster of any shape. The ids of the original loads are not restored.
 
+use std::collections::BTreeMap;
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::Write;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use ballpark_cluster::{BackedUpTable, Backup};
 use ballpark_error::{Error, Result};
+use ballpark_plan::quoted;
 use ballpark_storage::{SegmentId, Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
@@ -25,7 +27,7 @@ use tokio::task::spawn_blocking;
 
 use super::connection::{Client, send};
 use super::digits::thousands;
-use super::upload::{Load, Source};
+use super::upload::{Load, Source, naming_files};
 
 const LIST_FILE: &str = "backup.json";
 const DOWNLOADS_AT_ONCE: usize = 4;
@@ -105,9 +107,9 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
     spawn_blocking(move || store.put(id, &bytes)).await.map_err(Error::bug)?
 }
 
-/// Restores the tables named, or all. None of them may exist.
+/// Restores the tables named, or else all of them and the views. None of them may exist.
 pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()> {
-    let mut tables = read_list(dir)?.tables;
+    let Backup { mut tables, views, .. } = read_list(dir)?;
     if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
@@ -139,12 +141,39 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
                     Err(error) => Box::new(std::iter::once(Err(error))),
                 }
             });
-            Ok(Source { schema: definition.schema.clone(), batches: Box::new(batches) })
+            Ok(Source { schema: naming_files(&definition.schema, &table.files), batches: Box::new(batches) })
         };
         let loaded = client.load(&load, source).await.map_err(|error| error.during(&definition.name))?;
         println!("Restored {} rows into {}.", thousands(loaded.rows), definition.name);
+        if let Some(retention) = &table.retention {
+            client
+                .execute(format!("ALTER TABLE {} SET (retention = '{retention}')", quoted(&definition.name)))
+                .await?;
+        }
     }
-    Ok(())
+    if names.is_empty() { restore_views(client, views).await } else { Ok(()) }
+}
+
+/// A view can be made only after those that it reads, so each round makes the ones that can be made.
+async fn restore_views(client: &Client, views: BTreeMap<String, String>) -> Result<()> {
+    let mut waiting = Vec::from_iter(views);
+    loop {
+        let mut refused = Vec::new();
+        for (name, sql) in &waiting {
+            match client.execute(format!("CREATE VIEW {} AS {sql}", quoted(name))).await {
+                Err(error) if !error.is_transient() => refused.push(((name.clone(), sql.clone()), error)),
+                made => made?,
+            }
+        }
+        if refused.len() == waiting.len() {
+            // It may have been broken before the backup, by dropping its table.
+            refused.iter().for_each(|((name, _), error)| {
+                eprintln!("warning: the view {name} is not restored: {error}")
+            });
+            return Ok(());
+        }
+        waiting = refused.into_iter().map(|(view, _)| view).collect();
+    }
 }
 
 fn read_list(dir: &Path) -> Result<Backup> {

@@ -4,15 +4,16 @@
 //! nothing without it. Every load has an id, so when a coordinator is lost the whole load is sent to another
 //! without knowing whether the first had committed it.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::ipc::writer::StreamWriter;
-use arrow_schema::SchemaRef;
+use arrow_schema::{Schema, SchemaRef};
 pub use ballpark_cluster::Loaded;
 use ballpark_cluster::Publish;
 use ballpark_error::{Error, Result};
-use ballpark_server::{ImportLine, ImportRequest, Sources};
+use ballpark_server::{FILES_KEY, ImportLine, ImportRequest, Sources};
 use futures::TryStreamExt;
 use reqwest::{Body, Method, RequestBuilder};
 use serde::Serialize;
@@ -191,6 +192,11 @@ impl Load {
         let load_id = self.load_id.clone().or_else(|| Some(uuid::Uuid::new_v4().to_string()));
         Self { load_id, ..self.clone() }
     }
+}
+
+/// The schema for a [`Source`] whose rows are from these files, which the table will then remember.
+pub(super) fn naming_files(schema: &Schema, versions: &BTreeMap<String, String>) -> SchemaRef {
+    schema.clone().with_metadata([(FILES_KEY.into(), serde_json::json!(versions).to_string())].into()).into()
 }
 
 async fn reply_to<T: DeserializeOwned>(coordinator: &Coordinator, request: RequestBuilder) -> Result<T> {

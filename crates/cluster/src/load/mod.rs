@@ -190,7 +190,7 @@ impl Loaded {
         if receipt.digest != digest {
             let (rows, advice) = (receipt.rows, "to add these too, give them another load id");
             let message = format!(
-                "the load id {load_id:?} was used before, for {rows} other rows of {table}, so nothing was loaded; {advice}"
+                "the load id {load_id:?} was used before, for a different load of {rows} rows into {table}, so nothing was loaded; {advice}"
             );
             return Err(Error::user("load_id_reused", message));
         }

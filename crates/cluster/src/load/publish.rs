@@ -4,6 +4,7 @@ use ballpark_catalog::{Change, Definition, Publication, staging_name};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{CorrectionPlan, Statement, Write, quoted};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::Loaded;
 use crate::correct::Besides;
@@ -32,12 +33,18 @@ impl Coordinator {
     pub async fn publish(&self, table: &str, request: Publish) -> Result<Loaded> {
         let snapshot = self.catalog.latest().await?;
         let Publish { staging, digest, load_id, new_files_only, replacing } = request;
+        let identity = digest.wrapping_add(match &replacing {
+            None => 0,
+            Some(Replacing::All) => 1,
+            Some(Replacing::Where(condition)) => xxh3_128(condition.as_bytes()),
+        });
         let publishing = async {
             let staged = snapshot.table(&staging_name(table, &staging))?;
             let table_id = snapshot.tables.get(table).map(|table| table.id);
             let publication = Publication {
                 staging: staged.name.clone(),
                 digest,
+                identity,
                 table: Definition { name: table.into(), ..staged.definition() },
                 table_id,
                 load_id: load_id.clone(),
@@ -61,7 +68,7 @@ impl Coordinator {
             },
         };
         let loaded =
-            Loaded { repeated: !published, ..Loaded::earlier(&self.catalog, table, &load_id, digest)? };
+            Loaded { repeated: !published, ..Loaded::earlier(&self.catalog, table, &load_id, identity)? };
         self.witness_load(loaded.snapshot).await.map(|()| loaded)
     }
 

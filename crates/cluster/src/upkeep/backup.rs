@@ -1,6 +1,8 @@
 //! The cluster's side of a backup: a list of one snapshot's segments, and the file of each.
 
-use ballpark_catalog::{Definition, Table};
+use std::collections::BTreeMap;
+
+use ballpark_catalog::{Definition, Table, is_staging};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use bytes::Bytes;
@@ -16,6 +18,7 @@ pub struct Backup {
     pub cluster: uuid::Uuid,
     pub snapshot: u64,
     pub tables: Vec<BackedUpTable>,
+    pub views: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -23,12 +26,15 @@ pub struct BackedUpTable {
     #[serde(flatten)]
     pub definition: Definition,
     pub rows: u64,
+    /// Without these, `ballpark sync` would load them all again after a restore.
+    pub files: BTreeMap<String, String>,
+    pub retention: Option<String>,
     /// Their ids, oldest rows first, so that loading them in this order makes narrow time bands again.
     pub segments: Vec<String>,
 }
 
 impl Backup {
-    pub const FORMAT: u32 = 4;
+    pub const FORMAT: u32 = 5;
 }
 
 impl BackedUpTable {
@@ -36,16 +42,29 @@ impl BackedUpTable {
         let mut segments: Vec<_> = table.segments.iter().map(|stored| &stored.info).collect();
         segments.sort_by_key(|info| table.time_column.and_then(|column| info.columns[column].range));
         let segments = segments.iter().map(|info| info.id.to_string()).collect();
-        Self { definition: table.definition(), rows: table.rows(), segments }
+        let (files, retention) =
+            (table.provenance.files.clone().into_iter().collect(), table.retention.clone());
+        Self { definition: table.definition(), rows: table.rows(), files, retention, segments }
     }
 }
 
 impl Coordinator {
     pub async fn backup(&self) -> Result<Backup> {
         let snapshot = self.catalog.latest().await?;
-        let tables = snapshot.tables.values().map(|table| BackedUpTable::of(table)).collect();
+        let tables = snapshot
+            .tables
+            .values()
+            .filter(|table| !is_staging(&table.name))
+            .map(|table| BackedUpTable::of(table))
+            .collect();
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
-        Ok(Backup { format: Backup::FORMAT, cluster, snapshot: snapshot.version, tables })
+        Ok(Backup {
+            format: Backup::FORMAT,
+            cluster,
+            snapshot: snapshot.version,
+            tables,
+            views: (*snapshot.views).clone(),
+        })
     }
 
     /// The file of a segment that the snapshot has, or that the latest one still does.

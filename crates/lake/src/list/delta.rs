@@ -43,6 +43,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
         }
         declared.push(Declared {
             name: field.name().clone(),
+            must_be_in_files: false,
             data_type: field.data_type().clone(),
             name_in_files: physical.unwrap_or(field.name()).clone(),
             id: field

@@ -57,9 +57,16 @@ pub fn matching(folder: &str, pattern: Option<&str>, notes: &mut Vec<String>) ->
         let mut starts = path.match_indices('/').map(|(at, _)| &path[..at]).chain([path]);
         pattern.as_ref().is_none_or(|pattern| starts.any(|start| pattern.matches_with(start, exactly)))
     };
+    // So that `*.csv` does not go through every folder under this one.
+    let may_lead_to_match = |path: &str| {
+        let parts = pattern.iter().flat_map(|it| it.as_str().split('/')).take_while(|part| *part != "**");
+        parts
+            .zip(path[folder.len() + 1..].split('/'))
+            .all(|(part, name)| Pattern::new(part).is_ok_and(|it| it.matches(name)))
+    };
     let is_hidden = |name: &str| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
     let below = |file: &File| file.place[folder.len() + 1..].to_owned();
-    let (mut files, passed_over): (Vec<_>, Vec<_>) = (all_under(folder)?.into_iter())
+    let (mut files, passed_over): (Vec<_>, Vec<_>) = (under(folder, &may_lead_to_match)?.into_iter())
         .filter(|file| matches(&below(file)))
         .partition(|file| file.bytes > 0 && !below(file).split('/').any(is_hidden));
     if let Some(first) = passed_over.iter().find(|file| file.bytes > 0) {
@@ -81,16 +88,21 @@ pub fn has_files(folder: &str) -> Result<bool> {
 }
 
 pub fn all_under(folder: &str) -> Result<Vec<File>> {
+    under(folder, &|_| true)
+}
+
+/// It may leave out the paths that are not wanted, and all below them.
+fn under(folder: &str, is_wanted: &dyn Fn(&str) -> bool) -> Result<Vec<File>> {
     if !is_remote(folder) {
         let mut files = Vec::new();
-        return walk(Path::new(&format!("{folder}/")), 0, &mut files).map(|()| files);
+        return walk(Path::new(&format!("{folder}/")), 0, is_wanted, &mut files).map(|()| files);
     }
     let ((store, key), (bucket, _)) = (store_of(folder)?, split(folder)?);
     wait(store.list(Some(&key)).map_ok(|object| remote(bucket, object)).try_collect()).map_err(failure)
 }
 
 /// A folder that cannot be read is an error, since its rows would be missed.
-fn walk(folder: &Path, depth: usize, files: &mut Vec<File>) -> Result<()> {
+fn walk(folder: &Path, depth: usize, is_wanted: &dyn Fn(&str) -> bool, files: &mut Vec<File>) -> Result<()> {
     let unreadable = |path: &Path, error| bad_file(error).during(path.display());
     if depth > MOST_DEPTH {
         return Err(bad_file("its folders lie too deep; does a link lead in a circle?"));
@@ -98,7 +110,8 @@ fn walk(folder: &Path, depth: usize, files: &mut Vec<File>) -> Result<()> {
     for entry in fs::read_dir(folder).map_err(|error| unreadable(folder, error))? {
         let path = entry.map_err(|error| unreadable(folder, error))?.path();
         match fs::metadata(&path) {
-            Ok(metadata) if metadata.is_dir() => walk(&path, depth + 1, files)?,
+            _ if !is_wanted(&path.to_string_lossy()) => {}
+            Ok(metadata) if metadata.is_dir() => walk(&path, depth + 1, is_wanted, files)?,
             Ok(metadata) => {
                 let misnamed = || bad_file("its name is not UTF-8; rename it").during(path.display());
                 files.push(local(path.to_str().ok_or_else(misnamed)?.into(), &metadata));

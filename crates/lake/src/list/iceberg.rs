@@ -48,7 +48,11 @@ pub fn list(metadata_file: &str, listing: &mut Listing) -> Result<()> {
     };
     let schema = find("schemas", "schema-id", "current-schema-id").unwrap_or(&metadata["schema"]);
     let columns = schema["fields"].as_array().ok_or_else(|| unreadable("it has no schema"))?;
-    listing.declared = Some(columns.iter().map(declared).collect::<Result<_>>()?);
+    let specs = metadata["partition-specs"].as_array().into_iter().flatten();
+    let partitions = specs.filter_map(|spec| spec["fields"].as_array()).flatten();
+    let by_value: Vec<_> =
+        partitions.filter(|it| it["transform"] == "identity").map(|it| &it["source-id"]).collect();
+    listing.declared = Some(columns.iter().map(|column| declared(column, &by_value)).collect::<Result<_>>()?);
     listing.notes.push(format!("This is an Iceberg table, as {metadata_file} describes it."));
 
     let Some(snapshot) = find("snapshots", "snapshot-id", "current-snapshot-id") else {
@@ -83,10 +87,17 @@ pub fn list(metadata_file: &str, listing: &mut Listing) -> Result<()> {
     Ok(())
 }
 
-fn declared(column: &Value) -> Result<Declared> {
+/// `by_value` has the ids of the columns by whose values the table is partitioned.
+fn declared(column: &Value, by_value: &[&Value]) -> Result<Declared> {
     let field = arrow_field(column)?;
     let (name, id) = (field.name().clone(), column["id"].as_i64().map(|id| id as i32));
-    Ok(Declared { name_in_files: name.clone(), name, data_type: field.data_type().clone(), id })
+    Ok(Declared {
+        name_in_files: name.clone(),
+        name,
+        data_type: field.data_type().clone(),
+        id,
+        must_be_in_files: by_value.contains(&&column["id"]),
+    })
 }
 
 fn arrow_field(column: &Value) -> Result<Field> {

@@ -42,6 +42,8 @@ pub(crate) struct Declared {
     pub name_in_files: String,
     /// Parquet's field id. It counts for more than the name.
     pub id: Option<i32>,
+    /// Iceberg lets a file lack a column that it is partitioned by, and keeps the value elsewhere.
+    pub must_be_in_files: bool,
 }
 
 #[derive(Default)]
@@ -81,11 +83,15 @@ impl Declared {
     }
 }
 
-/// A folder or a pattern with no files in it is no error here, since it may be watched until it has some.
+/// A lone folder or pattern with no files in it is no error here, since it may be watched until it has some.
 pub fn list(sources: &[String], options: &Options) -> Result<Listing> {
     let mut listing = Listing::default();
     for source in sources {
+        let before = listing.files.len();
         listing.add(source, options).map_err(|error| error.during(without_secrets(source)))?;
+        if sources.len() > 1 && listing.files.len() == before {
+            return Err(bad_file("it has no files").during(without_secrets(source)));
+        }
     }
     if listing.declared.is_some() && sources.len() > 1 {
         return Err(Error::user(
@@ -137,9 +143,6 @@ impl Listing {
         }
         if !options.ignore_folders {
             files.iter_mut().try_for_each(name_constants)?;
-        }
-        if files.is_empty() && !self.files.is_empty() {
-            return Err(bad_file("it has no files"));
         }
         self.files.append(&mut files);
         Ok(())

@@ -50,6 +50,31 @@ impl ParquetFile {
         Ok(Self { footer: with_old_timestamps_in_microseconds(footer)?, chunks })
     }
 
+    /// Files that were adopted by a table, and not written by it, have no field ids. A column that has since been renamed, or
+    /// that only their folders had, would be read as NULL.
+    pub fn require_declared(&self, declared: &[Declared]) -> Result<()> {
+        let fields = self.footer.schema().fields();
+        let has_no_id = |field: &&FieldRef| !field.metadata().contains_key(PARQUET_FIELD_ID_META_KEY);
+        let is_unknown =
+            |field: &&FieldRef| declared.iter().all(|it| it.id.is_some() && !is_declared_as(field, it));
+        let is_missing =
+            |it: &&Declared| it.must_be_in_files && !fields.iter().any(|field| is_declared_as(field, it));
+        let name = match fields.iter().any(|field| has_no_id(&field)) {
+            true => fields
+                .iter()
+                .find(is_unknown)
+                .map(|it| it.name())
+                .or(declared.iter().find(is_missing).map(|it| &it.name)),
+            false => None,
+        };
+        let refusal = |name| {
+            bad_file(format!(
+                "it has no field ids, so column {name:?} cannot be matched; have its table rewrite it"
+            ))
+        };
+        name.map_or(Ok(()), |name| Err(refusal(name)))
+    }
+
     /// Each with the index of its top-level field.
     pub fn leaves(&self, reading: &Reading) -> Vec<(Leaf, usize)> {
         let named = self.footer.schema().fields().iter().enumerate().filter_map(|(root, field)| {

@@ -12,14 +12,14 @@ use ballpark_cluster::Publish;
 use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Reading, is_remote};
 use ballpark_plan::quoted;
-use ballpark_server::{FILES_KEY, ImportRequest};
+use ballpark_server::ImportRequest;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Job;
 use crate::client::digits::thousands;
-use crate::client::upload::{Load, Loaded, Source};
+use crate::client::upload::{Load, Loaded, Source, naming_files};
 
 /// Smaller parts would make smaller segments.
 const PART_BYTES: u64 = 8 << 30;
@@ -73,8 +73,8 @@ impl Job<'_> {
             staging: None,
         };
         // A repeat stores nothing, so it has nothing to resume.
-        let is_whole = sources.has_load
-            || (self.replacing.is_none() && File::in_groups(&self.files, part_bytes).len() <= 1);
+        let is_whole = self.replacing.is_none()
+            && (sources.has_load || File::in_groups(&self.files, part_bytes).len() <= 1);
         let outcome = if is_whole {
             courier.send(&load, &self.files).await
         } else {
@@ -146,6 +146,7 @@ impl Courier<'_> {
         match outcome.await {
             // Another command has put the same rows in, so these are spare.
             Ok(loaded) if loaded.repeated => discard().await.map(|()| loaded),
+            Err(error) if error.code == "load_id_reused" => discard().await.and(Err(error)),
             Err(error) if client.schema(&name).await.is_ok_and(|schema| schema.is_some()) => {
                 let advice =
                     format!("Run the same command to resume, or give up with DROP TABLE {}", quoted(&name));
@@ -166,8 +167,7 @@ impl Courier<'_> {
             self.bar.set_position(start + bytes(files));
             return Ok(loaded);
         }
-        let versions = [(FILES_KEY.into(), json!(File::versions(files)).to_string())];
-        let schema = Arc::new(Arc::unwrap_or_clone(self.reading.schema()).with_metadata(versions.into()));
+        let schema = naming_files(&self.reading.schema(), &File::versions(files));
         let open = || {
             let (bar, rows) = (self.bar.clone(), AtomicUsize::new(0));
             bar.set_position(start);

@@ -39,7 +39,7 @@ pub struct RecordReader {
     header: Option<Vec<u8>>,
     file: Text,
     cutter: csv_core::Reader,
-    quoting: Quoting,
+    quoting: Option<Quoting>,
     next_row: u64,
     /// If so, a line feed now belongs to the line before.
     after_return: bool,
@@ -54,12 +54,12 @@ pub struct RecordReader {
 impl RecordReader {
     pub fn new(mut file: Text, reading: &Reading) -> Result<Self> {
         let delimiter = reading.options.delimiter.unwrap_or(guess_delimiter(unread(&mut file)?));
-        let has_header = reading.options.header != Some(false);
+        let (has_header, has_quotes) = (reading.options.header != Some(false), !reading.options.no_quotes);
         let mut reader = Self {
             names: Vec::new(),
             header: None,
-            cutter: csv_core::ReaderBuilder::new().delimiter(delimiter).build(),
-            quoting: Quoting { delimiter, at: At::Start },
+            cutter: csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(has_quotes).build(),
+            quoting: has_quotes.then_some(Quoting { delimiter, at: At::Start }),
             file,
             next_row: u64::from(!has_header),
             after_return: false,
@@ -128,14 +128,13 @@ impl RecordReader {
 
     fn cut_row(&mut self) -> Result<()> {
         let (start, mut row_bytes) = (self.text.len(), 0);
-        self.quoting.at = At::Start;
         while row_bytes < MAX_ROW_BYTES {
             let unread = unread(&mut self.file)?;
             // A line feed ends a last line that has none, unless it falls within quotes.
             let (is_end, input) = if unread.is_empty() { (true, &b"\n"[..]) } else { (false, unread) };
             let (outcome, read, bytes, ends) =
                 self.cutter.read_record(input, &mut self.cut_text, &mut self.cut_ends);
-            self.quoting.follow(&input[..read])?;
+            self.quoting.iter_mut().try_for_each(|quoting| quoting.follow(&input[..read]))?;
             self.text.extend_from_slice(&self.cut_text[..bytes]);
             self.bounds.extend(self.cut_ends[..ends].iter().map(|end| start + end));
             self.consume(if is_end { 0 } else { read });
@@ -202,7 +201,8 @@ impl Quoting {
                 (At::Quoted, _) | (At::Start | At::Quote, b'"') => At::Quoted,
                 _ if [self.delimiter, b'\r', b'\n'].contains(&byte) => At::Start,
                 (At::Quote, _) => {
-                    let advice = "is a quote left open? One inside a field is written twice, as \"\"";
+                    let advice =
+                        "is a quote left open? If quotes mean nothing in this file, give --no-quotes";
                     return Err(bad_file(format!("a field goes on after its closing quote; {advice}")));
                 }
                 _ => At::Bare,
