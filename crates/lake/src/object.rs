@@ -1,6 +1,7 @@
 //! The bytes of one file, on this machine or in an object store, for any number of threads.
 
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -20,8 +21,7 @@ use crate::{File, bad_file};
 pub const READING_BLOCK: u64 = 4 << 20;
 /// For a look at a file's footer or first rows.
 pub const GLANCING_BLOCK: u64 = 512 << 10;
-/// Each column of a Parquet file is read from its own block.
-const BLOCKS_KEPT: u64 = 48;
+const KEPT_BYTES: u64 = 192 << 20;
 
 pub struct Object {
     pub bytes: u64,
@@ -35,15 +35,16 @@ pub struct Object {
 
 enum Place {
     Local(std::fs::File),
-    Remote { store: Arc<dyn ObjectStore>, key: Path, block: u64, blocks: Cache<u64, Bytes> },
+    Remote { store: Arc<dyn ObjectStore>, key: Path, block: AtomicU64, blocks: Cache<Range<u64>, Bytes> },
 }
 
 impl Object {
     pub fn open(file: &File, block: u64) -> Result<Arc<Self>> {
         let place = if is_remote(&file.place) {
             let (store, key) = store_of(&file.place)?;
-            let blocks = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(BLOCKS_KEPT);
-            Place::Remote { store, key, block, blocks: blocks.build() }
+            let blocks = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(KEPT_BYTES);
+            let blocks = blocks.weigher(|_, block: &Bytes| block.len() as u32);
+            Place::Remote { store, key, block: block.into(), blocks: blocks.build() }
         } else {
             Place::Local(std::fs::File::open(&file.place).map_err(bad_file)?)
         };
@@ -62,6 +63,14 @@ impl Object {
         }
     }
 
+    /// Each column of a Parquet file is read from a place of its own. Its block must be kept until its next turn.
+    pub fn expect_readers(&self, readers: usize) {
+        if let Place::Remote { block, .. } = &self.place {
+            let affordable = KEPT_BYTES / (2 * readers.max(1) as u64);
+            block.store(affordable.clamp(64 << 10, READING_BLOCK), Ordering::Relaxed);
+        }
+    }
+
     pub fn reader(self: &Arc<Self>, offset: u64) -> ObjectReader {
         ObjectReader { object: self.clone(), offset }
     }
@@ -75,11 +84,13 @@ impl Object {
                 read => Ok(read),
             },
             Place::Remote { store, key, block, blocks } => {
+                let block = block.load(Ordering::Relaxed);
                 let start = offset - offset % block;
                 let range = start..self.bytes.min(start + block);
-                let options = GetOptions::new().with_range(Some(range)).with_if_match(self.version.clone());
+                let options =
+                    GetOptions::new().with_range(Some(range.clone())).with_if_match(self.version.clone());
                 let fetch = || wait(async { store.get_opts(key, options).await?.bytes().await });
-                let held = blocks.try_get_with(start, || fetch().map_err(failure));
+                let held = blocks.try_get_with(range, || fetch().map_err(failure));
                 let held = held.map_err(Arc::unwrap_or_clone)?;
                 let mut rest = held.get((offset - start) as usize..).filter(|rest| !rest.is_empty());
                 Ok(rest.as_mut().ok_or_else(changed)?.read(&mut buffer[..wanted])?)

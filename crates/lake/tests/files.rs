@@ -395,6 +395,28 @@ fn files_that_differ_get_the_wider_type_and_new_columns_only_on_request() {
     );
 }
 
+#[test]
+fn the_ranges_of_a_file_have_each_of_its_live_rows_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let table = RecordBatch::try_from_iter([("n", integers(0..1000))]).unwrap();
+    let properties = WriterProperties::builder().set_max_row_group_row_count(Some(70)).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), table.schema(), Some(properties)).unwrap();
+    writer.write(&table).unwrap();
+    std::fs::write(dir.path().join("a.csv"), as_text(&table)).unwrap();
+    std::fs::write(dir.path().join("b.parquet"), writer.into_inner().unwrap()).unwrap();
+
+    let mut listing = list(&[dir.path().display().to_string()], &Options::default()).unwrap();
+    listing.files[1].deleted = vec![0, 69, 70, 999];
+    let reading = survey(&listing, &listing.files, &Options::default(), None, Depth::Sample).unwrap().reading;
+    let live = (0..1000).chain((1..69).chain(71..999)).collect::<Vec<i64>>();
+    for (bytes, least_ranges_with_rows) in [(1 << 20, 2), (3000, 4), (100, 16)] {
+        let ranges = listing.files.iter().flat_map(|file| file.in_ranges(bytes)).collect();
+        let batches = reading.batches(ranges, |_, _| ()).collect::<Result<Vec<_>>>().unwrap();
+        let read = batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values());
+        assert!(read.eq(&live) && batches.len() >= least_ranges_with_rows, "in ranges of {bytes}");
+    }
+}
+
 /// Set `BALLPARK_FUZZ_SECONDS` to carry on with fresh seeds for that long.
 #[test]
 fn mutated_files_are_read_or_refused() {

@@ -1,6 +1,6 @@
 //! A load whose files the workers read for themselves, from an object store. No row passes through the coordinator.
 //!
-//! The files are cut into chunks, which workers take from one queue. A worker routes a chunk's rows into a spool on its
+//! The files are cut into chunks, large Parquet files by their row groups, which workers take from one queue. A worker routes a chunk's rows into a spool on its
 //! own disk, and each partition's builder then reads its share from all the spools. The rest is as for any load.
 //!
 //! A chunk whose worker fails goes to another. A worker that is lost after that takes its spools with it, and the attempt
@@ -34,6 +34,8 @@ use crate::{Coordinator, WorkerNode};
 const CHUNKS_AT_ONCE: usize = 4;
 /// Small enough to keep the workers evenly busy, and the progress smooth.
 const MOST_CHUNK_BYTES: u64 = 256 << 20;
+/// A reader of a range also fetches the file's start and its footer.
+const LEAST_RANGE_BYTES: u64 = 32 << 20;
 /// A chunk that fails so often fails for its own sake, or the store's.
 const ATTEMPTS: usize = 2;
 const LEASE: Duration = Duration::from_secs(60);
@@ -165,7 +167,7 @@ impl Coordinator {
                         }
                         Err(error) => return Err(error),
                     }
-                    bytes_read.fetch_add(order.files.iter().map(|file| file.bytes).sum(), Relaxed);
+                    bytes_read.fetch_add(order.files.iter().map(File::bytes_in_range).sum(), Relaxed);
                 }
                 Ok(())
             };
@@ -209,9 +211,10 @@ async fn build(
 
 /// Smallest first, so that the largest are taken first.
 fn chunks(files: &[File], workers: usize) -> Vec<Vec<File>> {
-    let bytes = |files: &[File]| files.iter().fold(0, |sum, file| file.bytes.saturating_add(sum));
+    let bytes = |files: &[File]| files.iter().fold(0, |sum, file| file.bytes_in_range().saturating_add(sum));
     let enough = (bytes(files) / (2 * CHUNKS_AT_ONCE * workers.max(1)) as u64).min(MOST_CHUNK_BYTES);
-    let mut chunks = File::in_groups(files, enough);
+    let ranges = files.iter().flat_map(|file| file.in_ranges(enough.max(LEAST_RANGE_BYTES))).collect_vec();
+    let mut chunks = File::in_groups(&ranges, enough);
     chunks.sort_by_key(|chunk| bytes(chunk));
     chunks
 }

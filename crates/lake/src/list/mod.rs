@@ -6,6 +6,7 @@ mod iceberg;
 mod stream;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use arrow::datatypes::{DataType, Field};
 use ballpark_error::{Error, Result};
@@ -16,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use self::folder::Found;
 use crate::store::{is_remote, without_secrets};
 use crate::{Options, bad_file};
+
+const MOST_RANGES: u64 = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct File {
@@ -32,6 +35,8 @@ pub struct File {
     pub constants: Vec<(String, Option<String>)>,
     /// The indexes of the rows that its table has deleted, ascending.
     pub deleted: Vec<u64>,
+    /// Read only the row groups that start within these bytes. Text has one, which starts at 0.
+    pub range: Option<Range<u64>>,
 }
 
 /// A column as a Delta or Iceberg table declares it. Files may lack it, or have it under an older name.
@@ -66,11 +71,25 @@ impl File {
         files.iter().map(|file| (file.name().into(), file.version.clone())).collect()
     }
 
+    /// Pieces of about so many bytes that together have its rows, so that several workers can read one large file.
+    pub fn in_ranges(&self, bytes: u64) -> impl Iterator<Item = Self> {
+        let bytes = bytes.max(self.bytes.div_ceil(MOST_RANGES)).max(1);
+        let starts = (0..self.bytes.max(1)).step_by(bytes as usize);
+        starts.map(move |start| Self { range: Some(start..start.saturating_add(bytes)), ..self.clone() })
+    }
+
+    /// About how much there is to read.
+    pub fn bytes_in_range(&self) -> u64 {
+        self.range.as_ref().map_or(self.bytes, |range| range.end.min(self.bytes).saturating_sub(range.start))
+    }
+
     /// The files in order, cut wherever a group has come to `enough` bytes.
     pub fn in_groups(files: &[Self], enough: u64) -> Vec<Vec<Self>> {
         let mut bytes = 0u64;
         let fills_group = |file: &Self| {
-            bytes = Some(bytes.saturating_add(file.bytes)).filter(|&bytes| bytes < enough).unwrap_or(0);
+            bytes = Some(bytes.saturating_add(file.bytes_in_range()))
+                .filter(|&bytes| bytes < enough)
+                .unwrap_or(0);
             bytes == 0
         };
         files.split_inclusive(fills_group).map(Vec::from).collect()

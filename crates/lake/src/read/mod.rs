@@ -16,7 +16,7 @@ use arrow::array::RecordBatch;
 use ballpark_error::Result;
 
 use self::sniff::Opened;
-use crate::object::{Object, READING_BLOCK};
+use crate::object::{GLANCING_BLOCK, Object, READING_BLOCK};
 use crate::reading::Assembly;
 use crate::{File, Reading, bad_file};
 
@@ -70,11 +70,14 @@ impl Reading {
     }
 
     fn open(self: &Arc<Self>, file: &File) -> Result<FileReader> {
-        let object = Object::open(file, READING_BLOCK).map_err(|error| error.during(file.name()))?;
+        let is_later_range = file.range.as_ref().is_some_and(|range| range.start > 0);
+        let object = Object::open(file, if is_later_range { GLANCING_BLOCK } else { READING_BLOCK })
+            .map_err(|error| error.during(file.name()))?;
         let source = guarded(file.name(), &object, || {
             let assembly = Arc::new(Assembly::new(self, file)?);
             Ok(match sniff::open(file, &object, self)? {
                 Opened::Parquet(parquet) => Source::Parquet(Box::new(parquet.batches(file, assembly)?)),
+                _ if is_later_range => Source::Text(Box::new(std::iter::empty())),
                 Opened::Csv(mut reader) => {
                     let bound = self.bind_all(&reader.names, file)?;
                     let parse = move |records| csv::parse(&records, &bound, &assembly);

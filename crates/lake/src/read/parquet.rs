@@ -19,6 +19,7 @@ use parquet::arrow::arrow_reader::{
 use parquet::arrow::{PARQUET_FIELD_ID_META_KEY, ProjectionMask};
 use parquet::basic::Type;
 use parquet::errors::ParquetError;
+use parquet::file::metadata::RowGroupMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::nested::{Leaf, leaves};
@@ -102,6 +103,21 @@ impl ParquetFile {
         let widest =
             groups.iter().filter_map(|group| group.total_byte_size().checked_div(group.num_rows())).max();
         let row_bytes = (widest.unwrap_or(0).max(1) as usize).max(8 * assembly.reading.columns.len());
+        // A damaged footer may put a group anywhere, and it must still fall in just one range.
+        let start = |group: &RowGroupMetaData| {
+            let first = group.columns().first().map_or(0, |column| column.data_page_offset());
+            u64::try_from(first).unwrap_or(0).min(file.bytes.saturating_sub(1))
+        };
+        let (mut wanted, mut rows, mut first_row) = (Vec::new(), Vec::new(), 0);
+        for (index, group) in groups.iter().enumerate() {
+            let end_row = first_row + u64::try_from(group.num_rows()).map_err(bad_file)?;
+            if file.range.as_ref().is_none_or(|range| range.contains(&start(group))) {
+                wanted.push(index);
+                rows.push(first_row..end_row);
+            }
+            first_row = end_row;
+        }
+        self.chunks.0.expect_readers(self.footer.parquet_schema().num_columns());
         let mut decoded = Vec::new();
         for share in roots.chunks(roots.len().div_ceil(MOST_READERS)) {
             let mut reader =
@@ -110,6 +126,7 @@ impl ParquetFile {
                         self.footer.parquet_schema(),
                         share.iter().copied(),
                     ))
+                    .with_row_groups(wanted.clone())
                     .with_batch_size((BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS))
                     .build()
                     .map_err(unreadable)?;
@@ -118,14 +135,16 @@ impl ParquetFile {
             thread::spawn(move || reader.try_for_each(|part| sender.send(part)));
             decoded.push(receiver);
         }
-        let file_rows = self.footer.metadata().file_metadata().num_rows() as u64;
+        let promised = rows.iter().map(|rows| rows.end - rows.start).sum();
+        let indexes = Box::new(rows.into_iter().flatten());
         Ok(Batches {
             assembly,
             bound,
             roots,
             decoded,
             deleted: file.deleted.clone(),
-            file_rows,
+            indexes,
+            promised,
             rows_read: 0,
         })
     }
@@ -187,13 +206,15 @@ pub struct Batches {
     /// Each gives the next few of them, in batches of the same rows.
     decoded: Vec<Receiver<Result<RecordBatch, ArrowError>>>,
     deleted: Vec<u64>,
-    file_rows: u64,
+    /// Of the rows that are still to come, in the file.
+    indexes: Box<dyn Iterator<Item = u64> + Send>,
+    promised: u64,
     rows_read: u64,
 }
 
 impl Batches {
     pub fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
-        let (read, promised) = (self.rows_read, self.file_rows);
+        let (read, promised) = (self.rows_read, self.promised);
         let damaged = |why: &dyn ToString| {
             bad_file(format!("the file is damaged at or after row {} ({})", read + 1, why.to_string()))
         };
@@ -207,7 +228,12 @@ impl Batches {
         if roots.len() != self.roots.len() || roots.iter().any(|values| values.len() != rows) {
             return Err(damaged(&"its columns differ in length"));
         }
-        let batch = self.assemble(&roots, read).map_err(|error| self.find_row(&roots, error))?;
+        let indexes = self.indexes.by_ref().take(rows).collect_vec();
+        if indexes.len() < rows {
+            return Err(damaged(&"it has more rows than its footer says"));
+        }
+        let batch =
+            self.assemble(&roots, &indexes).map_err(|error| self.find_row(&roots, &indexes, error))?;
         self.rows_read += rows as u64;
         Ok(Some(batch))
     }
@@ -215,14 +241,13 @@ impl Batches {
     /// Reckoned from the rows, since columns lie apart in the file.
     pub fn share_of(&self, file_bytes: u64) -> u64 {
         let bytes = u128::from(file_bytes) * u128::from(self.rows_read);
-        bytes.checked_div(self.file_rows.into()).map_or(file_bytes, |bytes| bytes as u64)
+        bytes.checked_div(self.promised.into()).map_or(file_bytes, |bytes| bytes as u64)
     }
 
-    /// `first` is the index of the first row in the file.
-    fn assemble(&self, roots: &[ArrayRef], first: u64) -> Result<RecordBatch> {
+    fn assemble(&self, roots: &[ArrayRef], indexes: &[u64]) -> Result<RecordBatch> {
         let mut roots = roots.to_vec();
         if !self.deleted.is_empty() {
-            let is_live = (first..).take(roots[0].len()).map(|row| self.deleted.binary_search(&row).is_err());
+            let is_live = indexes.iter().map(|row| self.deleted.binary_search(row).is_err());
             let is_live = BooleanArray::from(is_live.collect_vec());
             roots = roots.iter().map(|values| filter(values, &is_live)).try_collect()?;
         }
@@ -234,10 +259,10 @@ impl Batches {
     }
 
     /// Arrow says which value it refused, but not where.
-    fn find_row(&self, roots: &[ArrayRef], of_batch: Error) -> Error {
-        let refused = (0..roots[0].len()).zip(self.rows_read..).find_map(|(row, in_file)| {
+    fn find_row(&self, roots: &[ArrayRef], indexes: &[u64], of_batch: Error) -> Error {
+        let refused = indexes.iter().enumerate().find_map(|(row, &in_file)| {
             let error =
-                self.assemble(&roots.iter().map(|it| it.slice(row, 1)).collect_vec(), in_file).err()?;
+                self.assemble(&roots.iter().map(|it| it.slice(row, 1)).collect_vec(), &[in_file]).err()?;
             Some(error.during(format_args!("row {}", in_file + 1)))
         });
         refused.unwrap_or(of_batch)
