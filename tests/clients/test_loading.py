@@ -207,6 +207,8 @@ def test_a_backup_keeps_views_retention_and_which_files_were_loaded(tmp_path):
         for sql in ["CREATE VIEW b AS SELECT * FROM t", "CREATE VIEW a AS SELECT COUNT(*) FROM b"]:
             cluster.sql(sql)
         cluster.sql("ALTER TABLE t SET (retention = '2 years')")
+        # This makes the table, which a restore must then find in its way.
+        cluster.sql("SELECT COUNT(*) FROM query_history")
         cluster.run("backup", "backup")
         for made in ["VIEW a", "VIEW b", "TABLE t"]:
             cluster.sql(f"DROP {made}")

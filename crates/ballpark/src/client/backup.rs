@@ -16,6 +16,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ballpark_catalog::QUERY_HISTORY;
 use ballpark_cluster::{BackedUpTable, Backup};
 use ballpark_error::{Error, Result};
 use ballpark_plan::quoted;
@@ -114,6 +115,16 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
     tables.retain(|table| names.is_empty() || names.contains(&table.definition.name));
+    // A cluster makes this table for itself, within minutes of starting.
+    if names.is_empty()
+        && let Some(at) = tables.iter().position(|table| table.definition.name == QUERY_HISTORY)
+        && client.schema(QUERY_HISTORY).await?.is_some()
+    {
+        println!(
+            "This cluster keeps its own {QUERY_HISTORY}. For the backup's, drop it and restore that table by name."
+        );
+        tables.remove(at);
+    }
     for name in tables.iter().map(|table| &table.definition.name) {
         if client.schema(name).await?.is_some() {
             let advice = "drop it, or name the tables to restore";
