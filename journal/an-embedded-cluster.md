@@ -20,3 +20,10 @@ holds hashes of the whole path and of the files' sizes and times. A table is the
 A change to one file loads them all again. No shard key is guessed.
 
 **The wheel** is maturin's plain `bin` kind. Elsewhere than on Linux, pip takes a second wheel that has the client alone.
+
+**The trial** is `make bare-wheel`, which follows the tutorial in a minimal Debian that has only Python. At 6a5d689, on a machine
+whose load was about 80 on 32 cores, the wheel was 72 MB. Making an environment and installing it with pandas took 20 s. Writing 20 million
+events, loading them and giving the first estimate took 8 s more. On files that are loaded, a whole command takes 0.3 s, starting and stopping included. The release workflow and the image have never been run.
+
+**Arrow for Python.** A million rows of five columns took Python 5.4 s as JSON, and Flight SQL 0.21 s. Fetching only the last answer by
+Flight would have lost resuming, and added gRPC. So every update's rows follow its line as an Arrow stream: 0.23 s, level with Flight.

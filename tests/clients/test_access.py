@@ -5,6 +5,7 @@ import os
 import signal
 import urllib.error
 import urllib.request
+from contextlib import suppress
 from functools import partial
 
 import adbc_driver_flightsql.dbapi
@@ -55,6 +56,12 @@ def get(cluster, token, path):
     request = urllib.request.Request(cluster.urls[0] + path, headers={"Authorization": f"Bearer {token}"})
     with urllib.request.urlopen(request) as reply:
         return json.load(reply)
+
+
+def has_history(cluster):
+    """The table is made by its first load, which a reader waits for only so long."""
+    with suppress(ballpark.Error):
+        return over_http(cluster, cluster.token, "SELECT 1 FROM query_history LIMIT 1")
 
 
 @pytest.fixture
@@ -231,6 +238,7 @@ def test_the_history_has_everything_once_from_every_coordinator(cluster, admin):
             break
     ballpark.Client(cluster.urls[0], eve).load("more", ROWS)
 
+    eventually(lambda: has_history(cluster))
     history = """SELECT coordinator, action, statement, outcome, rows_read, usable_ms IS NOT NULL
                  FROM query_history WHERE user_name = 'eve' AND began > now() - INTERVAL '1 hour' ORDER BY began"""
     wanted = [
@@ -273,3 +281,21 @@ def test_the_history_and_the_grants_outlive_a_crash(cluster, admin):
         "SELECT outcome FROM query_history WHERE statement LIKE 'SELECT ''% the crash''%' ORDER BY began"
     )
     eventually(lambda: admin(history) == [("exact",), ("forbidden",)])
+
+
+def test_a_closed_table_is_restored_closed(cluster, admin, tmp_path):
+    admin("REVOKE SELECT ON payroll FROM PUBLIC", "GRANT SELECT ON payroll TO hr")
+    eventually(lambda: has_history(cluster))
+    cluster.run("backup", tmp_path / "backup")
+    new = Cluster(tmp_path / "new")
+    new.manage("up", "--workers", "1")
+    try:
+        new.sql("SELECT 1")
+        eventually(lambda: has_history(new))
+        assert "keeps its own query_history" in new.run("restore", tmp_path / "backup")
+        with pytest.raises(ballpark.Error, match="may not read payroll"):
+            over_http(new, new.tokens["reader"], "SELECT COUNT(*) FROM payroll")
+        assert over_http(new, new.tokens["reader"], "SELECT COUNT(*) FROM lanes") == [(1000,)]
+        assert over_http(new, new.issue("bo", "--group", "hr"), "SELECT COUNT(*) FROM payroll") == [(1000,)]
+    finally:
+        new.manage("down")

@@ -110,7 +110,7 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
 
 /// Restores the tables named, or else all of them and the views. None of them may exist.
 pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()> {
-    let Backup { mut tables, views, .. } = read_list(dir)?;
+    let Backup { mut tables, views, closed, .. } = read_list(dir)?;
     if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
@@ -132,6 +132,13 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         }
     }
 
+    // Before any rows, so that what was closed is never open.
+    for (name, readers) in closed.iter().filter(|(name, _)| names.is_empty() || names.contains(name)) {
+        client.execute(format!("REVOKE SELECT ON {} FROM PUBLIC", quoted(name))).await?;
+        for reader in readers {
+            client.execute(format!("GRANT SELECT ON {} TO {}", quoted(name), quoted(reader))).await?;
+        }
+    }
     for table in &tables {
         let (definition, ids) = (&table.definition, segment_ids(table)?);
         let name_of =

@@ -1,8 +1,8 @@
 //! The cluster's side of a backup: a list of one snapshot's segments, and the file of each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ballpark_catalog::{Definition, Table, is_staging};
+use ballpark_catalog::{Definition, PUBLIC, Table, is_staging};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use bytes::Bytes;
@@ -19,6 +19,8 @@ pub struct Backup {
     pub snapshot: u64,
     pub tables: Vec<BackedUpTable>,
     pub views: BTreeMap<String, String>,
+    /// The readers of each table and view that not everybody may read.
+    pub closed: BTreeMap<String, BTreeSet<String>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,7 +36,7 @@ pub struct BackedUpTable {
 }
 
 impl Backup {
-    pub const FORMAT: u32 = 5;
+    pub const FORMAT: u32 = 6;
 }
 
 impl BackedUpTable {
@@ -58,7 +60,10 @@ impl Coordinator {
             .map(|table| BackedUpTable::of(table))
             .collect();
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
+        let names = snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staging(name));
+        let readers = names.map(|name| (name.clone(), snapshot.access.readers_of(name).clone()));
         Ok(Backup {
+            closed: readers.filter(|(_, readers)| !readers.contains(PUBLIC)).collect(),
             format: Backup::FORMAT,
             cluster,
             snapshot: snapshot.version,
