@@ -23,6 +23,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from datetime import date, timedelta
 from http.client import HTTPException
 from pathlib import Path
 
@@ -97,16 +98,18 @@ def coordinators_cpu(cluster: LocalCluster) -> float:
 
 def measure_costs(cluster: LocalCluster) -> None:
     """What the coordinators spend on one piece of work, beyond what they spend idle."""
-    sql = "SELECT lane_id, AVG(revenue) FROM shipment_events WHERE event_time >= DATE '2025-07-01' GROUP BY 1"
+    recent = "SELECT lane_id, AVG(revenue) FROM shipment_events WHERE event_time >= DATE '2025-07-01' GROUP BY 1"
 
-    def first_answer(**fields) -> dict:
+    def first_answer(sql: str = recent, **fields) -> dict:
         return next(update for update in cluster.updates(sql, max_rows=20, **fields) if update["rows"])
 
     token, parts = first_answer()["resume"], iter(range(1000))
+    days = (date(2014, 1, 1) + timedelta(number) for number in itertools.count())
     works = {
         "a first answer": first_answer,
         "a resume": lambda: first_answer(resume=token),
-        "a small load": lambda: cluster.run("generate", "--events", "1e5", "--part", f"{next(parts)}/1000"),
+        "a first answer from most segments": lambda: first_answer(f"{WHOLE_TABLE} WHERE event_time > DATE '{next(days)}'"),
+        "a small load of each table": lambda: cluster.run("generate", "--events", "1e5", "--part", f"{next(parts)}/1000"),
     }
     before = coordinators_cpu(cluster)
     time.sleep(10)
@@ -159,7 +162,8 @@ def main() -> int:
         load_archive(cluster, options.segments // options.partitions)
         print(f"loaded in {time.monotonic() - began:.0f} s: {describe(cluster)}")
         if options.costs:
-            return measure_costs(cluster)
+            measure_costs(cluster)
+            return kill_a_coordinator(cluster)
         disk.room = options.room << 20
         environment = {**os.environ, "BALLPARK_URL": ",".join(cluster.urls), "BALLPARK_TOKEN": cluster.token}
         command = [os.environ.get("BALLPARK_ANALYSTS", BINARY), "analysts", "--literals=2", "--seed=2"]
