@@ -7,7 +7,8 @@
 //! writer was paused, and nothing here needs a lock, a lease or a leader.
 //!
 //! - `change`: what can happen, and `rules`: when it may. `revision` has both for long loads and corrections.
-//! - `snapshot`, `segments`, `placement`, `access`: what is true at one version.
+//! - `snapshot`, `placement`, `access`: what is true at one version.
+//! - `segments`, `partition`, `selection`: a table's segments, and those that a query reads.
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
 
@@ -18,10 +19,12 @@ mod follower;
 mod history;
 mod log;
 mod mirror;
+mod partition;
 mod placement;
 mod revision;
 mod rules;
 mod segments;
+mod selection;
 mod snapshot;
 #[cfg(test)]
 mod tests;
@@ -33,6 +36,8 @@ pub use history::{History, Receipt};
 pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};
+pub use partition::Partition;
 pub use revision::{Correction, Provenance, Publication, Swap, is_staging, staging_name};
-pub use segments::{Segments, Summary};
+pub use segments::Segments;
+pub use selection::{Selected, Selection, Summary};
 pub use snapshot::{Snapshot, Stored, Table, Worker};

@@ -2,28 +2,18 @@
 //!
 //! A large table has hundreds of thousands, every change makes a new snapshot, and every query is planned from their
 //! statistics. So a copy shares everything with its original, and a change remakes only the partitions that it
-//! touches. Whatever has been worked out from a partition stays with it, for all the snapshots that share it.
+//! touches.
 
-use std::any::{Any, TypeId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ballpark_storage::{SegmentId, SegmentInfo};
+use ballpark_storage::SegmentId;
 use imbl::{HashMap, OrdMap};
-use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Stored;
-
-/// Stored integers from the first to the second, inclusive.
-type Range = (i64, i64);
-
-/// What some segments' statistics say of one column. The default is that of none.
-pub trait Summary: Clone + Default + Send + Sync + 'static {
-    fn of(segment: &SegmentInfo, column: usize) -> Self;
-
-    fn and(self, other: Self) -> Self;
-}
+use crate::partition::Range;
+use crate::selection::summary;
+use crate::{Partition, Selected, Selection, Stored, Summary};
 
 /// In order of partition, with those that have none first. Within a partition, the oldest comes first.
 #[derive(Clone, Debug, Default)]
@@ -32,32 +22,6 @@ pub struct Segments {
     by_id: HashMap<SegmentId, Arc<Stored>>,
     rows: u64,
     bytes: u64,
-}
-
-type Memo = Arc<dyn Any + Send + Sync>;
-
-#[derive(Debug, Default)]
-struct Partition {
-    segments: Vec<Arc<Stored>>,
-    /// By type and column.
-    memo: Mutex<BTreeMap<(TypeId, usize), Memo>>,
-}
-
-impl Partition {
-    /// Queries that want the same thing at once may each make it, so that none waits for another.
-    fn remembered<T: Any + Send + Sync>(&self, column: usize, make: impl FnOnce() -> T) -> Arc<T> {
-        let key = (TypeId::of::<T>(), column);
-        let known = self.memo.lock().get(&key).cloned();
-        known.and_then(|known| known.downcast().ok()).unwrap_or_else(|| {
-            let made = Arc::new(make());
-            self.memo.lock().insert(key, made.clone());
-            made
-        })
-    }
-
-    fn infos(&self) -> impl Iterator<Item = &SegmentInfo> {
-        self.segments.iter().map(|stored| &stored.info)
-    }
 }
 
 impl Segments {
@@ -79,11 +43,11 @@ impl Segments {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Stored>> {
-        self.partitions.values().flat_map(|partition| &partition.segments)
+        self.partitions.values().flat_map(|partition| partition.segments())
     }
 
     pub fn of_partition(&self, partition: Option<u32>) -> &[Arc<Stored>] {
-        self.partitions.get(&partition).map_or(&[], |partition| &partition.segments)
+        self.partitions.get(&partition).map_or(&[], |partition| partition.segments())
     }
 
     pub fn get(&self, id: SegmentId) -> Option<&Arc<Stored>> {
@@ -92,27 +56,22 @@ impl Segments {
 
     /// Of all the segments. Only partitions that have changed since it was last asked for are gone through.
     pub fn summary<S: Summary>(&self, column: usize) -> S {
-        let of = |partition: &Arc<Partition>| {
-            let make = || partition.infos().map(|info| S::of(info, column)).fold(S::default(), S::and);
-            S::clone(&partition.remembered(column, make))
-        };
-        self.partitions.values().map(of).fold(S::default(), S::and)
+        summary(self.partitions.values(), column)
     }
 
     /// Those that may have a row in which each of these columns lies in its range.
-    pub fn within(&self, ranges: &BTreeMap<usize, Range>) -> Vec<Arc<Stored>> {
-        let mut kept = Vec::new();
-        for partition in self.partitions.values() {
-            // Side by side, the ranges are compared far faster than they could be fetched from each segment.
-            let held = |column: usize| {
-                let make = || Vec::from_iter(partition.infos().map(|info| info.columns[column].range));
-                partition.remembered(column, make)
-            };
-            let tests: Vec<_> = ranges.iter().map(|(&column, &wanted)| (held(column), wanted)).collect();
-            let meets = |at: &usize| tests.iter().all(|(held, wanted)| overlap(held[*at], *wanted));
-            kept.extend((0..partition.segments.len()).filter(meets).map(|at| partition.segments[at].clone()));
-        }
-        kept
+    pub fn within(&self, ranges: &BTreeMap<usize, Range>) -> Selection {
+        let select = |(&partition, whole): (_, &Arc<Partition>)| Selected {
+            partition,
+            kept: whole.within(ranges),
+            whole: whole.clone(),
+        };
+        Selection(self.partitions.iter().map(select).filter(|it| !it.kept.segments().is_empty()).collect())
+    }
+
+    /// Whether nothing has happened to a partition since some of it was selected, so that its holders are the same.
+    pub fn still_has(&self, selected: &Selected) -> bool {
+        self.partitions.get(&selected.partition).is_some_and(|now| Arc::ptr_eq(now, &selected.whole))
     }
 
     pub(crate) fn remove(&mut self, id: SegmentId) {
@@ -132,20 +91,7 @@ impl Segments {
     }
 
     fn edit(&mut self, partition: Option<u32>) -> &mut Vec<Arc<Stored>> {
-        let partition = Arc::make_mut(self.partitions.entry(partition).or_default());
-        partition.memo.get_mut().clear();
-        &mut partition.segments
-    }
-}
-
-fn overlap(held: Option<Range>, wanted: Range) -> bool {
-    held.is_some_and(|held| held.0.max(wanted.0) <= held.1.min(wanted.1))
-}
-
-/// A copy is made only to be changed, so it remembers nothing.
-impl Clone for Partition {
-    fn clone(&self) -> Self {
-        Self { segments: self.segments.clone(), memo: Mutex::default() }
+        Partition::edit(self.partitions.entry(partition).or_default())
     }
 }
 

@@ -163,10 +163,14 @@ impl Coordinator {
     }
 
     /// A query waits out an outage, but files that have been removed will never come back.
-    pub(crate) async fn require_files(&self, snapshot: u64, segments: &[Vec<Arc<Stored>>]) -> Result<()> {
+    pub(crate) async fn require_files(
+        &self,
+        snapshot: u64,
+        segments: &[impl AsRef<[Arc<Stored>]>],
+    ) -> Result<()> {
         if let Err(gone) = self.catalog.at(snapshot).await {
             let kept = self.catalog.referenced();
-            if segments.iter().flatten().any(|stored| !kept.contains(&stored.info.id)) {
+            if segments.iter().flat_map(AsRef::as_ref).any(|stored| !kept.contains(&stored.info.id)) {
                 return Err(gone);
             }
         }

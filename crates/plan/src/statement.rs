@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{AccessChange, Stored};
+use ballpark_catalog::{AccessChange, Selection, Stored};
 use ballpark_estimate::Limits;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
@@ -61,7 +61,7 @@ impl Statement {
 pub struct OnlinePlan {
     pub recipe: Recipe,
     /// For each of the recipe's inputs, the segments that its predicates do not rule out.
-    pub segments: Vec<Vec<Arc<Stored>>>,
+    pub segments: Vec<Selection>,
     /// What a joined row can add to each measure.
     pub limits: Limits,
     pub finish: Finish,

@@ -242,7 +242,9 @@ def says_that_it_waits(history: History):
 def served_elsewhere(history: History):
     """When a coordinator is cut off from the workers, another is serving its clients within 3 seconds."""
     cuts = [it for it in history.faults if it["kind"] in ("cut", "cut_from_workers") and str(it).endswith("coordinator")]
-    for cut, query in product(cuts, history.queries):
+    # The only coordinator of a cluster has nowhere to send them.
+    coordinators = {event["coordinator"] for event in history.all("sent")}
+    for cut, query in product([it for it in cuts if coordinators - {*it["nodes"]}], history.queries):
         heard = [event for event in query.events if event["event"] in ("sent", "update")]
         there = [event["at"] for event in heard if event["coordinator"] in cut["nodes"] and event["at"] >= cut["at"]]
         if not there or query.all("cancel_sent") or query.all("focus_sent"):

@@ -28,8 +28,8 @@ use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions, Identity, KeyValue,
     KvClient, TlsOptions, Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
@@ -47,6 +47,7 @@ const CHECKPOINT_CHUNKS: &str = "ballpark/chunk/checkpoint";
 
 /// Well under etcd's limit of 1.5 MiB for a request.
 const CHUNK_BYTES: usize = 512 << 10;
+const CHUNKS_AT_ONCE: usize = 8;
 /// An offer goes into Raft's log even if it loses, so it should be small.
 const MOST_WHOLE_BYTES: usize = 64 << 10;
 /// How many races one set of chunks may lose. A checkpoint has a step for each, and etcd allows it 128.
@@ -117,8 +118,12 @@ impl Etcd {
 
     /// Sends the transaction to one member after another, without giving up on any, until one answers.
     async fn send(&self, transaction: Txn) -> Result<TxnResponse> {
+        self.send_hedging_after(FIRST_HEDGE, transaction).await
+    }
+
+    async fn send_hedging_after(&self, mut patience: Duration, transaction: Txn) -> Result<TxnResponse> {
         let (began, first) = (Instant::now(), self.favourite.load(Ordering::Relaxed));
-        let (mut next_at, mut patience) = (began, FIRST_HEDGE);
+        let mut next_at = began;
         let mut attempts = FuturesUnordered::new();
         let mut trouble = "no member answered".to_string();
         let (mut sent, mut is_full) = (0, false);
@@ -205,20 +210,38 @@ impl Etcd {
         Ok(self.offered.lock().insert(packed).clone())
     }
 
-    /// `None` if a checkpoint has removed the chunks meanwhile.
-    async fn unpack(&self, value: &KeyValue) -> Result<Option<Vec<u8>>> {
-        match postcard::from_bytes(value.value()).map_err(|_| damaged())? {
-            Value::Whole(record) => Ok(Some(record.to_vec())),
-            Value::Chunked { prefix, chunks } => {
-                let mut record = Vec::new();
-                for n in 0..chunks {
-                    let [found] = self.get([TxnOp::get(key(prefix, n), None)]).await?;
-                    let Some(chunk) = found.first() else { return Ok(None) };
-                    record.extend_from_slice(chunk.value());
+    /// The records of these values. `None` if a checkpoint has removed some chunks meanwhile.
+    async fn unpack(&self, values: &[KeyValue]) -> Result<Option<Vec<Vec<u8>>>> {
+        let (mut records, mut wanted) = (Vec::new(), Vec::new());
+        for (at, value) in values.iter().enumerate() {
+            records.push(match postcard::from_bytes(value.value()).map_err(|_| damaged())? {
+                Value::Whole(record) => record.to_vec(),
+                Value::Chunked { prefix, chunks } => {
+                    wanted.extend((0..chunks).map(|n| (at, key(prefix, n))));
+                    Vec::new()
                 }
-                Ok(Some(record))
-            }
+            });
         }
+        let fetches: Vec<_> =
+            wanted.iter().map(|(at, key)| self.chunk(key).map_ok(|chunk| (*at, chunk))).collect();
+        let mut chunks = stream::iter(fetches).buffered(CHUNKS_AT_ONCE);
+        while let Some((at, chunk)) = chunks.try_next().await? {
+            let Some(chunk) = chunk else { return Ok(None) };
+            records[at].extend_from_slice(chunk.value());
+        }
+        Ok(Some(records))
+    }
+
+    /// A chunk never changes, so any member that has it can send it, without Raft's log. Only its absence needs that.
+    async fn chunk(&self, key: &str) -> Result<Option<KeyValue>> {
+        let local = TxnOp::get(key, Some(GetOptions::new().with_serializable()));
+        let reply = self.send_hedging_after(LONGEST_HEDGE, Txn::new().and_then([local])).await?;
+        if let Some(TxnOpResponse::Get(mut reply)) = reply.op_responses().pop()
+            && let Some(chunk) = reply.take_kvs().pop()
+        {
+            return Ok(Some(chunk));
+        }
+        self.get([TxnOp::get(key, None)]).await.map(|[mut found]| found.pop())
     }
 
     /// `None` if a checkpoint got in the way.
@@ -232,13 +255,14 @@ impl Etcd {
         if after < tail.oldest {
             let [oldest, checkpoint] =
                 self.get([TxnOp::get(OLDEST, None), TxnOp::get(CHECKPOINT, None)]).await?;
-            tail.checkpoint = self.unpack(checkpoint.first().ok_or_else(damaged)?).await?;
+            let records = self.unpack(checkpoint.get(..1).ok_or_else(damaged)?).await?;
+            tail.checkpoint = records.and_then(|mut records| records.pop());
             if tail.checkpoint.is_none() || version_in(&oldest)? != tail.oldest {
                 return Ok(None);
             }
         }
-        for value in &values {
-            let Some(record) = self.unpack(value).await? else { return Ok(None) };
+        let Some(records) = self.unpack(&values).await? else { return Ok(None) };
+        for (value, record) in values.iter().zip(records) {
             tail.entries.push((parse(&value.key()[ENTRIES.len() + 1..])?, record));
         }
         Ok(Some(tail))

@@ -55,8 +55,49 @@ fn pruning_follows_changes() {
     let (mut segments, days) = (table(), BTreeMap::from([(0, (98, 500))]));
     let kept = segments.within(&days);
     assert_eq!(kept.len(), 30);
-    segments.remove(kept[0].info.id);
+    segments.remove(kept.iter().next().unwrap().info.id);
     segments.extend([stored(Some(0), 0), stored(Some(0), 500), stored(Some(0), 501)]);
-    let days_kept = segments.within(&days).into_iter().filter_map(|it| Some(it.info.columns[0].range?.0));
+    let kept = segments.within(&days);
+    let days_kept = kept.iter().filter_map(|it| Some(it.info.columns[0].range?.0));
     assert_eq!(Vec::from_iter(days_kept.take(4)), [98, 99, 500, 97]);
+}
+
+#[test]
+fn other_literals_that_keep_the_same_segments_share_them() {
+    let segments: Segments = (0..100).map(|month| stored(Some(0), 30 * month)).collect();
+    let kept =
+        |since| segments.within(&BTreeMap::from([(0, (since, i64::MAX))])).partitions()[0].kept.clone();
+    assert!(Arc::ptr_eq(&kept(40), &kept(50)) && !Arc::ptr_eq(&kept(40), &kept(70)));
+}
+
+#[test]
+fn remembered_prunings_keep_just_what_a_fresh_look_would() {
+    let random_range = || {
+        let start = rand::random_range(-2..12);
+        (start, start + rand::random_range(-1..5))
+    };
+    let segment = |_| {
+        let column = || Some(random_range()).filter(|(start, end)| start <= end);
+        let columns =
+            [column(), column()].map(|range| ColumnStats { range, ..ColumnStats::default() }).into();
+        Arc::new(Stored {
+            info: SegmentInfo { columns, ..stored(None, 0).info.clone() },
+            holders: Vec::new(),
+        })
+    };
+    for _ in 0..200 {
+        let segments: Segments = (0..6).map(segment).collect();
+        for _ in 0..100 {
+            let ranges = BTreeMap::from_iter((0..rand::random_range(0..3)).map(|at| (at, random_range())));
+            let meets = |stored: &&Arc<Stored>| {
+                ranges.iter().all(|(&at, wanted)| {
+                    stored.info.columns[at]
+                        .range
+                        .is_some_and(|held| held.0.max(wanted.0) <= held.1.min(wanted.1))
+                })
+            };
+            let ids = |stored: &Arc<Stored>| stored.info.id;
+            assert!(segments.within(&ranges).iter().map(ids).eq(segments.iter().filter(meets).map(ids)));
+        }
+    }
 }

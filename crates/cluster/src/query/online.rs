@@ -93,11 +93,7 @@ pub(super) struct Online<'a> {
 
 impl<'a> Online<'a> {
     pub fn new(run: &'a mut Run, plan: &'a Arc<OnlinePlan>, analysis: &'a mut Analysis) -> Result<Self> {
-        let rows: Vec<u64> = plan
-            .segments
-            .iter()
-            .map(|segments| segments.iter().map(|stored| stored.info.rows).sum())
-            .collect();
+        let rows: Vec<u64> = plan.segments.iter().map(|segments| segments.rows()).collect();
         let bookmark = run.publisher.bookmark();
         let driver_rows = rows[plan.recipe.rows.driver()];
         let chosen =
@@ -462,9 +458,8 @@ impl<'a> Online<'a> {
     pub fn note_gathered(&mut self, job: &Job, partitions: &[u32]) {
         if matches!(job, Job::Gather { lookup, .. } if !self.plan.recipe.lookups[*lookup].is_of_outliers) {
             for input in job.inputs(&self.plan.recipe) {
-                let infos = self.plan.segments[input].iter().map(|stored| &stored.info);
-                let infos = infos.filter(|info| info.partition.is_some_and(|p| partitions.contains(&p)));
-                self.set_read(input, self.read[input] + infos.map(|info| info.rows).sum::<u64>());
+                let rows = partitions.iter().map(|&partition| self.plan.segments[input].rows_of(partition));
+                self.set_read(input, self.read[input] + rows.sum::<u64>());
             }
             self.run.publisher.progress(&self.fractions());
         }

@@ -1,12 +1,11 @@
-//! How many partitions' tasks one coordinator has out at a time.
+//! How many stages one coordinator has out at a time.
 //!
-//! A small cluster needs no limit, since a worker is sent only as many tasks as it has threads. Under a merge
-//! tree no node sees all that a worker is sent. With every waiting query's round out at once, workers answer too
-//! late, are taken for dead, and their work is done again, so that an overloaded cluster finishes less and less.
-//! Rounds therefore wait here, where waiting costs nothing.
+//! With every waiting query's round out at once, a backlog advances together, and little in it ends for a long time.
+//! Each stage that is out must also be watched. And under a merge tree no node sees all that a worker is sent, so
+//! workers answer too late, are taken for dead, and their work is done again. Stages therefore wait here, where waiting
+//! costs nothing, and the oldest query's goes first, as far as that is fair among users.
 //!
-//! The oldest query's goes first, as far as that is fair among users. If all took turns, a backlog would advance together, and nothing in it would end
-//! for a long time. But some places go to the round that has waited longest, so that a giant starves nobody.
+//! A query may stay in the background for hours. So some of those places go to the stage that has waited longest.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,9 +16,11 @@ use tokio::sync::oneshot;
 use crate::fairness::FairQueue;
 use crate::pool::Priority;
 
-/// At 32 partitions that is a round for each of 192 queries; at 512, for 12.
+/// At 512 partitions that is a round for each of 12 queries.
 const URGENT_PARTITIONS: usize = 6144;
 const BACKGROUND_PARTITIONS: usize = 1024;
+/// Of each kind, however small. A few would keep the workers busy, but some may be waiting for a straggler.
+const MOST_STAGES: usize = 16;
 const IN_TURN_EVERY: u64 = 4;
 
 pub(super) struct Throttle {
@@ -29,6 +30,7 @@ pub(super) struct Throttle {
 
 struct Lane {
     partitions: usize,
+    takes_turns: bool,
     queue: Mutex<Queue>,
 }
 
@@ -54,15 +56,16 @@ pub(super) struct Permit {
 
 impl Throttle {
     pub fn new() -> Self {
-        let lane = |partitions| Arc::new(Lane { partitions, queue: Mutex::default() });
-        Self { urgent: lane(URGENT_PARTITIONS), background: lane(BACKGROUND_PARTITIONS) }
+        let lane =
+            |partitions, takes_turns| Arc::new(Lane { partitions, takes_turns, queue: Mutex::default() });
+        Self { urgent: lane(URGENT_PARTITIONS, false), background: lane(BACKGROUND_PARTITIONS, true) }
     }
 
     /// Waits for room for a stage. `seniority` is the priority that its query had at first.
     pub async fn admit(&self, priority: Priority, seniority: Priority, partitions: usize) -> Permit {
         let lane = if priority == Priority::Background { &self.background } else { &self.urgent };
         let (grant, permit) = oneshot::channel();
-        let partitions = partitions.min(lane.partitions);
+        let partitions = partitions.clamp(lane.partitions / MOST_STAGES, lane.partitions);
         lane.queue.lock().waiting.push_back(Waiter { seniority, partitions, grant });
         lane.grant();
         permit.await.expect("a waiter leaves the queue only with its permit, or once it has given up")
@@ -85,7 +88,7 @@ impl Lane {
             line.push(waiter.seniority.share(), (waiter.seniority, at), at);
         }
         let oldest = line.pop()?;
-        let at = if (*granted + 1).is_multiple_of(IN_TURN_EVERY) { 0 } else { oldest };
+        let at = if self.takes_turns && (*granted + 1).is_multiple_of(IN_TURN_EVERY) { 0 } else { oldest };
         if *taken + waiting[at].partitions > self.partitions {
             return None;
         }
@@ -119,6 +122,13 @@ mod tests {
         assert!(admit(Priority::FIRST, 512).now_or_never().is_some());
         drop(giant);
         assert!(admit(Priority::Background, GIANT).now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn only_so_many_small_stages_are_out_at_once() {
+        let throttle = Throttle::new();
+        let admit = |_| throttle.admit(Priority::FIRST, Priority::FIRST, 1).now_or_never();
+        assert_eq!((0..200).map_while(admit).collect::<Vec<_>>().len(), MOST_STAGES);
     }
 
     #[tokio::test]

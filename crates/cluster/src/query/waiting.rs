@@ -9,7 +9,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ballpark_catalog::Selection;
 use ballpark_error::Result;
+use itertools::Itertools;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::online::Online;
@@ -78,7 +80,9 @@ impl Online<'_> {
                     layout = choose(self.layout(&stage, LOOK_EVERY).await?);
                     fanout.relocate(layout.clone());
                     self.report(&layout, &due, &stranded);
-                    coordinator.require_files(self.run.snapshot.version, &self.plan.segments).await?;
+                    let selected = self.plan.segments.iter().flat_map(Selection::partitions);
+                    let segments = selected.map(|selected| selected.kept.segments()).collect_vec();
+                    coordinator.require_files(self.run.snapshot.version, &segments).await?;
                 }
             }
         }

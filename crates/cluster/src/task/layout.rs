@@ -3,23 +3,24 @@
 //! The segments are those of the query's snapshot, and never change. Their holders come from the newest
 //! state known, so that a long query follows repairs and restarted workers.
 //!
-//! A large table has a hundred thousand segments, and a layout is made and sent for every round. So holders
-//! are named once for each *lot* of segments, and a lookup's many lots are sent only to a worker that asks.
+//! A large table has hundreds of thousands of segments, and a layout is made for every query and sent for every round.
+//! So holders are named once for each *lot* of segments, and a partition remembers its lots from one query to the next.
+//! A long lot, and a lookup's many lots, are sent as a digest, and whole only to a worker that does not know it.
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
 
-use ballpark_catalog::{Snapshot, Stored};
+use ballpark_catalog::{Selected, Snapshot, Stored};
 use ballpark_plan::OnlinePlan;
 use ballpark_storage::SegmentId;
 use itertools::{Itertools, chain};
+use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Job;
-use crate::copies::Located;
 use crate::scatter::Address;
 
 /// A worker is asked for a partition only if it holds this much of what the best reachable one does.
@@ -28,6 +29,11 @@ const WELL_STOCKED: f64 = 0.9;
 
 /// Lookups with more lots than this are named by a digest.
 const FEW_LOTS: usize = 32;
+/// So are lots with more segments than this.
+const FEW_SEGMENTS: usize = 8;
+/// How many of each a worker remembers.
+const KNOWN_LOOKUPS: u64 = 32;
+const KNOWN_SEGMENTS: u64 = 1 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
@@ -45,13 +51,46 @@ pub struct Layout {
 #[derive(Clone, Hash, Serialize, Deserialize)]
 pub struct Lot {
     pub input: usize,
-    pub segments: Vec<SegmentId>,
+    pub segments: Arc<[SegmentId]>,
+    /// Stands for those, if they are many.
+    digest: Option<u128>,
     pub holders: Vec<String>,
     rows: u64,
 }
 
-/// The lookups that a worker has been told of, by digest.
-pub type KnownLookups = Cache<u128, Arc<[Lot]>>;
+/// What a worker has been told, by digest.
+pub struct Digests {
+    lookups: Cache<u128, Arc<[Lot]>>,
+    lots: Cache<u128, Arc<[SegmentId]>>,
+}
+
+impl Default for Digests {
+    fn default() -> Self {
+        let lots = Cache::builder().eviction_policy(EvictionPolicy::lru()).max_capacity(KNOWN_SEGMENTS);
+        Self {
+            lookups: Cache::builder()
+                .eviction_policy(EvictionPolicy::lru())
+                .max_capacity(KNOWN_LOOKUPS)
+                .build(),
+            lots: lots.weigher(|_, segments: &Arc<[SegmentId]>| segments.len() as u32).build(),
+        }
+    }
+}
+
+/// Fills in a list that was left out, or else remembers it for the next time. False if it is not known.
+fn complete<T: Send + Sync + 'static>(
+    list: &mut Arc<[T]>,
+    digest: Option<u128>,
+    known: &Cache<u128, Arc<[T]>>,
+) -> bool {
+    let Some(digest) = digest else { return true };
+    if list.is_empty() {
+        *list = known.get(&digest).unwrap_or_default();
+    } else {
+        known.insert(digest, list.clone());
+    }
+    !list.is_empty()
+}
 
 /// One partition's part of a stage.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -81,24 +120,20 @@ impl Layout {
             .filter(|lookup| lookup.source.is_kept_by_workers())
             .flat_map(|lookup| lookup.rows.aligned_inputs())
             .unique()
-            .flat_map(|input| lots(input, &current(plan, input, newest), newest))
+            .flat_map(|input| lots(plan, input, newest).map(|(_, lot)| lot))
             .collect();
 
         let (mut spanning, mut shares) = (Vec::new(), BTreeMap::<u32, Share>::new());
         for input in job.inputs(&plan.recipe) {
-            let mut segments = current(plan, input, newest);
-            segments.sort_by_key(|stored| stored.info.partition);
-            for segments in segments.chunk_by(|a, b| a.info.partition == b.info.partition) {
-                for lot in lots(input, segments, newest) {
-                    if let Some(partition) = segments[0].info.partition {
-                        let share = shares.entry(partition).or_default();
-                        share.count(&lot, lot.rows);
-                        share.lots.push(lot);
-                    } else {
-                        let rows = lot.rows.div_ceil(newest.partitions.into());
-                        (0..newest.partitions).for_each(|p| shares.entry(p).or_default().count(&lot, rows));
-                        spanning.push(lot);
-                    }
+            for (partition, lot) in lots(plan, input, newest) {
+                if let Some(partition) = partition {
+                    let share = shares.entry(partition).or_default();
+                    share.count(&lot, lot.rows);
+                    share.lots.push(lot);
+                } else {
+                    let rows = lot.rows.div_ceil(newest.partitions.into());
+                    (0..newest.partitions).for_each(|p| shares.entry(p).or_default().count(&lot, rows));
+                    spanning.push(lot);
                 }
             }
         }
@@ -110,21 +145,24 @@ impl Layout {
         }
     }
 
-    /// Without the lookups, if a digest stands for them.
+    /// Without what digests stand for.
     pub fn abridged(&self) -> Self {
         let lookups = if self.digest.is_some() { Arc::default() } else { self.lookups.clone() };
-        Self { lookups, ..self.clone() }
+        let mut abridged = Self { lookups, ..self.clone() };
+        abridged.long_lots().for_each(|lot| lot.segments = Arc::default());
+        abridged
     }
 
-    /// Undoes [`Self::abridged`], or else remembers the lookups for the next one. False if they are not known.
-    pub fn complete(&mut self, known: &KnownLookups) -> bool {
-        let Some(digest) = self.digest else { return true };
-        if self.lookups.is_empty() {
-            self.lookups = known.get(&digest).unwrap_or_default();
-        } else {
-            known.insert(digest, self.lookups.clone());
-        }
-        !self.lookups.is_empty()
+    /// Undoes [`Self::abridged`], or else remembers what the digests stand for. False if one is not known.
+    pub fn complete(&mut self, known: &Digests) -> bool {
+        complete(&mut self.lookups, self.digest, &known.lookups)
+            && self.long_lots().all(|lot| complete(&mut lot.segments, lot.digest, &known.lots))
+    }
+
+    fn long_lots(&mut self) -> impl Iterator<Item = &mut Lot> {
+        let is_long = |lot: &Lot| lot.digest.is_some();
+        let shares = self.shares.values_mut().filter(move |share| share.lots.iter().any(is_long));
+        shares.flat_map(|share| &mut Arc::make_mut(share).lots).filter(move |lot| is_long(lot))
     }
 
     pub fn narrowed(&self, partitions: impl IntoIterator<Item = u32>) -> Self {
@@ -184,29 +222,52 @@ impl Layout {
     }
 }
 
-/// An input's segments. One that has been compacted or dropped since the snapshot is looked for where it was then.
-fn current<'a>(plan: &'a OnlinePlan, input: usize, newest: &'a Snapshot) -> Vec<&'a Stored> {
-    let table = newest.tables.get(&plan.recipe.inputs[input].table);
-    let current =
-        |stored: &'a Arc<Stored>| table.and_then(|it| it.segments.get(stored.info.id)).unwrap_or(stored);
-    plan.segments[input].iter().map(current).map(Arc::as_ref).collect()
+/// An input's, each with its partition.
+fn lots<'a>(
+    plan: &'a OnlinePlan,
+    input: usize,
+    newest: &'a Snapshot,
+) -> impl Iterator<Item = (Option<u32>, Lot)> + 'a {
+    let table = newest.tables.get(&plan.recipe.inputs[input].table).map(|table| &table.segments);
+    let of_partition = move |selected: &'a Selected| {
+        let segments = selected.kept.segments().iter();
+        if table.is_some_and(|table| table.still_has(selected)) {
+            return selected.kept.remembered(0, || lots_by_name(segments.collect()));
+        }
+        // A segment that has been compacted or dropped since the snapshot is looked for where it was then.
+        let current = |old: &'a Arc<Stored>| table.and_then(|table| table.get(old.info.id)).unwrap_or(old);
+        Arc::new(lots_by_name(segments.map(current).collect()))
+    };
+    let locate = move |lot: &Lot| {
+        let workers = lot.holders.iter().filter_map(|name| newest.workers.get(name));
+        let holders = workers.map(|worker| worker.address.clone()).collect();
+        Lot { input, segments: lot.segments.clone(), holders, ..*lot }
+    };
+    plan.segments[input].partitions().iter().flat_map(move |selected| {
+        of_partition(selected).iter().map(|lot| (selected.partition, locate(lot))).collect_vec()
+    })
 }
 
-fn lots(input: usize, segments: &[&Stored], newest: &Snapshot) -> Vec<Lot> {
-    let lot = |alike: &[&Stored]| Lot {
-        input,
-        segments: alike.iter().map(|stored| stored.info.id).collect(),
-        holders: Located::of(alike[0], newest).holders,
-        rows: alike.iter().map(|stored| stored.info.rows).sum(),
+/// Of no input yet, and with their holders' names in place of addresses.
+fn lots_by_name(segments: Vec<&Arc<Stored>>) -> Vec<Lot> {
+    let lot = |alike: &[&Arc<Stored>]| {
+        let segments: Arc<[_]> = alike.iter().map(|stored| stored.info.id).collect();
+        Lot {
+            input: 0,
+            digest: (segments.len() > FEW_SEGMENTS).then(|| digest(&segments)),
+            segments,
+            holders: alike[0].holders.clone(),
+            rows: alike.iter().map(|stored| stored.info.rows).sum(),
+        }
     };
-    let have_same_holders = |a: &&Stored, b: &&Stored| {
+    let have_same_holders = |a: &&Arc<Stored>, b: &&Arc<Stored>| {
         a.holders.len() == b.holders.len() && a.holders.iter().all(|holder| b.holders.contains(holder))
     };
     segments.chunk_by(have_same_holders).map(lot).collect()
 }
 
-fn digest(lots: &[Lot]) -> u128 {
+fn digest(list: &[impl Hash]) -> u128 {
     let mut hash = Xxh3::new();
-    lots.hash(&mut hash);
+    list.hash(&mut hash);
     hash.digest128()
 }

@@ -14,7 +14,7 @@ use nix::time::ClockId;
 use tracing::Instrument;
 use uuid::Uuid;
 
-use super::layout::KnownLookups;
+use super::layout::Digests;
 use super::lookups::Indexes;
 use super::shuffle::{self, Room, Shelf, Workplace};
 use super::{
@@ -29,14 +29,13 @@ use crate::scatter::Crew;
 const FORGET_AFTER: Duration = Duration::from_secs(15);
 /// Far more often, because the cache frees what it evicts only some calls later.
 const TIDY_EVERY: Duration = Duration::from_secs(2);
-const KNOWN_LAYOUTS: u64 = 32;
 
 /// What a worker keeps between tasks. All of it can be made again.
 pub struct Tasks {
     pub pool: Pool,
     /// It merges on threads of its own, or each of a branch's replies would wait for some task to end.
     dispatcher: Dispatcher,
-    layouts: KnownLookups,
+    layouts: Digests,
     pub(super) indexes: Indexes,
     sizes: Remembered,
     pub(super) room: Arc<Room>,
@@ -73,10 +72,7 @@ impl Tasks {
             indexes: Indexes::new(dispatcher.memory.limit()),
             sizes: Remembered::within(dispatcher.memory.limit() / 4),
             runs: runs.build(),
-            layouts: Cache::builder()
-                .eviction_policy(EvictionPolicy::lru())
-                .max_capacity(KNOWN_LAYOUTS)
-                .build(),
+            layouts: Digests::default(),
             pool,
             dispatcher,
         }
@@ -138,7 +134,7 @@ async fn answer(node: Arc<WorkerNode>, mut task: Task, lease: Lease) -> Result<R
         && error.code == "corrupt"
     {
         tracing::warn!(%error, "a task met a bad copy");
-        let suspects: Vec<_> = task.layout.lots().flat_map(|lot| &lot.segments).copied().collect();
+        let suspects: Vec<_> = task.layout.lots().flat_map(|lot| &*lot.segments).copied().collect();
         node.distrust(&suspects).await;
     }
     done.map(Reply::Done)

@@ -7,7 +7,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ballpark_catalog::{Stored, Table};
+use ballpark_catalog::{Selection, Table};
 use ballpark_storage::{Bulk, ColumnStats, SegmentInfo};
 use datafusion::logical_expr::Expr;
 
@@ -16,6 +16,8 @@ use super::scope::scale_of;
 
 /// Stored integers from the first to the second, inclusive. Empty if they are the wrong way round.
 pub type Range = (i64, i64);
+
+const SEGMENTS_LOOKED_AT: usize = 2048;
 
 pub const EVERYTHING: Range = (i64::MIN, i64::MAX);
 
@@ -37,7 +39,7 @@ pub struct Facts {
     /// Its other predicates.
     pub predicates: Vec<Expr>,
     /// Those that meet every range, once they have been asked for.
-    segments: OnceCell<Vec<Arc<Stored>>>,
+    segments: OnceCell<Selection>,
     summaries: Vec<OnceCell<Summary>>,
 }
 
@@ -101,11 +103,11 @@ impl Facts {
         self.summaries[column].get_or_init(|| self.table.segments.summary(column))
     }
 
-    pub fn segments(&self) -> &[Arc<Stored>] {
+    pub fn segments(&self) -> &Selection {
         self.segments.get_or_init(|| self.table.segments.within(&self.ranges))
     }
 
-    pub fn into_segments(self) -> Vec<Arc<Stored>> {
+    pub fn into_segments(self) -> Selection {
         self.segments.into_inner().unwrap_or_else(|| self.table.segments.within(&self.ranges))
     }
 
@@ -168,22 +170,22 @@ impl Facts {
 
     /// Rows of the segments that are left.
     pub fn scanned_rows(&self) -> f64 {
-        self.segments().iter().map(|stored| stored.info.rows as f64).sum()
+        self.segments().rows() as f64
     }
 
     /// Of those, the rows likely to lie in every range, were values spread evenly within a segment.
     pub fn rows_in_range(&self) -> f64 {
         let width = |(low, high): Range| (high as f64 - low as f64 + 1.0).max(0.0);
-        let share = |stored: &Stored, column: usize, range: Range| {
-            let stats = &stored.info.columns[column];
+        let share = |info: &SegmentInfo, column: usize, range: Range| {
+            let stats = &info.columns[column];
             let held = stats.range.unwrap_or(range);
             (width(intersect(held, range)) / width(held)).max(1.0 / stats.distinct.max(1) as f64)
         };
-        let kept = |stored: &Arc<Stored>| {
-            let shares = self.ranges.iter().map(|(&column, &range)| share(stored, column, range));
-            stored.info.rows as f64 * shares.product::<f64>()
+        let kept = |info: &SegmentInfo| {
+            let shares = self.ranges.iter().map(|(&column, &range)| share(info, column, range));
+            info.rows as f64 * shares.product::<f64>()
         };
-        self.segments().iter().map(kept).sum()
+        self.segments().estimated_sum(SEGMENTS_LOOKED_AT, kept)
     }
 
     /// Segments share no values of the shard key, or of a column that is unique within them. Of any other

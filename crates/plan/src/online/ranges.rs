@@ -34,7 +34,7 @@ pub fn segments_of(table: &Arc<Table>, filters: &[Expr]) -> datafusion::error::R
         });
         state(0, renamed.data()?, &mut scope);
     }
-    Ok(scope.into_segments().remove(0))
+    Ok(scope.into_segments()[0].iter().cloned().collect())
 }
 
 fn distribute(block: &mut Block, scope: &mut Scope) {

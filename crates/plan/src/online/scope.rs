@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
-use ballpark_catalog::{Stored, Table};
+use ballpark_catalog::{Selection, Table};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, ExprSchema, plan_datafusion_err};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
@@ -112,7 +112,7 @@ impl Scope {
         self.inputs.get_mut(&input).expect("an input of this query")
     }
 
-    pub fn into_segments(self) -> Vec<Vec<Arc<Stored>>> {
+    pub fn into_segments(self) -> Vec<Selection> {
         self.inputs.into_values().map(Facts::into_segments).collect()
     }
 
