@@ -18,4 +18,6 @@ thread next allocates. The cut mattered only because a worker that is probing a 
 
 `after_cancels` watches every worker from 2 s to 10 s after. At `8cd8b4f` three of its four bursts failed, with peaks of 0.12 to 0.15 of a core. With this, none did.
 
+**A relative.** A hash index was built without a look at the lease, and a gathered lookup may have 512 MiB of rows. It now looks after each 256,000.
+
 **What is left.** A node that has been idle for 12 s still spends a few hundredths of a second on each 100 MB that it gives back.

@@ -34,6 +34,7 @@ from local_cluster import BINARY, LocalCluster
 ARCHIVE_ROWS = 263_000
 VICTIM = "coordinator-1"
 DEAD_SECONDS = 15
+REPEATS = 20
 ANALYSTS = 200
 SILENCE = 1.5
 WHOLE_TABLE = "SELECT AVG(weight_lb) FROM shipment_events"
@@ -91,13 +92,20 @@ def describe(cluster: LocalCluster) -> str:
     return f"{sum(table['segments'] for table in status['tables'])} segments at snapshot {status['snapshot']}"
 
 
-def coordinators_cpu(cluster: LocalCluster) -> float:
-    coordinators = [node for node in cluster.nodes if node["role"] == "coordinator"]
-    return sum(sum(psutil.Process(node["pid"]).cpu_times()[:2]) for node in coordinators)
+def coordinators_cpu(cluster: LocalCluster) -> tuple[float, float]:
+    """Their seconds, apart from upkeep and for it."""
+    coordinators = [psutil.Process(node["pid"]) for node in cluster.nodes if node["role"] == "coordinator"]
+    upkeep = 0
+    for process in coordinators:
+        for thread in process.threads():
+            with suppress(OSError):
+                name = Path(f"/proc/{process.pid}/task/{thread.id}/comm").read_text().strip()
+                upkeep += (thread.user_time + thread.system_time) * (name == "upkeep")
+    return sum(sum(process.cpu_times()[:2]) for process in coordinators) - upkeep, upkeep
 
 
 def measure_costs(cluster: LocalCluster) -> None:
-    """What the coordinators spend on one piece of work, beyond what they spend idle."""
+    """What the coordinators spend on one piece of work, beyond upkeep and what they spend idle."""
     recent = "SELECT lane_id, AVG(revenue) FROM shipment_events WHERE event_time >= DATE '2025-07-01' GROUP BY 1"
 
     def first_answer(sql: str = recent, **fields) -> dict:
@@ -111,16 +119,17 @@ def measure_costs(cluster: LocalCluster) -> None:
         "a first answer from most segments": lambda: first_answer(f"{WHOLE_TABLE} WHERE event_time > DATE '{next(days)}'"),
         "a small load of each table": lambda: cluster.run("generate", "--events", "1e5", "--part", f"{next(parts)}/1000"),
     }
+    first_answer(WHOLE_TABLE)
     before = coordinators_cpu(cluster)
-    time.sleep(10)
-    idle = (coordinators_cpu(cluster) - before) / 10
-    print(f"the coordinators use {idle:.3f} cores when idle")
+    time.sleep(20)
+    idle, upkeep = ((now - then) / 20 for now, then in zip(coordinators_cpu(cluster), before))
+    print(f"when idle, the coordinators use {upkeep:.3f} cores for upkeep, and {idle:.3f} besides")
     for name, work in works.items():
-        before, began = coordinators_cpu(cluster), time.monotonic()
-        for _ in range(40):
+        (before, _), began = coordinators_cpu(cluster), time.monotonic()
+        for _ in range(REPEATS):
             work()
-        spent = coordinators_cpu(cluster) - before - idle * (time.monotonic() - began)
-        print(f"{name} costs them {1000 * spent / 40:.0f} ms")
+        spent = coordinators_cpu(cluster)[0] - before - idle * (time.monotonic() - began)
+        print(f"{name} costs them {1000 * spent / REPEATS:.0f} ms")
 
     # The streams stay open until all have begun.
     streams, began = [cluster.updates(WHOLE_TABLE) for _ in range(ANALYSTS)], time.monotonic()

@@ -13,6 +13,7 @@ use ballpark_lake::Places;
 use ballpark_transport::{Backoff, Credentials, Peers, Router};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -158,8 +159,12 @@ impl Coordinator {
     async fn keep_up_apart(self: &Arc<Self>) -> Result<()> {
         let (coordinator, runtime, stop) = (self.clone(), Handle::current(), CancellationToken::new());
         let _stopping = stop.clone().drop_guard();
-        let upkeep = move || _ = runtime.block_on(stop.run_until_cancelled(coordinator.keep_up()));
-        tokio::task::spawn_blocking(upkeep).await.map_err(Error::bug)
+        let (alive, ended) = oneshot::channel::<()>();
+        std::thread::Builder::new().name("upkeep".into()).spawn(move || {
+            let _alive = alive;
+            runtime.block_on(stop.run_until_cancelled(coordinator.keep_up()))
+        })?;
+        ended.await.map_err(|_| Error::bug("upkeep panicked"))
     }
 
     /// A query waits out an outage, but files that have been removed will never come back.

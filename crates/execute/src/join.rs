@@ -4,12 +4,15 @@ use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
 use ballpark_error::Result;
-use ballpark_plan::{Join, JoinKind, Scalar};
+use ballpark_plan::{Join, JoinKind, Scalar, Stop};
 
 use crate::dictionary::{ABSENT, Dictionary, key_hashes, nulls_of};
 use crate::frame::{FRAME_ROWS, Frame, key_of, pick, take_all, truths};
 use crate::numbers::Numbers;
 use crate::steps::Sink;
+
+/// Indexing tens of millions of rows takes seconds, and a cancel must not wait for that.
+const ROWS_BETWEEN_STOPS: usize = 256 << 10;
 
 /// The rows of a join's right side, by key.
 #[derive(Debug)]
@@ -32,17 +35,23 @@ struct Repeats {
 }
 
 impl Index {
-    pub fn new(columns: Vec<ArrayRef>, rows: usize, keys: &[Scalar]) -> Result<Self> {
+    pub fn new(columns: Vec<ArrayRef>, rows: usize, keys: &[Scalar], stop: Stop) -> Result<Self> {
         let key = |scalar| key_of(&columns, rows, scalar);
         let mut dictionary = Dictionary::new(keys.len(), rows);
         let keys = keys.iter().map(key).collect::<Result<Vec<_>>>()?;
-        let (ids, joinable) = (dictionary.intern(&keys, rows)?, nulls_of(&keys));
+        let (mut ids, joinable) = (Vec::with_capacity(rows), nulls_of(&keys));
+        for first in (0..rows).step_by(ROWS_BETWEEN_STOPS) {
+            let rows = ROWS_BETWEEN_STOPS.min(rows - first);
+            let keys: Vec<_> = keys.iter().map(|key| key.slice(first, rows)).collect();
+            ids.extend(dictionary.intern(&keys, rows)?);
+            stop()?;
+        }
         let repeats = (dictionary.len() < rows).then(|| Repeats::new(&ids, dictionary.len()));
         Ok(Self { columns, marks: None, dictionary, repeats, joinable })
     }
 
-    pub fn marked(Frame { columns, draws, .. }: Frame, keys: &[Scalar]) -> Result<Self> {
-        let index = Self::new(columns, draws.len(), keys)?;
+    pub fn marked(Frame { columns, draws, .. }: Frame, keys: &[Scalar], stop: Stop) -> Result<Self> {
+        let index = Self::new(columns, draws.len(), keys, stop)?;
         Ok(Self { marks: Some(draws), ..index })
     }
 
@@ -234,5 +243,30 @@ impl Repeats {
 
     fn of(&self, id: u32) -> &[u32] {
         &self.rows[self.starts[id as usize] as usize..self.starts[id as usize + 1] as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+    use arrow::datatypes::DataType;
+    use ballpark_error::Error;
+
+    use super::*;
+
+    #[test]
+    fn a_large_index_can_be_stopped_on_the_way_and_is_whole_if_it_is_not() {
+        let rows = 3 * ROWS_BETWEEN_STOPS + 1;
+        let column: ArrayRef = Arc::new(Int64Array::from_iter_values((0..rows as i64).map(|row| row % 1000)));
+        let index =
+            |stop| Index::new(vec![column.clone()], rows, &[Scalar::column(0, DataType::Int64)], stop);
+        let asked = Cell::new(false);
+        let the_second_time = || if asked.replace(true) { Err(Error::bug("stopped")) } else { Ok(()) };
+        assert!(index(&the_second_time).is_err());
+        let repeats = index(&|| Ok(())).unwrap().repeats.unwrap();
+        assert_eq!(repeats.of(7), Vec::from_iter((7..rows as u32).step_by(1000)));
     }
 }

@@ -60,8 +60,10 @@ impl Prepared {
         lookup: &Lookup,
         (columns, rows): (Vec<ArrayRef>, usize),
         others: Option<f32>,
+        stop: Stop,
     ) -> Result<Self> {
-        let index = Index::new(columns, rows, &lookup.keys)?;
+        let index = Index::new(columns, rows, &lookup.keys, stop)?;
+        stop()?;
         let key_rows = index.weights(&count_columns(recipe, &lookup.rows), |_| 1.0)?;
         let heavy = HeavyKeys::by_rows(&key_rows, others, |ids| index.hashes(ids, &lookup.keys))?;
         Ok(Self::of(index, heavy))
@@ -71,7 +73,7 @@ impl Prepared {
         let mut counts = vec![Counts::default(); inputs];
         pieces.iter().for_each(|piece| Counts::add_all(&mut counts, &piece.counts));
         let heavy = HeavyKeys::new(1.0, pieces.into_iter().flat_map(|piece| piece.excess));
-        Ok(Self { counts, ..Self::of(Index::new(Vec::new(), 0, &[])?, heavy) })
+        Ok(Self { counts, ..Self::of(Index::new(Vec::new(), 0, &[], &|| Ok(()))?, heavy) })
     }
 
     pub fn bytes(&self) -> usize {
@@ -133,7 +135,7 @@ impl Program {
             runner.collect(&of.rows, |sink| runner.run(&of.rows, &batch, sink))
         };
         if of.source != Source::Sought {
-            return Prepared::of_rows(recipe, of, read(Some(0..=Position::MAX), Vec::new())?, None)
+            return Prepared::of_rows(recipe, of, read(Some(0..=Position::MAX), Vec::new())?, None, stop)
                 .map(Arc::new);
         }
         let (mut large, mut others) = (Vec::new(), 1.0);
@@ -148,7 +150,7 @@ impl Program {
         }
         Ok(Arc::new(Prepared {
             directory,
-            ..Prepared::of_rows(recipe, of, read(None, large)?, Some(others))?
+            ..Prepared::of_rows(recipe, of, read(None, large)?, Some(others), stop)?
         }))
     }
 
@@ -217,20 +219,25 @@ impl Program {
         pack(&columns, rows)
     }
 
-    pub fn prepare_gathered(&self, lookup: usize, pieces: &[Bytes]) -> Result<Arc<Prepared>> {
+    pub fn prepare_gathered(&self, lookup: usize, pieces: &[Bytes], stop: Stop) -> Result<Arc<Prepared>> {
         let of = &self.recipe().lookups[lookup];
         if of.is_of_outliers {
             let pieces = pieces.iter().map(|piece| postcard::from_bytes(piece).map_err(Error::bug));
             return Prepared::of_outliers(pieces.try_collect()?, self.recipe().inputs.len()).map(Arc::new);
         }
-        let (columns, rows): (Vec<_>, Vec<_>) = pieces.iter().map(unpack).collect::<Result<_>>()?;
+        let (columns, rows): (Vec<_>, Vec<_>) =
+            pieces.iter().map(|piece| stop().and_then(|()| unpack(piece))).collect::<Result<_>>()?;
         let columns = concatenate(&columns, &of.rows.types(self.recipe()))?;
         let rows = rows.iter().sum();
         let sieve = |key: &Scalar| {
+            stop()?;
             is_integer(key.data_type()).then(|| Sieve::of_keys(&key_of(&columns, rows, key)?)).transpose()
         };
         let sieves = of.keys.iter().map(sieve).collect::<Result<_>>()?;
-        Ok(Arc::new(Prepared { sieves, ..Prepared::of_rows(self.recipe(), of, (columns, rows), None)? }))
+        Ok(Arc::new(Prepared {
+            sieves,
+            ..Prepared::of_rows(self.recipe(), of, (columns, rows), None, stop)?
+        }))
     }
 
     /// The first to be set stays. Any other holds the same rows.

@@ -207,7 +207,7 @@ impl<'a> Runner<'a> {
         {
             return self.push(&join.left, wanted, &mut |frame| {
                 let Partners { columns, ids } = directory.find(&frame.key(&join.left_keys[0])?)?;
-                Index::new(columns, 0, &[])?.probe(join, &frame, ids, sink)
+                Index::new(columns, 0, &[], self.stop)?.probe(join, &frame, ids, sink)
             });
         }
         let (table, column) =
@@ -250,7 +250,7 @@ impl<'a> Runner<'a> {
 
     fn index_of(&self, (step, keys): (&Step, &[Scalar]), wanted: Wanted) -> Result<Index> {
         let (columns, rows) = self.collect(step, |sink| self.push(step, wanted, sink))?;
-        Index::new(columns, rows, keys)
+        Index::new(columns, rows, keys, self.stop)
     }
 
     fn scan(&self, step: &Step, wanted: Wanted, fold: Option<fold::Shape>, sink: Sink) -> Result<()> {

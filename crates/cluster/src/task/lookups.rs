@@ -74,7 +74,7 @@ impl Tasks {
         let build = move || {
             let _turn = turn;
             let index = match pieces {
-                Some(pieces) => program.prepare_gathered(lookup, &pieces)?,
+                Some(pieces) => program.prepare_gathered(lookup, &pieces, &stop)?,
                 None => {
                     let others: Vec<_> = kept.iter().map(|(_, index)| index).collect();
                     let index = program.prepare_cached(lookup, &segments, &others, &stop)?;

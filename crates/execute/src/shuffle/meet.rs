@@ -116,7 +116,8 @@ impl<'a> Encounter<'a> {
                     frames.push(fold(&mut new, most_keys.saturating_sub(old_rows))?);
                 }
                 frames.retain(|frame| frame.rows() > 0);
-                let index = Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys)?;
+                let index =
+                    Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys, shuffle.stop)?;
                 Partners::new(shuffle, vec![(index, old_rows as u32)])
             })
         })
@@ -140,7 +141,10 @@ impl<'a> Encounter<'a> {
                         Ok(())
                     })?;
                 }
-                Ok((Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys)?, rows[0]))
+                Ok((
+                    Index::marked(shuffle.joined_up(Right, frames)?, &shuffle.lookup.keys, shuffle.stop)?,
+                    rows[0],
+                ))
             };
             Partners::new(shuffle, passes.iter().map(index).collect::<Result<_>>()?)
         })
@@ -198,7 +202,8 @@ impl<'a> Encounter<'a> {
         if shuffle.join.kind == JoinKind::Inner {
             return Ok(());
         }
-        let nobody = Index::marked(shuffle.joined_up(Right, Vec::new())?, &shuffle.lookup.keys)?;
+        let nobody =
+            Index::marked(shuffle.joined_up(Right, Vec::new())?, &shuffle.lookup.keys, shuffle.stop)?;
         self.add(self.border.sampled, &mut |sink| {
             let mut rows = parcels.iter().zip(&matched);
             rows.try_for_each(|(parcel, matched)| {
@@ -239,7 +244,8 @@ impl<'a> Encounter<'a> {
         let (left, mut heaviest) = (Vec::from_iter(border.old_left().chain(border.new_left()).cloned()), 0.0);
         for parcels in portions(&left, portion) {
             let frames = parcels.iter().map(|parcel| shuffle.open(parcel)).collect::<Result<_>>()?;
-            let index = Index::marked(shuffle.joined_up(Left, frames)?, &shuffle.join.left_keys)?;
+            let index =
+                Index::marked(shuffle.joined_up(Left, frames)?, &shuffle.join.left_keys, shuffle.stop)?;
             heaviest += heaviest_key(shuffle, Left, &index, |mark| Mark(mark).class(Left as usize).size())?;
         }
         self.note(Left, heaviest);
