@@ -12,8 +12,8 @@ A first version did not collapse. Its queries took 0.4 s, so the kill moved only
 | Build | Answers in each 30 s before the kill | After it | Failed |
 |---|---|---|---|
 | `8cd8b4f` without `e56bd1c`, as at 16 billion | 160 to 201 | **16, 0, 0, 0, 0** | 329 |
-| `8cd8b4f` | 88 to 125 | 95, 111, 101 | 0 |
-| All of the below | 124 to 134 | 163, 157, 158, 159 | 0 |
+| `8cd8b4f` | 98 to 134 | 121, 128, 125, 138 | 6 errors |
+| With the mends below | 124 to 134 | 163, 157, 158, 159 | 0 |
 
 The machines were lent, and their speed drifted by a third, so compare each row only with itself. The workers are saturated throughout.
 
@@ -43,13 +43,19 @@ by itself. That is why there are outlines: the only cure is to keep the client.
 
 ## What a coordinator spends
 
-Milliseconds of the three coordinators, from `make bench-segments SEGMENTS=--costs`, on one machine. The query keeps 512 segments, but for that of the burst, which keeps all.
+Milliseconds of the three coordinators, from `make bench-segments SEGMENTS=--costs`, with 512 partitions. Each column is one run, on machines whose speeds differ by a third.
+The last two leave out upkeep, which takes 0.11 of a core at this size, and have [a new sampling design](../docs/intervals.md) too.
 
-| | `8cd8b4f`, 90,626 segments | Now, 90,626 | Now, 1,538 |
-|---|---|---|---|
-| A first answer | 184 | 29 | 27 |
-| A resume | 201 | 28 | 26 |
-| A small load | 48 | 45 | 43 |
-| The last first line of 200 at once | 8.4 s | 1.2 s | 0.5 s |
+| | `8cd8b4f`, 90,626 segments | With the mends above | With prunings and lots remembered | The same, 1,538 segments |
+|---|---|---|---|---|
+| A first answer, keeping 512 segments | 184 | 24 | 35 | 26 |
+| A resume of that | 201 | 25 | 29 | 22 |
+| A first answer, keeping all of them, with a new literal each time | | 264 | 45 | 12 |
+| A small load of each table | 48 | 28 | 29 | 25 |
+| The last first line of 200 at once | 8.4 s | 1.2 s | 0.9 s | 0.4 s |
+| From starting a coordinator until it serves | | 2.9 s | 1.3 s | 0.1 s |
 
-**What a query keeps still costs.** The plan lists those segments, and so do its tasks.
+A coordinator that starts reads the whole log. Its chunks went through Raft one at a time, and now come eight at a time from any member that has them.
+
+**What still grows.** A window that keeps another set of segments than the last 40 did costs a pass over them, and so does the first query after a partition has changed.
+So do an exact-only query, `ballpark status`, each second of upkeep, and a coordinator's start.

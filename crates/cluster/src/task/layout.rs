@@ -271,3 +271,41 @@ fn digest(list: &[impl Hash]) -> u128 {
     list.hash(&mut hash);
     hash.digest128()
 }
+
+#[cfg(test)]
+mod tests {
+    use ballpark_storage::SegmentInfo;
+
+    use super::*;
+    use crate::task::size;
+
+    fn layout(segments: usize) -> Layout {
+        let stored = |_| {
+            let info = SegmentInfo {
+                id: SegmentId::random(),
+                partition: Some(0),
+                rows: 1,
+                bytes: 1,
+                columns: Vec::new(),
+            };
+            Arc::new(Stored { info, holders: vec!["worker".into()] })
+        };
+        let segments = (0..segments).map(stored).collect_vec();
+        let share = Share { lots: lots_by_name(segments.iter().collect()), ..Share::default() };
+        let (lookups, spanning) = Default::default();
+        Layout { lookups, digest: None, spanning, shares: [(0, Arc::new(share))].into() }
+    }
+
+    #[test]
+    fn a_long_lot_is_sent_whole_only_to_a_worker_that_does_not_know_it() {
+        let (long, known) = (layout(1000), Digests::default());
+        assert!(size(&long.abridged()) < 100);
+        assert!(!long.abridged().complete(&known) && long.clone().complete(&known));
+        let mut again = long.abridged();
+        assert!(again.complete(&known));
+        assert!(again.lots().map(|lot| &lot.segments).eq(long.lots().map(|lot| &lot.segments)));
+        assert!(
+            !layout(1000).abridged().complete(&known) && layout(FEW_SEGMENTS).abridged().complete(&known)
+        );
+    }
+}
