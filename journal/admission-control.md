@@ -26,6 +26,7 @@ In one more run the second 10 s had only 63% of capacity, before any fault. Some
 | 1 | 10.1 | 10.5, 9.4, 9.5, 10.0, 11.0, 10.6 | 0.53, 0.43 s | passed |
 | 2 | 18.5 | 16.6, 15.8, 16.6, 16.5, 15.0, **11.0** | 0.35, **1.25 s** | **failed** |
 | 3 | 11.7 | 11.5, 9.5, 10.7, 12.1, 10.9, 13.4 | 0.47, 0.41 s | passed |
+| 1, with a new sampling design | 7.4 | 7.3, 7.7, 7.3, 8.8, 9.7, 8.9 | 0.66, 0.45 s | passed |
 
 In the run that failed, the machine seems to have lost a third of its speed at 50 s, as these machines do. From then to the end, even with nothing queued, the quickest first line took 4 or 5 ms and not 3,
 and the quickest headline 0.14 to 0.32 s and not 0.11. That is not proof, and the run was not repeated.

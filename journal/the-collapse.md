@@ -14,8 +14,9 @@ A first version did not collapse. Its queries took 0.4 s, so the kill moved only
 | `8cd8b4f` without `e56bd1c`, as at 16 billion | 160 to 201 | **16, 0, 0, 0, 0** | 329 |
 | `8cd8b4f` | 98 to 134 | 121, 128, 125, 138 | 6 errors |
 | With the mends below | 124 to 134 | 163, 157, 158, 159 | 0 |
+| And with prunings remembered, and a new sampling design | 173 to 200 | 193, 200, 182, 187 | 0 |
 
-The machines were lent, and their speed drifted by a third, so compare each row only with itself. The workers are saturated throughout.
+The machines were lent, and their speed drifted by a third, so compare each row only with itself. The workers are saturated throughout, but in the last run, whose p99 was 4.0 s.
 
 ## The cause
 
@@ -33,7 +34,7 @@ So the guess was right. But that was only what started it. With every network th
 | Upkeep's passes over all segments ran in the task that accepts connections. | It has a thread. |
 | Each round made its layout on a network thread, by hashing every segment of the table. | Once for a query, on the pool. |
 | A plan walked every segment for each column, and was thrown away if its client left. | Summaries are remembered with each partition. A slow plan's first line comes from an outline. |
-| Rounds took turns, so a backlog advanced together. | The oldest query's goes first, three times in four. |
+| Rounds took turns, so a backlog advanced together. | The oldest query's goes first, and only 16 are out. |
 | Nothing was refused below 2,000 queries on each coordinator. | [Admission control](admission-control.md). |
 | Our clients reset their patience at any line, and paused in step. | Only progress resets it, and pauses have jitter. |
 
@@ -56,6 +57,9 @@ The last two leave out upkeep, which takes 0.11 of a core at this size, and have
 | From starting a coordinator until it serves | | 2.9 s | 1.3 s | 0.1 s |
 
 A coordinator that starts reads the whole log. Its chunks went through Raft one at a time, and now come eight at a time from any member that has them.
+
+With 201,730 segments, 1,024 partitions and 400 workers, all on the same 8 cores, the four pieces of work took 58, 63, 40 and 41 ms, and upkeep 0.48 of a core. **A coordinator took 5.6 s to serve**, where the aim is 5,
+and these tables have a sixth of production's columns. In the burst, the last first line took 26 s. It had taken 1 s while plans were slow enough to hold the rounds back, so the 400 busy workers probably starved the coordinator.
 
 **What still grows.** A window that keeps another set of segments than the last 40 did costs a pass over them, and so does the first query after a partition has changed.
 So do an exact-only query, `ballpark status`, each second of upkeep, and a coordinator's start.
