@@ -19,5 +19,6 @@ by age alone, so a heavy user is slowed and never stopped.
 | Beside 40 loops of another user | 0.224 s | 0.290 s |
 | The loops' own, which is what everyone used to wait | 1.945 s | 2.434 s |
 
-That is 1.8x, where the aim was 2x. A task cannot be interrupted, so each round still waits for one of the heavy user's.
+That is 1.8x, where the aim was 2x. With sampling by size, at c51e35f, the same run gave medians of 0.271 s and 0.353 s, or 1.3x,
+and 7.8 s for the loops. A task cannot be interrupted, so each round still waits for one of the heavy user's.
 Background work has no owner, so time to exact is not protected.
