@@ -68,6 +68,8 @@ impl Histograms {
     /// Counts a value `rows` times. Its unit is an ordinary one, or else of the take-all class.
     pub fn add(&mut self, group: u32, value: f64, rows: f32, partition: u32, draw: Draw) {
         let histogram = &mut self.groups[group as usize];
+        // A NaN is the greatest of all numbers, whatever its sign.
+        let value = if value.is_nan() { f64::NAN } else { value };
         let narrowest = (flip(value.to_bits() as i64) >> DROPPED_BITS) as i32;
         let bucket = histogram.buckets.entry(narrowest >> histogram.halvings).or_default();
         if draw.class() == Class::TAKE_ALL {

@@ -43,9 +43,9 @@ impl Evidence {
     pub fn half_width(self, confidence: f64) -> Option<Width> {
         let Self { variance, freedom, rows, bound } = self;
         let z = Normal::standard().inverse_cdf(0.5 + confidence / 2.0);
-        // A variance from two or three squares is very doubtful, but none can pass that of units all at the bound.
+        // A variance from two or three squares is very doubtful, but is not doubted beyond that of units all at the bound.
         let doubted = variance * student(z, confidence, freedom).powi(2);
-        let measured = doubted.min(z * z * rows * bound * bound);
+        let measured = doubted.min(z * z * variance.max(rows * bound * bound));
         let kappa = -(1.0 - confidence).ln();
         let unseen = kappa.max(z * z) * kappa * bound * bound;
         let width = Width { stated: (measured + unseen).sqrt(), measured: measured.sqrt() };

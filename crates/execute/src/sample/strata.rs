@@ -170,7 +170,7 @@ impl Designer<'_> {
         let ((input, segments), mut counts) = (&self.driver, self.no_counts());
         let LargeKeys { mut hot, mut warm, rows_left } = self.large_keys(&self.driver)?;
         let Units { most_key_rows, block_rows, are_groups } = self.units;
-        let keeps_keys = self.never_splits || are_groups || rows_left <= most_key_rows;
+        let keeps_keys = self.never_splits || are_groups || rows_left.max(1) <= most_key_rows;
         let usual_rows = if keeps_keys { rows_left.max(1) } else { block_rows };
         // A group that is one whole key is certain, so only the blocks of hot keys are ever feared.
         let block_rows = if are_groups { block_rows } else { usual_rows.min(MOST_BLOCK_ROWS) };

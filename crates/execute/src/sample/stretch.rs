@@ -7,9 +7,6 @@ use std::ops::Range;
 
 use ballpark_estimate::{Class, Draw, Sampling};
 
-/// More strata tell a variance better, but are not worth pieces shorter than this.
-const SHORTEST_SAMPLE: u32 = 4;
-
 /// Some rows that are drawn together.
 pub type Piece = (Range<u32>, Draw);
 
@@ -28,8 +25,8 @@ pub enum Unit {
     Key,
     /// It is cut into blocks.
     Block,
-    /// Its rows were shuffled when they were loaded. Any piece of a full stratum is then a random sample of single
-    /// rows, and may be of any length.
+    /// Its rows were shuffled when they were loaded. Any piece is then a random sample of single rows, so once it
+    /// has strata enough, its pieces may be longer than a block.
     Row,
 }
 
@@ -67,14 +64,14 @@ impl Order {
 
     /// Whether it is quicker to ask of each of its pieces when it is read, than of each slice whether it has one.
     pub fn is_short(&self, stretch: &Stretch) -> bool {
-        self.pieces(stretch).0 <= (self.grain() / 4).max(1)
+        self.pieces(stretch) <= (self.grain() / 4).max(1)
     }
 
     /// Appends the pieces of a stretch that are read with these pairs, in order.
     pub fn list(&self, stretch: &Stretch, pairs: &Range<u32>, out: &mut Vec<Piece>) {
         let &Stretch { ref rows, class, unit, salt } = stretch;
         let (grain, places) = (self.grain(), class.places(pairs, self.grain()));
-        let (pieces, is_of_rows) = self.pieces(stretch);
+        let pieces = self.pieces(stretch);
         // Rounded up, in 32 bits after the point, so that the last piece ends with the stretch.
         let length = ((rows.len() as u64) << 32).div_ceil(pieces.into());
         let edge = |piece: u32| rows.start + ((length * u64::from(piece)) >> 32) as u32;
@@ -84,8 +81,8 @@ impl Order {
                 (stratum * grain, mix(salt.wrapping_add(stratum.into())) as u32 & (grain - 1));
             let (count, place_of) =
                 (grain.min(pieces - first), |slice: u32| self.places[(slice ^ mask) as usize]);
-            // Only a long run of one key can hold most of a group, which then needs its strata told apart.
-            let number = (salt >> 32) as u32 % Draw::STRATA + if is_of_rows { stratum } else { 0 };
+            // One key may hold most of a group's variance, which then rests on as many squares as it has strata.
+            let number = (salt >> 32) as u32 % Draw::STRATA + stratum;
             let mut add = |slice: u32| {
                 let draw = Draw::new(class, number, place_of(slice), unit != Unit::Key);
                 out.push((edge(first + slice)..edge(first + slice + 1), draw));
@@ -110,15 +107,9 @@ impl Order {
         }
     }
 
-    /// How many it has, and whether they are samples of single rows.
-    fn pieces(&self, stretch: &Stretch) -> (u32, bool) {
-        let (rows, grain) = (stretch.cut_rows() as u32, self.grain());
-        match stretch.unit == Unit::Row && rows >= grain * self.block_rows {
-            true => {
-                (grain * (rows / grain / SHORTEST_SAMPLE.max(self.block_rows)).clamp(1, Draw::STRATA), true)
-            }
-            false => (rows.div_ceil(self.block_rows).max(1), false),
-        }
+    fn pieces(&self, stretch: &Stretch) -> u32 {
+        let blocks = (stretch.cut_rows() as u32).div_ceil(self.block_rows).max(1);
+        if stretch.unit == Unit::Row { blocks.min(self.grain() * Draw::STRATA) } else { blocks }
     }
 }
 

@@ -6,9 +6,10 @@ use arrow::array::Array;
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{Estimator, OneSided, Sampling, TwoSided, Width};
 use ballpark_plan::Side::{Left, Right};
-use ballpark_plan::{Answer, Asked, Groups, KeyOfAGroup, OnlinePlan, Side, Stop};
+use ballpark_plan::{Answer, Asked, Groups, KeyOfAGroup, OnlinePlan, Recipe, Side, Stop};
 
 use super::{Counts, Spread, Total, Totals};
+use crate::lineage::multiplying_sides;
 use crate::numbers::Numbers;
 use crate::sample::{Extent, Focus, MOST_VALUES};
 
@@ -82,7 +83,8 @@ impl Totals {
             counted: &self.measures.iter().map(floats).collect::<Vec<_>>(),
             fractions: &values.iter().enumerate().map(fraction).collect::<Vec<_>>(),
             limits: &plan.limits,
-            unit_rows: f64::from(self.counts[driver].unit_rows) * self.partners_but_in(&[driver]),
+            unit_rows: f64::from(self.counts[driver].unit_rows)
+                * self.partners_but_in(&plan.recipe, &[driver]),
         };
         let mut answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
         if matches!(plan.key_of_a_group, Some(KeyOfAGroup::Grouped(_))) && asked.interest.is_none() {
@@ -120,7 +122,9 @@ impl Totals {
             ((seen + unseen) / fraction).max(1.0) + f64::from(excess)
         });
         let unit_rows = |side: Side, other: Side| {
-            f64::from(self.counts[inputs[side]].unit_rows) * heaviest[other] * self.partners_but_in(&inputs)
+            f64::from(self.counts[inputs[side]].unit_rows)
+                * heaviest[other]
+                * self.partners_but_in(&plan.recipe, &inputs)
         };
         let sample = TwoSided {
             margins,
@@ -137,9 +141,20 @@ impl Totals {
     }
 
     /// What an ordinary row's partners can weigh, in the joins with all other inputs together.
-    fn partners_but_in(&self, inputs: &[usize]) -> f64 {
+    fn partners_but_in(&self, recipe: &Recipe, inputs: &[usize]) -> f64 {
         let others = self.counts.iter().enumerate().filter(|(input, _)| !inputs.contains(input));
-        others.map(|(_, counts)| counts.key_weight()).product()
+        // A lookup's own joins may repeat an outlier in every row of its key.
+        let repeats_rows = |input: usize| {
+            recipe
+                .lookups
+                .iter()
+                .any(|it| it.rows.driver() == input && !multiplying_sides(&it.rows).is_empty())
+        };
+        let weight = |(input, counts): (usize, &Counts)| match repeats_rows(input) {
+            true => f64::from(counts.key_rows.max(1.0) * (1.0 + counts.excess)),
+            false => counts.key_weight(),
+        };
+        others.map(weight).product()
     }
 
     /// Each group's value of the column that the query can be focused by.

@@ -19,6 +19,7 @@ use super::{Aggregate, certain};
 
 /// The relative half-width within which a curve such as `1 / x` is close enough to its tangent.
 const NEARLY_STRAIGHT: f64 = 0.25;
+const ROUNDING: f64 = 1e-6;
 
 #[derive(Clone, Copy, Default)]
 pub struct Cell {
@@ -148,6 +149,10 @@ impl Site<'_> {
                     });
                 let (value, reach) =
                     (point.value.max(least).min(most), half.map_or(f64::INFINITY, |half| half.stated));
+                // No estimate lies outside true bounds, so these are in error, and so may be all that they share.
+                if (value - point.value).abs() > ROUNDING * (1.0 + value.abs()) {
+                    return Cell { value: Some(point.value), ..Cell::default() };
+                }
                 let (low, high) =
                     ((point.value - reach).max(least).min(value), (point.value + reach).min(most).max(value));
                 Cell {
@@ -217,7 +222,12 @@ impl Site<'_> {
             Node::Binary(op, operands) => {
                 let (left, right) = (self.point(&operands[0])?, self.point(&operands[1])?);
                 let trusted = *op != Operator::Divide || self.is_within(&right, NEARLY_STRAIGHT);
-                left.apply(*op, right).trusted_if(trusted)
+                // A product strays from its tangent by the product of the two errors.
+                let strays = *op == Operator::Multiply && !left.is_constant() && !right.is_constant();
+                let error = |point| self.half_width(point).map_or(f64::INFINITY, |half| half.stated);
+                let curvature = if strays { error(&left) * error(&right) } else { 0.0 };
+                let point = left.apply(*op, right).trusted_if(trusted);
+                Point { slack: point.slack + curvature, ..point }
             }
             Node::Power(base, exponent) => self.power(self.point(base)?, *exponent),
             Node::Curve(curve, value) => {

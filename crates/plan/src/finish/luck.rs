@@ -2,7 +2,7 @@
 //!
 //! Of 400 equal groups, ten lie above their 95% intervals, and `LIMIT 10` shows exactly those. So a group
 //! that was picked from a crowd gets a higher confidence, in proportion to the crowd: with 10 picked of 400,
-//! a miss is allowed 2 × 10 / 400 as often, which is 99.75%. The 2 is because picking favours only one side.
+//! a miss is allowed 10 / 390 as often, which is 99.87%.
 //!
 //! The crowd is only the groups that the sample cannot tell from this one. A clear winner has none, and is
 //! not widened. HAVING, LIMIT and `max_rows` all pick.
@@ -13,6 +13,7 @@ use ballpark_error::Result;
 use ballpark_estimate::Estimator;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, cast};
+use itertools::{Itertools, izip};
 
 use super::delta::Cell;
 use super::formula::{Formula, Node, holds};
@@ -39,31 +40,58 @@ pub struct Criterion {
     formula: Option<Formula>,
 }
 
+/// A comparison that some groups may pass, or fail, by luck.
+#[derive(Clone, Debug)]
+pub struct Threshold {
+    passes: Scalar,
+    /// Groups in which this is alike could as well have fared alike.
+    criterion: Criterion,
+}
+
 impl Criterion {
     /// `None` unless `expr` is a number that depends on aggregates.
-    pub fn of(expr: &Expr, outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Option<Self> {
+    fn of(expr: &Expr, outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Option<Self> {
         let value = scope.bind(expr, &outline.layout()).ok()?;
         let is_estimated = value.columns().iter().any(|&at| at >= outline.keys.len());
         (is_estimated && value.data_type().is_numeric())
             .then(|| Self { value, formula: Formula::of(expr, outline, aggregates, scope) })
     }
 
-    /// The difference between the two sides of each comparison in HAVING.
-    pub fn of_having(outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Vec<Self> {
+    /// The estimated keys of ORDER BY, up to the first that leaves few ties for the next to break.
+    pub fn of_order(outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Vec<Self> {
+        let ties = |it: &Self| {
+            let root = it.formula.as_ref().map(|formula| &formula.root);
+            matches!(root, None | Some(Node::Extreme { .. } | Node::Round { .. } | Node::Choice { .. }))
+        };
+        let keys = outline.order.iter().filter_map(|by| Self::of(&by.expr, outline, aggregates, scope));
+        keys.take_while_inclusive(ties).collect()
+    }
+}
+
+impl Threshold {
+    /// Those in HAVING and in ORDER BY.
+    pub fn all(outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Vec<Self> {
         let float =
             |side: &Expr| scope.type_of(side).is_numeric().then(|| cast(side.clone(), DataType::Float64));
-        let mut criteria = Vec::new();
+        let of = |test: &Expr| {
+            let compared = match test {
+                Expr::BinaryExpr(compare) if holds(compare.op, 0.0).is_some() => {
+                    float(&compare.left)? - float(&compare.right)?
+                }
+                Expr::InList(list) => float(&list.expr)?,
+                _ => return None,
+            };
+            let criterion = Criterion::of(&compared, outline, aggregates, scope)?;
+            Some(Self { passes: scope.bind(test, &outline.layout()).ok()?, criterion })
+        };
+        let mut thresholds = Vec::new();
         let mut note = |expr: &Expr| {
-            if let Expr::BinaryExpr(compare) = expr
-                && holds(compare.op, 0.0).is_some()
-                && let Some((left, right)) = float(&compare.left).zip(float(&compare.right))
-            {
-                criteria.extend(Self::of(&(left - right), outline, aggregates, scope));
-            }
+            thresholds.extend(of(expr));
             Ok(TreeNodeRecursion::Continue)
         };
-        outline.having.iter().for_each(|condition| drop(condition.apply(&mut note)));
-        criteria
+        let picking = outline.having.iter().chain(outline.order.iter().map(|by| &by.expr));
+        picking.for_each(|expr| drop(expr.apply(&mut note)));
+        thresholds
     }
 }
 
@@ -85,37 +113,37 @@ pub fn confidences(
     };
     let mut misses = vec![1.0 - confidence; rows.len()];
 
-    for criterion in &view.finish.thresholds {
-        let differences = view.floats(&criterion.value, &all)?;
-        let is_above = |group: u32| differences.value(group as usize) > 0.0;
-        let (above, below): (Vec<u32>, _) = all.iter().partition(|&&group| is_above(group));
-        let (above, below) =
-            (Crowd::new(&differences, &above, view.stop)?, Crowd::new(&differences, &below, view.stop)?);
+    for Threshold { passes, criterion } in &view.finish.thresholds {
+        let (values, passes) = (view.floats(&criterion.value, &all)?, view.floats(passes, &all)?);
+        let passed = |group: u32| passes.is_valid(group as usize) && passes.value(group as usize) > 0.0;
+        let (yes, no): (Vec<u32>, _) = all.iter().partition(|&&group| passed(group));
+        let (yes, no) = (Crowd::new(&values, &yes, view.stop)?, Crowd::new(&values, &no, view.stop)?);
         for ((miss, &group), reach) in misses.iter_mut().zip(rows).zip(reaches(criterion.formula.as_ref())?) {
-            let (ours, others) = if is_above(group) { (&above, &below) } else { (&below, &above) };
-            *miss *= ours.odds(others, differences.value(group as usize), reach).powf(PASSING_BY_LUCK);
+            let (ours, others) = if passed(group) { (&yes, &no) } else { (&no, &yes) };
+            *miss *= ours.odds(others, values.value(group as usize), reach).powf(PASSING_BY_LUCK);
         }
     }
 
     let before_ranking = misses.clone();
     let by_size = Formula { root: Node::Aggregate(Aggregate::Count(0)), given: Vec::new() };
-    let ranking = match &view.finish.ranking {
-        _ if shown.len() == passing.len() => None,
-        Some(criterion) => Some((view.floats(&criterion.value, &all)?, criterion.formula.as_ref())),
-        None if view.finish.order.is_empty() => {
-            Some((all.iter().map(|&group| estimator.total(group as usize, 0)).collect(), Some(&by_size)))
-        }
-        None => None,
+    let rankings: Vec<(Float64Array, _)> = if shown.len() == passing.len() {
+        Vec::new()
+    } else if view.finish.order.is_empty() {
+        vec![(all.iter().map(|&group| estimator.total(group as usize, 0)).collect(), Some(&by_size))]
+    } else {
+        let keys = view.finish.ranking.iter();
+        keys.map(|it| view.floats(&it.value, &all).map(|values| (values, it.formula.as_ref())))
+            .try_collect()?
     };
-    if let Some((values, formula)) = ranking {
+    for (values, formula) in rankings {
         let mut is_shown = vec![false; all.len()];
         shown.iter().for_each(|&group| is_shown[group as usize] = true);
         let beaten: Vec<u32> = passing.iter().copied().filter(|&group| !is_shown[group as usize]).collect();
         let (winners, beaten) =
             (Crowd::new(&values, shown, view.stop)?, Crowd::new(&values, &beaten, view.stop)?);
-        for ((miss, &group), reach) in misses.iter_mut().zip(rows).zip(reaches(formula)?) {
+        for (miss, before, &group, reach) in izip!(&mut misses, &before_ranking, rows, reaches(formula)?) {
             if is_shown[group as usize] {
-                *miss *= winners.odds(&beaten, values.value(group as usize), reach);
+                *miss = miss.min(before * winners.odds(&beaten, values.value(group as usize), reach));
             }
         }
     }
@@ -144,8 +172,7 @@ impl Crowd {
 
     /// How much less often an interval may miss, for one of ours that was picked over `others`.
     fn odds(&self, others: &Self, value: f64, reach: Option<f64>) -> f64 {
-        let picked = self.near(value, reach).max(1.0);
-        (2.0 * picked / (picked + others.near(value, reach))).min(1.0)
+        (self.near(value, reach).max(1.0) / others.near(value, reach)).min(1.0)
     }
 }
 
@@ -156,7 +183,7 @@ mod tests {
     #[test]
     fn only_a_winner_from_a_crowd_is_doubted() {
         let (winners, beaten) = (Crowd([vec![101.0; 10], vec![150.0]].concat()), Crowd(vec![100.0; 390]));
-        assert_eq!(winners.odds(&beaten, 101.0, Some(2.0)), 0.05);
+        assert_eq!(winners.odds(&beaten, 101.0, Some(2.0)), 10.0 / 390.0);
         assert_eq!(winners.odds(&beaten, 150.0, Some(2.0)), 1.0);
     }
 }

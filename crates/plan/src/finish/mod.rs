@@ -30,7 +30,7 @@ pub(crate) use aggregate::Aggregate;
 use delta::Cell;
 use formula::Formula;
 pub use interest::Interest;
-use luck::Criterion;
+use luck::{Criterion, Threshold};
 use view::View;
 
 /// How many of the largest groups must be precise for an answer to be usable.
@@ -100,8 +100,8 @@ pub struct Finish {
     having: Option<Scalar>,
     order: Vec<(Scalar, SortOptions)>,
     /// What HAVING picks by, and what the order does, if that is estimated.
-    thresholds: Vec<Criterion>,
-    ranking: Option<Criterion>,
+    thresholds: Vec<Threshold>,
+    ranking: Vec<Criterion>,
     skip: usize,
     fetch: Option<usize>,
     outputs: Vec<Output>,
@@ -152,11 +152,8 @@ impl Finish {
         });
         Ok(Self {
             keys: outline.keys.len(),
-            thresholds: Criterion::of_having(outline, &aggregates, scope),
-            ranking: outline
-                .order
-                .first()
-                .and_then(|by| Criterion::of(&by.expr, outline, &aggregates, scope)),
+            thresholds: Threshold::all(outline, &aggregates, scope),
+            ranking: Criterion::of_order(outline, &aggregates, scope),
             aggregates: aggregates
                 .into_iter()
                 .zip(outline.aggregates.iter().map(|it| scope.type_of(it)))

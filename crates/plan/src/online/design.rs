@@ -130,6 +130,8 @@ impl Design {
             let (facts, are_groups) = (scope.facts(rows.driver()), groups_are_keys && shuffled.is_none());
             sizings[rows.driver()].units = units(facts, rows, are_groups, recipe.partitions);
         }
+        // Two tables may have the same shard keys. Slices of those would each meet only one slice of the other.
+        shuffled.into_iter().for_each(|right| sizings[right.driver()].units.most_key_rows = 0);
         recipe.sizings = sizings;
         Ok(())
     }

@@ -20,6 +20,8 @@ const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
 /// It adds nothing to a sum.
 const NULL: Ends = (0.0, 0.0);
 const SECONDS_IN_A_YEAR: f64 = 31_556_952.0;
+/// No year, and no ISO year, begins further than this from where one of average length would.
+const YEARS_IN_A_WEEK: f64 = 0.02;
 
 /// In stored units, by input and column. A column that has none may have any of its values.
 pub type Spans = BTreeMap<(usize, usize), Span>;
@@ -47,13 +49,15 @@ impl Summed {
 }
 
 pub fn ends_of(value: &Expr, spans: &Spans, scope: &Scope) -> Ends {
-    Reckoner { scope, spans }.ends(value)
+    Reckoner { scope, spans, is_capped: false }.ends(value)
 }
 
 #[derive(Clone, Copy)]
 struct Reckoner<'a> {
     scope: &'a Scope,
     spans: &'a Spans,
+    /// Something above may make an infinity finite again. If not, a division by zero leaves no finite answer to bound.
+    is_capped: bool,
 }
 
 impl Reckoner<'_> {
@@ -64,8 +68,19 @@ impl Reckoner<'_> {
         hull([low - by(low), high + by(high)])
     }
 
+    fn capped(self) -> Self {
+        Self { is_capped: true, ..self }
+    }
+
     fn unrounded(self, expr: &Expr) -> Ends {
-        if let Some((left, op, right)) = arithmetic(expr) {
+        if matches!(self.scope.type_of(expr), DataType::Interval(_)) {
+            return UNBOUNDED;
+        } else if let Some((left, op @ (Operator::Plus | Operator::Minus), right)) = arithmetic(expr)
+            && let Some(unit) = self.seconds_in_a_unit(expr).or_else(|| self.seconds_in_a_unit(left))
+        {
+            let [(a, b), (c, d)] = [left, right].map(|side| self.in_units_of(unit, side));
+            return rounded(if op == Operator::Plus { (a + c, b + d) } else { (a - d, b - c) }, 0.0);
+        } else if let Some((left, op, right)) = arithmetic(expr) {
             return self.combined(left, op, right);
         }
         match expr {
@@ -75,8 +90,8 @@ impl Reckoner<'_> {
                 stored_integer(value).map_or(UNBOUNDED, |time| (time as f64, time as f64))
             }
             Expr::Cast(Cast { expr: value, .. }) | Expr::TryCast(TryCast { expr: value, .. }) => {
-                let units = self.seconds_in_a_unit(value).zip(self.seconds_in_a_unit(expr));
-                let ends = || map(self.ends(value), |end| end * units.map_or(1.0, |(from, to)| from / to));
+                let unit = self.seconds_in_a_unit(expr);
+                let ends = || unit.map_or_else(|| self.ends(value), |unit| self.in_units_of(unit, value));
                 match self.scope.type_of(value) {
                     DataType::Boolean => (0.0, 1.0),
                     _ if self.rounds(expr, value) => {
@@ -90,6 +105,12 @@ impl Reckoner<'_> {
             Expr::ScalarFunction(call) => self.called(call.name(), &call.args),
             _ => self.scope.span(expr).unwrap_or(UNBOUNDED),
         }
+    }
+
+    /// A time in units of so many seconds. A plain number is taken to count those already.
+    fn in_units_of(self, seconds: f64, time: &Expr) -> Ends {
+        let factor = self.seconds_in_a_unit(time).map_or(1.0, |own| own / seconds);
+        map(self.ends(time), |end| end * factor)
     }
 
     fn rounds(self, cast: &Expr, value: &Expr) -> bool {
@@ -129,6 +150,7 @@ impl Reckoner<'_> {
         match op {
             Operator::Plus => hull([a + c, b + d]),
             Operator::Minus => hull([a - d, b - c]),
+            Operator::Divide if a >= 0.0 && c >= 0.0 && d.is_infinite() => hull([a * c, d]),
             Operator::Multiply | Operator::Divide => hull([a * c, a * d, b * c, b * d]),
             Operator::Modulo => (a.min(0.0).max(-size((c, d))), b.max(0.0).min(size((c, d)))),
             _ => UNBOUNDED,
@@ -139,8 +161,8 @@ impl Reckoner<'_> {
         let first = || self.ends(&arguments[0]);
         match (function, arguments) {
             ("coalesce", _) => self.each(arguments, either),
-            ("greatest", _) => self.picked(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
-            ("least", _) => self.picked(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
+            ("greatest", _) => self.capped().picked(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
+            ("least", _) => self.capped().picked(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
             ("nullif", _) => first(),
             ("round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", [_, places @ ..]) => {
                 rounded(first(), places.first().map_or(0.0, |places| self.ends(places).0))
@@ -153,7 +175,7 @@ impl Reckoner<'_> {
                 self.longest(text).map_or(UNBOUNDED, |bytes| (0.0, bytes.into()))
             }
             ("abs", _) => (0.0, size(first())),
-            ("exp", _) => map(first(), f64::exp),
+            ("exp", [value]) => map(self.capped().ends(value), f64::exp),
             ("sqrt", _) => map(first(), |end| end.max(0.0).sqrt()),
             ("cbrt", _) => map(first(), f64::cbrt),
             ("radians", _) => map(first(), f64::to_radians),
@@ -164,7 +186,7 @@ impl Reckoner<'_> {
             ("log2", [value]) => map(self.positive(value), f64::log2),
             ("log" | "log10", [value]) => map(self.positive(value), f64::log10),
             ("power", [base, exponent]) => {
-                let (c, d) = self.ends(exponent);
+                let (c, d) = self.capped().ends(exponent);
                 let ((a, b), (c, d)) =
                     if d < 0.0 { (self.reciprocal(base), (-d, -c)) } else { (first(), (c, d)) };
                 let sizes = hull([a.abs().powf(c), a.abs().powf(d), b.abs().powf(c), b.abs().powf(d)]);
@@ -211,7 +233,8 @@ impl Reckoner<'_> {
             "day" if !is_moment => return Some(map(seconds()?, |end| end / 86_400.0)),
             "hour" | "minute" | "second" if !is_moment => return Some((-60.0, 60.0)),
             "year" | "isoyear" if is_moment => {
-                return Some(map(seconds()?, |end| 1970.0 + end / SECONDS_IN_A_YEAR));
+                let (first, last) = map(seconds()?, |end| 1970.0 + end / SECONDS_IN_A_YEAR);
+                return Some((first - YEARS_IN_A_WEEK, last + YEARS_IN_A_WEEK));
             }
             _ if !is_moment => return None,
             "quarter" => 4.0,
@@ -246,12 +269,24 @@ impl Reckoner<'_> {
     }
 
     fn reciprocal(self, divisor: &Expr) -> Ends {
-        let (low, high) = self.ends(divisor);
-        let most = self.nearest_zero(divisor).max(low).max(-high).recip();
+        let (low, high) = self.capped().ends(divisor);
+        let nearest =
+            if self.is_capped && !self.shuns_zero(divisor) { 0.0 } else { self.nearest_zero(divisor) };
+        let most = nearest.max(low).max(-high).abs().recip();
         match (low, high) {
             _ if low > 0.0 => (high.recip().min(most), most),
             _ if low >= 0.0 => (0.0, most),
             _ => (-most, most),
+        }
+    }
+
+    fn shuns_zero(self, value: &Expr) -> bool {
+        match value {
+            Expr::Cast(cast) if !self.rounds(value, &cast.expr) => self.shuns_zero(&cast.expr),
+            Expr::ScalarFunction(call) if call.name() == "nullif" => {
+                self.scope.span(&call.args[1]) == Some(NULL)
+            }
+            _ => false,
         }
     }
 

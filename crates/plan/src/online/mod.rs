@@ -41,7 +41,7 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 
 use crate::sql::Reference;
-use crate::{Finish, Input, OnlinePlan, Source};
+use crate::{Finish, Input, KeyOfAGroup, OnlinePlan, Source};
 use chain::Chain;
 use design::Design;
 pub use flatten::{Outline, constants};
@@ -88,6 +88,13 @@ pub fn plan(
     ranges::narrow(&mut query.block, &mut scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
     let key_of_a_group = chain.key_of_a_group(&query.groups, &scope);
+    // The keys that have no partner are one group, if it is the partner's key that groups them.
+    let groups_are_keys = key_of_a_group.is_some_and(|key| match key {
+        KeyOfAGroup::Grouped(at) => scope
+            .stored(scope.uncast(&query.groups[at]))
+            .is_some_and(|(input, _)| !scope.facts(input).optional),
+        KeyOfAGroup::Filtered => true,
+    });
     let (mut sums, aggregates) = Sums::of(&query.groups, &query.aggregates, &chain, &scope)?;
     let design = Design::of(&chain, &sums, &scope);
     fold::driver(&mut chain, &mut sums, &mut scope)?;
@@ -99,7 +106,7 @@ pub fn plan(
     let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
     let second_pass = finish.needs_second_pass().or(leaves_out);
     let mut recipe = lower::recipe(&chain, &sums, inputs, &scope)?;
-    design.apply(&mut recipe, key_of_a_group.is_some(), &scope)?;
+    design.apply(&mut recipe, groups_are_keys, &scope)?;
     let plan = OnlinePlan {
         finish,
         recipe,

@@ -337,3 +337,46 @@ SELECT t.g, COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN 
 
 -- Shuffled join, sparse, focused by the analyst: shuffled; focus g 2 5 9
 SELECT t.g, COUNT(*) AS count, AVG(t.amount + b.cost) AS mean FROM trips t JOIN bids b ON b.parcel + 1 = t.parcel GROUP BY t.g
+
+-- A date plus a number of days
+SELECT AVG(paid - (sent + days)) AS late, SUM(paid - (sent + days)) AS total, AVG(EXTRACT(YEAR FROM sent + days)) AS yr FROM terms
+
+-- A capped division by zero
+SELECT AVG(LEAST(pay / hours, 100000)) AS rare, AVG(LEAST(pay / often, 100)) AS often, SUM(LEAST(pay / often, 100)) AS total FROM rates
+
+-- A median of quotients, some 0/0
+SELECT MEDIAN(wins / tries) AS median FROM attempts
+
+-- Keys with no partner, grouped by the partner's key: aligned
+SELECT m.id, COUNT(*) AS count, SUM(v.amount) AS total FROM visits v LEFT JOIN members m ON m.id = v.id WHERE v.id >= 10 GROUP BY m.id
+
+-- One restless key among steady ones, cut into blocks
+SELECT g, AVG(failed::INTEGER) AS rate, AVG(reading) AS mean FROM sensors GROUP BY g
+
+-- A restless hot key of 250 rows
+SELECT g, AVG(amount) AS mean FROM twitchy GROUP BY g
+
+-- An outlier in a lookup that has its own fan-out: cached
+SELECT b.g, SUM(x.price) AS total, AVG(x.price) AS mean FROM buys b
+LEFT JOIN (SELECT p.product, p.price FROM products p JOIN kits k ON k.kit = p.kit) x ON x.product = b.product WHERE b.id < 400000 GROUP BY b.g
+
+-- Products of means near zero
+SELECT g, AVG(x) * AVG(y) AS product, AVG(x) * AVG(x) AS square FROM drifts GROUP BY g
+
+-- Two tables with the same shard key, joined on another column: shuffled
+SELECT COUNT(*) AS count FROM twins a JOIN twins2 b ON a.ref = b.ref
+
+-- LIMIT under an order that begins with a key
+SELECT region, alike, AVG(bell) AS mean FROM crowd GROUP BY region, alike ORDER BY region, mean DESC LIMIT 3
+
+-- LIMIT by an estimate after a tie
+SELECT alike, AVG(bell) AS mean FROM crowd GROUP BY alike ORDER BY MAX(bell) DESC, mean DESC LIMIT 3
+
+-- LIMIT by a comparison
+SELECT alike, AVG(bell) AS mean FROM crowd GROUP BY alike ORDER BY AVG(bell) > 56 DESC, alike LIMIT 3
+
+-- HAVING with IN
+SELECT alike, AVG(bell) AS mean FROM crowd GROUP BY alike HAVING ROUND(AVG(bell)) IN (56, 57, 58, 59, 60, 61)
+
+-- LIMIT 5, the lowest of 400 equal counts
+SELECT alike, COUNT(*) AS n FROM crowd GROUP BY alike ORDER BY n LIMIT 5

@@ -243,3 +243,47 @@ FROM range(330000) r(i)
 SELECT i AS id, pick(i, 11, 1000) AS lane, pick(i, 11, 1000) // 2 AS region, exp(normal(i, 12)) AS cost, pick(i, 14, 3000000) AS parcel,
   IF(i % 1000 = 1, -1, pick(i, 14, 300000)) AS depot
 FROM range(310000) r(i)
+
+-- terms --shard-key id
+SELECT i AS id, DATE '2026-01-01' + pick(i, 1, 300) AS sent, 30 + pick(i, 2, 30) AS days, sent + pick(i, 3, 90) AS paid FROM range(400000) r(i)
+
+-- rates --shard-key id
+SELECT i AS id, 100 + 20 * uniform(i, 1) AS pay, IF(uniform(i, 2) < 0.00002, 0, 20 + pick(i, 3, 20)) AS hours,
+  IF(uniform(i, 6) < 0.3, 0, 20 + pick(i, 3, 20)) AS often FROM range(1000000) r(i)
+
+-- attempts --shard-key id
+SELECT i AS id, IF(uniform(i, 4) < 0.3, 0, 1 + pick(i, 5, 50)) AS tries, floor(tries * uniform(i, 6)) AS wins FROM range(400000) r(i)
+
+-- visits --shard-key id
+SELECT i // 100 AS id, 100 + 20 * normal(i, 1) AS amount FROM range(1000000) r(i)
+
+-- members --shard-key id
+SELECT i AS id FROM range(10) r(i)
+
+-- sensors --shard-key id
+SELECT id, id % 40 AS g, id < 40 AND uniform(i, 1) < 0.5 AS failed, 50 + IF(id < 40, 100 * pick(i, 2, 2) - 50, normal(i, 3) / 10) AS reading
+FROM (SELECT i, i // 500 AS id FROM range(2600000) r(i) WHERE i >= 20000 OR i % 500 > 0)
+
+-- twitchy --shard-key id
+SELECT IF(i < 10000, -1 - i % 40, i) AS id, i % 40 AS g, IF(i < 10000, 100 * pick(i, 1, 2), 50 + normal(i, 2) / 10) AS amount FROM range(400000) r(i)
+
+-- buys --shard-key id
+SELECT i AS id, IF(i < 400000, i % 40, NULL) AS g, IF(i >= 400000 AND i % 2 = 0 OR i < 640, 77, 100 + pick(i, 1, 1900))::INTEGER AS product FROM range(500000) r(i)
+
+-- products
+SELECT i::INTEGER AS product, (i % 10)::INTEGER AS kit, IF(i = 77, 1000, 1 + uniform(i, 1)) AS price FROM range(2000) r(i)
+
+-- kits
+SELECT (i % 10)::INTEGER AS kit, 1 + uniform(i, 1) / 100 AS factor FROM range(500) r(i)
+
+-- drifts --shard-key id
+SELECT i AS id, pick(i, 7, 40) AS g, normal(i, 8) + 0.035 AS x, normal(i, 9) + 0.035 AS y FROM range(1000000) r(i)
+
+-- twins --shard-key id
+SELECT i AS id, i * 7 + 1 AS ref FROM range(500000) r(i)
+
+-- twins2 --shard-key id
+SELECT i AS id, i * 7 + 1 AS ref FROM range(480000) r(i)
+
+-- crowd --shard-key id
+SELECT i AS id, pick(i, 1, 400) AS alike, alike % 2 AS region, 100 * pick(i, 2, 2) AS bell FROM range(2000000) r(i)
