@@ -146,7 +146,7 @@ impl Histograms {
         let of_share = Evidence {
             variance: squares * (1.0 - fraction) / (fraction * fraction),
             freedom: evidence.freedom.min(BUNDLES as f64),
-            bound: evidence.bound * p.max(1.0 - p) / rows,
+            bound: evidence.bound * p.hypot(1.0 - p) / rows,
             ..evidence
         };
         let reach = of_share.half_width(confidence).map(|it| it.stated);

@@ -18,6 +18,8 @@ use statrs::distribution::{ContinuousCDF, Normal};
 
 /// Analysts stop at the first update that looks good, which favours variances that came out low.
 const FOR_STOPPING: f64 = 1.05;
+/// Below this, counts are too lumpy for the allowance to shrink any further.
+const LEAST_CONFIDENCE: f64 = 0.8;
 
 /// What is known of the error of one estimate, from sampling one table.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,7 +48,7 @@ impl Evidence {
         // A variance from two or three squares is very doubtful, but is not doubted beyond that of units all at the bound.
         let doubted = variance * student(z, confidence, freedom).powi(2);
         let measured = doubted.min(z * z * variance.max(rows * bound * bound));
-        let kappa = -(1.0 - confidence).ln();
+        let kappa = -(1.0 - confidence.max(LEAST_CONFIDENCE)).ln();
         let unseen = kappa.max(z * z) * kappa * bound * bound;
         let width = Width { stated: (measured + unseen).sqrt(), measured: measured.sqrt() };
         (variance.is_finite() && width.stated.is_finite()).then(|| width.map(|half| FOR_STOPPING * half))

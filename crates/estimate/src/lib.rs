@@ -22,7 +22,7 @@ mod moments;
 pub use design::{Class, Draw, Sampling};
 pub use histogram::{Histograms, Percentile, flip};
 pub use interval::Width;
-pub use limits::{Addend, Ends, Limits};
+pub use limits::{Addend, Ends, Limits, UnitShape};
 pub use margins::{Margins, Mark, TwoSided};
 pub use moments::{Moments, OneSided};
 

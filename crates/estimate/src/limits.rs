@@ -6,8 +6,8 @@
 //! the end is the greatest range for each unit of size.
 //!
 //! For example, a mean of 40 over 1,000 rows has the gradient (-0.04, 0.001) in its count and its sum. If values lie
-//! between 0 and 100, a row moves it by 0.06 at most. If outliers of size 2 reach 200, they move it by 0.16, which is
-//! 0.08 for each unit of size. With 5 rows in a unit, the reach is 0.4.
+//! between 0 and 100, a row moves it by 0.06 up or 0.04 down: 0.072, when the two are added in squares. If outliers of
+//! size 2 reach 200, that is 0.165, or 0.082 for each unit of size. With 5 partners for a row, the reach is 0.412.
 
 /// A least and a greatest value.
 pub type Ends = (f64, f64);
@@ -31,15 +31,27 @@ pub enum Addend {
     Value { count: usize, steps: Vec<Ends> },
 }
 
+/// The most that a unit of size 1 holds.
+#[derive(Clone, Copy, Debug)]
+pub struct UnitShape {
+    /// Of the table that is sampled.
+    pub rows: f64,
+    /// For each of those.
+    pub partners: f64,
+}
+
 impl Limits {
-    /// The most that a unit of size 1, with no more than so many joined rows, adds to `Σ gradient[m] · total(m)`.
-    pub fn reach(&self, gradient: &[f64], rows: f64) -> f64 {
-        let of_a_row = self.sizes.iter().enumerate().map(|(step, &size)| {
+    /// How far a unit of size 1 can move `Σ gradient[m] · total(m)`: both ways, added in squares. The nearer end matters
+    /// only to the pieces of a key, whose rows are shuffled, and so grows as their root.
+    pub fn reach(&self, gradient: &[f64], UnitShape { rows, partners }: UnitShape) -> f64 {
+        let of_a_partner = self.sizes.iter().enumerate().map(|(step, &size)| {
             let (low, high) = self.range(gradient, step);
-            if (low + high).is_nan() { f64::INFINITY } else { high.max(-low) / f64::from(size) }
+            let (far, near) = (high.max(-low), high.min(-low).max(0.0));
+            let both = (rows * rows * far * far + rows * near * near).sqrt();
+            if (low + high).is_nan() { f64::INFINITY } else { both / f64::from(size) }
         });
         let keys = self.addends.iter().zip(gradient).filter(|(addend, _)| matches!(addend, Addend::Key));
-        rows * of_a_row.fold(0.0, f64::max) + keys.map(|(_, slope)| slope.abs()).sum::<f64>()
+        partners * of_a_partner.fold(0.0, f64::max) + keys.map(|(_, slope)| slope.abs()).sum::<f64>()
     }
 
     /// A count and the values that go with it are present or absent together. Otherwise anything may go with anything.
@@ -68,19 +80,20 @@ mod tests {
 
     fn reach(count: usize, steps: [Ends; 2], gradient: [f64; 3]) -> f64 {
         let addends = vec![Addend::Count, Addend::Count, Addend::Value { count, steps: steps.into() }];
-        (1000.0 * Limits { addends, sizes: vec![1.0, 2.0] }.reach(&gradient, 5.0)).round() / 1000.0
+        let unit = UnitShape { rows: 1.0, partners: 5.0 };
+        (1000.0 * Limits { addends, sizes: vec![1.0, 2.0] }.reach(&gradient, unit)).round() / 1000.0
     }
 
     #[test]
     fn the_worked_example() {
-        assert_eq!(reach(0, [(0.0, 100.0), (0.0, 200.0)], [-0.04, 0.0, 0.001]), 0.4);
+        assert_eq!(reach(0, [(0.0, 100.0), (0.0, 200.0)], [-0.04, 0.0, 0.001]), 0.412);
     }
 
     #[test]
     fn a_row_with_no_value_leaves_a_mean_alone_but_is_a_zero_to_a_total_per_row() {
         let steps = [(99.0, 101.0); 2];
-        assert_eq!(reach(1, steps, [0.0, -100.0, 1.0]), 5.0);
-        assert_eq!(reach(1, steps, [-100.0, 0.0, 1.0]), 500.0);
+        assert_eq!(reach(1, steps, [0.0, -100.0, 1.0]), 7.071);
+        assert_eq!(reach(1, steps, [-100.0, 0.0, 1.0]), 500.025);
     }
 
     #[test]

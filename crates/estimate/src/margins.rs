@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cells::Cells;
 use crate::interval::Evidence;
-use crate::{Class, Draw, Estimator, Limits, Width};
+use crate::{Class, Draw, Estimator, Limits, UnitShape, Width};
 
 const BUNDLES: usize = 32;
 /// For each two classes, a group has a cell for each side's bundles, and then one for the total.
@@ -101,8 +101,8 @@ pub struct TwoSided<'a> {
     /// For each group and side, the chance that an ordinary unit has been read for it.
     pub fractions: &'a [[f64; 2]],
     pub limits: &'a Limits,
-    /// For each side, the most joined rows in a unit of size 1, were all of the other side read.
-    pub unit_rows: [f64; 2],
+    /// For each side, were all of the other side read.
+    pub units: [UnitShape; 2],
     /// Over the intervals asked for so far: each side's share of the squared width, weighted by the group's rows.
     pub blame: Cell<[f64; 2]>,
 }
@@ -140,7 +140,7 @@ impl TwoSided<'_> {
             variance: squares(differences),
             freedom: all * all / squares(rows),
             rows: all,
-            bound: self.limits.reach(gradient, self.unit_rows[side]) / self.fractions[group][side],
+            bound: self.limits.reach(gradient, self.units[side]) / self.fractions[group][side],
         }
     }
 }
@@ -194,7 +194,7 @@ mod tests {
         let most_of_a_key = |side: usize| {
             (0..keys).map(|key| sides[side].iter().filter(|&&it| it == key).count()).max().unwrap() as f64
         };
-        let unit_rows = [most_of_a_key(1), most_of_a_key(0)];
+        let units = [1, 0].map(|other| UnitShape { rows: 1.0, partners: most_of_a_key(other) });
         let limits = &Limits { addends: vec![Addend::Count], sizes: vec![1.0] };
 
         let (mut covered, mut widths, mut squared_errors) = (0.0, 0.0, 0.0);
@@ -212,7 +212,7 @@ mod tests {
             margins.grow(1);
             (0..2).for_each(|side| margins.add(side, &vec![0; met.len()], &met, &[vec![1.0; met.len()]]));
             let fractions = &[pairs.map(|pairs| f64::from(pairs) / 16.0)];
-            let sample = TwoSided { margins: &margins, fractions, limits, unit_rows, blame: Cell::default() };
+            let sample = TwoSided { margins: &margins, fractions, limits, units, blame: Cell::default() };
             let error = sample.total(0, 0) - matches.len() as f64;
             let width = sample.half_width(0, &[1.0], 0.95).unwrap().stated;
             covered += f64::from(error.abs() <= width);

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cells::Cells;
 use crate::interval::Evidence;
-use crate::{Class, Draw, Estimator, Histograms, Limits, Percentile, Width};
+use crate::{Class, Draw, Estimator, Histograms, Limits, Percentile, UnitShape, Width};
 
 /// Of the terms of a variance, about this share of their sizes may be lost to rounding.
 const ROUNDING: f64 = 1e-14;
@@ -107,8 +107,7 @@ pub struct OneSided<'a> {
     /// For each group, the chance that an ordinary unit has been read for it.
     pub fractions: &'a [f64],
     pub limits: &'a Limits,
-    /// The most joined rows in a unit of size 1.
-    pub unit_rows: f64,
+    pub unit: UnitShape,
 }
 
 impl OneSided<'_> {
@@ -121,7 +120,7 @@ impl OneSided<'_> {
         // Satterthwaite's rule, going by the pairs' rows and not their differences: it is just when those come out
         // small that an interval is wrong.
         let freedom = rows * rows / squared_rows;
-        Evidence { variance, freedom, rows, bound: self.limits.reach(gradient, self.unit_rows) / fraction }
+        Evidence { variance, freedom, rows, bound: self.limits.reach(gradient, self.unit) / fraction }
     }
 }
 
@@ -183,7 +182,14 @@ mod tests {
             (0..2).for_each(|measure| counted[measure][0] += a[measure] + b[measure]);
         }
         let (moments, counted, fractions) = (&moments, &counted, &[fraction]);
-        ask(&OneSided { moments, distributions: &[], counted, fractions, limits, unit_rows: 1.0 })
+        ask(&OneSided {
+            moments,
+            distributions: &[],
+            counted,
+            fractions,
+            limits,
+            unit: UnitShape { rows: 1.0, partners: 1.0 },
+        })
     }
 
     /// Of intervals for the mean of these values, in 2,000 runs: the share that cover it, and how many times

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::array::Array;
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Estimator, OneSided, Sampling, TwoSided, Width};
+use ballpark_estimate::{Estimator, OneSided, Sampling, TwoSided, UnitShape, Width};
 use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{Answer, Asked, Groups, KeyOfAGroup, OnlinePlan, Recipe, Side, Stop};
 
@@ -83,8 +83,10 @@ impl Totals {
             counted: &self.measures.iter().map(floats).collect::<Vec<_>>(),
             fractions: &values.iter().enumerate().map(fraction).collect::<Vec<_>>(),
             limits: &plan.limits,
-            unit_rows: f64::from(self.counts[driver].unit_rows)
-                * self.partners_but_in(&plan.recipe, &[driver]),
+            unit: UnitShape {
+                rows: self.counts[driver].unit_rows.into(),
+                partners: self.partners_but_in(&plan.recipe, &[driver]),
+            },
         };
         let mut answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
         if matches!(plan.key_of_a_group, Some(KeyOfAGroup::Grouped(_))) && asked.interest.is_none() {
@@ -121,16 +123,15 @@ impl Totals {
             let seen = f64::from(key_rows) * f64::from(rectangle.owners[side]);
             ((seen + unseen) / fraction).max(1.0) + f64::from(excess)
         });
-        let unit_rows = |side: Side, other: Side| {
-            f64::from(self.counts[inputs[side]].unit_rows)
-                * heaviest[other]
-                * self.partners_but_in(&plan.recipe, &inputs)
+        let unit = |side: Side, other: Side| UnitShape {
+            rows: self.counts[inputs[side]].unit_rows.into(),
+            partners: heaviest[other] * self.partners_but_in(&plan.recipe, &inputs),
         };
         let sample = TwoSided {
             margins,
             fractions: &values.iter().copied().map(fractions).collect::<Vec<_>>(),
             limits: &plan.limits,
-            unit_rows: [unit_rows(Left, Right), unit_rows(Right, Left)],
+            units: [unit(Left, Right), unit(Right, Left)],
             blame: Default::default(),
         };
         let answer = plan.finish.estimate(&groups, &sample, asked, stop)?;

@@ -109,8 +109,19 @@ impl Reckoner<'_> {
 
     /// A time in units of so many seconds. A plain number is taken to count those already.
     fn in_units_of(self, seconds: f64, time: &Expr) -> Ends {
+        let time = self.duration_in(time);
         let factor = self.seconds_in_a_unit(time).map_or(1.0, |own| own / seconds);
         map(self.ends(time), |end| end * factor)
+    }
+
+    /// The duration that an interval was made from. Anything else is left as it is.
+    fn duration_in<'e>(self, span: &'e Expr) -> &'e Expr {
+        let from = match (span, Kernel::called_by(span)) {
+            (_, Some((Kernel::InDays, [from]))) => from,
+            (Expr::Cast(cast), _) if matches!(cast.field.data_type(), DataType::Interval(_)) => &cast.expr,
+            _ => return span,
+        };
+        if matches!(self.scope.type_of(from), DataType::Duration(_)) { from } else { span }
     }
 
     fn rounds(self, cast: &Expr, value: &Expr) -> bool {
@@ -225,7 +236,7 @@ impl Reckoner<'_> {
     }
 
     fn part_of(self, part: &Expr, time: &Expr) -> Option<Ends> {
-        let time = if let Some((Kernel::InDays, [span])) = Kernel::called_by(time) { span } else { time };
+        let time = self.duration_in(time);
         let seconds = || self.seconds_in_a_unit(time).map(|unit| map(self.ends(time), |end| end * unit));
         let is_moment = matches!(self.scope.type_of(time), DataType::Date32 | DataType::Timestamp(..));
         let most = match part.as_literal()?.try_as_str()??.to_lowercase().trim_end_matches('s') {

@@ -378,5 +378,5 @@ SELECT alike, AVG(bell) AS mean FROM crowd GROUP BY alike ORDER BY AVG(bell) > 5
 -- HAVING with IN
 SELECT alike, AVG(bell) AS mean FROM crowd GROUP BY alike HAVING ROUND(AVG(bell)) IN (56, 57, 58, 59, 60, 61)
 
--- LIMIT 5, the lowest of 400 equal counts
-SELECT alike, COUNT(*) AS n FROM crowd GROUP BY alike ORDER BY n LIMIT 5
+-- The lowest 5 of 400 equal counts
+SELECT alike, COUNT(*) AS n FROM crowd GROUP BY alike ORDER BY n, alike LIMIT 5
