@@ -26,3 +26,7 @@ Taking the whole range as the bound would also have covered, at up to twice the 
 
 **My wrong guess** was to cap a doubtful variance at that of all its rows at the bound. That is sound if the bound is, but in two of these cases it threw away a measured
 variance that was right. The cap now limits only the doubt, and never the variance.
+
+**One thing was left.** The first case's mean happened to be near zero, so the trial's analyst settled for ±120%, and her stopping intervals covered 89%. A relative
+target that loose stops when the *estimate* strays. No fixed-sample interval survives that, and at 1% the effect is nothing. The case's mean was moved away from zero, and
+[the derivation](../docs/estimator.md) states the limit.

@@ -57,6 +57,9 @@ before. With blocks it took 1.67.
 
 - **Sampling by rows makes the run to exact dearer**, since each round touches every page. So a usable query that can finish in three
   rounds begins again with a plain scan.
+- **A few long keys cost a small table its whole keys.** At 20 million events the headline took 1.13 core-seconds against 0.27. Warm keys had been limited to one row
+  in 256, from when they were read whole, so a key of 100 rows was left over and the partition was cut into blocks. They are now only read sooner, and the limit is gone.
+  I had measured only at 100 million, where it does not show.
 - **Semi-joins and anti-joins are not traced at all.** They only remove rows.
 - **Focus stopped working for shuffled joins**, because the rivals of the 20 largest groups were judged by their stated widths, whose
   bound made every group a rival. Rivals only steer the reading, so the variance alone now judges them.

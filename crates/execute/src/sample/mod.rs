@@ -147,15 +147,17 @@ impl Sample {
     fn pieces_of(&self, at: usize, pairs: &Range<u32>) -> Vec<Piece> {
         let (share, short) = (&self.strata.shares[at], &self.pieces[at]);
         let end_of = |pair: u32| short.partition_point(|(_, draw)| draw.read_with() < pair);
-        let mut pieces = short[end_of(pairs.start)..end_of(pairs.end)].to_vec();
-        for stretch in &share.stretches[..share.stretches.partition_point(|it| !self.order.is_short(it))] {
-            self.order.list(stretch, pairs, &mut pieces);
+        let mut listed = short[end_of(pairs.start)..end_of(pairs.end)].to_vec();
+        let long = &share.stretches[..share.stretches.partition_point(|it| !self.order.is_short(it))];
+        // In order of their rows, which leaves little for the sort below to do.
+        for stretch in long.iter().sorted_by_key(|stretch| stretch.rows.start) {
+            self.order.list(stretch, pairs, &mut listed);
         }
         // An ordinary stretch has holes where its large rows are.
-        let (mut ordinary, mut pieces): (Vec<_>, _) =
-            pieces.into_iter().partition(|(_, draw)| draw.class() == Class::ORDINARY);
-        ordinary.sort_by_key(|(rows, _)| rows.start);
-        without(ordinary, &share.large, &mut pieces);
+        let mut pieces = Vec::with_capacity(listed.len());
+        pieces.extend(listed.extract_if(.., |(_, draw)| draw.class() != Class::ORDINARY));
+        listed.sort_by_key(|(rows, _)| rows.start);
+        without(listed, &share.large, &mut pieces);
         pieces
     }
 

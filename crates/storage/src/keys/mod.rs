@@ -28,8 +28,6 @@ pub(crate) const MOST_WARM: usize = 128;
 /// There must be room for hot keys as well as for warm ones.
 const MOST_LISTED: usize = 2 * MOST_WARM;
 const WARM_TIMES_MEDIAN: u64 = 2;
-/// Warm keys are set aside only up to one row in this many.
-const ROWS_PER_WARM_ROW: u64 = 256;
 const HOT_TIMES_MEDIAN: u64 = 20;
 const LEAST_HOT_ROWS: u64 = 32;
 
@@ -51,7 +49,7 @@ pub(crate) struct Roll {
 /// The keys of one partition that are far larger than usual, in some segments of a table taken together.
 pub struct LargeKeys {
     pub hot: BTreeSet<Position>,
-    /// The largest of the others, as many as are cheap to read.
+    /// The largest of the others.
     pub warm: BTreeSet<Position>,
     /// No other key has more rows than this.
     pub rows_left: u64,
@@ -79,13 +77,7 @@ impl LargeKeys {
         let warm_rows = hot_rows * WARM_TIMES_MEDIAN / HOT_TIMES_MEDIAN;
         counts.retain(|(key, rows)| *rows > warm_rows && !hot.contains(key));
         counts.sort_by_key(|&(_, rows)| Reverse(rows));
-        let rows_here = segments.iter().map(|segment| rows_at(segment, positions));
-        let mut room = rows_here.sum::<Result<u64>>()? / ROWS_PER_WARM_ROW;
-        let affordable = counts.iter().take(MOST_WARM).map_while(|&(key, rows)| {
-            room = room.checked_sub(rows)?;
-            Some(key)
-        });
-        let warm: BTreeSet<_> = affordable.collect();
+        let warm: BTreeSet<_> = counts.iter().take(MOST_WARM).map(|&(key, _)| key).collect();
 
         let largest_left = |roll: &Arc<Roll>| {
             let left = roll.listed.iter().filter(|(key, _)| !hot.contains(key) && !warm.contains(key));

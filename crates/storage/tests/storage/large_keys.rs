@@ -76,11 +76,11 @@ fn large_keys_unless(segments: &[Arc<Segment>], stop: &dyn Fn() -> Result<()>) -
 }
 
 #[test]
-fn only_the_largest_warm_keys_are_set_aside_and_only_a_few_rows_of_them() {
-    let warm = (5..=30).flat_map(|rows| repeat_n(-rows, rows as usize));
+fn only_the_largest_keys_are_warm() {
+    let warm = (1..=200).flat_map(|key| repeat_n(-key, if key <= 128 { 30 } else { 20 }));
     let segments = build(&table(vec![integers((0..16_000).chain(warm))]), KEYED, &[]);
     let LargeKeys { warm, rows_left, .. } = large_keys(&segments);
-    assert_eq!((warm, rows_left), ([position(-30), position(-29)].into(), 28));
+    assert_eq!((warm, rows_left), ((1..=128).map(|key| position(-key)).collect(), 20));
 }
 
 #[test]

@@ -245,7 +245,7 @@ SELECT i AS id, pick(i, 11, 1000) AS lane, pick(i, 11, 1000) // 2 AS region, exp
 FROM range(310000) r(i)
 
 -- terms --shard-key id
-SELECT i AS id, DATE '2026-01-01' + pick(i, 1, 300) AS sent, 30 + pick(i, 2, 30) AS days, sent + pick(i, 3, 90) AS paid FROM range(400000) r(i)
+SELECT i AS id, DATE '2026-01-01' + pick(i, 1, 300) AS sent, 30 + pick(i, 2, 30) AS days, sent + pick(i, 3, 120) AS paid FROM range(400000) r(i)
 
 -- rates --shard-key id
 SELECT i AS id, 100 + 20 * uniform(i, 1) AS pay, IF(uniform(i, 2) < 0.00002, 0, 20 + pick(i, 3, 20)) AS hours,
