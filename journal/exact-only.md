@@ -62,6 +62,8 @@ began, and it begins just after one has failed.
 
 ## Not done
 
+The second of these, and starting again from nothing, were [taken up later](exact-work-across-a-loss.md).
+
 - A query starts again when its coordinator is lost. One that takes a coordinator alone longer than the time between
   *that* machine's failures, while its members keep failing too, may never finish.
 - A query uses at most 16 workers and 4 streams a stage on each, however large the cluster.

@@ -28,6 +28,12 @@ def test_exact_answers_and_every_type(cluster, reference, means):
         )
 
 
+def test_an_answer_that_was_written_to_disk(cluster, reference):
+    sql = "SELECT id, NULLIF(region, 'west') || ' of shop number ' || shop FROM sales WHERE id < 600000 ORDER BY id"
+    with connect(cluster) as cursor:
+        assert cursor.execute(sql).fetchall() == reference(sql)
+
+
 def test_parameters(cluster, reference):
     names = [name for name, *_ in reference("DESCRIBE kinds")]
     sql = "SELECT id FROM kinds WHERE " + " AND ".join(f"{name} = ${at}" for at, name in enumerate(names, 1))

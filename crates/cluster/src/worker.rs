@@ -101,7 +101,7 @@ impl WorkerNode {
         router = witness::routes(router, self);
         router = task::routes(router, self);
         router = query::worker_routes(router, &self.peers);
-        router = exact::routes(router, self);
+        router = exact::routes(router, self.clone());
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             () = self.scrub() => Ok(()),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{AccessChange, Selection, Stored};
+use ballpark_catalog::{AccessChange, Selection, Stored, Table};
 use ballpark_estimate::Limits;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
@@ -100,8 +100,8 @@ pub struct ExactPlan {
 }
 
 impl ExactPlan {
-    /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads, if it reads a stored table.
-    pub fn input_of(scan: &TableScan) -> Option<usize> {
-        Reference::of(scan).map(|reference| reference.input)
+    /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads, and its table, if it reads a stored one.
+    pub fn input_of(scan: &TableScan) -> Option<(usize, &Arc<Table>)> {
+        Reference::of(scan).map(|reference| (reference.input, &reference.table))
     }
 }

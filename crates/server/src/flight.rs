@@ -35,7 +35,7 @@ use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::precision::{Precision, SETTINGS};
 use crate::text;
-use crate::whole::{Whole, widely_known};
+use crate::whole::{Whole, pieces, widely_known, widely_known_columns};
 
 const CATALOG: &str = "ballpark";
 const SCHEMA: &str = "public";
@@ -262,8 +262,10 @@ fn literal(value: &dyn Array) -> Result<String, Status> {
 
 /// The notice travels as the application metadata of the first message.
 fn send(rows: RecordBatch, notice: String) -> Response<BoxStream<'static, Result<FlightData, Status>>> {
-    let encoder = FlightDataEncoderBuilder::new().with_metadata(notice.into()).with_schema(rows.schema());
-    Response::new(encoder.build(futures::stream::iter([Ok(rows)])).map_err(Status::from).boxed())
+    let encoder = FlightDataEncoderBuilder::new().with_metadata(notice.into());
+    let encoder = encoder.with_schema(widely_known_columns(rows.schema_ref()));
+    let pieces = pieces(rows).map(|piece| piece.map_err(|error| status(error).into()));
+    Response::new(encoder.build(futures::stream::iter(pieces)).map_err(Status::from).boxed())
 }
 
 fn server_facts() -> SqlInfoData {

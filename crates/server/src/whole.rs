@@ -148,7 +148,31 @@ fn table(update: &Update, estimated: &[bool], has_bounds: bool) -> Result<Record
     cast_to(columns(&update.schema, estimated, has_bounds), &arrays, rows.num_rows())
 }
 
+/// Texts stay as views, which may be of a file that is larger than memory. They are copied only as they are sent.
 fn cast_to(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
+    let fields = schema.fields().iter().zip(arrays).map(|(field, array)| match array.data_type() {
+        DataType::Utf8View => Field::new(field.name(), DataType::Utf8View, true),
+        _ => field.as_ref().clone(),
+    });
+    cast_all(Schema::new(fields.collect::<Vec<_>>()).into(), arrays, rows)
+}
+
+/// The rows a few at a time, in types that every client knows. There is always a first piece.
+pub fn pieces(rows: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> {
+    const ROWS_AT_A_TIME: usize = 4096;
+    let schema = widely_known_columns(rows.schema_ref());
+    (0..rows.num_rows().max(1)).step_by(ROWS_AT_A_TIME).map(move |first| {
+        let piece = rows.slice(first, ROWS_AT_A_TIME.min(rows.num_rows() - first));
+        cast_all(schema.clone(), piece.columns(), piece.num_rows())
+    })
+}
+
+pub fn widely_known_columns(schema: &Schema) -> SchemaRef {
+    let field = |field: &Arc<Field>| field.as_ref().clone().with_data_type(widely_known(field.data_type()));
+    Schema::new(schema.fields().iter().map(field).collect::<Vec<_>>()).into()
+}
+
+fn cast_all(schema: SchemaRef, arrays: &[ArrayRef], rows: usize) -> Result<RecordBatch> {
     let arrays = arrays.iter().zip(schema.fields()).map(|(array, field)| cast(array, field.data_type()));
     let arrays = arrays.collect::<Result<_, _>>()?;
     Ok(RecordBatch::try_new_with_options(

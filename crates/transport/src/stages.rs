@@ -15,7 +15,7 @@ use datafusion::physical_plan::metrics::ExecutionPlanMetricsSet;
 use datafusion_distributed::grpc::{BoxCloneSyncChannel, create_worker_client};
 use datafusion_distributed::{
     ChannelResolver, CoordinatorToWorkerMsg, ExecuteTaskRequest, GetWorkerInfoRequest, GetWorkerInfoResponse,
-    SetPlanRequest, Worker, WorkerChannel, WorkerToCoordinatorMsg,
+    ProducerHead, SetPlanRequest, Worker, WorkerChannel, WorkerToCoordinatorMsg,
 };
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -107,7 +107,28 @@ impl WorkerChannel for StageChannel {
         metrics: ExecutionPlanMetricsSet,
         context: &Arc<TaskContext>,
     ) -> Result<Vec<BoxStream<'static, Result<RecordBatch>>>> {
-        let streams = self.0.execute_task(headers, request, metrics, context).await.map_err(marked)?;
+        let ExecuteTaskRequest {
+            task_key,
+            target_partition_start: first,
+            target_partition_end: end,
+            producer_head,
+        } = request;
+        // The streams of one request share a buffer. A merge of sorted streams that waits for one of them, while
+        // the others have filled it, would wait for ever. So where streams are gathered, each has its own request.
+        let at_once = if matches!(producer_head, ProducerHead::None) { 1 } else { (end - first).max(1) };
+        let mut streams = Vec::new();
+        for target_partition_start in (first..end).step_by(at_once) {
+            let (target_partition_end, producer_head) =
+                (target_partition_start + at_once, producer_head.clone());
+            let request =
+                ExecuteTaskRequest { task_key, target_partition_start, target_partition_end, producer_head };
+            streams.extend(
+                self.0
+                    .execute_task(headers.clone(), request, metrics.clone(), context)
+                    .await
+                    .map_err(marked)?,
+            );
+        }
         Ok(streams.into_iter().map(|stream| stream.map_err(marked).boxed()).collect())
     }
 

@@ -4,8 +4,8 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ballpark_referee::{State, Update, Updates};
-use serde_json::json;
+use ballpark_referee::{Oracle, State, Update, Updates};
+use serde_json::{Value, json};
 
 use crate::harness::Harness;
 
@@ -96,7 +96,6 @@ fn what_outgrows_its_memory_spills_or_fails_clearly() -> Result<()> {
     }
     let cannot_spill = "SELECT DISTINCT a.name || a.id || b.name || b.id FROM big a CROSS JOIN big b";
     assert_eq!(harness.client().refusal(cannot_spill)?.code, "out_of_memory");
-    assert_eq!(harness.client().refusal("SELECT * FROM big")?.code, "too_large");
     must_be_exact_only(&harness, "SELECT DISTINCT k FROM big")
 }
 
@@ -171,12 +170,57 @@ fn a_query_waits_for_the_only_copy() -> Result<()> {
 }
 
 #[test]
-fn rows_are_read_from_workers_that_are_not_members() -> Result<()> {
-    let harness = cluster("--workers 20 --copies 1", 1_000_000)?;
-    must_be_exact_only(
-        &harness,
-        "SELECT name, COUNT(DISTINCT v), COUNT(*) FROM big JOIN other USING (id) GROUP BY name",
-    )
+fn a_large_query_takes_every_worker_and_a_small_one_reads_from_those_that_it_leaves_out() -> Result<()> {
+    let harness = cluster("--workers 20 --copies 2", 1_000_000)?;
+    let sql = "SELECT name, COUNT(DISTINCT v), COUNT(*) FROM big JOIN other USING (id) GROUP BY name";
+    must_be_exact_only(&harness, sql)?;
+    must_be_exact_only(&harness, &sql.replace("GROUP", "WHERE day < DATE '2026-01-20' GROUP"))?;
+    must_be_exact_only(&harness, "SELECT DISTINCT v FROM other")?;
+    let members = logged(&harness, "an exact attempt begins", "members")?;
+    ensure!(members[0] > 16 && members.last() < Some(&16), "{members:?}");
+    Ok(())
+}
+
+/// A field of each line of the coordinator's log that has this message.
+fn logged(harness: &Harness, message: &str, field: &str) -> Result<Vec<u64>> {
+    let log = std::fs::read_to_string(harness.cluster.dir().join("logs/coordinator-0.log"))?;
+    let lines = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    Ok(lines.filter(|line| line["message"] == message).filter_map(|line| line[field].as_u64()).collect())
+}
+
+#[test]
+fn the_workers_that_are_left_do_not_repeat_what_they_have_done() -> Result<()> {
+    let harness = cluster("--workers 3", 6_000_000)?;
+    // A worker keeps nothing of its first half second, and this takes many seconds on any machine.
+    let sql = "SELECT k % 5, COUNT(DISTINCT day), SUM(length(made)) FROM (SELECT big.k, day, \
+        regexp_replace(name || (id + small.k), '[0-4]', 'xx', 'g') AS made FROM big, small WHERE small.k < 903) AS t GROUP BY 1";
+    let mut updates = harness.client().query(json!({"sql": sql}))?;
+    wait_for(&mut updates, |update| update.inputs["big"] > 0.6)?;
+    harness.cluster.kill("worker-1")?;
+    must_finish(&harness, updates, sql)?;
+    let kept = logged(&harness, "a fragment resumes from its checkpoints", "kept")?;
+    ensure!(!kept.is_empty(), "the query began again from nothing");
+    Ok(())
+}
+
+/// 320 MB, with every kind of column, through a coordinator that lets no query hold as much.
+#[test]
+fn an_answer_may_be_larger_than_its_coordinator_can_hold() -> Result<()> {
+    let harness = cluster("--workers 2 --coordinator-flag=--memory=600", 1_000_000)?;
+    let sql = |text| {
+        format!(
+            "SELECT id, k, k > 500 AS high, price, price / 3 AS third, day, NULL AS nothing, \
+             CASE WHEN k % 3 = 0 THEN 'short' WHEN k > 9 THEN {text} END AS text FROM big WHERE id < 120000 ORDER BY id"
+        )
+    };
+    let mut answer = harness.client().answer(&sql("repeat('x', 3960) || name"))?;
+    let padding = "x".repeat(3960);
+    for cell in answer.rows.iter_mut().filter_map(|row| row.last_mut()) {
+        if let Some(name) = cell.as_str().and_then(|text| text.strip_prefix(&padding)) {
+            *cell = json!(format!("padded {name}"));
+        }
+    }
+    answer.must_answer(&sql("'padded ' || name"), &harness.duckdb)
 }
 
 /// The queries that call this would otherwise keep every core busy for hours.

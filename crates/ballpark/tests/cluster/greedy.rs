@@ -158,10 +158,10 @@ fn withstands(harness: &Harness, queries: Vec<String>) -> Result<()> {
 }
 
 #[test]
-fn groups_that_outgrow_the_coordinator_still_give_a_small_answer() -> Result<()> {
+fn groups_that_outgrow_the_coordinator_still_give_an_answer() -> Result<()> {
     let harness = Harness::start("--workers 2 --coordinator-flag=--query-memory=8")?;
     harness.load("t", "SELECT i AS id, i * 7919 % 300007 AS k FROM range(600000) r(i)", "--shard-key id")?;
-    assert_eq!(harness.client().refusal("SELECT k, SUM(id) FROM t GROUP BY k")?.code, "too_large");
+    harness.check("SELECT k, SUM(id) FROM t GROUP BY k")?;
     harness.check("SELECT k, SUM(id) FROM t GROUP BY k ORDER BY 2 DESC, 1 LIMIT 5")
 }
 

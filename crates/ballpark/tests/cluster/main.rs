@@ -6,6 +6,7 @@ mod catalog;
 mod coverage;
 mod exact;
 mod exact_only;
+mod exact_planning;
 mod files;
 mod focus;
 mod full_disk;

@@ -241,9 +241,13 @@ fn a_client_that_does_not_read_holds_up_nothing_and_misses_only_old_updates() ->
 
 #[test]
 fn a_giant_group_by_fails_alone() -> Result<()> {
-    let harness = start("--workers 2 --coordinator-flag=--query-memory=32")?;
+    let harness =
+        start("--workers 2 --coordinator-flag=--query-memory=32 --coordinator-flag=--exact-spill=1")?;
     for _ in 0..3 {
-        assert_eq!(harness.client().refusal("SELECT k, SUM(v) FROM facts GROUP BY k")?.code, "too_large");
+        assert_eq!(
+            harness.client().refusal("SELECT k, SUM(v) FROM facts GROUP BY k")?.code,
+            "too_large_to_spill"
+        );
     }
     harness.check("SELECT k % 20000, SUM(v) FROM facts GROUP BY 1")
 }

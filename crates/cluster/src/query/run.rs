@@ -132,9 +132,7 @@ impl Run {
         let mut analysis = Analysis::default();
         let ending = match reading {
             Reading::Online(plan) => match Online::new(self, plan, &mut analysis)?.converge().await {
-                Err(error) if outgrew_memory(&error) && plan.finish.keeps_few_groups() => {
-                    Ending::Exact(self.spill().await?)
-                }
+                Err(error) if outgrew_memory(&error) => Ending::Exact(self.spill().await?),
                 ending => ending?,
             },
             Reading::Exact(plan) => {
@@ -174,7 +172,7 @@ impl Run {
     pub async fn exactly(&mut self, plan: &ExactPlan, is_first_pass: bool) -> Result<RecordBatch> {
         self.publisher.note_exact_only();
         let (progress, mut news) = watch::channel(exact::Progress::default());
-        let mut running = std::pin::pin!(exact::run(&self.coordinator, plan, &self.snapshot, &progress));
+        let mut running = std::pin::pin!(exact::run(&*self.coordinator, plan, &self.snapshot, &progress));
         loop {
             tokio::select! {
                 rows = &mut running => {

@@ -172,11 +172,6 @@ impl Finish {
         self.aggregates.iter().find_map(|(aggregate, _)| aggregate.needs_second_pass())
     }
 
-    /// Whether the answer may be small though the groups are not.
-    pub fn keeps_few_groups(&self) -> bool {
-        self.keys == 0 || self.having.is_some() || self.fetch.is_some()
-    }
-
     /// For each column of the answer, whether it is estimated until the end.
     pub fn estimated_columns(&self) -> Vec<bool> {
         self.outputs.iter().map(|output| !matches!(output, Output::Certain(_))).collect()

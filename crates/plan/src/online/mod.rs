@@ -103,6 +103,9 @@ pub fn plan(
         chain.shuffle_largest(&scope);
         fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
     }
+    if avoided.is_empty() && chain.gathers_too_much(readers, &scope) {
+        return obstacle("copying its large tables to every worker would take longer than the exact answer");
+    }
     let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
     let second_pass = finish.needs_second_pass().or(leaves_out);
     let mut recipe = lower::recipe(&chain, &sums, inputs, &scope)?;

@@ -8,8 +8,10 @@ use ballpark_storage::positions_agree;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Expr, cast, lit};
+use itertools::Itertools;
 
 use super::chain::{Chain, Link, Shape};
+use super::ranges::distinct;
 use super::scope::{Inputs, Scope};
 use crate::{JoinKind, Source};
 
@@ -30,7 +32,27 @@ const SHUFFLED_SHARE: f64 = 0.25;
 /// The most rows that are shuffled for that reason. A shuffle's cost grows with them, and seeking's does not.
 const SHUFFLED_ROWS: f64 = 4e6;
 
+/// Gathering a row costs each worker many times what the exact-only path spends on one that it scans. Up to so many,
+/// that hardly matters.
+const FREELY_GATHERED_ROWS: f64 = 1e6;
+/// A gathered row that shares its key with others also multiplies the rows that meet it.
+const MOST_FAN_OUT_WEIGHT: f64 = 4.0;
+
 impl Chain {
+    /// Whether the exact answer would come before the first estimate, which waits for all that is gathered.
+    pub fn gathers_too_much(&self, readers: u64, scope: &Scope) -> bool {
+        let is_gathered = |link: &&Link| link.shape == Shape::Lookup(Source::Gathered);
+        let gathered = || self.links.iter().filter(is_gathered);
+        let weight = |link: &Link| {
+            let keys: f64 =
+                link.keys.iter().map(|(_, key)| key).unique().map(|key| distinct(key, scope)).product();
+            link.right_rows * (link.right_rows / keys).clamp(1.0, MOST_FAN_OUT_WEIGHT)
+        };
+        let scanned: f64 = scope.facts_of(self.inputs()).map(|facts| facts.scanned_rows()).sum();
+        gathered().any(|link| link.right_rows > FREELY_GATHERED_ROWS)
+            && gathered().map(weight).sum::<f64>() * readers as f64 > scanned
+    }
+
     /// Samples the largest side that would otherwise be gathered, if it is large; or else one that would mostly be
     /// sought in vain.
     pub fn shuffle_largest(&mut self, scope: &Scope) {

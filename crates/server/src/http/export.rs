@@ -29,6 +29,7 @@ use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::precision::Precision;
 use crate::text::changes_tables;
+use crate::whole::{pieces, widely_known_columns};
 
 const SEGMENTS_AT_ONCE: usize = 4;
 
@@ -61,7 +62,8 @@ pub async fn export(
         Export::Sql(sql) => sql,
     };
     let rows = gateway.whole(&sql, Precision::default(), &caller, earshot).await?.rows;
-    reply((rows.schema(), stream::iter([Ok(vec![rows])]).boxed()))
+    let schema = widely_known_columns(rows.schema_ref());
+    reply((schema, stream::iter(pieces(rows)).map_ok(|piece| vec![piece]).boxed()))
 }
 
 async fn rows_of(

@@ -4,6 +4,7 @@
 //! An exact result can be of any size. It is still one line, but it is rendered a piece at a time as the
 //! client takes it, so the line is never whole in memory.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, StringViewArray};
@@ -22,26 +23,34 @@ use serde_json::{Map, Value, json};
 const END: &[u8] = b"]}\n";
 const PIECE_BYTES: usize = 512 << 10;
 const FEW_ROWS: usize = 4096;
+const ROWS_AT_A_TIME: usize = 1 << 16;
 /// Beyond this, a JSON number is not read back exactly.
 const MAX_SAFE_INTEGER: u128 = 1 << 53;
 
 pub fn lines(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Bytes> {
     async_stream::stream! {
         while let Some(update) = updates.next().await {
-            let columns = match columns(&update.answer).await {
-                Ok(columns) => columns,
-                Err(error) => {
-                    let head = head(&Update { state: State::Failed, error: Some(error), ..update });
-                    yield [&head, END].concat().into();
-                    return;
+            let mut piece = head(&update);
+            let rows = update.answer.rows.num_rows();
+            for first in (0..rows).step_by(ROWS_AT_A_TIME) {
+                let part = first..rows.min(first + ROWS_AT_A_TIME);
+                let columns = match columns(&update.answer, part.clone()).await {
+                    Ok(columns) => columns,
+                    // A line that has begun cannot be taken back. Left unfinished, it is no answer to any client.
+                    Err(_) if first > 0 => return,
+                    Err(error) => {
+                        let head = head(&Update { state: State::Failed, error: Some(error), ..update });
+                        yield [&head, END].concat().into();
+                        return;
+                    }
+                };
+                for row in part {
+                    if piece.len() >= PIECE_BYTES {
+                        yield std::mem::take(&mut piece).into();
+                    }
+                    piece.extend((row > 0).then_some(b','));
+                    write_row(&columns, row - first, &mut piece);
                 }
-            };
-            let (mut piece, rows) = (head(&update), update.answer.rows.num_rows());
-            for row in 0..rows {
-                if piece.len() >= PIECE_BYTES {
-                    yield std::mem::take(&mut piece).into();
-                }
-                write_row(&columns, row, &mut piece);
             }
             piece.extend(END);
             yield piece.into();
@@ -50,7 +59,7 @@ pub fn lines(mut updates: BoxStream<'static, Update>) -> impl Stream<Item = Byte
 }
 
 fn write_row(columns: &[Column], row: usize, out: &mut Vec<u8>) {
-    out.extend(if row == 0 { &b"["[..] } else { b",[" });
+    out.push(b'[');
     for (at, column) in columns.iter().enumerate() {
         if at > 0 {
             out.push(b',');
@@ -113,11 +122,16 @@ enum Column {
 }
 
 /// Converting a large answer takes long enough to hold up other clients, so it has a thread of its own.
-async fn columns(answer: &Arc<Answer>) -> Result<Vec<Column>> {
-    let (is_small, answer) = (answer.rows.num_rows() <= FEW_ROWS, answer.clone());
+async fn columns(answer: &Arc<Answer>, rows: Range<usize>) -> Result<Vec<Column>> {
+    let (is_small, answer) = (rows.len() <= FEW_ROWS, answer.clone());
     let convert = move || {
-        let arrays = answer.rows.columns().iter().enumerate();
-        arrays.map(|(at, array)| Column::new(array, answer.bounds.get(at).and_then(Option::as_ref))).collect()
+        let column = |(at, array): (usize, &ArrayRef)| {
+            let part = |side: &Float64Array| side.slice(rows.start, rows.len());
+            let bounds = answer.bounds.get(at).and_then(Option::as_ref);
+            let bounds = bounds.map(|Bounds { low, high }| Bounds { low: part(low), high: part(high) });
+            Column::new(&array.slice(rows.start, rows.len()), bounds.as_ref())
+        };
+        answer.rows.columns().iter().enumerate().map(column).collect()
     };
     if is_small { convert() } else { tokio::task::spawn_blocking(convert).await.map_err(Error::bug)? }
 }

@@ -21,7 +21,6 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::allowance::{Allowance, Spill};
-use crate::pool::give_way;
 
 /// Plans and expressions are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
@@ -66,7 +65,23 @@ impl Condition {
 pub struct Sandbox {
     pub handle: Handle,
     pub environment: Arc<RuntimeEnv>,
+    pub spill: Spill,
     condition: Arc<Condition>,
+}
+
+#[derive(Clone)]
+pub struct Soundness(Arc<Condition>);
+
+impl Soundness {
+    /// Whether the attempt may go on, and the streams that have ended in its sandbox can be believed to be whole.
+    pub fn check(&self) -> Result<()> {
+        self.0.outgrown.get().cloned().map_or(Ok(()), Err)?;
+        self.0.panic.get().map_or(Ok(()), |panic| Err(Error::bug(panic)))?;
+        match self.0.closed.load(Relaxed) {
+            true => Err(Error::transient("lease_lapsed", "the attempt is over")),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Sandbox {
@@ -92,15 +107,13 @@ impl Sandbox {
             .build()?;
         let handle = runtime.handle().clone();
         *condition.runtime.lock() = Some(runtime);
-        let sandbox = Self { handle, environment, condition: condition.clone() };
+        let sandbox = Self { handle, environment, spill: spill.clone(), condition: condition.clone() };
         thread::Builder::new().name("weigh".into()).spawn(move || condition.close_once_outgrown(spill))?;
         Ok(sandbox)
     }
 
-    /// Whether the attempt may go on, and the streams that have ended here can be believed to be whole.
-    pub fn check(&self) -> Result<()> {
-        self.condition.outgrown.get().cloned().map_or(Ok(()), Err)?;
-        self.condition.panic.get().map_or(Ok(()), |panic| Err(Error::bug(panic)))
+    pub fn soundness(&self) -> Soundness {
+        Soundness(self.condition.clone())
     }
 
     /// Whether this thread belongs to a sandbox that has been closed.
@@ -114,6 +127,15 @@ impl Sandbox {
 impl Drop for Sandbox {
     fn drop(&mut self) {
         self.condition.close();
+    }
+}
+
+/// Leaves this thread about a tenth of a contended core. Only Linux gives each thread its own niceness.
+fn give_way() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: it takes and returns plain integers.
+    unsafe {
+        nix::libc::nice(10);
     }
 }
 
@@ -148,7 +170,7 @@ mod tests {
             panic!("on purpose");
         });
         ended.await.unwrap_err();
-        assert!(spoilt.check().unwrap_err().message.contains("on purpose"));
-        assert_eq!(sound.check(), Ok(()));
+        assert!(spoilt.soundness().check().unwrap_err().message.contains("on purpose"));
+        assert_eq!(sound.soundness().check(), Ok(()));
     }
 }

@@ -1,32 +1,4 @@
-//! The exact-only path: a query that cannot be estimated runs to its end on datafusion-distributed's own
-//! planner.
-//!
-//! Such a plan holds state on every node that takes part, so losing any of them loses the whole
-//! *attempt*, and the query starts again on those that are left. One attempt goes like this:
-//!
-//! 1. The inputs are cut into pieces, and a few live workers that hold most of them are chosen (`pieces`).
-//! 2. Each of these *members* opens a sandbox for the attempt, under a lease (`host`, `sandbox`, `allowance`).
-//! 3. The coordinator plans the query (`session`) and runs its top stage, in a sandbox too (`attempt`).
-//!    Scans (`scan`) read what their own node holds, and ask a holder for the rest (`read`).
-//! 4. The answer counts only if every member then confirms that its sandbox is still open and sound.
-//!
-//! A query that takes longer than the time between failures would start again for ever. So one that keeps
-//! losing members is also run by the coordinator alone, which is slow but outlives any worker, since each read
-//! goes to whichever holder answers. The first answer counts.
-//!
-//! An input's fraction is the share of its rows that have been read at least once, by any attempt.
-
-mod allowance;
-mod attempt;
-mod budget;
-mod host;
-mod interrupt;
-mod opaque;
-mod pieces;
-mod read;
-mod sandbox;
-mod scan;
-mod session;
+//! One exact query, from the coordinator's side: it waits its turn, and makes attempts until one gives the answer.
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -41,19 +13,20 @@ use ballpark_plan::ExactPlan;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
+use uuid::Uuid;
 
-pub use self::allowance::ExactLimits;
-use self::allowance::{Allowance, TOO_LARGE_TO_SPILL};
-use self::attempt::{Attempt, Outcome};
-pub(crate) use self::host::{Hosted, routes};
-use self::pieces::{Fractions, Pieces};
-use self::session::Joins;
-use crate::Coordinator;
+use crate::attempt::{Attempt, Outcome, Shared};
+use crate::node::{Allowance, BUSY, ExactLimits, MAX_HOSTED, TOO_LARGE_TO_SPILL};
+use crate::optimize::Network;
+use crate::physical::Joins;
+use crate::scan::{Fractions, Pieces, SMALL_ROWS};
+use crate::{Cluster, Progress};
 
-/// Every member streams to every other, so this bounds an attempt's connections whatever the cluster's size.
-const MAX_MEMBERS: usize = 16;
-/// An input of fewer rows is not worth spreading over workers.
-const SMALL_ROWS: u64 = 50_000;
+/// The most that one materialized result may take: this many bytes, and this share of the coordinator's memory.
+const MOST_MATERIALIZED: (usize, usize) = (64 << 20, 64);
+
+/// Every worker that has rows of a query takes part, up to this many for each [`SMALL_ROWS`] of its largest input.
+const MEMBERS_FOR_SMALL_ROWS: u64 = 4;
 
 /// After this many attempts have lost a member, the coordinator also runs the plan by itself.
 const LOSSES_BEFORE_ALONE: u32 = 2;
@@ -62,17 +35,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Long enough for a node that does not answer a ping to be known as silent.
 const ROLL_CALL: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct Progress {
-    /// For each of the plan's inputs. Empty until the query has started.
-    pub fractions: Vec<f64>,
-    /// The partitions that hold the query up.
-    pub unreachable: Vec<u32>,
-}
-
 /// Bounds how many of these queries a coordinator runs at once. The rest wait their turn. Small ones,
 /// such as a BI tool's look at a table, do not wait behind large ones.
-pub(crate) struct Lanes {
+pub struct Lanes {
     large: Lane,
     small: Lane,
 }
@@ -88,44 +53,53 @@ impl Lanes {
             turns: Semaphore::new(turns),
             allowance: Allowance::new(dir, threads, limits),
         };
-        Self { large: lane(host::MAX_HOSTED, 4), small: lane(8, 1) }
+        Self { large: lane(MAX_HOSTED, 4), small: lane(8, 1) }
     }
 }
 
 /// Runs the plan until it has its answer or an error that no retry can mend. Dropping this cancels it.
 pub async fn run(
-    coordinator: &Coordinator,
+    cluster: &dyn Cluster,
     plan: &ExactPlan,
     snapshot: &Snapshot,
     progress: &watch::Sender<Progress>,
 ) -> Result<RecordBatch> {
-    let fractions = Fractions::new(plan, progress);
-    let small = fractions.largest_input() < SMALL_ROWS;
-    let lane = if small { &coordinator.exact.small } else { &coordinator.exact.large };
+    let fractions = Arc::new(Fractions::new(plan, progress.clone()));
+    let members = ((fractions.largest_input() / SMALL_ROWS * MEMBERS_FOR_SMALL_ROWS) as usize)
+        .min(snapshot.workers.len());
+    let lane = if members == 0 { &cluster.lanes().small } else { &cluster.lanes().large };
     let _turn = lane.turns.acquire().await.map_err(Error::bug)?;
-    let query =
-        Query { coordinator, plan, snapshot, progress, fractions, lane, members_lost: Semaphore::new(0) };
+    let most_bytes = MOST_MATERIALIZED.0.min(ballpark_memory::total() / MOST_MATERIALIZED.1);
+    let network = Network { workers: members, most_bytes };
+    let shared = Shared {
+        id: Uuid::new_v4(),
+        peers: cluster.peers(),
+        plan,
+        network,
+        fractions,
+        results: Arc::default(),
+    };
+    let query = Query { cluster, snapshot, progress, shared, lane, members_lost: Semaphore::new(0) };
 
     let alone = async {
         let _lost = query.members_lost.acquire_many(LOSSES_BEFORE_ALONE).await;
         match query.attempts(Tactics::new(0)).await {
             Ok(rows) => rows,
-            // One node may run out of memory where sixteen do not.
+            // One node may run out of memory where many do not.
             Err(_) => std::future::pending().await,
         }
     };
     tokio::select! {
-        answer = query.attempts(Tactics::new(if small { 0 } else { MAX_MEMBERS })) => answer,
+        answer = query.attempts(Tactics::new(members)) => answer,
         rows = alone => Ok(rows),
     }
 }
 
 struct Query<'a> {
-    coordinator: &'a Coordinator,
-    plan: &'a ExactPlan,
+    cluster: &'a dyn Cluster,
     snapshot: &'a Snapshot,
     progress: &'a watch::Sender<Progress>,
-    fractions: Fractions<'a>,
+    shared: Shared<'a>,
     lane: &'a Lane,
     /// A permit for each attempt that was lost with a member.
     members_lost: Semaphore,
@@ -133,19 +107,21 @@ struct Query<'a> {
 
 impl Query<'_> {
     async fn attempts(&self, mut tactics: Tactics) -> Result<RecordBatch> {
-        let Self { coordinator: Coordinator { catalog, peers, queries, .. }, plan, fractions, .. } = self;
+        let Shared { peers, plan, .. } = self.shared;
+        let mut is_first = true;
         loop {
             let is_suspect =
-                |worker: &String| tactics.estranged.contains(worker) || queries.is_shunned(worker);
-            let pieces = Arc::new(Pieces::locate(plan, &catalog.known(), peers, is_suspect));
-            let unreachable = pieces.unreachable(self.snapshot.partitions);
+                |worker: &String| tactics.estranged.contains(worker) || self.cluster.is_suspect(worker);
+            let pieces = Arc::new(Pieces::locate(plan, &self.cluster.latest(), peers, is_suspect));
+            let unreachable = pieces.unreachable();
             let held_up = !unreachable.is_empty();
             self.progress.send_modify(|progress| progress.unreachable = unreachable);
             if !held_up {
                 let mut members = pieces.members(tactics.members);
                 members.retain(|member| !tactics.estranged.contains(member));
-                let attempt = Attempt { peers, plan, pieces: &pieces, members: &members, fractions };
-                match attempt.run(tactics.joins, self.lane.allowance.clone()).await {
+                let (query, joins, is_first) = (&self.shared, tactics.joins, std::mem::take(&mut is_first));
+                let attempt = Attempt { query, pieces: pieces.clone(), members: &members, joins, is_first };
+                match attempt.run(self.lane.allowance.clone()).await {
                     Ok(Outcome::Answer(rows)) => return Ok(rows),
                     Ok(Outcome::Estranged(pair)) => {
                         tracing::info!(?pair, "two members of an exact attempt cannot reach each other");
@@ -166,7 +142,7 @@ impl Query<'_> {
                 }
             }
             sleep(RETRY_PAUSE).await;
-            let files = self.coordinator.require_files(self.snapshot.version, &plan.segments);
+            let files = self.cluster.require_segments(self.snapshot.version, &plan.segments);
             if let Ok(Err(error)) = timeout(ROLL_CALL, files).await
                 && !error.is_transient()
             {
@@ -194,7 +170,7 @@ impl Tactics {
     /// Adapts to an attempt that failed though all its `members` still answer, or gives up.
     fn learn(&mut self, error: Error, members: usize) -> Result<()> {
         match error.kind {
-            Kind::Transient if error.code == host::BUSY => {}
+            Kind::Transient if error.code == BUSY => {}
             // Members may be unable to reach the holders of their rows.
             Kind::Transient => {
                 self.setbacks += 1;
@@ -223,16 +199,16 @@ mod tests {
     use super::*;
 
     fn tactics() -> Tactics {
-        Tactics::new(MAX_MEMBERS)
+        Tactics::new(16)
     }
 
     #[test]
     fn members_that_keep_failing_each_other_are_given_up_but_the_query_is_not() {
         let mut tactics = tactics();
         for _ in 0..100 {
-            tactics.learn(Error::transient(host::BUSY, ""), tactics.members).unwrap();
+            tactics.learn(Error::transient(BUSY, ""), tactics.members).unwrap();
         }
-        assert_eq!(tactics.members, MAX_MEMBERS);
+        assert_eq!(tactics.members, 16);
         for _ in 0..100 {
             tactics.learn(Error::transient("unreachable", ""), tactics.members).unwrap();
         }

@@ -1,18 +1,17 @@
 //! Turns a piece into batches, on whichever node the plan put its scan.
 //!
-//! A node that does not hold the piece asks a holder for just the columns that it needs. Fetching the
+//! A node that does not hold the piece asks a holder for just the rows and columns that it needs. Fetching the
 //! segment would move every column, and push what online queries use out of the cache.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::SchemaRef;
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use ballpark_error::{Error, Result};
-use ballpark_memory::compact;
+use ballpark_memory::{compact, shown_bytes};
 use ballpark_storage::{Rows, Segment};
 use ballpark_transport::{Peers, Request};
 use bytes::Bytes;
@@ -21,18 +20,18 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::pieces::Piece;
-use crate::WorkerNode;
-use crate::pool::Priority;
+use super::{Piece, Scan};
+use crate::Holder;
 
+/// With conditions, rows are taken more at a time, so that those that pass still make batches of some size.
 const BATCH_ROWS: u32 = 8192;
+const TESTED_ROWS: u32 = 4 * BATCH_ROWS;
 
-/// Some columns of one piece. The reply is an Arrow IPC stream.
+/// What a scan gives of one piece. The reply is an Arrow IPC stream.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Read {
     pub piece: Piece,
-    pub table: SchemaRef,
-    pub columns: Vec<usize>,
+    pub scan: Arc<Scan>,
 }
 
 impl Request for Read {
@@ -41,34 +40,61 @@ impl Request for Read {
 }
 
 impl Read {
-    pub async fn answer(self, node: Arc<WorkerNode>) -> Result<Bytes> {
-        let id = self.piece.segment.id;
-        let segment = node.segment(&self.piece.segment).await?;
+    pub async fn answer(self, node: Arc<dyn Holder>) -> Result<Bytes> {
+        let id = self.piece.segment;
+        let segment = node.clone().open_segment(id, self.piece.holders.clone()).await?;
         let encode = move || {
-            let mut writer = StreamWriter::try_new(Vec::new(), &self.table.project(&self.columns)?)?;
+            let mut writer =
+                StreamWriter::try_new(Vec::new(), &self.scan.table.project(&self.scan.columns)?)?;
             self.batches(&segment)?.iter().try_for_each(|batch| writer.write(&compacted(batch)?))?;
             Ok(writer.into_inner()?.into())
         };
-        let encoded = node.tasks.pool.run(Priority::Background, encode).await;
+        let encoded = node.in_background(Box::new(encode)).await;
         if is_corrupt(&encoded) {
-            node.distrust(&[id]).await;
+            node.check_segment(id).await;
         }
         encoded
     }
 
     fn batches(&self, segment: &Arc<Segment>) -> Result<Vec<RecordBatch>> {
-        let Range { start, end } = self.piece.rows;
-        let batch = |first: u32| {
+        let Scan { table, conditions, columns, .. } = &*self.scan;
+        if conditions.iter().any(|condition| condition.rules_out(segment.info())) {
+            return Ok(Vec::new());
+        }
+        let mut range = self.piece.rows.clone();
+        if let Some(positions) = &self.piece.only {
+            let there = segment.rows_at(positions.clone())?;
+            range = range.start.max(there.start)..range.end.min(there.end);
+        }
+        let step = if conditions.is_empty() { BATCH_ROWS } else { TESTED_ROWS };
+        let mut batches = Vec::new();
+        for first in range.clone().step_by(step as usize) {
             let mut rows = Rows::new();
-            rows.push(segment, first..end.min(first.saturating_add(BATCH_ROWS)));
-            rows.batch(&self.table, &self.columns)
-        };
-        (start..end).step_by(BATCH_ROWS as usize).map(batch).collect()
+            rows.push(segment, first..range.end.min(first.saturating_add(step)));
+            for condition in conditions {
+                if !rows.is_empty() {
+                    rows = condition.passing(&rows, table)?;
+                }
+            }
+            if !rows.is_empty() {
+                batches.push(rows.batch(table, columns)?);
+            }
+        }
+        Ok(batches)
     }
 }
 
 fn is_corrupt<T>(result: &Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.code == "corrupt")
+}
+
+/// About what a copy of a batch takes, whether its texts are views or not.
+pub fn copied_bytes(batch: &RecordBatch) -> usize {
+    let bytes = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View => shown_bytes(column),
+        _ => column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_buffer_memory_size()),
+    };
+    batch.columns().iter().map(bytes).sum::<usize>().max(batch.num_rows())
 }
 
 pub fn compacted(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
@@ -80,14 +106,14 @@ pub fn compacted(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
 pub struct Reader {
     peers: Peers,
     /// `None` on a coordinator, which holds nothing.
-    node: Option<Arc<WorkerNode>>,
+    node: Option<Arc<dyn Holder>>,
     /// Fetching and mending copies serves other queries too, so it must outlive the sandbox.
     outside: Handle,
     read: Mutex<Vec<u32>>,
 }
 
 impl Reader {
-    pub fn new(peers: &Peers, node: Option<Arc<WorkerNode>>) -> Arc<Self> {
+    pub fn new(peers: &Peers, node: Option<Arc<dyn Holder>>) -> Arc<Self> {
         Arc::new(Self { peers: peers.clone(), node, outside: Handle::current(), read: Mutex::default() })
     }
 
@@ -97,28 +123,31 @@ impl Reader {
     }
 
     pub async fn read(&self, read: Read) -> Result<Vec<RecordBatch>> {
-        let batches =
-            match self.node.as_ref().filter(|node| read.piece.segment.holders.contains(&node.address)) {
-                Some(node) => self.read_here(node.clone(), &read).await?,
-                None => self.read_elsewhere(&read).await?,
-            };
-        self.read.lock().push(read.piece.number);
+        let batches = match self
+            .node
+            .as_ref()
+            .filter(|node| read.piece.holders.iter().any(|it| it == node.address()))
+        {
+            Some(node) => self.read_here(node.clone(), &read).await?,
+            None => self.read_elsewhere(&read).await?,
+        };
+        self.read.lock().extend(read.piece.only.is_none().then_some(read.piece.number));
         Ok(batches)
     }
 
-    async fn read_here(&self, node: Arc<WorkerNode>, read: &Read) -> Result<Vec<RecordBatch>> {
-        let (opener, located) = (node.clone(), read.piece.segment.clone());
-        let batches = read.batches(&self.outside(async move { opener.segment(&located).await }).await??);
+    async fn read_here(&self, node: Arc<dyn Holder>, read: &Read) -> Result<Vec<RecordBatch>> {
+        let id = read.piece.segment;
+        let batches =
+            read.batches(&self.outside(node.clone().open_segment(id, read.piece.holders.clone())).await??);
         if !is_corrupt(&batches) {
             return batches;
         }
-        let id = read.piece.segment.id;
-        self.outside(async move { node.distrust(&[id]).await }).await?;
+        self.outside(node.check_segment(id)).await?;
         self.read_elsewhere(read).await
     }
 
     async fn read_elsewhere(&self, read: &Read) -> Result<Vec<RecordBatch>> {
-        let mut holders = read.piece.segment.holders.clone();
+        let mut holders = read.piece.holders.clone();
         let first = read.piece.number as usize % holders.len().max(1);
         holders.rotate_left(first);
         holders.extend_from_slice(&read.piece.spares);

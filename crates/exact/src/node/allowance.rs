@@ -3,6 +3,7 @@
 //! DataFusion can limit its own spill files, but a write that it refuses may leave the reader of that file waiting
 //! for ever. So it is given no limit, and the sandbox is closed from outside once [`Spill::check`] fails.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -66,6 +67,7 @@ impl Allowance {
 }
 
 /// One attempt's share of the disk.
+#[derive(Clone)]
 pub struct Spill {
     files: Arc<DiskManager>,
     dir: PathBuf,
@@ -74,7 +76,16 @@ pub struct Spill {
 
 impl Spill {
     pub fn check(&self) -> Result<()> {
-        let used = self.files.used_disk_space();
+        self.check_with(0)
+    }
+
+    /// One that is gone once it is closed. It counts only where it is passed to [`Self::check_with`].
+    pub fn unnamed_file(&self) -> Result<File> {
+        Ok(tempfile::tempfile_in(&self.dir)?)
+    }
+
+    pub fn check_with(&self, other_bytes: u64) -> Result<()> {
+        let used = self.files.used_disk_space() + other_bytes;
         if used == 0 || used <= self.most && free_bytes(&self.dir) >= LEAST_FREE_BYTES {
             return Ok(());
         }

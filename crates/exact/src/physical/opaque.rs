@@ -5,9 +5,6 @@
 //! ORDER BY 1, 2`. And it takes a constant for constant still, after an outer join or a ROLLUP has put NULLs beside it.
 //! It moves a sort by `a, b` below a subquery's `ORDER BY a LIMIT n`, which then merges its streams by `a` alone.
 //! A sort decides again as it runs, so a step that hides all this stays in the plan.
-//!
-//! It also moves a filter through a projection by the bare names of its columns, and so takes `a.x` for `b.x`. Filters
-//! have already been moved in the logical plan, so that rule is left out.
 
 use std::fmt;
 use std::sync::Arc;
@@ -18,7 +15,6 @@ use datafusion::config::ConfigOptions;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::execution_plan::CardinalityEffect;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec};
@@ -29,16 +25,8 @@ use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
 
-pub fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    let mut rules = PhysicalOptimizer::new().rules;
-    rules.retain(|rule| !rule.name().starts_with("FilterPushdown"));
-    let places_sorts = rules.iter().position(|rule| rule.name() == "EnsureRequirements");
-    rules.insert(places_sorts.expect("DataFusion has this rule"), Arc::new(HideFacts));
-    rules
-}
-
 #[derive(Debug)]
-struct HideFacts;
+pub struct HideFacts;
 
 impl PhysicalOptimizerRule for HideFacts {
     fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {

@@ -15,15 +15,15 @@ use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, Join, ScalarUDF, Signature, Volatility,
-    Window, WindowFunctionDefinition, create_udf,
+    Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, Join, LogicalPlan, ScalarUDF,
+    Signature, Volatility, Window, WindowFunctionDefinition, create_udf,
 };
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, SortMergeJoinExec};
 
-use super::sandbox::Sandbox;
+use crate::node::Sandbox;
 
 fn require_open() -> Result<()> {
     if Sandbox::is_closed_here() { exec_err!("the attempt is over") } else { Ok(()) }
@@ -41,11 +41,22 @@ pub fn while_open() -> ScalarUDF {
     )
 }
 
-pub fn with_stoppable_condition(join: Join) -> Join {
-    Join { filter: join.filter.map(|condition| while_open().call(vec![condition])), ..join }
+/// Lets each join and window be stopped.
+pub fn stoppable(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up(|node| {
+        Ok(Transformed::yes(match node {
+            LogicalPlan::Join(join) => LogicalPlan::Join(Join {
+                filter: join.filter.map(|condition| while_open().call(vec![condition])),
+                ..join
+            }),
+            LogicalPlan::Window(window) => LogicalPlan::Window(with_stoppable_aggregates(window)?),
+            other => other,
+        }))
+    })
+    .data()
 }
 
-pub fn with_stoppable_aggregates(window: Window) -> Result<Window> {
+fn with_stoppable_aggregates(window: Window) -> Result<Window> {
     let names = NamePreserver::new_for_projection();
     let stoppable = |expr: Expr| {
         let name = names.save(&expr);

@@ -1,0 +1,65 @@
+//! What the exact-only path needs of a coordinator and of a worker.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use ballpark_catalog::{Snapshot, Stored};
+use ballpark_error::Result;
+use ballpark_exact::{Cluster, Holder};
+pub use ballpark_exact::{ExactLimits, Hosted, Lanes, Progress, routes, run};
+use ballpark_storage::{Segment, SegmentId};
+use ballpark_transport::Peers;
+use bytes::Bytes;
+
+use crate::pool::Priority;
+use crate::{Coordinator, Located, WorkerNode};
+
+#[async_trait]
+impl Cluster for Coordinator {
+    fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    fn lanes(&self) -> &Lanes {
+        &self.exact
+    }
+
+    fn latest(&self) -> Arc<Snapshot> {
+        self.catalog.known()
+    }
+
+    fn is_suspect(&self, address: &str) -> bool {
+        self.queries.is_shunned(address)
+    }
+
+    async fn require_segments(&self, snapshot: u64, segments: &[Vec<Arc<Stored>>]) -> Result<()> {
+        self.require_files(snapshot, segments).await
+    }
+}
+
+#[async_trait]
+impl Holder for WorkerNode {
+    fn address(&self) -> &str {
+        &self.address
+    }
+
+    fn peers(&self) -> &Peers {
+        &self.peers
+    }
+
+    fn hosted(&self) -> &Hosted {
+        &self.exact
+    }
+
+    async fn open_segment(self: Arc<Self>, id: SegmentId, holders: Vec<String>) -> Result<Arc<Segment>> {
+        self.segment(&Located { id, holders }).await
+    }
+
+    async fn check_segment(self: Arc<Self>, id: SegmentId) {
+        self.distrust(&[id]).await;
+    }
+
+    async fn in_background(&self, job: Box<dyn FnOnce() -> Result<Bytes> + Send>) -> Result<Bytes> {
+        self.tasks.pool.run(Priority::Background, job).await
+    }
+}

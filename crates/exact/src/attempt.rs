@@ -1,0 +1,116 @@
+//! One try at an exact query, from the coordinator's side. It gives the whole answer or none.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use ballpark_error::{Error, Result};
+use ballpark_plan::ExactPlan;
+use ballpark_transport::Peers;
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+use uuid::Uuid;
+
+use crate::answer;
+use crate::members::Members;
+use crate::node::{Allowance, Host, ListCheckpoints, Sandbox};
+use crate::optimize::{Network, with_inputs};
+use crate::physical::{Joins, Member, Setting};
+use crate::scan::{Fractions, Pieces, Reader};
+use crate::steps::{Results, Steps};
+
+/// For each so many members.
+const REPORT_EVERY: (Duration, usize) = (Duration::from_millis(200), 64);
+const OPENING_POLL: Duration = Duration::from_millis(3);
+
+/// What all the attempts of a query share.
+pub struct Shared<'a> {
+    pub id: Uuid,
+    pub peers: &'a Peers,
+    pub plan: &'a ExactPlan,
+    pub network: Network,
+    pub fractions: Arc<Fractions>,
+    pub results: Arc<Results>,
+}
+
+pub struct Attempt<'a> {
+    pub query: &'a Shared<'a>,
+    pub pieces: Arc<Pieces>,
+    pub members: &'a [String],
+    pub joins: Joins,
+    /// No member can have a checkpoint yet.
+    pub is_first: bool,
+}
+
+pub enum Outcome {
+    Answer(RecordBatch),
+    /// Two members that the coordinator can reach, but not the one the other.
+    Estranged([String; 2]),
+}
+
+impl Attempt<'_> {
+    pub async fn run(&self, allowance: Allowance) -> Result<Outcome> {
+        let Shared { id: query, peers, plan, .. } = *self.query;
+        let host = Host { query, attempt: Uuid::new_v4(), row_bytes: plan.row_bytes };
+        tracing::info!(members = self.members.len(), "an exact attempt begins");
+        let sandbox = Sandbox::open(allowance).await?;
+        let host_on = async |member: &String| {
+            let unheard = peers.run(member, &host).await?;
+            Ok(Outcome::Estranged([member.clone(), unheard]))
+        };
+        let mut hosted: FuturesUnordered<_> = self.members.iter().map(host_on).collect();
+        tokio::select! {
+            biased;
+            Some(ended) = hosted.next() => ended,
+            answer = self.answer(host.attempt, &sandbox) => answer.map(Outcome::Answer),
+        }
+    }
+
+    async fn answer(&self, attempt: Uuid, sandbox: &Sandbox) -> Result<RecordBatch> {
+        let Shared { peers, plan, network, ref fractions, ref results, .. } = *self.query;
+        let reader = Reader::new(peers, None);
+        let setting = Setting::new(plan.row_bytes, peers.stage_channels(attempt), &reader, sandbox)?;
+        let members = Members {
+            attempt,
+            peers: peers.clone(),
+            addresses: self.members.into(),
+            fractions: fractions.clone(),
+            soundness: sandbox.soundness(),
+        };
+        while !members.are_open().await? {
+            sleep(OPENING_POLL).await;
+        }
+        let known = try_join_all(self.members.iter().map(|member| self.member(member, attempt))).await?;
+        let (pieces, joins, plan, results, disk) =
+            (self.pieces.clone(), self.joins, plan.clone(), results.clone(), sandbox.spill.clone());
+        let vouching = members.clone();
+        let work = async move {
+            let planner = setting.into_planner(known, pieces, joins);
+            let steps = Steps { planner, network, results, members: vouching };
+            let rows = steps.start(with_inputs(&plan)?, plan.schema.clone()).await?;
+            answer::whole(rows, plan.schema, &disk).await
+        };
+        let mut work = AbortOnDropHandle::new(sandbox.handle.spawn(work));
+        let pause = REPORT_EVERY.0 * self.members.len().div_ceil(REPORT_EVERY.1).max(1) as u32;
+        loop {
+            let ended = tokio::time::timeout(pause, &mut work).await;
+            fractions.count(&reader.newly_read());
+            // This comes before errors too: a stream cut short can cause one that looks like the user's.
+            members.vouch().await?;
+            if let Ok(ended) = ended {
+                return ended.map_err(Error::bug)?;
+            }
+        }
+    }
+
+    async fn member(&self, address: &str, attempt: Uuid) -> Result<Member> {
+        let checkpoints = match self.is_first {
+            true => Vec::new(),
+            false => self.query.peers.call(address, &ListCheckpoints { attempt }).await?,
+        };
+        Ok(Member { address: address.into(), checkpoints })
+    }
+}

@@ -1,0 +1,89 @@
+//! The exact-only path: a query that cannot be estimated runs to its end on datafusion-distributed.
+//!
+//! Such a plan holds state on every node that takes part, so losing any of them loses the *attempt*, and the query
+//! makes another with those that are left (`query`). One attempt goes like this (`attempt`):
+//!
+//! 1. The inputs are cut into pieces, and the live workers that hold them become its *members* (`scan`).
+//! 2. Each member opens a sandbox for the attempt, under a lease (`node`).
+//! 3. The coordinator orders the joins from statistics (`optimize`). It runs the small parts of the plan first,
+//!    keeps their rows, and plans again with what they show (`steps`).
+//! 4. Each part becomes stages on the members (`physical`). Its top stage runs on the coordinator, in a sandbox too.
+//! 5. Rows count only if every member then confirms that its sandbox is still open and sound. So the answer is
+//!    gathered whole, on disk if it is large, before the client sees any of it (`answer`).
+//!
+//! Two things outlive an attempt: the coordinator's materialized results, and the checkpoints in which workers keep
+//! what their scans have given so far. The next attempt does only the lost worker's share of the scans, and the
+//! steps above the first shuffle.
+//!
+//! A query may still lose members faster than it gains ground. So one that keeps losing them is also run by the
+//! coordinator alone, which is slow but outlives any worker, since each read goes to whichever holder answers. The
+//! first answer counts.
+//!
+//! An input's fraction is the share of its rows that have been read at least once, by any attempt.
+
+mod answer;
+mod attempt;
+mod members;
+mod node;
+mod optimize;
+mod physical;
+mod query;
+mod scan;
+mod spool;
+mod steps;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use ballpark_catalog::{Snapshot, Stored};
+use ballpark_error::Result;
+use ballpark_storage::{Segment, SegmentId};
+use ballpark_transport::Peers;
+use bytes::Bytes;
+
+pub use self::node::{ExactLimits, Hosted, routes};
+pub use self::query::{Lanes, run};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Progress {
+    /// For each of the plan's inputs. Empty until the query has started.
+    pub fractions: Vec<f64>,
+    /// The partitions that hold the query up.
+    pub unreachable: Vec<u32>,
+}
+
+/// What a query needs of the coordinator that runs it.
+#[async_trait]
+pub trait Cluster: Send + Sync {
+    fn peers(&self) -> &Peers;
+
+    fn lanes(&self) -> &Lanes;
+
+    /// The newest snapshot that it knows, for where copies are now.
+    fn latest(&self) -> Arc<Snapshot>;
+
+    /// Whether other queries have found a worker slow.
+    fn is_suspect(&self, address: &str) -> bool;
+
+    /// Fails for good once any of these segments of an old snapshot has been removed.
+    async fn require_segments(&self, snapshot: u64, segments: &[Vec<Arc<Stored>>]) -> Result<()>;
+}
+
+/// What an attempt needs of a worker.
+#[async_trait]
+pub trait Holder: Send + Sync + 'static {
+    fn address(&self) -> &str;
+
+    fn peers(&self) -> &Peers;
+
+    fn hosted(&self) -> &Hosted;
+
+    /// From its own disk, or else from one of the `holders`.
+    async fn open_segment(self: Arc<Self>, id: SegmentId, holders: Vec<String>) -> Result<Arc<Segment>>;
+
+    /// Checks every byte of its copy.
+    async fn check_segment(self: Arc<Self>, id: SegmentId);
+
+    /// Runs a job on a thread that gives way to queries with estimates.
+    async fn in_background(&self, job: Box<dyn FnOnce() -> Result<Bytes> + Send>) -> Result<Bytes>;
+}

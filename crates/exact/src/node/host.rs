@@ -1,0 +1,202 @@
+//! A worker's part in exact attempts: it keeps a sandbox open for each, for as long as the lease lasts.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Request, Router, StageHost};
+use datafusion_distributed::{ChannelResolver, Worker, WorkerChannel};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use url::{Position, Url};
+use uuid::Uuid;
+
+use super::allowance::{Allowance, ExactLimits};
+use super::sandbox::Sandbox;
+use crate::Holder;
+use crate::physical::{Checkpoint, Checkpoints, Setting};
+use crate::scan::{Read, Reader};
+
+/// Bounds a worker's memory, together with each sandbox's own limit.
+pub const MAX_HOSTED: usize = 4;
+/// The code of the error for one attempt too many.
+pub const BUSY: &str = "busy";
+
+const PING_EVERY: Duration = Duration::from_millis(500);
+/// How long checkpoints wait for their query's next attempt.
+const CHECKPOINTS_WAIT: Duration = Duration::from_secs(10);
+
+/// A task that ends by itself only when a member that this one reads from stops answering. Its reply is that member.
+/// Otherwise the sandbox closes with its lease.
+#[derive(Serialize, Deserialize)]
+pub struct Host {
+    pub query: Uuid,
+    pub attempt: Uuid,
+    pub row_bytes: usize,
+}
+
+impl Request for Host {
+    const METHOD: &'static str = "exact.host";
+    type Reply = String;
+}
+
+/// Asks for the numbers of the pieces read since the last report. The reply is `None` unless the sandbox
+/// is open, and an error unless it is sound.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub attempt: Uuid,
+}
+
+impl Request for Report {
+    const METHOD: &'static str = "exact.report";
+    type Reply = Option<Vec<u32>>;
+}
+
+/// Asks what this worker has kept from the earlier attempts of an open one's query.
+#[derive(Serialize, Deserialize)]
+pub struct ListCheckpoints {
+    pub attempt: Uuid,
+}
+
+impl Request for ListCheckpoints {
+    const METHOD: &'static str = "exact.checkpoints";
+    type Reply = Vec<Checkpoint>;
+}
+
+pub struct Hosted {
+    attempts: Mutex<HashMap<Uuid, Open>>,
+    /// By query. An attempt holds them while it is open, and for a while after.
+    checkpoints: Mutex<HashMap<Uuid, Weak<Checkpoints>>>,
+    allowance: Allowance,
+}
+
+struct Open {
+    sandbox: Sandbox,
+    reader: Arc<Reader>,
+    checkpoints: Arc<Checkpoints>,
+    worker: Worker,
+}
+
+impl Hosted {
+    pub fn new(dir: &Path, threads: usize, limits: ExactLimits) -> Self {
+        let allowance = Allowance::new(dir, threads, limits);
+        Self { attempts: Mutex::default(), checkpoints: Mutex::default(), allowance }
+    }
+
+    fn report(&self, attempt: Uuid) -> Result<Option<Vec<u32>>> {
+        let report = |open: &Open| open.sandbox.soundness().check().map(|()| open.reader.newly_read());
+        self.attempts.lock().get(&attempt).map(report).transpose()
+    }
+
+    fn list_checkpoints(&self, attempt: Uuid) -> Vec<Checkpoint> {
+        self.attempts.lock().get(&attempt).map(|open| open.checkpoints.list()).unwrap_or_default()
+    }
+
+    fn checkpoints_of(&self, query: Uuid) -> Arc<Checkpoints> {
+        let mut all = self.checkpoints.lock();
+        all.retain(|_, kept| kept.strong_count() > 0);
+        let kept = all.get(&query).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(query, Arc::downgrade(&kept));
+        kept
+    }
+
+    fn stage_host(&self, attempt: Uuid) -> Option<StageHost> {
+        let host =
+            |open: &Open| StageHost { worker: open.worker.clone(), runtime: open.sandbox.handle.clone() };
+        self.attempts.lock().get(&attempt).map(host)
+    }
+}
+
+pub fn routes(router: Router, node: Arc<dyn Holder>) -> Router {
+    let [hosts, reports, lists, reads, stages] = std::array::from_fn(|_| node.clone());
+    router
+        .task(move |task: Host, _| host(hosts.clone(), task))
+        .call(move |call: Report| std::future::ready(reports.hosted().report(call.attempt)))
+        .call(move |call: ListCheckpoints| {
+            std::future::ready(Ok(lists.hosted().list_checkpoints(call.attempt)))
+        })
+        .task(move |read: Read, _| read.answer(reads.clone()))
+        .stages(move |attempt| stages.hosted().stage_host(attempt))
+}
+
+async fn host(node: Arc<dyn Holder>, Host { query, attempt, row_bytes }: Host) -> Result<String> {
+    let (hosted, peers) = (node.hosted(), node.peers());
+    let checkpoints = hosted.checkpoints_of(query);
+    let sandbox = Sandbox::open(hosted.allowance.clone()).await?;
+    let (reader, sources) =
+        (Reader::new(peers, Some(node.clone())), Arc::<Mutex<BTreeSet<String>>>::default());
+    let channels = Noting { channels: peers.stage_channels(attempt), sources: sources.clone() };
+    let worker = Setting::new(row_bytes, channels, &reader, &sandbox)?
+        .sending_from(node.address())?
+        .into_worker(checkpoints.clone());
+
+    let _closing = {
+        let mut attempts = hosted.attempts.lock();
+        if attempts.len() >= MAX_HOSTED {
+            return Err(Error::transient(
+                BUSY,
+                format!("{} is running {MAX_HOSTED} exact queries", node.address()),
+            ));
+        }
+        attempts.insert(attempt, Open { sandbox, reader, checkpoints, worker });
+        Closing { hosted, attempt }
+    };
+    // A stream across a cut link neither ends nor fails.
+    loop {
+        sleep(PING_EVERY).await;
+        let others = sources.lock().clone().into_iter().filter(|source| source != node.address());
+        let ping = async |source: String| peers.ping(&source).await.err().map(|_| source);
+        let mut pings: FuturesUnordered<_> = others.map(ping).collect();
+        while let Some(pinged) = pings.next().await {
+            if let Some(unheard) = pinged {
+                return Ok(unheard);
+            }
+        }
+    }
+}
+
+/// Notes the members whose stages this one reads. They are few unless the query shuffles many rows.
+struct Noting<C> {
+    channels: C,
+    sources: Arc<Mutex<BTreeSet<String>>>,
+}
+
+#[async_trait]
+impl<C: ChannelResolver + Send + Sync> ChannelResolver for Noting<C> {
+    async fn get_worker_client_for_url(
+        &self,
+        url: &Url,
+    ) -> datafusion::common::Result<Box<dyn WorkerChannel>> {
+        self.sources.lock().insert(url[Position::BeforeHost..Position::AfterPort].into());
+        self.channels.get_worker_client_for_url(url).await
+    }
+}
+
+struct Closing<'a> {
+    hosted: &'a Hosted,
+    attempt: Uuid,
+}
+
+impl Drop for Closing<'_> {
+    /// The attempt leaves the list before its sandbox closes, so no report can vouch for a stream that the
+    /// closing cut short. Its plans may hold gigabytes, which are not freed on a network thread.
+    fn drop(&mut self) {
+        let Some(Open { sandbox, worker, checkpoints, .. }) =
+            self.hosted.attempts.lock().remove(&self.attempt)
+        else {
+            return;
+        };
+        drop(sandbox);
+        tokio::task::spawn_blocking(move || drop(worker));
+        tokio::spawn(async move {
+            sleep(CHECKPOINTS_WAIT).await;
+            drop(checkpoints);
+        });
+    }
+}

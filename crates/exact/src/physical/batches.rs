@@ -1,0 +1,90 @@
+//! Rows that travel inside a plan.
+
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{ArrayRef, RecordBatch, new_empty_array};
+use arrow::datatypes::SchemaRef;
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use ballpark_error::Result;
+use bytes::Bytes;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+
+use super::{Leaf, LeafExec};
+
+pub type BatchesExec = LeafExec<Arc<Batches>>;
+
+pub struct Batches {
+    pub schema: SchemaRef,
+    pub batches: Vec<RecordBatch>,
+    encoded: OnceLock<Result<Bytes>>,
+}
+
+impl Batches {
+    pub fn new(schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {
+        Self { schema, batches, encoded: OnceLock::new() }
+    }
+
+    /// Each batch gets a buffer of its own. DataFusion would count a shared one once for each.
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let reader = StreamReader::try_new(bytes, None)?;
+        Ok(Self::new(reader.schema(), reader.collect::<Result<_, _>>()?))
+    }
+
+    pub fn encode(&self) -> Result<Bytes> {
+        let encode = || {
+            let mut writer = StreamWriter::try_new(Vec::new(), &self.schema)?;
+            self.batches.iter().try_for_each(|batch| writer.write(batch))?;
+            Ok(writer.into_inner()?.into())
+        };
+        self.encoded.get_or_init(encode).clone()
+    }
+
+    pub fn count(&self) -> usize {
+        self.batches.iter().map(RecordBatch::num_rows).sum()
+    }
+
+    /// In parts, of which there is at least one.
+    pub fn column(&self, at: usize) -> Vec<ArrayRef> {
+        let parts = self.batches.iter().map(|batch| batch.column(at).clone());
+        parts.chain([new_empty_array(self.schema.field(at).data_type())]).collect()
+    }
+}
+
+impl fmt::Debug for Batches {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} rows", self.count())
+    }
+}
+
+impl BatchesExec {
+    pub fn of(rows: Arc<Batches>) -> Arc<dyn ExecutionPlan> {
+        let schema = rows.schema.clone();
+        LeafExec::plan(rows, schema, 1)
+    }
+}
+
+impl Leaf for Arc<Batches> {
+    const NAME: &'static str = "BatchesExec";
+
+    fn describe(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{self:?}")
+    }
+
+    fn execute(
+        &self,
+        _: usize,
+        schema: SchemaRef,
+        _: Arc<TaskContext>,
+    ) -> datafusion::common::Result<SendableRecordBatchStream> {
+        let batches = futures::stream::iter(self.batches.clone().into_iter().map(Ok));
+        Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches)))
+    }
+
+    fn rows(&self) -> Option<usize> {
+        Some(self.count())
+    }
+}

@@ -1,0 +1,75 @@
+//! How our own steps travel to workers.
+
+use std::sync::Arc;
+
+use ballpark_error::Error;
+use bytes::Bytes;
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion_proto::bytes::physical_plan_from_bytes_with_extension_codec;
+use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
+use serde::{Deserialize, Serialize};
+
+use super::fragment::{Fragment, FragmentExec, Steps};
+use super::opaque::OpaqueExec;
+use super::{Batches, BatchesExec};
+use crate::scan::{Scan, ScanExec, Unit};
+
+#[derive(Serialize, Deserialize)]
+enum Step {
+    Opaque,
+    Scan(Arc<Scan>),
+    Batches(Bytes),
+    Fragment { steps: Bytes, id: u128, units: Vec<Arc<Unit>>, replayed: Vec<usize>, streams: usize },
+}
+
+#[derive(Debug)]
+pub struct Codec;
+
+impl PhysicalExtensionCodec for Codec {
+    fn try_decode(
+        &self,
+        bytes: &[u8],
+        inputs: &[Arc<dyn ExecutionPlan>],
+        context: &TaskContext,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(match (postcard::from_bytes(bytes).map_err(Error::bug)?, inputs) {
+            (Step::Opaque, [input]) => OpaqueExec::over(input.clone()),
+            (Step::Scan(scan), []) => ScanExec::of(scan)?,
+            (Step::Batches(rows), []) => BatchesExec::of(Arc::new(Batches::decode(&rows)?)),
+            (Step::Fragment { steps, id, units, replayed, streams }, []) => {
+                let plan = physical_plan_from_bytes_with_extension_codec(&steps, context, self)?;
+                Fragment { steps: Arc::new(Steps::decoded(plan, id)), units, replayed, streams }.into_plan()
+            }
+            _ => return internal_err!("a step has the wrong number of inputs"),
+        })
+    }
+
+    fn try_encode(
+        &self,
+        node: Arc<dyn ExecutionPlan>,
+        bytes: &mut Vec<u8>,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<()> {
+        let step = if node.is::<OpaqueExec>() {
+            Step::Opaque
+        } else if let Some(ScanExec { leaf, .. }) = node.downcast_ref() {
+            Step::Scan(leaf.clone())
+        } else if let Some(BatchesExec { leaf, .. }) = node.downcast_ref() {
+            Step::Batches(leaf.encode()?)
+        } else if let Some(FragmentExec { leaf, .. }) = node.downcast_ref() {
+            let Fragment { steps, units, replayed, streams } = leaf.clone();
+            let (steps, id) = steps
+                .encoded()
+                .cloned()
+                .ok_or_else(|| internal_datafusion_err!("a fragment cannot travel"))?;
+            Step::Fragment { steps, id, units, replayed, streams }
+        } else {
+            return internal_err!("{} cannot travel", node.name());
+        };
+        postcard::to_io(&step, bytes).map_err(Error::bug)?;
+        Ok(())
+    }
+}

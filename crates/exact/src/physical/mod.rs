@@ -1,0 +1,20 @@
+//! From an optimized plan to one that runs.
+//!
+//! DataFusion makes the physical plan, and datafusion-distributed cuts it into stages (`session`). Before they place
+//! any shuffle, the steps that need none are fused with their scans (`fuse`) into a leaf that they cannot see into: a
+//! *fragment* (`fragment`). A fragment runs where its rows are, and what it has given survives a loss (`checkpoint`).
+
+mod batches;
+mod checkpoint;
+mod codec;
+mod fragment;
+mod fuse;
+mod interrupt;
+mod leaf;
+mod opaque;
+mod session;
+
+pub use self::batches::{Batches, BatchesExec};
+pub use self::checkpoint::{Checkpoint, Checkpoints};
+pub use self::leaf::{Leaf, LeafExec, extension};
+pub use self::session::{Joins, Member, Planner, Setting};

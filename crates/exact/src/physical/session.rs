@@ -1,0 +1,289 @@
+//! How DataFusion is set up for an attempt, and how it comes to a plan whose tasks sit with their rows.
+//!
+//! Task `i` of every stage runs on member `i`. So the scans of one stage, and the router, agree on where
+//! each task is without telling each other.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, LazyLock};
+
+use async_trait::async_trait;
+use ballpark_error::Error;
+use datafusion::catalog::Session;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::context::QueryPlanner;
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{
+    SendableRecordBatchStream, SessionState, SessionStateBuilder, SessionStateDefaults,
+};
+use datafusion::logical_expr::{AggregateUDF, LogicalPlan, ScalarUDF};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::{ExecutionPlan, Partitioning, displayable, execute_stream};
+use datafusion::prelude::SessionConfig;
+use datafusion_distributed::{
+    ChannelResolver, DesiredTaskCountEvent, DesiredTaskCountEventResponse, DistributedConfig, DistributedExt,
+    DistributedLeafExec, DistributedTaskContext, RouteTasksEvent, RouteTasksEventResponse,
+    ScaleUpLeafNodeEvent, ScaleUpLeafNodeEventResponse, SessionStateBuilderExt, Worker, WorkerQueryContext,
+};
+use datafusion_proto::bytes::physical_plan_to_bytes_with_extension_codec;
+use url::Url;
+
+use super::codec::Codec;
+use super::fragment::{Fragment, FragmentExec};
+use super::fuse::Fuse;
+use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
+use super::opaque::HideFacts;
+use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
+use crate::node::Sandbox;
+use crate::optimize::Estimated;
+use crate::scan::{Pieces, Reader, SMALL_ROWS};
+
+/// How many streams each task works on at once.
+const STREAMS: usize = 4;
+/// A shuffle has one receiver for each so many batches. Every sender streams to every receiver, so a small shuffle
+/// among hundreds of workers would be nearly all set-up.
+const BATCHES_A_RECEIVER: f64 = 32.0;
+/// A plan that handles fewer has one stream, and so no need to repartition.
+const BATCHES_A_STREAM: f64 = 6.0;
+/// What a task may have received from one other task and not yet used.
+const BUFFER_BYTES: usize = 4 << 20;
+const BATCH_ROWS: usize = 8192;
+/// DataFusion does not count the batches on their way between operators, dozens to a stream.
+const BATCH_BYTES: usize = 4 << 20;
+/// So on a small node they are smaller.
+const BATCHES_IN_MEMORY: usize = 512;
+/// A batch has at least one row, so a node must be able to hold this many of the widest.
+const ROWS_IN_MEMORY: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Joins {
+    Hash,
+    /// Slower, but able to spill.
+    SortMerge,
+}
+
+/// What all the sessions of one attempt on one node share.
+pub struct Setting {
+    config: SessionConfig,
+    environment: Arc<RuntimeEnv>,
+}
+
+impl Setting {
+    pub fn new(
+        row_bytes: usize,
+        channels: impl ChannelResolver + Send + Sync + 'static,
+        reader: &Arc<Reader>,
+        sandbox: &Sandbox,
+    ) -> Result<Self> {
+        if row_bytes > ballpark_memory::total() / ROWS_IN_MEMORY {
+            let message = format!("one row may take {} MiB; use fewer columns of long text", row_bytes >> 20);
+            return Err(Error::user("too_large", message).into());
+        }
+        let mut distributed = DistributedConfig::default();
+        distributed.collect_metrics = false;
+        distributed.worker_connection_buffer_budget_bytes = BUFFER_BYTES;
+        // It would give a union's branches different tasks, away from their rows.
+        distributed.children_isolator_unions = false;
+        let batch_bytes = BATCH_BYTES.min(ballpark_memory::total() / BATCHES_IN_MEMORY);
+        let mut config = SessionConfig::new()
+            .with_target_partitions(STREAMS)
+            .with_batch_size((batch_bytes / row_bytes.max(1)).clamp(1, BATCH_ROWS))
+            .with_extension(reader.clone())
+            .with_distributed_option_extension(distributed)
+            .with_distributed_user_codec(Codec)
+            .with_distributed_channel_resolver(channels);
+        // DataFusion's two planners disagree on whether some CASE can be NULL, and would fail the query for it.
+        config.options_mut().execution.skip_physical_aggregate_schema_check = true;
+        // A file for each batch that a repartition spills. With two files open, its reader can wait at the end of the
+        // first for a batch that is in the second, and the writers wait for the reader.
+        config.options_mut().set("datafusion.execution.max_spill_file_size_bytes", "1")?;
+        // An array is far quicker than a hash table, however few of its places are used, while it fits in a cache.
+        config.options_mut().execution.perfect_hash_join_small_build_threshold = 1 << 19;
+        config.options_mut().execution.perfect_hash_join_min_key_density = 0.02;
+        // These filters are filled in through shared memory, from the rows that one task has seen.
+        let optimizer = &mut config.options_mut().optimizer;
+        optimizer.enable_dynamic_filter_pushdown = false;
+        optimizer.enable_join_dynamic_filter_pushdown = false;
+        optimizer.enable_topk_dynamic_filter_pushdown = false;
+        optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+        // These push a LIMIT too far: through one window into another that looks ahead, and through a DISTINCT.
+        optimizer.enable_window_limits = false;
+        optimizer.enable_topk_aggregation = false;
+        Ok(Self { config, environment: sandbox.environment.clone() })
+    }
+
+    fn builder(&self, config: SessionConfig) -> SessionStateBuilder {
+        static SCALARS: LazyLock<Vec<Arc<ScalarUDF>>> = LazyLock::new(|| {
+            let ours = ballpark_plan::scalar_functions().into_iter().chain([while_open()]).map(Arc::new);
+            SessionStateDefaults::default_scalar_functions().into_iter().chain(ours).collect()
+        });
+        static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
+            let mut all = SessionStateDefaults::default_aggregate_functions();
+            all.extend(ballpark_plan::aggregate_functions().into_iter().map(Arc::new));
+            all.iter().flat_map(|function| [function.clone(), Stoppable::of(function)]).collect()
+        });
+        SessionStateBuilder::new()
+            .with_scalar_functions(SCALARS.clone())
+            .with_aggregate_functions(AGGREGATES.clone())
+            .with_window_functions(SessionStateDefaults::default_window_functions())
+            .with_runtime_env(self.environment.clone())
+            .with_config(config)
+    }
+
+    /// Compressing takes a tenth of a shuffle's CPU, which is worth it only to spare a network.
+    pub fn sending_from(mut self, address: &str) -> Result<Self> {
+        if address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback()) {
+            self.config.set_distributed_compression(None)?;
+        }
+        Ok(self)
+    }
+
+    /// Of the configuration that the worker offers, only the task's place is kept. The rest points back at
+    /// the worker, and that cycle would keep the plans of a closed sandbox for ever.
+    pub fn into_worker(mut self, checkpoints: Arc<Checkpoints>) -> Worker {
+        self.config.set_extension(checkpoints);
+        let environment = self.environment.clone();
+        let session = move |mut offered: WorkerQueryContext| {
+            let place =
+                offered.builder.config().as_ref().and_then(|c| c.get_extension::<DistributedTaskContext>());
+            let place =
+                place.ok_or_else(|| DataFusionError::Internal("a task has no place in its stage".into()));
+            std::future::ready(
+                place.map(|place| self.builder(self.config.clone().with_extension(place)).build()),
+            )
+        };
+        Worker::from_session_builder(session).with_runtime_env(environment)
+    }
+
+    pub fn into_planner(mut self, members: Vec<Member>, pieces: Arc<Pieces>, joins: Joins) -> Planner {
+        self.config.options_mut().optimizer.prefer_hash_join = joins == Joins::Hash;
+        Planner { setting: self, members: members.into(), pieces, joins }
+    }
+}
+
+pub struct Member {
+    pub address: String,
+    /// From the query's earlier attempts.
+    pub checkpoints: Vec<Checkpoint>,
+}
+
+pub struct Planner {
+    setting: Setting,
+    members: Arc<[Member]>,
+    pieces: Arc<Pieces>,
+    joins: Joins,
+}
+
+impl Planner {
+    pub fn batch_rows(&self) -> usize {
+        self.setting.config.batch_size()
+    }
+
+    /// On the members if that is possible and worth while, and otherwise here.
+    pub async fn execute(
+        &self,
+        Estimated { plan, estimate }: &Estimated,
+    ) -> Result<SendableRecordBatchStream> {
+        let batches = |rows: f64| rows / self.batch_rows() as f64;
+        let is_small = batches(estimate.below.scanned.max(estimate.below.shuffled).max(estimate.rows))
+            < BATCHES_A_STREAM;
+        // Only with several streams does DataFusion choose a join that can spill.
+        let streams = if is_small && self.joins == Joins::Hash { 1 } else { STREAMS };
+        let config = self.setting.config.clone().with_target_partitions(streams);
+        let mut session =
+            self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
+        let logical = stoppable(plan.clone())?;
+        let mut physical = session.query_planner().create_physical_plan(&logical, &session).await?;
+        tracing::debug!(?estimate.below, "planned\n{}", displayable(physical.as_ref()).indent(false));
+        if estimate.below.scanned >= SMALL_ROWS as f64 && !self.members.is_empty() && can_travel(&physical) {
+            let receivers = (batches(estimate.below.shuffled) / BATCHES_A_RECEIVER).ceil().max(1.0) as usize;
+            let planned = self.setting.builder(config).with_query_planner(Arc::new(Planned(physical)));
+            session = pinned(planned, &self.members, receivers)?;
+            physical = session.query_planner().create_physical_plan(&logical, &session).await?;
+        }
+        execute_stream(physical, session.task_ctx())
+    }
+
+    fn rules(&self) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+        let mut rules = PhysicalOptimizer::new().rules;
+        // It moves a filter through a projection by the bare names of its columns, and so takes `a.x` for `b.x`.
+        // Filters have already been moved in the logical plan.
+        rules.retain(|rule| !rule.name().starts_with("FilterPushdown") && rule.name() != "join_selection");
+        let places_shuffles = rules.iter().position(|rule| rule.name() == "EnsureRequirements");
+        let at = places_shuffles.expect("DataFusion has this rule");
+        rules.splice(at..at, [Arc::new(Fuse(self.pieces.clone())) as _, Arc::new(HideFacts) as _]);
+        rules.push(Arc::new(YieldAfterJoins));
+        rules
+    }
+}
+
+/// A stage can be read only once, and a recursive query reads its inputs again and again.
+fn can_travel(plan: &Arc<dyn ExecutionPlan>) -> bool {
+    plan.exists(|node| Ok(node.is::<RecursiveQueryExec>())).is_ok_and(|recursive| !recursive)
+        && physical_plan_to_bytes_with_extension_codec(plan.clone(), &Codec).is_ok()
+}
+
+/// Hands datafusion-distributed a plan that is already made.
+#[derive(Debug)]
+struct Planned(Arc<dyn ExecutionPlan>);
+
+#[async_trait]
+impl QueryPlanner for Planned {
+    async fn create_physical_plan(&self, _: &LogicalPlan, _: &dyn Session) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self.0.clone())
+    }
+}
+
+fn pinned(builder: SessionStateBuilder, members: &Arc<[Member]>, receivers: usize) -> Result<SessionState> {
+    let urls = members.iter().map(|member| Url::parse(&format!("https://{}", member.address)));
+    let urls = urls.collect::<Result<Vec<_>, _>>().map_err(Error::bug)?;
+    let (members, all) = (members.clone(), members.len());
+
+    let count = move |DesiredTaskCountEvent { plan, .. }: DesiredTaskCountEvent| {
+        let is_shuffle = |step: &&Arc<dyn ExecutionPlan>| {
+            step.downcast_ref::<RepartitionExec>()
+                .is_some_and(|it| matches!(it.partitioning(), Partitioning::Hash(..)))
+        };
+        Some(Ok(match plan.downcast_ref::<FragmentExec>() {
+            Some(it) if it.leaf.scanned_rows() >= SMALL_ROWS as usize => {
+                DesiredTaskCountEventResponse::desired(all)
+            }
+            _ if plan.is::<FragmentExec>() || plan.is::<BatchesExec>() => {
+                DesiredTaskCountEventResponse::desired(1)
+            }
+            _ => plan
+                .children()
+                .iter()
+                .any(is_shuffle)
+                .then(|| DesiredTaskCountEventResponse::maximum(receivers))?,
+        }))
+    };
+    let spread = move |ScaleUpLeafNodeEvent { plan, task_count, .. }: ScaleUpLeafNodeEvent| {
+        let tasks: Vec<_> = match plan.downcast_ref::<FragmentExec>() {
+            Some(it) => it.leaf.dealt(&members[..task_count]).into_iter().map(Fragment::into_plan).collect(),
+            None => {
+                let nothing = BatchesExec::of(Arc::new(Batches::new(
+                    plan.downcast_ref::<BatchesExec>()?.schema(),
+                    Vec::new(),
+                )));
+                (0..task_count).map(|task| if task == 0 { plan.clone() } else { nothing.clone() }).collect()
+            }
+        };
+        let leaf = DistributedLeafExec::try_new(plan.clone(), tasks);
+        Some(leaf.map(|leaf| ScaleUpLeafNodeEventResponse::new(Arc::new(leaf))))
+    };
+    let route = move |event: RouteTasksEvent| {
+        Some(Ok(RouteTasksEventResponse::new(urls[..event.task_count].to_vec())))
+    };
+
+    Ok(builder
+        .with_distributed_planner()
+        .with_distributed_max_tasks_per_stage(all)?
+        .with_distributed_desired_task_count_handler(count)
+        .with_distributed_scale_up_leaf_node_handler(spread)
+        .with_distributed_route_tasks_handler(route)
+        .build())
+}
