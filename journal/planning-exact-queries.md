@@ -28,7 +28,7 @@ Every answer was equal to DuckDB's.
 | TPC-H, scale 3 | 36 | 8.8 | 5.9 |
 | TPC-DS, scale 10 | | 265 | 339 |
 | The same without query 22, on which DuckDB took 140 | | 253 | 199 |
-| TPC-H, scale 10 | | 25 | 25 |
+| TPC-H, scale 10 | | 18 | 18 |
 
 The rows for scale 3 are from before keys of text filtered anything. That took TPC-DS 4 from 3.6 times DuckDB's CPU to 0.9.
 With 6 GiB a node at scale 10, all 99 finish: 39 takes 1.4 core-seconds and 72 takes 4.5, while 67 spills and takes 133.
@@ -43,4 +43,5 @@ put to three layouts. All 730 that DuckDB answered in two seconds were equal.
 At scale 3, TPC-DS 17, 25, 29 and 72 had estimates, and took 12 to 150 core-seconds, since each sends a whole table of sales to every
 worker before its first round. The exact-only path answers them in 0.4 to 4.5 at scale 10. So a plan that would gather
 so much is refused its estimates (`online/source.rs`). The first rule counted only the copies, and caught TPC-H 9 too, whose
-online plan costs only twice DuckDB's. A side with many rows for each key now counts for more.
+online plan cost only twice DuckDB's at scale 3. A side with many rows for each key now counts for more, and 9 keeps its
+estimates. That has a price: at scale 10 it takes 32 core-seconds, where the exact-only path took 7.7 and DuckDB 7.2.

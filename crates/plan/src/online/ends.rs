@@ -115,7 +115,7 @@ impl Reckoner<'_> {
     }
 
     /// The duration that an interval was made from. Anything else is left as it is.
-    fn duration_in<'e>(self, span: &'e Expr) -> &'e Expr {
+    fn duration_in(self, span: &Expr) -> &Expr {
         let from = match (span, Kernel::called_by(span)) {
             (_, Some((Kernel::InDays, [from]))) => from,
             (Expr::Cast(cast), _) if matches!(cast.field.data_type(), DataType::Interval(_)) => &cast.expr,
