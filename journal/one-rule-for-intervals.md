@@ -67,25 +67,28 @@ before. With blocks it took 1.67.
 
 ## The result
 
-At `f8a9913`, with 100 million events and 40 runs of each query:
+At `9ac9434`, after [the search](misleading-the-rule.md), with 100 million events and 40 runs of each query. In brackets is `f8a9913`, before it.
 
 | Layout | Headline, lanes 1 to 20 | Lanes 21 to 500 | The median query | Target: 1.4, 3, and ±40% |
 |---|---|---|---|---|
-| by own key | 1.09 at ±0.68% | 1.80 at ±18% | 1.10 | met |
-| by business key | 1.14 at ±0.67% | 1.90 at ±20% | 1.14 | met |
-| undeclared | 1.13 at ±0.67% | 1.81 at ±17% | 1.13 | met |
-| by join key | 1.43 | 9.2 at ±377% | 1.43 | **missed**, by choice of unit |
+| by own key | 1.24 (1.09) | 2.03 at ±20% (1.80 at ±18%) | 1.22 | met |
+| by business key | 1.12 (1.14) | 2.12 at ±22% (1.90 at ±20%) | 1.12 | met |
+| undeclared | 1.13 (1.13) | 2.07 at ±21% (1.81 at ±17%) | 1.13 | met |
+| by join key | 1.59 (1.43) | 9.3 at ±405% (9.2 at ±377%) | 1.59 | **missed**, by choice of unit |
 
-Someone who had not seen the design wrote [five data sets](ordinary-tables) with nine everyday queries each. With 20 million rows and 12 runs,
+By join key the headline is usable after 34 million rows of 400 million events, and 42 to 45 million of 1.6 billion, where it took 152 million. Most of
+that growth is the finite population: 34 million is a seventh of its rows. Its CPU still doubles, from 1.8 to 4 core-seconds.
+
+Someone who had not seen the design wrote [five data sets](ordinary-tables) with nine everyday queries each. With 20 million rows and 30 runs,
 which is too few to judge a query of one row:
 
 | Data | The median query | The worst |
 |---|---|---|
-| retail | 1.33 | 2.4 |
+| retail | 1.07 | 2.6 |
 | clicks | 1.07 | 1.3 |
-| payments | 1.13 | **5.1** |
-| telemetry | 1.17 | 1.6 |
-| rides | 1.09 | 2.2 |
+| payments | 1.27 | **7.0**, and 5.0 |
+| telemetry | 1.18 | 1.6 |
+| rides | 1.07 | 2.5 |
 
 The payments are in many currencies, and its worst queries keep only dollars. Their bound is then that of an amount in the currency with the largest
 numbers, since a column has one span whatever the query's filters.

@@ -113,9 +113,7 @@ def test_a_query_leaves_a_coordinator_that_is_cut_off(cluster, means):
             [BINARY, "query", BY_REGION], env=cluster.environment, stdout=subprocess.PIPE
         )
         first = json.loads(program.stdout.readline())
-        psutil.Process(program.pid).suspend()
         cluster.seem_cut_off(first["query_id"])
-        psutil.Process(program.pid).resume()
         eventually(lambda: len(cluster.coordinators_of(first["query_id"])) == 2)
     assert list(map(tuple, json.loads(program.stdout.readlines()[-1])["rows"])) == means
 
@@ -146,7 +144,7 @@ def test_a_reply_that_comes_before_the_upload_ends_is_heard(cluster):
     files = [cluster.folder.parent / "sales.parquet"] * 50
     assert "nowhere" in cluster.run("load", "early", *files, "--shard-key", "nowhere", check=False)
     cluster.run("load", "early", files[0], "--load-id", "one")
-    assert "used before" in cluster.run("load", "early", *files[:2], "--load-id", "one", check=False)
+    assert "used before" in cluster.run("load", "early", *files, "--load-id", "one", check=False)
 
 
 def test_the_shell_completes_tables_and_columns(cluster, tmp_path):

@@ -511,6 +511,13 @@ def one_of_the_analysts_is_refused(history):
 
 
 @caught_by("overload_is_borne", "strangers")
+def a_resumed_query_is_refused(history):
+    flood(history)
+    at = next(at for at, event in enumerate(history.events) if event["event"] == "refused")
+    history.events.insert(at, history.events[at] | {"event": "sent", "resumes": True, "coordinator": "any"})
+
+
+@caught_by("overload_is_borne", "strangers")
 def the_overload_was_none(history):
     flood(history, overload={"rate": 10, "served": 1})
 

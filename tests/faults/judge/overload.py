@@ -1,6 +1,7 @@
 """What is promised when more is asked than the cluster can serve."""
 
 import math
+from itertools import pairwise
 
 from .analysts import percentile
 from .history import History, Query, is_usable
@@ -27,6 +28,9 @@ def overload_is_borne(history: History):
     for query in history.queries:
         if query["by"] not in ("overload", "recovery") and (refusals := query.all("refused")):
             yield refusals[0], f"{query} was refused in the phase {query['by']!r}"
+        for sent, reply in pairwise(query.events):
+            if sent.get("resumes") and reply["event"] == "refused" and reply["status"] == 429:
+                yield reply, f"{query} was refused, though it was only carrying on"
     begins, ends = phases["overload"]
     if (offered := len(_waits(history, "overload")) / (ends - begins)) < 0.9 * EXCESS * capacity:
         yield end, f"only {offered:.1f} queries a second were asked, of a capacity of {capacity:.1f}"
