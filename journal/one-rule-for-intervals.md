@@ -92,3 +92,18 @@ which is too few to judge a query of one row:
 
 The payments are in many currencies, and its worst queries keep only dollars. Their bound is then that of an amount in the currency with the largest
 numbers, since a column has one span whatever the query's filters.
+
+## What it cost
+
+`8cd8b4f` and `158f469` in turn, three times each, on a quiet machine with 60 million events. That is before the search's mends. The mix, in core-seconds:
+
+| Layout | To usable: old | New | To exact: old | New |
+|---|---|---|---|---|
+| by join key | 0.35 to 0.38 | 0.35 to 0.39 | 0.79 to 0.91 | 0.84 to 1.03 |
+| by own key | 1.74 to 1.86 | 0.35 to 0.40 | 3.8 to 4.9 | 3.4 to 3.7 |
+| by business key | 1.92 to 2.19 | 0.46 to 0.57 | 4.5 to 5.0 | 2.5 to 2.7 |
+| undeclared | 1.76 to 1.84 | 0.35 to 0.39 | 4.0 to 4.8 | 3.6 to 3.7 |
+
+Loading took as long as before. **Some queries lost**, where a table with small keys is now cut into single rows, which means that every round touches every page.
+By join key, `revenue_by_month` takes 0.41 to be usable where it took 0.17, and 1.3 to be exact where it took 0.25. `price_against_market` takes twice as much to be exact.
+A query on the fault suite's meter readings that joins nothing went from 0.23 to 0.60. Keys are kept whole from a size of table on, which no run has tuned: choosing by cost is left to do.

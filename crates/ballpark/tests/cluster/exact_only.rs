@@ -177,7 +177,7 @@ fn a_large_query_takes_every_worker_and_a_small_one_reads_from_those_that_it_lea
     must_be_exact_only(&harness, &sql.replace("GROUP", "WHERE day < DATE '2026-01-20' GROUP"))?;
     must_be_exact_only(&harness, "SELECT DISTINCT v FROM other")?;
     let members = logged(&harness, "an exact attempt begins", "members")?;
-    ensure!(matches!(members[..], [17.., 1.., 1..16]), "{members:?}");
+    ensure!(matches!(members[..], [17..=20, 1..=20, 1..16]), "{members:?}");
     Ok(())
 }
 
