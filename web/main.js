@@ -37,7 +37,7 @@ function redraw() {
     if (missing) byId('seek').textContent = visible(`Read on for ${missing.column} ${missing.values}`);
     const asChart = byId('as-chart').checked;
     [byId('grid').hidden, byId('chart').hidden] = [asChart, !asChart];
-    if (trail?.last) drawVerdict(trail, query.focus);
+    if (trail?.last) drawVerdict(trail, query);
     if (hasTable) [plot, grid, ...(asChart ? [chart] : [])].forEach((part) => part.draw(trail));
   });
 }
@@ -49,6 +49,7 @@ function run() {
   query = {
     sql,
     until: Number(byId('until').value) || undefined,
+    largest: byId('largest').value,
     max_rows: Number(byId('max-rows').value),
     max_step: byId('slowly').checked ? 0.01 : undefined,
   };
@@ -85,10 +86,12 @@ async function follow() {
   await refresh();
 }
 
-/** To the chosen error if it is not yet there, and otherwise to exact. */
+/** To the chosen error if the chosen groups may not be there yet, and otherwise to exact. */
 function carryOn() {
   const [until, error] = [Number(byId('until').value), trail.last.relative_error ?? Infinity];
-  query.until = until && until < error ? until : undefined;
+  const largest = byId('largest').value;
+  query.until = until && (until < error || largest !== query.largest) ? until : undefined;
+  query.largest = largest;
   follow();
 }
 
@@ -138,7 +141,8 @@ function showPage(name) {
 
 /** A link carries the query, never the token, and opening it runs nothing. */
 async function share() {
-  history.replaceState(null, '', `#${new URLSearchParams({ sql: editor.text, until: byId('until').value })}`);
+  const link = { sql: editor.text, until: byId('until').value, largest: byId('largest').value };
+  history.replaceState(null, '', `#${new URLSearchParams(link)}`);
   toast((await copy(location.href)) ? 'Link copied.' : 'The link is in the address bar.');
 }
 
@@ -166,6 +170,7 @@ function openLink() {
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.has('sql')) editor.text = link.get('sql');
   byId('until').value = link.get('until') ?? '';
+  byId('largest').value = link.get('largest') ?? '20';
   refresh();
 }
 

@@ -18,9 +18,9 @@ export function announce(look, word, detail, notice, inputs = {}) {
   );
 }
 
-export function drawVerdict(trail, focus) {
+export function drawVerdict(trail, query) {
   const update = trail.last;
-  const [look, word, ...details] = judge(update, msToExact(trail.moments), focus);
+  const [look, word, ...details] = judge(update, msToExact(trail.moments), query);
   announce(
     look,
     word,
@@ -30,9 +30,10 @@ export function drawVerdict(trail, focus) {
   );
 }
 
-function judge(update, msToExact, focus) {
+function judge(update, msToExact, { focus, largest }) {
   const { state, rows, groups, unreachable, relative_error: error } = update;
-  const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : 'largest groups';
+  const bySize = { 20: 'largest groups', all: 'groups seen so far' }[largest] ?? `${largest} largest groups`;
+  const groupsJudged = focus ? visible(`${focus.column} ${focus.values}`) : bySize;
   const bounds =
     error === null
       ? `no bounds on ${focus ? '' : 'the '}${groupsJudged}`

@@ -18,7 +18,7 @@ from datetime import date, datetime, timezone
 from decimal import Decimal
 from functools import cache
 from http.client import HTTPResponse
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -89,6 +89,7 @@ class Client:
         *,
         confidence: float = 0.95,
         seed: int | None = None,
+        largest: int | Literal["all"] | None = None,
         max_rows: int | None = None,
         max_step: float | None = None,
         focus: tuple[str, Iterable[object]] | None = None,
@@ -97,6 +98,7 @@ class Client:
 
         `parameters` are the values of `$1`, `$2` and so on. A list stands for its items, as in `IN $1`.
 
+        `largest` is how many of the largest groups `until` and `relative_error` are about: 20 unless it is given.
         `max_rows` is how many groups an estimate carries: by default 1,000 when iterating, and all of them
         for `until`. `max_step` is the largest share of an input to read between two updates. `focus`, such as
         `("lane_id", [417, 9])`, names groups to read first, which then decide `until` in place of the largest.
@@ -106,6 +108,7 @@ class Client:
             "parameters": [_parameter(value) for value in parameters] or None,
             "confidence": confidence,
             "seed": seed,
+            "largest": largest,
             "max_rows": max_rows,
             "max_step": max_step,
             "focus": focus and {"column": focus[0], "values": [str(value) for value in focus[1]]},

@@ -35,6 +35,8 @@ TABLES = {
                 (3, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)
                 ) t (id, flag, small, big, ratio, price, day, moment, label)""",
 }
+#: One group is nearly all of it. Those of the shops are too small for a sample to come within 1%.
+LOPSIDED = "SELECT GREATEST(shop, 19900) AS shops, AVG(amount) AS mean FROM sales GROUP BY 1 ORDER BY 1"
 BY_REGION = "SELECT region, AVG(amount) AS mean FROM sales GROUP BY region ORDER BY region"
 KINDS = "SELECT * FROM kinds ORDER BY id"
 

@@ -44,6 +44,18 @@ def test_signing_in(page, cluster):
     expect(page.locator("#tables")).to_contain_text("sales")
 
 
+def test_all_groups_can_be_asked_for_after_the_largest(page):
+    page.get_by_label("Stop at").select_option("0.01")
+    page.get_by_label("Small steps").check()
+    run(page, "SELECT LEAST(shop // 900, 21) + shop // 19999 AS shops, AVG(amount) FROM sales GROUP BY 1")
+    expect_state(page, "Estimate")
+    page.get_by_label("Groups that must be that close").select_option("all")
+    with page.expect_request("**/v1/query") as request:
+        page.get_by_text("Carry on").click()
+    assert request.value.post_data_json.items() >= {"largest": "all", "until": 0.01}.items()
+    expect_state(page, "Exact")
+
+
 def test_an_estimate_has_bars_a_plot_and_bounds_in_its_export(page, reference):
     page.get_by_label("Stop at").select_option("0.01")
     page.get_by_label("Small steps").check()

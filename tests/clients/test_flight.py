@@ -3,7 +3,7 @@ from contextlib import contextmanager
 
 import pytest
 from adbc_driver_flightsql import dbapi
-from conftest import BY_REGION, KINDS, eventually, require_estimate
+from conftest import BY_REGION, KINDS, LOPSIDED, eventually, require_estimate
 
 
 @contextmanager
@@ -45,6 +45,13 @@ def test_parameters(cluster, reference):
 def test_a_header_asks_for_an_estimate(cluster, reference):
     with connect(cluster, until="1%") as cursor:
         require_estimate(cursor.execute(BY_REGION).fetchall(), reference)
+
+
+def test_a_header_says_how_many_groups_must_be_close(cluster):
+    for largest, is_estimate in [("1", True), ("all", False)]:
+        with connect(cluster, until="1%", largest=largest) as cursor:
+            _, _, low, high = cursor.execute(LOPSIDED).fetchall()[0]
+            assert (low < high) == is_estimate
 
 
 def test_tables_can_be_made_and_browsed(cluster):

@@ -8,7 +8,7 @@ import pandas as pd
 import psycopg
 import pytest
 import sqlalchemy
-from conftest import BY_REGION, KINDS, address, eventually, require_estimate
+from conftest import BY_REGION, KINDS, LOPSIDED, address, eventually, require_estimate
 
 
 def psql(cluster, *commands):
@@ -84,6 +84,14 @@ def test_exact_unless_told_to_stop(db, reference, means):
     assert notices == ["this result is exact"]
     db.execute("RESET ballpark.until")
     assert db.execute(BY_REGION).fetchall() == means
+
+
+def test_a_setting_says_how_many_groups_must_be_close(db):
+    db.execute("SET ballpark.until = '1%'")
+    for largest, is_estimate in [("1", True), ("'all'", False)]:
+        db.execute(f"SET ballpark.largest = {largest}")
+        _, _, low, high = db.execute(LOPSIDED).fetchall()[0]
+        assert (low < high) == is_estimate
 
 
 def test_statements_without_rows(db):

@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 from ballpark._client import _read_rows
-from conftest import BY_REGION, HOSTILE, KINDS, ROOT, eventually, require_estimate
+from conftest import BY_REGION, HOSTILE, KINDS, LOPSIDED, ROOT, eventually, require_estimate
 
 
 @pytest.fixture
@@ -33,6 +33,10 @@ def test_until_gives_bounds_as_columns(client, reference):
         list(answer.to_pandas()) == answer.to_polars().columns == ["region", "mean", "mean_low", "mean_high"]
     )
     require_estimate(answer.to_polars().rows(), reference)
+
+
+def test_largest_says_how_many_groups_must_be_close(client):
+    assert [client.query(LOPSIDED, largest=n).until(0.01).state for n in (1, "all")] == ["stopped", "exact"]
 
 
 def test_a_focus_adds_its_groups_to_those_shown(client):

@@ -8,7 +8,7 @@ import ballpark
 import pexpect
 import psutil
 import pyte
-from conftest import BINARY, BY_REGION, KINDS, eventually, require_estimate
+from conftest import BINARY, BY_REGION, KINDS, LOPSIDED, eventually, require_estimate
 
 
 class Terminal:
@@ -80,6 +80,12 @@ def test_pipes_get_plain_text(cluster, reference):
     require_estimate([(region, *map(float, numbers)) for region, *numbers in rows], reference)
     assert cluster.run("query", "--format", "csv", input="SELECT 1 AS a; SELECT\n';' AS b") == "a\n1\nb\n;\n"
     assert "did you mean" in cluster.run("query", KINDS.replace("*", "lable"), check=False).lower()
+
+
+def test_a_flag_or_a_command_says_how_many_groups_must_be_close(cluster):
+    ask = ["query", "--format", "csv", "--until", "1%"]
+    assert "mean_low" in cluster.run(*ask, "--largest", "1", LOPSIDED)
+    assert "mean_low" not in cluster.run(*ask, "--largest", "1", input=f"\\largest all\n{LOPSIDED}")
 
 
 def test_several_files_are_one_load(cluster, tmp_path):

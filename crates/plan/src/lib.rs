@@ -20,7 +20,7 @@ mod statement;
 mod write;
 
 pub use dialect::{Extreme, aggregate_functions, scalar_functions};
-pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Stop};
+pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Largest, Stop};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
 pub use sql::{

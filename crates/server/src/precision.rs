@@ -1,17 +1,19 @@
 //! How exact an answer must be, for the protocols whose requests have no place to say so.
 //!
-//! The same three settings come as PostgreSQL's `SET` and start-up options, and as Flight SQL's headers.
+//! The same settings come as PostgreSQL's `SET` and start-up options, and as Flight SQL's headers.
 
 use ballpark_cluster::QueryRequest;
 use ballpark_error::{Error, Result};
+use ballpark_plan::Largest;
 
 use crate::text::parse_share;
 
-pub const SETTINGS: [&str; 3] = ["until", "confidence", "bounds"];
+pub const SETTINGS: [&str; 4] = ["until", "largest", "confidence", "bounds"];
 
 #[derive(Clone, Copy)]
 pub struct Precision {
     pub until: Option<f64>,
+    pub largest: Largest,
     pub confidence: f64,
     /// Some tools fail on a column that they did not ask for.
     pub bounds: bool,
@@ -19,7 +21,8 @@ pub struct Precision {
 
 impl Default for Precision {
     fn default() -> Self {
-        Self { until: None, confidence: QueryRequest::default().confidence, bounds: true }
+        let QueryRequest { until, largest, confidence, .. } = QueryRequest::default();
+        Self { until, largest, confidence, bounds: true }
     }
 }
 
@@ -28,6 +31,7 @@ impl Precision {
         match (name, value.to_lowercase().as_str()) {
             ("until", "off" | "exact") => self.until = None,
             ("until", share) => self.until = Some(parse_share(share)?),
+            ("largest", count) => self.largest = count.parse()?,
             ("confidence", share) => self.confidence = parse_share(share)?,
             ("bounds", "on" | "true") => self.bounds = true,
             ("bounds", "off" | "false") => self.bounds = false,
@@ -40,6 +44,7 @@ impl Precision {
     pub fn show(&self, name: &str) -> Option<String> {
         Some(match name {
             "until" => self.until.map_or("exact".into(), |until| until.to_string()),
+            "largest" => self.largest.to_string(),
             "confidence" => self.confidence.to_string(),
             "bounds" => if self.bounds { "on" } else { "off" }.into(),
             _ => return None,

@@ -115,14 +115,14 @@ impl Gateway {
     async fn last_update(
         &self,
         sql: &str,
-        Precision { until, confidence, .. }: Precision,
+        Precision { until, largest, confidence, .. }: Precision,
         caller: &Caller,
         earshot: Earshot,
     ) -> Result<Update> {
         // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
         let max_rows = if until.is_some() { usize::MAX } else { 1 };
         let updates = self.query(
-            QueryRequest { until, confidence, max_rows, ..QueryRequest::new(sql) },
+            QueryRequest { until, largest, confidence, max_rows, ..QueryRequest::new(sql) },
             caller,
             earshot,
         );

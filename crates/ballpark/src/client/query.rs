@@ -4,6 +4,7 @@ use std::io::{ErrorKind, IsTerminal, Write, stdout};
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
+use ballpark_plan::Largest;
 use futures::TryStreamExt;
 use serde_json::Value;
 
@@ -20,6 +21,9 @@ pub struct Options {
     /// Stop once the largest groups are within this relative error, such as 1% [default: run to exact]
     #[arg(long, value_parser = ballpark_server::parse_share)]
     pub until: Option<f64>,
+    /// How many of the largest groups that is about: a number, or all
+    #[arg(long, default_value_t)]
+    pub largest: Largest,
     /// ndjson prints every update, csv the last [default: table on a terminal, otherwise ndjson]
     #[arg(long)]
     pub format: Option<Format>,
@@ -53,9 +57,9 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     let on_terminal = stdout().is_terminal();
     let format = options.format.unwrap_or(if on_terminal { Format::Table } else { Format::Ndjson });
     let mut screen = (on_terminal && format == Format::Table).then(Screen::new);
-    let Options { until, confidence, seed, max_rows, max_step, .. } = *options;
-    let query = Query { until, confidence, seed, max_step, ..Query::new(sql) };
-    let query = Query { max_rows: max_rows.unwrap_or(query.max_rows), ..query };
+    let Options { until, largest, confidence, seed, max_rows, max_step, .. } = *options;
+    let query = Query { until, largest, confidence, seed, max_step, ..Query::new(sql) };
+    let query = Query { max_rows: max_rows.unwrap_or(query.max_rows.max(largest.count())), ..query };
 
     let mut last = None;
     let following = async {

@@ -16,6 +16,7 @@ use super::query::{Format, Options, show};
 const HELP: &str = r"End a statement with a semicolon. Ctrl-C cancels it. Tab completes names.
   \d [TABLE]      list the tables, or one table's columns
   \until 1%|off   stop each query once it is this close
+  \largest N|all  how many of the largest groups must be that close
   \format NAME    table, ndjson or csv
   \q              leave";
 
@@ -78,6 +79,7 @@ async fn obey(client: &Client, entry: &str, options: &mut Options) -> Result<()>
         [r"\d", table] => show(client, &format!("DESCRIBE {table}"), options).await?,
         [r"\until", "off"] => options.until = None,
         [r"\until", share] => options.until = Some(ballpark_server::parse_share(share)?),
+        [r"\largest", count] => options.largest = count.parse()?,
         [r"\format", name] => {
             options.format =
                 Some(Format::from_str(name, true).map_err(|why| Error::user("bad_request", why))?);

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use ballpark_larkspur::{DataSet, Part};
-use ballpark_referee::State;
+use ballpark_referee::{Interval, State};
 use serde_json::json;
 
 use crate::harness::Harness;
@@ -18,6 +18,26 @@ fn until_stops_a_query_once_it_is_usable() -> Result<()> {
     assert_eq!(last.state, State::Stopped);
     assert!(last.inputs["shipment_events"] < 0.5, "{:?}", last.inputs);
     assert!(harness.question("weights", SQL)?.is_usable(&last));
+    Ok(())
+}
+
+/// Group `g` has about one row in `2^g`, and the smallest few have too few rows for any sample to do.
+#[test]
+fn until_waits_for_as_many_of_the_largest_groups_as_were_asked_for() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    let rows = "SELECT bit_count(xor(i, i + 1)) AS g, (hash(i) % 1000)::INTEGER AS v FROM range(3000000) r(i)";
+    harness.load("facts", rows, "")?;
+    let sql = "SELECT g, AVG(v) FROM facts GROUP BY g ORDER BY g";
+    let ask = |largest| json!({"sql": sql, "until": 0.02, "largest": largest, "max_step": 0.01, "seed": 1});
+    let close_groups = |largest| -> Result<usize> {
+        let last = harness.client().query(ask(largest))?.finish()?;
+        assert_eq!(last.state, State::Stopped);
+        let intervals = last.table.rows.iter().map_while(|row| Interval::of(&row[1]));
+        Ok(intervals.take_while(|it| it.high - it.low <= 0.02 * (it.high + it.low)).count())
+    };
+    assert!((2..7).contains(&close_groups(json!(2))?) && close_groups(json!("7"))? >= 7);
+    assert_eq!(harness.client().query(ask(json!("all")))?.finish()?.state, State::Exact);
+    assert!([json!(0), json!(1.5), json!("most")].into_iter().all(|it| harness.client().query(ask(it)).is_err()));
     Ok(())
 }
 

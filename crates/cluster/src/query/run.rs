@@ -48,8 +48,8 @@ pub(super) enum Ending {
 
 impl Run {
     pub fn asked(&self) -> Asked {
-        let QueryRequest { confidence, max_rows, .. } = self.request;
-        Asked { confidence, max_rows, interest: self.interest.lock().clone() }
+        let QueryRequest { confidence, max_rows, largest, .. } = self.request;
+        Asked { confidence, max_rows, largest, interest: self.interest.lock().clone() }
     }
 
     /// Publishes the first update.

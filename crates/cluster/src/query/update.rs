@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Answer, Interest, Source};
+use ballpark_plan::{Answer, Interest, Largest, Source};
 use serde::{Deserialize, Serialize};
 
 /// Reads from the JSON body of a query request.
@@ -18,6 +18,8 @@ pub struct QueryRequest {
     pub seed: Option<u64>,
     /// Stop once usable at this relative half-width. Runs to exact if absent.
     pub until: Option<f64>,
+    /// The groups that must be that close.
+    pub largest: Largest,
     /// How many groups an inexact update carries.
     pub max_rows: usize,
     /// The groups to put first, in place of the largest.
@@ -53,6 +55,7 @@ impl Default for QueryRequest {
             confidence: 0.95,
             seed: None,
             until: None,
+            largest: Largest::default(),
             max_rows: 1000,
             focus: None,
             resume: None,

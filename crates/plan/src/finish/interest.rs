@@ -1,6 +1,8 @@
-//! The groups that an analyst has asked to have first. They take the place of the largest: it is their bounds
+//! The groups that an analyst cares about: so many of the largest, or some that are named. It is their bounds
 //! that make the answer usable, and so theirs that the next rounds are aimed at.
 
+use std::fmt;
+use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, Scalar as Datum, StringArray};
@@ -8,9 +10,62 @@ use arrow::compute::kernels::cmp::eq;
 use ballpark_error::{Error, Result};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::{Finish, MOST_CONTENDERS, Output, View};
 use crate::{Scalar, widen};
+
+/// How many of the groups with the most joined rows must be precise. It is written as a number, or as `all`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Value", into = "String")]
+pub struct Largest(usize);
+
+impl Largest {
+    /// Of those that the sample has met. No sample can tell which groups it lacks.
+    const ALL: Self = Self(usize::MAX);
+
+    pub fn count(self) -> usize {
+        self.0
+    }
+}
+
+impl Default for Largest {
+    fn default() -> Self {
+        Self(20)
+    }
+}
+
+impl FromStr for Largest {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text.parse() {
+            Ok(count) if count > 0 => Ok(Self(count)),
+            _ if text.eq_ignore_ascii_case("all") => Ok(Self::ALL),
+            _ => Err(Error::user("bad_request", "largest must be a number of groups, such as 500, or all")),
+        }
+    }
+}
+
+impl TryFrom<Value> for Largest {
+    type Error = Error;
+
+    fn try_from(value: Value) -> Result<Self> {
+        value.as_str().map_or_else(|| value.to_string().parse(), str::parse)
+    }
+}
+
+impl fmt::Display for Largest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if *self == Self::ALL { f.write_str("all") } else { self.0.fmt(f) }
+    }
+}
+
+impl From<Largest> for String {
+    fn from(largest: Largest) -> Self {
+        largest.to_string()
+    }
+}
 
 /// The groups in which a column of the answer has one of these values, written as text.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

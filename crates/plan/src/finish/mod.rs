@@ -29,12 +29,10 @@ use crate::{Scalar, widen};
 pub(crate) use aggregate::Aggregate;
 use delta::Cell;
 use formula::Formula;
-pub use interest::Interest;
+pub use interest::{Interest, Largest};
 use luck::{Criterion, Threshold};
 use view::View;
 
-/// How many of the largest groups must be precise for an answer to be usable.
-const LARGEST: usize = 20;
 const MOST_CONTENDERS: usize = 64;
 /// So many groups are merged, evaluated or sorted between two chances to stop.
 pub const GROUPS_IN_A_STEP: usize = 64 << 10;
@@ -47,6 +45,8 @@ pub type Stop<'a> = &'a dyn Fn() -> Result<()>;
 pub struct Asked {
     pub confidence: f64,
     pub max_rows: usize,
+    pub largest: Largest,
+    /// Takes the place of the largest groups.
     pub interest: Option<Interest>,
 }
 
@@ -64,11 +64,11 @@ pub struct Answer {
     pub rows: RecordBatch,
     /// For each column; present for those that are estimated.
     pub bounds: Vec<Option<Bounds>>,
-    /// The worst relative half-width among the 20 largest groups. `None` while one of them has no interval.
+    /// The worst relative half-width among the largest groups. `None` while one of them has no interval.
     pub error: Option<Width>,
     /// How many rows there would be without `max_rows`.
     pub groups: usize,
-    /// The groups that may yet prove to be among those 20, by index, each with its worst relative half-width.
+    /// The groups that may yet prove to be among the largest, by index, each with its worst relative half-width.
     /// Empty if they are too many to tell apart.
     pub contenders: Vec<(u32, Option<Width>)>,
 }
@@ -199,7 +199,7 @@ impl Finish {
         &self,
         groups: &Groups,
         estimator: &dyn Estimator,
-        &Asked { confidence, max_rows, ref interest }: &Asked,
+        &Asked { confidence, max_rows, largest, ref interest }: &Asked,
         stop: Stop,
     ) -> Result<Answer> {
         let floats =
@@ -210,7 +210,7 @@ impl Finish {
         let returned = self.returned(&view, estimator, passing.clone())?;
         let met = interest.as_ref().map(|interest| interest.among(&view, &returned)).transpose()?;
         let (count, is_known) = (returned.len(), met.as_ref().is_none_or(|met| met.are_all));
-        let (mut shown, mut largest) = self.choose(&view, estimator, returned, max_rows)?;
+        let (mut shown, mut largest) = self.choose(&view, estimator, returned, max_rows, largest.count())?;
         let rivals = match met {
             None => rivals(&view, estimator, &largest, confidence)?,
             Some(met) => {
@@ -272,24 +272,25 @@ impl Finish {
         self.fetch.is_some() || self.skip > 0
     }
 
-    /// Which of the returned `rows` to show, and the largest of them all.
+    /// Which of the returned `rows` to show, and so many of the largest of them all.
     fn choose(
         &self,
         view: &View,
         estimator: &dyn Estimator,
         rows: Vec<u32>,
         max_rows: usize,
+        largest: usize,
     ) -> Result<(Vec<u32>, Vec<u32>)> {
         let size = |group| estimator.total(group, 0);
         let mut by_size =
-            view.largest(&rows, size, if self.order.is_empty() { max_rows.max(LARGEST) } else { LARGEST })?;
+            view.largest(&rows, size, if self.order.is_empty() { max_rows.max(largest) } else { largest })?;
         let mut shown = match (self.order.is_empty(), self.is_cut()) {
             (true, _) => by_size.clone(),
             (false, true) => rows,
             (false, false) => self.ordered(view, rows, Some(max_rows))?,
         };
         shown.truncate(max_rows);
-        by_size.truncate(LARGEST);
+        by_size.truncate(largest);
         Ok((shown, by_size))
     }
 
