@@ -20,6 +20,8 @@ const ROWS_PER_SLICE: u64 = 128 << 10;
 /// A round reads a pair of every partition, so where those are many, slices shrink to keep the first one to this.
 const FIRST_ROUND_ROWS: u64 = 16 << 20;
 const LEAST_SLICE_ROWS: u64 = 32 << 10;
+/// A pair of such slices costs about as much to read as its partition does to visit, so smaller ones would save little.
+const FINE_SLICE_ROWS: u64 = 8 << 10;
 /// With fewer slices than this, the first round would be over a sixteenth of the data.
 const LEAST_GRAIN: u64 = 32;
 /// The finest grain that `max_step` can ask for.
@@ -58,6 +60,13 @@ impl Sampling {
         Self { seed, partitions, grain: grain as u32, is_census: false }
     }
 
+    /// Finer, if one pair of every partition would otherwise be far more than the `wanted` rows, of so many.
+    pub fn fine(self, rows: u64, wanted: u64) -> Self {
+        let slice_rows = (wanted / u64::from(self.partitions)).max(FINE_SLICE_ROWS);
+        let for_size = (rows / u64::from(self.partitions) / slice_rows).min(FINEST_GRAIN);
+        Self { grain: self.grain.max(for_size.next_power_of_two() as u32), ..self }
+    }
+
     /// For a table of so many rows that is read whole: as few slices as keep each of the usual size.
     pub fn census(self, rows: u64) -> Self {
         let for_size = rows / u64::from(self.partitions) / ROWS_PER_SLICE;
@@ -72,6 +81,11 @@ impl Sampling {
     /// Pairs of slices in each partition.
     pub fn pairs(&self) -> u32 {
         self.grain / 2
+    }
+
+    /// In one pair of one partition, of a table of so many.
+    pub fn pair_rows(&self, rows: u64) -> f64 {
+        rows as f64 / f64::from(self.partitions) / f64::from(self.pairs())
     }
 
     /// The slices of one partition, in the order they are drawn.

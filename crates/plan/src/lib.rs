@@ -27,5 +27,5 @@ pub use sql::{
     check_limits, condition, plan, plan_avoiding, plan_exactly, quoted, relations_read, stored_type_named,
     type_name,
 };
-pub use statement::{ExactPlan, KeyOfAGroup, OnlinePlan, Statement};
+pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};
 pub use write::{CorrectionPlan, Rewrite, Write};

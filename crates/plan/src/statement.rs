@@ -72,8 +72,17 @@ pub struct OnlinePlan {
     pub second_pass: Option<ExactPlan>,
     /// Present if each group lies within one value of the driver's shard key, and so may be read whole at once.
     pub key_of_a_group: Option<KeyOfAGroup>,
+    pub expected: Expected,
     /// What is read and how each join is made, in lines of words.
     pub explanation: Vec<String>,
+}
+
+/// Guesses from statistics. They decide only how much the first round reads.
+#[derive(Clone, Copy, Debug)]
+pub struct Expected {
+    pub groups: f64,
+    /// The share of the driver's rows that pass its filters.
+    pub passing: f64,
 }
 
 #[derive(Clone, Copy, Debug)]

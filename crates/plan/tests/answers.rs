@@ -69,7 +69,12 @@ fn estimate(sql: &str, known: Known, max_rows: usize) -> Answer {
         measures: (0..plan.recipe.measures.len()).map(totals).collect(),
     };
     plan.finish
-        .estimate(&groups, &known, &Asked { confidence: 0.95, max_rows, largest: Default::default(), interest: None }, &|| Ok(()))
+        .estimate(
+            &groups,
+            &known,
+            &Asked { confidence: 0.95, max_rows, largest: Default::default(), interest: None },
+            &|| Ok(()),
+        )
         .unwrap()
 }
 

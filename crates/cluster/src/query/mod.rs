@@ -7,6 +7,7 @@
 mod admission;
 mod analysis;
 mod cancel;
+mod costs;
 mod metrics;
 mod online;
 mod pacing;
@@ -15,6 +16,7 @@ mod publisher;
 mod registry;
 mod resume;
 mod ripple;
+mod rounds;
 mod route;
 mod run;
 mod statement;

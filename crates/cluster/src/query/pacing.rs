@@ -18,12 +18,16 @@ use std::iter::successors;
 
 use ballpark_estimate::{Sampling, Width};
 use ballpark_execute::{Contender, Extent};
+use ballpark_plan::{Expected, Largest};
 
 /// Fewer pairs than this, over all partitions, give no interval.
 const LEAST_PAIRS: u32 = 32;
 
 /// Reading this many rows costs less than another round would.
 const TRIFLE: u64 = 1 << 20;
+
+/// One more round costs as much as reading this many rows of each partition.
+const VISIT_ROWS: f64 = 32e3;
 
 /// Aim this far inside the target, since falling just short costs a whole round.
 const MARGIN: f64 = 0.95;
@@ -33,7 +37,7 @@ const MARGIN: f64 = 0.95;
 const TOLERABLE_WASTE: f64 = 0.3;
 
 /// A focused value is read as if it varied this much more than it seems to, so that it need not be come back for.
-const AMPLY: f64 = 1.4;
+const AMPLY: f64 = 0.4;
 
 const MOST_GROWTH: f64 = 32.0;
 const LEAST_GROWTH: f64 = 1.1;
@@ -48,6 +52,7 @@ pub(super) const MOST_STEPS: usize = 48;
 
 pub(super) struct Pacing {
     sampling: Sampling,
+    driver_rows: u64,
     rows: u64,
     /// The most pairs that the client allows in one round.
     step: u32,
@@ -55,9 +60,9 @@ pub(super) struct Pacing {
 
 impl Pacing {
     /// `rows` is what all the rounds together will read.
-    pub fn new(sampling: Sampling, rows: u64, max_step: Option<f64>) -> Self {
+    pub fn new(sampling: Sampling, (driver_rows, rows): (u64, u64), max_step: Option<f64>) -> Self {
         let step = max_step.map_or(u32::MAX, |step| (step * f64::from(sampling.pairs())) as u32).max(1);
-        Self { sampling, rows, step }
+        Self { sampling, driver_rows, rows, step }
     }
 
     /// For rounds that the client is not shown, whose steps it has no reason to limit.
@@ -68,6 +73,10 @@ impl Pacing {
     /// The pairs to have read after the next round, to bring `error` down to `target`.
     fn toward(&self, target: f64, done: u32, error: Option<Width>) -> u32 {
         let (read, all) = (f64::from(done), f64::from(self.sampling.pairs()));
+        // In pairs: what a round costs however little it reads, and a round of the usual slices.
+        let visit = VISIT_ROWS / self.sampling.pair_rows(self.driver_rows);
+        let usual = Sampling::choose(0, self.sampling.partitions, self.driver_rows, None);
+        let usual = all / f64::from(usual.pairs());
         let wanted = match error {
             _ if self.rows <= TRIFLE => all,
             _ if done == 0 => f64::from(LEAST_PAIRS) / f64::from(self.sampling.partitions),
@@ -75,12 +84,13 @@ impl Pacing {
                 let needed = |error: Width| all * error.fraction_for(MARGIN * target, read / all);
                 // Two standard errors of a deviation that was measured on so many pairs.
                 let doubt = (2.0 / (read * f64::from(self.sampling.partitions))).sqrt().min(0.5);
-                let (likely, surely) = (needed(error), needed(error.misjudged(1.0 - doubt)));
-                let is_tolerable = likely - surely <= (TOLERABLE_WASTE * likely).max(2.0 * read);
-                let aim = if is_tolerable { likely } else { surely };
-                aim.clamp(LEAST_GROWTH * read, MOST_GROWTH * read)
+                let [surely, likely, amply] =
+                    [at_least(error, doubt), error, at_most(error, doubt)].map(needed);
+                let is_tolerable = likely - surely <= (TOLERABLE_WASTE * likely).max(2.0 * read).max(visit);
+                let aim = if is_tolerable { amply.min(likely + visit / 2.0) } else { surely };
+                aim.clamp(LEAST_GROWTH * read, MOST_GROWTH * read.max(usual))
             }
-            _ => BLIND_GROWTH * read,
+            _ => (BLIND_GROWTH * read).max(usual),
         };
         self.sampling.pairs().min(wanted.ceil() as u32)
     }
@@ -113,25 +123,30 @@ impl Pacing {
         for it in wanting {
             let ample = it
                 .error
-                .map_or(horizon, |error| self.toward(target, pairs_of(it), Some(error.misjudged(AMPLY))));
+                .map_or(horizon, |error| self.toward(target, pairs_of(it), Some(at_most(error, AMPLY))));
             wanted.ahead.insert(it.value, ample.min(horizon).max(pairs_of(it)));
         }
         wanted
     }
 
     /// The ends of the next rounds on the way to `wanted`: one, unless it is the client's step that limits them.
-    pub fn steps(&self, done: &Extent, wanted: &Extent, affordable: u32) -> VecDeque<Extent> {
+    /// A round can afford so many pairs for all rows, or so many under a focus.
+    pub fn steps(&self, done: &Extent, wanted: &Extent, affordable: [u32; 2]) -> VecDeque<Extent> {
         let step = |done: &Extent| self.step(done, wanted, affordable);
-        let next = |done: &Extent| (self.step < affordable && !done.reaches(wanted)).then(|| step(done));
+        let is_limited = self.step < affordable[usize::from(!wanted.ahead.is_empty())];
+        let next = |done: &Extent| (is_limited && !done.reaches(wanted)).then(|| step(done));
         successors(Some(step(done)), next).take(MOST_STEPS).collect()
     }
 
-    fn step(&self, done: &Extent, wanted: &Extent, affordable: u32) -> Extent {
-        let is_even = wanted.ahead.is_empty();
-        let pairs = if is_even { self.limit(done.pairs, wanted.pairs, affordable) } else { done.pairs };
+    /// No value goes ahead before all rows are as far as is wanted.
+    fn step(&self, done: &Extent, wanted: &Extent, [even, focused]: [u32; 2]) -> Extent {
+        let is_even = wanted.ahead.is_empty() || wanted.pairs > done.pairs;
+        let pairs = if is_even { self.limit(done.pairs, wanted.pairs, even) } else { done.pairs };
         let mut next = Extent { pairs, ahead: done.ahead.clone() };
-        for (&value, &goal) in wanted.ahead.iter().filter(|&(&value, &goal)| goal > done.of(Some(value))) {
-            next.ahead.insert(value, self.limit(done.of(Some(value)), goal, affordable));
+        for (&value, &goal) in wanted.ahead.iter().filter(|_| pairs >= wanted.pairs) {
+            if goal > next.of(Some(value)) {
+                next.ahead.insert(value, self.limit(next.of(Some(value)), goal, focused));
+            }
         }
         next.ahead.retain(|_, ahead| *ahead > pairs);
         next
@@ -144,6 +159,24 @@ impl Pacing {
     }
 }
 
+/// The driver's rows that a question is likely to need, before any has been read. Values are taken to vary as much as
+/// their mean, so that ±1% takes 40,000 rows of a group. The least of the largest 20 of 2,000 groups has at most one
+/// row in 20, and one in 2,000 if all are alike. The guess lies between: one in 200, and so 8 million rows.
+pub(super) fn likely_need(Expected { groups, passing }: Expected, largest: Largest, target: f64) -> u64 {
+    let one_in = (groups * groups.min(largest.count() as f64)).sqrt();
+    ((2.0 / target).powi(2) * one_in / passing) as u64
+}
+
+/// A relative error, if its measured part was too wide by the share `doubt`, and the estimate too near zero.
+fn at_least(error: Width, doubt: f64) -> Width {
+    error.misjudged(1.0 - doubt).map(|width| width / (1.0 + error.measured))
+}
+
+/// And the other way about.
+fn at_most(error: Width, doubt: f64) -> Width {
+    error.misjudged(1.0 + doubt).map(|width| width / (1.0 - error.measured).max(f64::EPSILON))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -151,7 +184,7 @@ mod tests {
     /// The ends of the rounds until 1%, for a query whose error would be `spread` after one pair of many.
     fn rounds(grain: u32, rows: u64, spread: f64, max_step: Option<f64>) -> Vec<u32> {
         let sampling = Sampling { seed: 0, partitions: 32, grain, is_census: false };
-        let pacing = Pacing::new(sampling, rows, max_step);
+        let pacing = Pacing::new(sampling, (rows, rows), max_step);
         let (mut ends, mut done, mut error) = (Vec::new(), 0, None);
         while done < sampling.pairs() && error.is_none_or(|error| error > 0.01) {
             done = pacing.limit(done, pacing.evenly_toward(0.01, done, error.map(Width::plain)), u32::MAX);
@@ -171,6 +204,12 @@ mod tests {
     }
 
     #[test]
+    fn the_worked_example_of_a_likely_need() {
+        let need = |groups, passing| likely_need(Expected { groups, passing }, Largest::default(), 0.01);
+        assert_eq!([need(1.0, 1.0), need(5.0, 0.5), need(2000.0, 1.0)], [40_000, 400_000, 8_000_000]);
+    }
+
+    #[test]
     fn small_or_hopeless_data_goes_straight_to_exact() {
         assert_eq!(rounds(32, 100_000, 1.0, None), [16]);
         assert_eq!(rounds(32, 20_000_000, 1.0, None), [1, 16]);
@@ -181,11 +220,14 @@ mod tests {
         let steps = |max_step, goal, affordable| {
             let pacing = Pacing::new(
                 Sampling { seed: 0, partitions: 32, grain: 256, is_census: false },
-                1 << 30,
+                (1 << 30, 1 << 30),
                 max_step,
             );
             Vec::from_iter(
-                pacing.steps(&Extent::even(10), &Extent::even(goal), affordable).iter().map(|it| it.pairs),
+                pacing
+                    .steps(&Extent::even(10), &Extent::even(goal), [affordable; 2])
+                    .iter()
+                    .map(|it| it.pairs),
             )
         };
         assert_eq!(steps(Some(0.02), 15, 90), [12, 14, 15]);
@@ -197,8 +239,11 @@ mod tests {
     #[test]
     fn no_round_exceeds_the_step_or_what_is_affordable() {
         assert_eq!(rounds(32, 100_000, 1.0, Some(0.25)), [4, 8, 12, 16]);
-        let pacing =
-            Pacing::new(Sampling { seed: 0, partitions: 32, grain: 256, is_census: false }, 1 << 30, None);
+        let pacing = Pacing::new(
+            Sampling { seed: 0, partitions: 32, grain: 256, is_census: false },
+            (1 << 30, 1 << 30),
+            None,
+        );
         assert_eq!(pacing.limit(10, 110, 90), 60);
         assert_eq!(pacing.limit(10, 110, 0), 11);
     }

@@ -34,8 +34,17 @@ impl Route {
     }
 
     pub fn add_round(&mut self, from: &Extent, to: &Extent) {
-        let mut leg = to.clone();
-        leg.ahead.retain(|&value, pairs| *pairs > from.of(Some(value)));
+        if to.pairs > from.pairs {
+            self.add_leg(Extent::even(to.pairs));
+        }
+        let mut focused = to.clone();
+        focused.ahead.retain(|&value, pairs| *pairs > from.of(Some(value)));
+        if !focused.ahead.is_empty() {
+            self.add_leg(focused);
+        }
+    }
+
+    fn add_leg(&mut self, mut leg: Extent) {
         match self.0.last_mut() {
             Some(last) if last.ahead.is_empty() == leg.ahead.is_empty() => {
                 last.pairs = leg.pairs;

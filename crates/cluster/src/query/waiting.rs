@@ -40,7 +40,7 @@ impl Online<'_> {
         choose: impl Fn(Layout) -> Layout,
     ) -> Result<()> {
         let coordinator = self.run.coordinator.clone();
-        let partitions = self.sampling.partitions as usize;
+        let partitions = self.rounds.sampling.partitions as usize;
         // A stage that waits out an outage gives its place up, so as not to hold up queries of other tables.
         let mut place =
             Some(coordinator.queries.throttle.admit(stage.priority, self.run.urgent, partitions).await);

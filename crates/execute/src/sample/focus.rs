@@ -48,6 +48,13 @@ impl Extent {
         self.ahead.values().copied().fold(self.pairs, u32::max)
     }
 
+    /// The least that reaches as far, in slices so many times as large.
+    pub fn coarser(&self, times: u32) -> Self {
+        let pairs = self.pairs.div_ceil(times);
+        let ahead = self.ahead.iter().map(|(&value, ahead)| (value, ahead.div_ceil(times)));
+        Self { pairs, ahead: ahead.filter(|&(_, ahead)| ahead > pairs).collect() }
+    }
+
     /// Whether no row of `goal` is left to read.
     pub fn reaches(&self, goal: &Self) -> bool {
         self.span(goal).is_empty()

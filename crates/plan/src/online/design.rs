@@ -38,6 +38,7 @@ const MOST_STEPS: i32 = 32;
 /// so in an aligned join, whose partners would otherwise be sought one by one. That keeps keys at any size of table.
 const ROWS_PER_KEY_ROW: u64 = 64 << 10;
 const ROWS_PER_BLOCK_ROW: u64 = 4 << 20;
+const USUAL_PARTITIONS: u32 = 32;
 const KEY_ROWS: RangeInclusive<u64> = 2..=64;
 const BLOCK_ROWS: RangeInclusive<u64> = 1..=16;
 /// Too few for a sample of one key to mean much.
@@ -147,7 +148,8 @@ impl Design {
 /// reads most pages anyway.
 fn units(facts: &Facts, step: &Step, groups_are_keys: bool, partitions: u32) -> Units {
     let is_small = |key| facts.table_rows() <= SMALL_KEY_ROWS * facts.distinct(key);
-    let rows = facts.scanned_rows() as u64 / u64::from(partitions.max(1));
+    // The same rows must cost no more to sample for lying in more partitions.
+    let rows = facts.scanned_rows() as u64 / u64::from(partitions.clamp(1, USUAL_PARTITIONS));
     let key_rows = if step.aligned_inputs().len() > 1 { u64::MAX } else { rows / ROWS_PER_KEY_ROW };
     Units {
         most_key_rows: key_rows.clamp(*KEY_ROWS.start(), *KEY_ROWS.end()),

@@ -41,7 +41,7 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 
 use crate::sql::Reference;
-use crate::{Finish, Input, KeyOfAGroup, OnlinePlan, Source};
+use crate::{Expected, Finish, Input, KeyOfAGroup, OnlinePlan, Source};
 use chain::Chain;
 use design::Design;
 pub use flatten::{Outline, constants};
@@ -96,6 +96,11 @@ pub fn plan(
         KeyOfAGroup::Filtered => true,
     });
     let (mut sums, aggregates) = Sums::of(&query.groups, &query.aggregates, &chain, &scope)?;
+    let expected = Expected {
+        groups: query.groups.iter().map(|key| ranges::distinct(key, &scope)).product(),
+        passing: ranges::expected_rows(chain.driver, &scope)
+            / scope.facts(chain.driver).scanned_rows().max(1.0),
+    };
     let design = Design::of(&chain, &sums, &scope);
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
@@ -119,6 +124,7 @@ pub fn plan(
         schema,
         second_pass: None,
         key_of_a_group,
+        expected,
     };
     Ok((plan, second_pass))
 }

@@ -59,6 +59,8 @@ pub struct Case {
     pub shape: String,
     /// A column, then its values.
     pub focus: Vec<String>,
+    /// Its rounds are as large as the engine makes them.
+    pub is_paced: bool,
     /// The flags of a cluster of its own.
     cluster: Option<String>,
     pub sql: String,
@@ -74,6 +76,7 @@ impl Case {
                 title: title.into(),
                 shape: shape.into(),
                 focus: focus.split_whitespace().map(String::from).collect(),
+                is_paced: option == "paced",
                 cluster: option.strip_prefix("cluster ").map(String::from),
                 sql: sql.into(),
             }

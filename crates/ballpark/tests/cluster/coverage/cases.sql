@@ -1,6 +1,7 @@
 -- Each paragraph is a case: its title, after a colon any words that its EXPLAIN must hold, and its query.
 -- Every aggregate column is judged on its own. After a semicolon may come "focus" with a column and its values, which
--- are then all that is judged; or "cluster" with flags, for a case that needs a cluster of its own.
+-- are then all that is judged; or "cluster" with flags, for a case that needs a cluster of its own; or "paced", for one
+-- whose rounds are left to the engine.
 
 -- Ample evidence
 SELECT AVG(bell) AS mean, SUM(bell) AS total, SUM(price) / SUM(bell) AS ratio FROM skewed
@@ -380,3 +381,12 @@ SELECT alike, AVG(bell) AS mean FROM crowd GROUP BY alike HAVING ROUND(AVG(bell)
 
 -- The lowest 5 of 400 equal counts
 SELECT alike, COUNT(*) AS n FROM crowd GROUP BY alike ORDER BY n, alike LIMIT 5
+
+-- Paced, and usable after a small first round; paced
+SELECT AVG(amount) AS mean, SUM(amount) AS total FROM plenty
+
+-- Paced, and harder than its plan expects; paced
+SELECT SUM(CASE WHEN g > 32 THEN amount ELSE 0 END) AS total FROM plenty
+
+-- Paced, with many groups; paced
+SELECT g, AVG(amount) AS mean FROM plenty GROUP BY g

@@ -287,3 +287,8 @@ SELECT i AS id, i * 7 + 1 AS ref FROM range(480000) r(i)
 
 -- crowd --shard-key id
 SELECT i AS id, pick(i, 1, 400) AS alike, alike % 2 AS region, 100 * pick(i, 2, 2) AS bell FROM range(2000000) r(i)
+
+-- plenty --shard-key k
+SELECT IF(uniform(i, 0) < 0.02, zipf(i, 1, 30), i // 3) AS k, zipf(i, 2, 40) AS g,
+  IF(uniform(i, 3) < 0.00001, 50000, round(40 * pareto(i // 3, 4, 3) + 20 * uniform(i, 5)))::INTEGER AS amount
+FROM range(20000000) r(i)

@@ -29,6 +29,7 @@ pub struct Trial {
     request: Value,
     /// The error at which the analyst stops.
     target: f64,
+    is_paced: bool,
 }
 
 impl Trial {
@@ -52,7 +53,11 @@ impl Trial {
             }
             None => json!({"sql": sql, "without": without, "max_rows": MAX_ROWS}),
         };
-        let mut trial = Self { client, columns: question.by_column(), question, request, target: USABLE };
+        let (columns, is_paced) = (question.by_column(), case.is_paced);
+        let mut trial = Self { client, columns, question, request, target: USABLE, is_paced };
+        if is_paced {
+            return Ok(trial);
+        }
         // Most of these tables are too small to give 1% before the end. There the analyst settles for what a
         // pilot run reached halfway, so that when she stops is still a matter of luck.
         let pilot = trial.estimates(u32::MAX.into())?;
@@ -92,7 +97,8 @@ impl Trial {
 
     fn ask(&self, seed: u64, rounds: u32) -> Result<impl Iterator<Item = Result<Update>>> {
         let mut request = self.request.clone();
-        (request["seed"], request["max_step"]) = (seed.into(), f64::from(rounds).recip().into());
+        let step = (!self.is_paced).then(|| f64::from(rounds).recip());
+        (request["seed"], request["max_step"]) = (seed.into(), step.into());
         self.client.query(request)
     }
 

@@ -73,10 +73,12 @@ impl Ripple {
         let plan = query.plan;
         let Some((join, lookup)) = plan.recipe.shuffled() else { return Ok(None) };
         let rows = [&join.left, &lookup.rows].map(|step| query.rows[step.driver()]);
-        let Sampling { seed, partitions, .. } = query.sampling;
+        let Sampling { seed, partitions, .. } = query.rounds.sampling;
         // The two orders must be independent, also where both tables have the same shard key.
-        let sampling =
-            [query.sampling, Sampling::choose(!seed, partitions, rows[Right], query.run.request.max_step)];
+        let sampling = [
+            query.rounds.sampling,
+            Sampling::choose(!seed, partitions, rows[Right], query.run.request.max_step),
+        ];
 
         let workers = owning_workers(query);
         let senders = query.run.snapshot.workers.len().clamp(1, partitions as usize);
@@ -127,7 +129,10 @@ impl Ripple {
         while self.pairs_done[Right] < right_end {
             self.send(query, std::mem::take(&mut due)).await?;
             let from = self.pairs_done[Right];
-            let most = query.affordable_of(query.cost * self.rows[Right] as f64, self.sampling[Right]).max(1);
+            let most = query
+                .capacity()
+                .affordable(query.rounds.costs.of_a_row() * self.rows[Right] as f64, self.sampling[Right])
+                .max(1);
             self.pairs_done[Right] = right_end.min(from.saturating_add(most));
             due.push(self.consign(
                 query,
@@ -137,7 +142,7 @@ impl Ripple {
             ));
         }
         // Every stage waits for its slowest task, so the last of the right side goes with the left.
-        due.push(self.consign(query, Left, [query.done.clone(), to.clone()], sampled[Left]));
+        due.push(self.consign(query, Left, [query.rounds.done.clone(), to.clone()], sampled[Left]));
         self.send(query, due).await?;
 
         let has_deferred = self.sifting.has_deferred();
@@ -190,8 +195,11 @@ impl Ripple {
     pub fn temper(&self, query: &Online<'_>, mut alone: Extent) -> Extent {
         if !self.is_whole(Right) && !self.is_dense && query.priority != Priority::Background {
             let temper = |done: u32, alone: u32| (f64::from(done) * f64::from(alone)).sqrt().ceil() as u32;
-            alone.pairs = temper(query.done.pairs, alone.pairs);
-            alone.ahead.iter_mut().for_each(|(&value, to)| *to = temper(query.done.of(Some(value)), *to));
+            alone.pairs = temper(query.rounds.done.pairs, alone.pairs);
+            alone
+                .ahead
+                .iter_mut()
+                .for_each(|(&value, to)| *to = temper(query.rounds.done.of(Some(value)), *to));
         }
         alone
     }
@@ -226,7 +234,7 @@ impl Ripple {
     }
 
     fn outlook(&self, query: &Online<'_>, to: &Extent) -> Outlook {
-        let pairs = query.done.span(to);
+        let pairs = query.rounds.done.span(to);
         let remaining = f64::from(self.sampling[Left].pairs() - pairs.start) / pairs.len() as f64;
         Outlook {
             bytes: [Left, Right].map(|side| self.total(side, |receipt| receipt.bytes)),
@@ -280,7 +288,7 @@ impl Ripple {
             read += rows * from.span(to).len() as f64 / f64::from(sampling.pairs());
             held += rows;
         }
-        query.cost * read / held
+        query.rounds.costs.of_a_row() * read / held
     }
 
     fn job(&self, duty: Duty) -> Job {

@@ -47,9 +47,9 @@ pub fn may_flood(sides: [(&Step, &Vec<Scalar>); 2]) -> bool {
 pub async fn survey(query: &mut Online<'_>, rows: [u64; 2]) -> Result<[Survey; 2]> {
     if query.run.request.uses(Technique::HotKeySplitting) {
         let pairs = rows.map(|rows| (rows / SURVEYED_ROWS).clamp(16, 1 << 15).next_power_of_two() as u32);
-        let samplings = pairs.map(|pairs| Sampling { grain: 2 * pairs, ..query.sampling });
+        let samplings = pairs.map(|pairs| Sampling { grain: 2 * pairs, ..query.rounds.sampling });
         let job = Job::Shuffle(Errand { duty: Duty::Survey(samplings), ended: Vec::new() });
-        query.stage(job, query.cost / f64::from(pairs[Left])).await?;
+        query.stage(job, query.rounds.costs.of_a_row() / f64::from(pairs[Left])).await?;
     }
     Ok(query.harvest.take_findings().surveys)
 }
