@@ -24,7 +24,8 @@ FLAGS = f"--workers 6 --copies 2 --worker-flag=--shuffle-memory={SHUFFLE_MEMORY}
 EVENTS = 40_000_000
 SHAPES = {
     "cached": [],
-    "gathered": ["cached_lookups", "sought_lookups", "shuffled_joins"],
+    "gathered": ["cached_lookups", "sought_lookups", "partitioned_lookups", "shuffled_joins"],
+    "partitioned": ["cached_lookups", "sought_lookups", "gathered_lookups", "shuffled_joins"],
     "sought": ["cached_lookups", "gathered_lookups", "shuffled_joins"],
     "shuffled": ["cached_lookups", "gathered_lookups", "sought_lookups"],
 }

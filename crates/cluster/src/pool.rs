@@ -117,6 +117,11 @@ impl Pool {
         Self { give_way: take_only_idle_time, ..Self::new(threads) }
     }
 
+    /// Another of the same kind, with threads of its own.
+    pub fn twin(&self) -> Self {
+        Self { give_way: self.give_way, ..Self::new(self.threads) }
+    }
+
     pub fn threads(&self) -> usize {
         self.threads
     }

@@ -20,7 +20,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, take};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::{Edition, Lookup, Recipe, Step};
+use ballpark_plan::{DIRECTORY_SPARSEST, Edition, Lookup, Recipe, Step};
 use ballpark_storage::{Rows, Segment, SegmentId};
 use parking_lot::Mutex;
 
@@ -28,9 +28,6 @@ use crate::dictionary::{ABSENT, Keys, is_integer, key_integers};
 use crate::lineage::stored_column;
 use crate::lookup::whole_edition;
 use crate::{Segments, Stop};
-
-/// The keys must fill at least one in this many of the places between the least and the greatest.
-const SPARSEST: u64 = 4;
 
 #[derive(Debug)]
 pub struct Directory {
@@ -83,7 +80,7 @@ impl Directory {
         let ranges = infos().filter_map(|info| info.columns[key.0].range);
         let (least, greatest) = ranges.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
         let edition = whole_edition(recipe, *input, segments)?;
-        let is_dense = greatest.abs_diff(least) < SPARSEST * edition.rows;
+        let is_dense = greatest.abs_diff(least) < DIRECTORY_SPARSEST * edition.rows;
         (filters.is_empty() && is_integer(&key.1) && is_dense)
             .then(|| Self {
                 input: *input,

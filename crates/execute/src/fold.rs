@@ -5,10 +5,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array, UInt32Array};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
-use ballpark_plan::{Polynomial, Scalar};
+use ballpark_plan::{Polynomial, Recipe, Scalar, Step, Term};
 
 use crate::dictionary::Keys;
-use crate::frame::Frame;
+use crate::frame::{Frame, concatenate};
 use crate::numbers::{Numbers, Sums};
 
 /// A fold that may repeat a key starts afresh at this many, which bounds its memory.
@@ -78,6 +78,41 @@ impl<'a> HashFold<'a> {
         columns.extend(sums.iter().map(|sums| sums.numbers().into_array()));
         Ok(Frame { columns, ..firsts })
     }
+}
+
+/// If `step` is a fold, the keys and sums of one that merges its rows further.
+pub fn refold(step: &Step) -> Option<(Vec<Scalar>, Vec<Polynomial>)> {
+    let Step::Fold { keys, sums, .. } = step else { return None };
+    let column = |(at, key): (usize, &Scalar)| Scalar::column(at, key.data_type().clone());
+    let total = |(at, sum): (usize, &Polynomial)| {
+        let factors = vec![Scalar::column(keys.len() + at, sum.data_type())];
+        Polynomial { terms: vec![Term { coefficient: 1, factors }] }
+    };
+    Some((keys.iter().enumerate().map(column).collect(), sums.iter().enumerate().map(total).collect()))
+}
+
+/// Puts together what `step` yielded in several places, and says how many rows that is. A fold's keys are merged.
+pub fn merge_pieces(
+    recipe: &Recipe,
+    step: &Step,
+    pieces: impl Iterator<Item = Result<Frame>>,
+) -> Result<(Vec<ArrayRef>, usize)> {
+    let shape = refold(step);
+    let mut fold = shape.as_ref().map(|(keys, sums)| HashFold::new(keys, sums, false));
+    let mut frames = Vec::new();
+    for piece in pieces {
+        let piece = piece?;
+        ballpark_memory::afford(piece.bytes())?;
+        match &mut fold {
+            _ if piece.rows() == 0 => {}
+            Some(fold) => fold.add(&piece)?,
+            None => frames.push(piece),
+        }
+    }
+    frames.extend(fold.map(|mut fold| fold.drain()).transpose()?);
+    let rows = frames.iter().map(Frame::rows).sum();
+    let runs: Vec<_> = frames.into_iter().map(|frame| frame.columns).collect();
+    Ok((concatenate(&runs, &step.types(recipe))?, rows))
 }
 
 /// The fold that merges nothing.

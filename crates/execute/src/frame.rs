@@ -31,20 +31,25 @@ pub struct Frame {
     pub draws: Vec<u32>,
     /// The position of that row. Empty unless an aligned join is still to come.
     pub positions: Vec<Position>,
+    /// It has no rows, and says that all those of a batch have come.
+    pub ends_batch: bool,
 }
 
 impl Frame {
     /// No rows, which no step looks at. Handing it on gives a long step the chance to be stopped.
     pub const EMPTY: Self = Self::new(Vec::new(), Vec::new());
 
+    pub const END_OF_BATCH: Self =
+        Self { columns: Vec::new(), draws: Vec::new(), positions: Vec::new(), ends_batch: true };
+
     pub const fn new(columns: Vec<ArrayRef>, draws: Vec<u32>) -> Self {
-        Self { columns, draws, positions: Vec::new() }
+        Self { columns, draws, positions: Vec::new(), ends_batch: false }
     }
 
     /// Other columns for some of its rows.
     pub fn derive(&self, rows: &[u32], columns: Vec<ArrayRef>) -> Self {
         let positions = if self.positions.is_empty() { Vec::new() } else { pick(&self.positions, rows) };
-        Self { columns, draws: pick(&self.draws, rows), positions }
+        Self { positions, ..Self::new(columns, pick(&self.draws, rows)) }
     }
 
     pub fn rows(&self) -> usize {
@@ -79,9 +84,8 @@ impl Frame {
     pub fn slice(&self, rows: Range<usize>) -> Self {
         let columns = self.columns.iter().map(|column| column.slice(rows.start, rows.len())).collect();
         Self {
-            columns,
             positions: self.positions.get(rows.clone()).unwrap_or_default().to_vec(),
-            draws: self.draws[rows].to_vec(),
+            ..Self::new(columns, self.draws[rows].to_vec())
         }
     }
 

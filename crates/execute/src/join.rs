@@ -55,6 +55,45 @@ impl Index {
         Ok(Self { marks: Some(draws), ..index })
     }
 
+    /// Of rows that come key by key, so many for each. A key's id is its place, and it cannot be found by value.
+    pub fn of_runs(columns: Vec<ArrayRef>, lengths: &[u32]) -> Self {
+        let repeats = lengths.iter().any(|&rows| rows > 1).then(|| {
+            let mut starts = vec![0];
+            lengths.iter().for_each(|rows| starts.push(starts[starts.len() - 1] + rows));
+            Repeats { rows: (0..starts[lengths.len()]).collect(), starts }
+        });
+        Self { columns, marks: None, dictionary: Dictionary::new(0, 0), repeats, joinable: None }
+    }
+
+    /// With only these of its columns.
+    pub fn project(self, columns: &[usize]) -> Self {
+        Self { columns: columns.iter().map(|&at| self.columns[at].clone()).collect(), ..self }
+    }
+
+    pub fn most_rows_of_a_key(&self) -> u32 {
+        let lengths = self.repeats.iter().flat_map(|it| it.starts.windows(2)).map(|run| run[1] - run[0]);
+        lengths.max().unwrap_or(1)
+    }
+
+    /// How many rows each of some keys has, and those rows.
+    pub fn partners(&self, keys: &[ArrayRef], count: usize) -> Result<(Vec<u32>, Frame)> {
+        let mut ids = self.dictionary.find(keys, count)?;
+        let lengths: Vec<u32> = match &self.repeats {
+            None => ids.iter().map(|&id| u32::from(id != ABSENT)).collect(),
+            Some(repeats) => {
+                ids.iter().map(|&id| if id == ABSENT { 0 } else { repeats.of(id).len() as u32 }).collect()
+            }
+        };
+        ids.retain(|&id| id != ABSENT);
+        if let Some(repeats) = &self.repeats {
+            let rows: usize = lengths.iter().map(|&rows| rows as usize).sum();
+            ballpark_memory::afford(rows * size_of::<i64>() * (1 + self.columns.len()))?;
+            ids = ids.iter().flat_map(|&id| repeats.of(id)).copied().collect();
+        }
+        let draws = vec![0; ids.len()];
+        Ok((lengths, Frame::new(take_all(&self.columns, &ids.into())?, draws)))
+    }
+
     pub fn bytes(&self) -> usize {
         let repeats =
             self.repeats.as_ref().map_or(0, |repeats| 4 * (repeats.starts.len() + repeats.rows.len()));
@@ -211,6 +250,11 @@ impl Index {
         }
         Ok(joined)
     }
+}
+
+/// The rows, in the order of their ids, which are all below `keys`.
+pub fn rows_by_id(ids: &[u32], keys: usize) -> Vec<u32> {
+    Repeats::new(ids, keys).rows
 }
 
 struct Pairs {

@@ -11,6 +11,7 @@ mod join;
 mod lineage;
 mod lookup;
 mod numbers;
+pub mod partitioned;
 mod program;
 mod sample;
 mod scan;

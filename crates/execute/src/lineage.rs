@@ -77,15 +77,3 @@ pub fn stored_column(recipe: &Recipe, step: &Step, value: &Scalar) -> Option<usi
     let (value, columns) = at_scan(recipe, step, value)?;
     Some(columns[value.as_column()?])
 }
-
-/// The lookups that a tree probes.
-pub fn lookups_of(step: &Step) -> Vec<usize> {
-    match step {
-        Step::Scan { .. } => Vec::new(),
-        Step::Filter { input, .. } | Step::Fold { input, .. } => lookups_of(input),
-        Step::Join(join) => match &join.right {
-            Right::Aligned { rows, .. } => [lookups_of(&join.left), lookups_of(rows)].concat(),
-            Right::Lookup(lookup) => [lookups_of(&join.left), vec![*lookup]].concat(),
-        },
-    }
-}

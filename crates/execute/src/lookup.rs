@@ -14,9 +14,11 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::dictionary::is_integer;
 use crate::directory::Directory;
-use crate::frame::{concatenate, key_of, pack, unpack};
+use crate::fold::merge_pieces;
+use crate::frame::{Frame, key_of, pack, unpack};
 use crate::join::Index;
-use crate::lineage::{count_columns, lookups_of, multiplying_inputs};
+use crate::lineage::{count_columns, multiplying_inputs};
+use crate::partitioned::Remote;
 use crate::sample::{Batch, HeavyKeys, OutlierKeys, Sizer, large_keys};
 use crate::sieve::Sieve;
 use crate::{Counts, Program, Segments};
@@ -30,7 +32,7 @@ const DIRECTORIES: usize = 24;
 /// A lookup that is ready. Queries may share one.
 pub struct Prepared {
     /// Random, and so unlike that of any other.
-    identity: u128,
+    pub(crate) identity: u128,
     /// Of all its rows; or if it is sought, of those of its large keys.
     pub(crate) index: Index,
     pub(crate) heavy: HeavyKeys,
@@ -40,10 +42,12 @@ pub struct Prepared {
     pub(crate) sieves: Vec<Option<Sieve>>,
     /// If it is sought, and suits one.
     pub(crate) directory: Option<Directory>,
+    /// If it is partitioned. It then has no rows here.
+    pub(crate) remote: Option<Remote>,
 }
 
 impl Prepared {
-    fn of(index: Index, heavy: HeavyKeys) -> Self {
+    pub(crate) fn of(index: Index, heavy: HeavyKeys) -> Self {
         Self {
             identity: rand::random(),
             index,
@@ -51,6 +55,7 @@ impl Prepared {
             counts: Vec::new(),
             sieves: Vec::new(),
             directory: None,
+            remote: None,
         }
     }
 
@@ -109,7 +114,8 @@ impl Program {
             (sizer.digest(of.rows.driver())?, self.recipe().inputs.len()).hash(&mut hash);
         }
         // An index that was itself built with another is as fresh as that one.
-        lookups_of(&of.rows)
+        of.rows
+            .lookups()
             .into_iter()
             .for_each(|inner| self.lookups[inner].get().map(|inner| inner.identity).hash(&mut hash));
         Ok(hash.digest128())
@@ -196,9 +202,21 @@ impl Program {
                 .map(Bytes::from)
                 .map_err(Error::bug);
         }
-        let step = &of.rows;
+        let (columns, rows) = self.read_partitions(&of.rows, partitions, which, segments, stop)?;
+        pack(&columns, rows)
+    }
+
+    /// All that a tree yields in some partitions, and how many rows that is.
+    pub(crate) fn read_partitions(
+        &self,
+        step: &Step,
+        partitions: u32,
+        which: &[u32],
+        segments: &Segments,
+        stop: Stop,
+    ) -> Result<(Vec<ArrayRef>, usize)> {
         let runner = self.runner(segments, stop);
-        let (columns, rows) = runner.collect(step, |sink| {
+        runner.collect(step, |sink| {
             for &partition in which {
                 let all = step.aligned_inputs().into_iter().flat_map(|input| &segments[input]);
                 let rows: u64 = all
@@ -215,20 +233,23 @@ impl Program {
                 }
             }
             Ok(())
-        })?;
-        pack(&columns, rows)
+        })
+    }
+
+    pub(crate) fn of_gathered_outliers(&self, pieces: &[Bytes]) -> Result<Prepared> {
+        let pieces = pieces.iter().map(|piece| postcard::from_bytes(piece).map_err(Error::bug));
+        Prepared::of_outliers(pieces.try_collect()?, self.recipe().inputs.len())
     }
 
     pub fn prepare_gathered(&self, lookup: usize, pieces: &[Bytes], stop: Stop) -> Result<Arc<Prepared>> {
         let of = &self.recipe().lookups[lookup];
         if of.is_of_outliers {
-            let pieces = pieces.iter().map(|piece| postcard::from_bytes(piece).map_err(Error::bug));
-            return Prepared::of_outliers(pieces.try_collect()?, self.recipe().inputs.len()).map(Arc::new);
+            return self.of_gathered_outliers(pieces).map(Arc::new);
         }
-        let (columns, rows): (Vec<_>, Vec<_>) =
-            pieces.iter().map(|piece| stop().and_then(|()| unpack(piece))).collect::<Result<_>>()?;
-        let columns = concatenate(&columns, &of.rows.types(self.recipe()))?;
-        let rows = rows.iter().sum();
+        let open = |piece| {
+            stop().and_then(|()| unpack(piece)).map(|(columns, rows)| Frame::new(columns, vec![0; rows]))
+        };
+        let (columns, rows) = merge_pieces(self.recipe(), &of.rows, pieces.iter().map(open))?;
         let sieve = |key: &Scalar| {
             stop()?;
             is_integer(key.data_type()).then(|| Sieve::of_keys(&key_of(&columns, rows, key)?)).transpose()

@@ -1,5 +1,7 @@
 //! A worker's view of one query: its recipe, and its lookups once they are prepared.
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
 use ballpark_error::{Error, Result};
@@ -8,18 +10,22 @@ use ballpark_plan::{Recipe, Right, Source, Step, Stop};
 use ballpark_storage::Segment;
 
 use crate::lineage::multiplying_sides;
+use crate::partitioned::Owners;
 use crate::sample::{Focus, HeavyKeys, Itinerary, Sample, Sizer, Strata};
-use crate::steps::Runner;
+use crate::steps::{Batches, Runner};
 use crate::tally::Tally;
 use crate::{Counts, Extent, Partial, Prepared, Remembered, Totals};
 
 /// For each input, the segments that a call may read. Those of other partitions are passed over.
 pub type Segments = Vec<Vec<Arc<Segment>>>;
 
+/// Its clones share its lookups.
+#[derive(Clone)]
 pub struct Program {
     recipe: Arc<Recipe>,
     focus: Option<Focus>,
-    pub(crate) lookups: Vec<OnceLock<Arc<Prepared>>>,
+    pub(crate) lookups: Arc<[OnceLock<Arc<Prepared>>]>,
+    owners: Option<Arc<dyn Owners>>,
     pub(crate) remembered: Remembered,
 }
 
@@ -27,10 +33,16 @@ impl Program {
     pub fn new(recipe: Arc<Recipe>, remembered: Remembered) -> Self {
         Self {
             focus: Focus::of(&recipe),
-            lookups: vec![OnceLock::new(); recipe.lookups.len()],
+            lookups: vec![OnceLock::new(); recipe.lookups.len()].into(),
+            owners: None,
             remembered,
             recipe,
         }
+    }
+
+    /// For one task, which reaches the owners of partitioned lookups in this way.
+    pub fn asking(&self, owners: Arc<dyn Owners>) -> Self {
+        Self { owners: Some(owners), ..self.clone() }
     }
 
     pub fn recipe(&self) -> &Arc<Recipe> {
@@ -59,20 +71,31 @@ impl Program {
             let (runner, mut totals) = (self.runner(segments, stop), Totals::new(&self.recipe)?);
             let needs_only_sums = sampling.is_census || ends[1].pairs == sampling.pairs();
             let itinerary = self.itinerary((&ends[0], &ends[1]), !needs_only_sums)?;
+            // The partition of each batch that has been read, and has not yet come out of the last step.
+            let under_way = RefCell::new(VecDeque::new());
+            let batches: Batches = &|read| {
+                samples.iter().zip(partitions).try_for_each(|(sample, &partition)| {
+                    itinerary.each_batch(sample, |batch| {
+                        under_way.borrow_mut().push_back(partition);
+                        read(batch)
+                    })
+                })
+            };
             if needs_only_sums {
                 totals.keep_only_sums();
-                for sample in &samples {
-                    let add = &mut |frame| totals.add_rows(&self.recipe, &frame);
-                    itinerary.each_batch(sample, |batch| runner.run(step, batch, add))?;
-                }
+                runner.run_all(step, batches, false, &mut |frame| match frame.ends_batch {
+                    true => Ok(()),
+                    false => totals.add_rows(&self.recipe, &frame),
+                })?;
             } else {
                 let mut tally = Tally::new(&self.recipe, &mut totals);
-                for (sample, &partition) in samples.iter().zip(partitions) {
-                    itinerary.each_batch(sample, |batch| {
-                        runner.run(step, batch, &mut |frame| tally.add(&frame, partition))?;
-                        tally.end_batch()
-                    })?;
-                }
+                runner.run_all(step, batches, true, &mut |frame| {
+                    if frame.ends_batch {
+                        under_way.borrow_mut().pop_front();
+                        return tally.end_batch();
+                    }
+                    tally.add(&frame, under_way.borrow()[0])
+                })?;
             }
             totals.count(&counts);
             totals.count(&runner.into_counts());
@@ -135,6 +158,7 @@ impl Program {
         Runner::new(
             &self.recipe,
             self.lookups.iter().map(|lookup| lookup.get().cloned()).collect(),
+            self.owners.as_deref(),
             segments,
             stop,
         )

@@ -153,6 +153,6 @@ impl Scan<'_> {
 
     fn frame(&self, rows: &Rows, columns: impl Iterator<Item = Result<ArrayRef>>) -> Result<Frame> {
         let positions = if self.positions { rows.positions()? } else { Vec::new() };
-        Ok(Frame { columns: columns.collect::<Result<_>>()?, draws: rows.labels(), positions })
+        Ok(Frame { positions, ..Frame::new(columns.collect::<Result<_>>()?, rows.labels()) })
     }
 }

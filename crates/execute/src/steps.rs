@@ -1,4 +1,7 @@
 //! Runs a tree of steps on one batch. Each step pushes frames to the one above it.
+//!
+//! A partitioned lookup costs a round trip, and a sample's batches are small. So such a join holds the rows of many
+//! batches, and the steps above it are told where each one ends.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -16,6 +19,7 @@ use crate::fold::{self, HashFold};
 use crate::frame::{Frame, concatenate, truths};
 use crate::join::Index;
 use crate::lineage::{at_scan, stored_column};
+use crate::partitioned::Owners;
 use crate::sample::Batch;
 use crate::scan::Scan;
 use crate::sieve::{KeyTest, Record, Sieve};
@@ -23,8 +27,10 @@ use crate::{Counts, Prepared, Segments, Stop};
 
 pub type Sink<'a> = &'a mut dyn FnMut(Frame) -> Result<()>;
 pub type Feed<'a> = &'a mut dyn FnMut(Sink) -> Result<()>;
+/// Gives its argument one batch after another.
+pub type Batches<'a> = &'a dyn Fn(&mut dyn FnMut(&Batch) -> Result<()>) -> Result<()>;
 
-/// An aligned or sought join holds this many left rows, which is nearly always all of a batch's, before it reads their
+/// An aligned, sought or partitioned join holds this many left rows, which is nearly always all of a batch's, before it reads their
 /// partners.
 const HELD_ROWS: usize = 256 << 10;
 
@@ -34,6 +40,7 @@ pub struct Runner<'a> {
     lookups: Vec<Option<Arc<Prepared>>>,
     /// For each lookup, for each of its keys.
     records: Vec<Vec<Record>>,
+    owners: Option<&'a dyn Owners>,
     segments: &'a Segments,
     stop: Stop<'a>,
     /// At the owner of a key range, what the shuffled join yields.
@@ -45,6 +52,8 @@ pub struct Runner<'a> {
 #[derive(Clone, Copy)]
 struct Wanted<'a> {
     batch: &'a Batch,
+    /// If present, all of these in its place, each followed by [`Frame::END_OF_BATCH`].
+    batches: Option<Batches<'a>>,
     /// Rows at other positions may be left out.
     at: Option<&'a Sieve>,
     /// So may rows that fail one of these.
@@ -54,7 +63,7 @@ struct Wanted<'a> {
 
 impl<'a> Wanted<'a> {
     fn all_of(batch: &'a Batch) -> Self {
-        Self { batch, at: None, tests: &[], positions: false }
+        Self { batch, batches: None, at: None, tests: &[], positions: false }
     }
 }
 
@@ -62,12 +71,13 @@ impl<'a> Runner<'a> {
     pub fn new(
         recipe: &'a Recipe,
         lookups: Vec<Option<Arc<Prepared>>>,
+        owners: Option<&'a dyn Owners>,
         segments: &'a Segments,
         stop: Stop<'a>,
     ) -> Self {
         let counts = vec![Counts::default(); recipe.inputs.len()].into();
         let records = recipe.lookups.iter().map(|of| vec![Record::default(); of.keys.len()]).collect();
-        Self { recipe, lookups, records, segments, stop, joined: RefCell::default(), counts }
+        Self { recipe, lookups, records, owners, segments, stop, joined: RefCell::default(), counts }
     }
 
     pub fn into_counts(self) -> Vec<Counts> {
@@ -76,6 +86,17 @@ impl<'a> Runner<'a> {
 
     pub fn run(&self, step: &Step, batch: &Batch, sink: Sink) -> Result<()> {
         self.push(step, Wanted::all_of(batch), sink)?;
+        self.cover(batch)
+    }
+
+    /// `sink` gets each batch's rows in turn, and then [`Frame::END_OF_BATCH`].
+    pub fn run_all(&self, step: &Step, batches: Batches, is_labelled: bool, sink: Sink) -> Result<()> {
+        let mut like = Batch::default();
+        like.is_labelled = is_labelled;
+        self.push(step, Wanted { batches: Some(batches), ..Wanted::all_of(&like) }, sink)
+    }
+
+    fn cover(&self, batch: &Batch) -> Result<()> {
         let mut counts = self.counts.borrow_mut();
         batch.done()?.into_iter().for_each(|(input, rows)| counts[input].covered += rows);
         Ok(())
@@ -104,23 +125,33 @@ impl<'a> Runner<'a> {
     }
 
     fn push(&self, step: &Step, wanted: Wanted, above: Sink) -> Result<()> {
+        if let Some(batches) = wanted.batches.filter(|_| !self.spans_batches(step)) {
+            return batches(&mut |batch| {
+                self.push(step, Wanted { batch, batches: None, ..wanted }, above)?;
+                self.cover(batch)?;
+                above(Frame::END_OF_BATCH)
+            });
+        }
         let sink = &mut |frame: Frame| {
             (self.stop)()?;
-            if frame.rows() > 0 { above(frame) } else { Ok(()) }
+            if frame.rows() > 0 || frame.ends_batch { above(frame) } else { Ok(()) }
         };
         match step {
             Step::Scan { .. } => self.scan(step, wanted, None, sink),
-            Step::Filter { input, predicate } => self.push(input, wanted, &mut |frame| {
+            Step::Filter { input, predicate } => self.map(input, wanted, sink, |frame, sink| {
                 let keep = truths(&frame.evaluate(predicate)?)?;
                 sink(frame.filter(&keep)?)
             }),
             Step::Fold { input, keys, sums, reach: Reach::Neighbours } => match **input {
                 Step::Scan { .. } => self.scan(input, wanted, Some((keys, sums)), sink),
-                _ => self.push(input, wanted, &mut |frame| sink(fold::each_row(frame, keys, sums)?)),
+                _ => self.map(input, wanted, sink, |frame, sink| sink(fold::each_row(frame, keys, sums)?)),
             },
             Step::Fold { input, keys, sums, reach } => {
                 let mut fold = HashFold::new(keys, sums, wanted.batch.is_labelled);
                 self.push(input, wanted, &mut |frame| {
+                    if frame.ends_batch {
+                        return sink(fold.drain()?).and_then(|()| sink(frame));
+                    }
                     fold.add(&frame)?;
                     if *reach == Reach::Hashed && fold.is_full() { sink(fold.drain()?) } else { Ok(()) }
                 })?;
@@ -134,13 +165,47 @@ impl<'a> Runner<'a> {
                 Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Sought => {
                     self.sought_join(join, *lookup, wanted, sink)
                 }
+                Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Partitioned => {
+                    let remote = self.lookup(*lookup)?.remote.as_ref().zip(self.owners);
+                    let (remote, owners) = remote.ok_or_else(|| Error::bug("a lookup has no owners"))?;
+                    self.hold_left(join, wanted, &mut |held| {
+                        remote.join((self.recipe, join, *lookup), held, owners, sink)
+                    })
+                }
                 Right::Lookup(lookup) => {
                     let (index, tests) =
                         (&self.lookup(*lookup)?.index, self.tests(join, *lookup, wanted.tests)?);
-                    self.push(&join.left, Wanted { tests: &tests, ..wanted }, &mut |frame| {
+                    self.map(&join.left, Wanted { tests: &tests, ..wanted }, sink, |frame, sink| {
                         index.probe(join, &frame, index.find(&frame, &join.left_keys)?, sink)
                     })
                 }
+            },
+        }
+    }
+
+    /// A step that takes one frame at a time, and passes the ends of batches on.
+    fn map(
+        &self,
+        input: &Step,
+        wanted: Wanted,
+        sink: Sink,
+        each: impl Fn(Frame, Sink) -> Result<()>,
+    ) -> Result<()> {
+        self.push(input, wanted, &mut |frame| if frame.ends_batch { sink(frame) } else { each(frame, sink) })
+    }
+
+    /// Whether a step leads down to a partitioned lookup, by way of none that must know its batch.
+    fn spans_batches(&self, step: &Step) -> bool {
+        match step {
+            Step::Scan { .. } => false,
+            Step::Filter { input, .. } | Step::Fold { input, .. } => self.spans_batches(input),
+            Step::Join(join) => match join.right {
+                Right::Aligned { .. } => false,
+                Right::Lookup(at) => match self.recipe.lookups[at].source {
+                    Source::Partitioned => true,
+                    Source::Shuffled => false,
+                    Source::Cached | Source::Sought | Source::Gathered => self.spans_batches(&join.left),
+                },
             },
         }
     }
@@ -205,7 +270,7 @@ impl<'a> Runner<'a> {
         if let Some(directory) = &self.lookup(lookup)?.directory
             && directory.fill(self.segments, self.stop)?
         {
-            return self.push(&join.left, wanted, &mut |frame| {
+            return self.map(&join.left, wanted, sink, |frame, sink| {
                 let Partners { columns, ids } = directory.find(&frame.key(&join.left_keys[0])?)?;
                 Index::new(columns, 0, &[], self.stop)?.probe(join, &frame, ids, sink)
             });
@@ -214,7 +279,7 @@ impl<'a> Runner<'a> {
             (Batch::at(&of.rows, self.segments, None), stored_column(self.recipe, &of.rows, &of.keys[0]));
         self.hold_left(join, wanted, &mut |held| {
             let mut sought = Vec::new();
-            for frame in held {
+            for frame in held.iter().filter(|frame| !frame.ends_batch) {
                 let key = frame.key(&join.left_keys[0])?;
                 let (values, each) =
                     (integers(&key)?, positions(Some(&key), key.len(), 0).into_iter().enumerate());
@@ -223,8 +288,10 @@ impl<'a> Runner<'a> {
             }
             let partners = table.of(of.rows.driver(), sought, column)?;
             let index = self.index_of((&of.rows, &of.keys), Wanted::all_of(&partners))?;
-            held.iter()
-                .try_for_each(|frame| index.probe(join, frame, index.find(frame, &join.left_keys)?, sink))
+            held.iter().try_for_each(|frame| match frame.ends_batch {
+                true => sink(Frame::END_OF_BATCH),
+                false => index.probe(join, frame, index.find(frame, &join.left_keys)?, sink),
+            })
         })
     }
 

@@ -8,12 +8,20 @@ use std::ops::{Index, IndexMut};
 
 use arrow::datatypes::DataType;
 use ballpark_storage::Span;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Scalar;
 
 /// The type of a sum of integers, and of the unscaled integers of decimals.
 pub const EXACT_SUM: DataType = DataType::Decimal128(38, 0);
+
+/// A directory's keys must fill at least one in this many of the places between the least and the greatest.
+pub const DIRECTORY_SPARSEST: u64 = 4;
+
+/// A partitioned lookup has a range for about so many rows. Every task calls every owner, so they should be few.
+const ROWS_PER_RANGE: u64 = 1 << 20;
+const LEAST_RANGES: u64 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recipe {
@@ -190,18 +198,33 @@ pub struct Lookup {
 pub enum Source {
     /// Its tables are small. Each worker keeps their segments, and the index, across queries.
     Cached,
-    /// Its tables are too large to index, and its first key is their shard key. Each worker keeps their
-    /// segments, and seeks in them the keys of each slice.
+    /// Its table is too large to index but small as a directory, and its key is its shard key. Each worker keeps
+    /// its segments. Should they make no directory after all, each slice's keys are sought in them.
     Sought,
     /// Its tables are large, but few rows are left. They are read where they lie and sent to all.
     Gathered,
+    /// It stays large. Each range of its keys is indexed by one worker, to which tasks send the keys that they seek.
+    Partitioned,
     /// It stays large. It is sampled like the driver, and both meet at the owners of their keys.
     Shuffled,
 }
 
 impl Source {
-    pub fn is_kept_by_workers(self) -> bool {
-        matches!(self, Self::Cached | Self::Sought)
+    /// How the keys of its table's outliers reach the workers.
+    pub fn of_outliers(self) -> Self {
+        match self {
+            Self::Cached | Self::Sought => Self::Cached,
+            Self::Partitioned => Self::Partitioned,
+            Self::Gathered | Self::Shuffled => Self::Gathered,
+        }
+    }
+}
+
+impl Lookup {
+    /// Into how many ranges its keys are cut, if it is partitioned. It is a power of two.
+    pub fn ranges(&self, partitions: u32) -> u32 {
+        let wanted = (self.expected_rows / ROWS_PER_RANGE).min(partitions.into()).max(LEAST_RANGES);
+        if self.is_of_outliers { 1 } else { wanted.next_power_of_two() as u32 }
     }
 }
 
@@ -252,6 +275,30 @@ impl<T> IndexMut<Side> for [T; 2] {
 }
 
 impl Recipe {
+    /// The lookups that must be ready before this one can be made, in order.
+    pub fn lookups_under(&self, lookup: usize) -> Vec<usize> {
+        if self.lookups[lookup].is_of_outliers {
+            return (0..lookup).collect();
+        }
+        let probed = self.lookups[lookup].rows.lookups().into_iter();
+        probed.flat_map(|inner| self.lookups_under(inner).into_iter().chain([inner])).sorted().collect()
+    }
+
+    /// Whether a lookup's index may be kept for other queries: it has none of this one's literals, and no sums.
+    pub fn is_reusable(&self, lookup: usize) -> bool {
+        self.is_plain(&self.lookups[lookup].rows)
+    }
+
+    fn is_plain(&self, step: &Step) -> bool {
+        match step {
+            Step::Scan { filters, .. } => filters.is_empty(),
+            Step::Filter { .. } | Step::Fold { .. } => false,
+            Step::Join(join) => {
+                join.condition.is_none() && self.is_plain(&join.left) && self.is_plain(join.right.rows(self))
+            }
+        }
+    }
+
     /// The shuffled join and its right side, if there is one.
     pub fn shuffled(&self) -> Option<(&Join, &Lookup)> {
         let mut step = &self.rows;
@@ -290,6 +337,24 @@ impl Step {
                 Right::Lookup(_) => join.left.aligned_inputs(),
             },
         }
+    }
+
+    /// Its joins, and those of its aligned sides. Those inside lookups are not among them.
+    pub fn joins(&self) -> Vec<&Join> {
+        match self {
+            Self::Scan { .. } => Vec::new(),
+            Self::Filter { input, .. } | Self::Fold { input, .. } => input.joins(),
+            Self::Join(join) => match &join.right {
+                Right::Aligned { rows, .. } => [join.left.joins(), rows.joins(), vec![join]].concat(),
+                Right::Lookup(_) => [join.left.joins(), vec![join]].concat(),
+            },
+        }
+    }
+
+    /// The lookups that those probe.
+    pub fn lookups(&self) -> Vec<usize> {
+        let lookup = |join: &Join| if let Right::Lookup(at) = join.right { Some(at) } else { None };
+        self.joins().into_iter().filter_map(lookup).collect()
     }
 
     /// The declared types of the columns that it yields.

@@ -15,6 +15,7 @@ mod harness;
 mod loading;
 mod node_protocol;
 mod operating;
+mod partitioned;
 mod power;
 mod random;
 mod rollback;

@@ -51,7 +51,7 @@ fn check(harness: &Harness, sql: &str, without: &[&str], shape: &str) -> Result<
 }
 
 /// An inner, a left, a semi and an anti join.
-fn each_kind(table: &str, on: &str) -> [String; 4] {
+pub fn each_kind(table: &str, on: &str) -> [String; 4] {
     let (select, exists) =
         ("SELECT o.g, COUNT(*), SUM(o.v)", format!("EXISTS (SELECT 1 FROM {table} a WHERE {on})"));
     [
@@ -145,13 +145,27 @@ fn a_selective_filter_changes_the_shape() -> Result<()> {
         (900, &[][..], "cached"),
         (10, &[], "gathered"),
         (900, uncached, "sought"),
-        (220, uncached, "shuffled"),
+        (220, uncached, "partitioned"),
     ] {
         let sql =
             format!("SELECT COUNT(*) FROM orders o JOIN accounts a ON a.id = o.account WHERE a.w < {below}");
         check(&harness, &sql, without, shape)?;
     }
     Ok(())
+}
+
+/// The outliers of a gathered table are gathered after the cached lookups are made, and its rows before.
+#[test]
+fn a_cached_lookup_is_whole_beside_a_gathered_one_with_outliers() -> Result<()> {
+    let harness = Harness::start("--workers 2")?;
+    harness.load("orders", ORDERS, "--shard-key k")?;
+    let accounts =
+        "SELECT i AS id, i % 200 AS w, IF(i % 9000 = 0, 1e6, i % 7) AS fee FROM range(400000) r(i)";
+    harness.load("accounts", accounts, "--shard-key id")?;
+    harness.load("kinds", "SELECT i AS g, i + 1 AS factor FROM range(3) r(i)", "")?;
+    let sql = "SELECT SUM(a.fee * k.factor) FROM orders o JOIN accounts a ON a.id = o.account \
+               JOIN kinds k ON k.g = o.g WHERE a.w = 0";
+    check(&harness, sql, &[], "gathered")
 }
 
 #[test]

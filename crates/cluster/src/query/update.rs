@@ -45,6 +45,7 @@ pub enum Technique {
     CachedLookups,
     SoughtLookups,
     GatheredLookups,
+    PartitionedLookups,
     ShuffledJoins,
 }
 
@@ -80,6 +81,7 @@ impl QueryRequest {
             Technique::CachedLookups => Some(Source::Cached),
             Technique::SoughtLookups => Some(Source::Sought),
             Technique::GatheredLookups => Some(Source::Gathered),
+            Technique::PartitionedLookups => Some(Source::Partitioned),
             Technique::ShuffledJoins => Some(Source::Shuffled),
             _ => None,
         };

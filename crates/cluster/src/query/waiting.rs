@@ -21,9 +21,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(300);
 /// While its holders answer, a layout is kept for this long after the catalog has moved on.
 const LAYOUT_LASTS: Duration = Duration::from_secs(5);
 
-/// A query's layouts, by the inputs that they are of. Making one takes a pass over those inputs' segments.
+/// A query's layouts, by the inputs that they are of and the lookups that they need. Making one takes a pass over those inputs' segments.
 #[derive(Default)]
-pub(super) struct Layouts(HashMap<Vec<usize>, Made>);
+pub(super) struct Layouts(HashMap<[Vec<usize>; 2], Made>);
 
 struct Made {
     layout: Layout,
@@ -90,7 +90,8 @@ impl Online<'_> {
 
     /// Where a stage's segments are, as of no longer ago than `staleness`.
     async fn layout(&mut self, stage: &Arc<Stage>, staleness: Duration) -> Result<Layout> {
-        let (known, inputs) = (self.run.coordinator.catalog.known(), stage.job.inputs(&self.plan.recipe));
+        let (known, recipe) = (self.run.coordinator.catalog.known(), &self.plan.recipe);
+        let inputs = [stage.job.inputs(recipe), stage.job.lookups(recipe).collect()];
         let is_fresh = |made: &&Made| made.version == known.version || made.at.elapsed() < staleness;
         if let Some(made) = self.run.layouts.0.get(&inputs).filter(is_fresh) {
             return Ok(made.layout.clone());

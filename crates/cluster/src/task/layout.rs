@@ -12,7 +12,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use ballpark_catalog::{Selected, Snapshot, Stored};
-use ballpark_plan::OnlinePlan;
+use ballpark_plan::{OnlinePlan, Source};
 use ballpark_storage::SegmentId;
 use itertools::{Itertools, chain};
 use moka::policy::EvictionPolicy;
@@ -37,7 +37,7 @@ const KNOWN_SEGMENTS: u64 = 1 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
-    /// The segments of cached and sought lookups. Every task needs them all.
+    /// The segments of the lookups that are not gathered. Every task needs them all, or those who hold them.
     lookups: Arc<[Lot]>,
     /// Stands for those, if they are many.
     digest: Option<u128>,
@@ -51,6 +51,9 @@ pub struct Layout {
 #[derive(Clone, Hash, Serialize, Deserialize)]
 pub struct Lot {
     pub input: usize,
+    partition: Option<u32>,
+    /// It is of a partitioned lookup, and so is read where it lies.
+    is_remote: bool,
     pub segments: Arc<[SegmentId]>,
     /// Stands for those, if they are many.
     digest: Option<u128>,
@@ -117,29 +120,47 @@ impl Layout {
     pub fn new(plan: &OnlinePlan, job: &Job, newest: &Snapshot) -> Self {
         let lookups = job.lookups(&plan.recipe).map(|lookup| &plan.recipe.lookups[lookup]);
         let lookups: Arc<[Lot]> = lookups
-            .filter(|lookup| lookup.source.is_kept_by_workers())
-            .flat_map(|lookup| lookup.rows.aligned_inputs())
+            .filter(|lookup| lookup.source != Source::Gathered)
+            .flat_map(|lookup| {
+                let is_remote = lookup.source == Source::Partitioned;
+                lookup.rows.aligned_inputs().into_iter().map(move |input| (input, is_remote))
+            })
             .unique()
-            .flat_map(|input| lots(plan, input, newest).map(|(_, lot)| lot))
+            .flat_map(|(input, is_remote)| lots(plan, input, newest).map(move |lot| Lot { is_remote, ..lot }))
             .collect();
+        let digest = (lookups.len() > FEW_LOTS).then(|| digest(&lookups));
+        let read = job.inputs(&plan.recipe).into_iter().flat_map(|input| lots(plan, input, newest));
+        Self { digest, lookups, spanning: Arc::default(), shares: BTreeMap::new() }
+            .reading(read, newest.partitions)
+    }
 
+    /// With no partitions.
+    pub fn of_lookups(&self) -> Self {
+        Self { spanning: Arc::default(), ..self.narrowed([]) }
+    }
+
+    /// That of a stage which reads these inputs of a partitioned lookup.
+    pub fn of_side(&self, inputs: &[usize], partitions: u32) -> Self {
+        self.reading(inputs.iter().flat_map(|&input| self.lots_of(input)).cloned(), partitions)
+    }
+
+    /// The same lookups, and these lots to be read partition by partition.
+    fn reading(&self, lots: impl Iterator<Item = Lot>, partitions: u32) -> Self {
         let (mut spanning, mut shares) = (Vec::new(), BTreeMap::<u32, Share>::new());
-        for input in job.inputs(&plan.recipe) {
-            for (partition, lot) in lots(plan, input, newest) {
-                if let Some(partition) = partition {
-                    let share = shares.entry(partition).or_default();
-                    share.count(&lot, lot.rows);
-                    share.lots.push(lot);
-                } else {
-                    let rows = lot.rows.div_ceil(newest.partitions.into());
-                    (0..newest.partitions).for_each(|p| shares.entry(p).or_default().count(&lot, rows));
-                    spanning.push(lot);
-                }
+        for lot in lots {
+            if let Some(partition) = lot.partition {
+                let share = shares.entry(partition).or_default();
+                share.count(&lot, lot.rows);
+                share.lots.push(lot);
+            } else {
+                let rows = lot.rows.div_ceil(partitions.into());
+                (0..partitions).for_each(|p| shares.entry(p).or_default().count(&lot, rows));
+                spanning.push(lot);
             }
         }
         Self {
-            digest: (lookups.len() > FEW_LOTS).then(|| digest(&lookups)),
-            lookups,
+            lookups: self.lookups.clone(),
+            digest: self.digest,
             spanning: spanning.into(),
             shares: shares.into_iter().map(|(partition, share)| (partition, Arc::new(share))).collect(),
         }
@@ -194,8 +215,15 @@ impl Layout {
         self.shares[&partition].rows
     }
 
+    /// Those that a task opens.
     pub fn lots(&self) -> impl Iterator<Item = &Lot> {
-        chain!(&*self.lookups, &*self.spanning, self.shares.values().flat_map(|share| &share.lots))
+        let lookups = self.lookups.iter().filter(|lot| !lot.is_remote);
+        chain!(lookups, &*self.spanning, self.shares.values().flat_map(|share| &share.lots))
+    }
+
+    /// Those of an input of a partitioned lookup.
+    pub fn lots_of(&self, input: usize) -> impl Iterator<Item = &Lot> {
+        self.lookups.iter().filter(move |lot| lot.is_remote && lot.input == input)
     }
 
     /// Each holder of any partition, once.
@@ -222,12 +250,8 @@ impl Layout {
     }
 }
 
-/// An input's, each with its partition.
-fn lots<'a>(
-    plan: &'a OnlinePlan,
-    input: usize,
-    newest: &'a Snapshot,
-) -> impl Iterator<Item = (Option<u32>, Lot)> + 'a {
+/// An input's.
+fn lots<'a>(plan: &'a OnlinePlan, input: usize, newest: &'a Snapshot) -> impl Iterator<Item = Lot> + 'a {
     let table = newest.tables.get(&plan.recipe.inputs[input].table).map(|table| &table.segments);
     let of_partition = move |selected: &'a Selected| {
         let segments = selected.kept.segments().iter();
@@ -244,7 +268,10 @@ fn lots<'a>(
         Lot { input, segments: lot.segments.clone(), holders, ..*lot }
     };
     plan.segments[input].partitions().iter().flat_map(move |selected| {
-        of_partition(selected).iter().map(|lot| (selected.partition, locate(lot))).collect_vec()
+        of_partition(selected)
+            .iter()
+            .map(|lot| Lot { partition: selected.partition, ..locate(lot) })
+            .collect_vec()
     })
 }
 
@@ -254,6 +281,8 @@ fn lots_by_name(segments: Vec<&Arc<Stored>>) -> Vec<Lot> {
         let segments: Arc<[_]> = alike.iter().map(|stored| stored.info.id).collect();
         Lot {
             input: 0,
+            partition: None,
+            is_remote: false,
             digest: (segments.len() > FEW_SEGMENTS).then(|| digest(&segments)),
             segments,
             holders: alike[0].holders.clone(),

@@ -1,6 +1,7 @@
 //! Building each lookup's index once on a worker, however many tasks and queries want it at the same time.
 
-use std::sync::{Arc, OnceLock};
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
@@ -19,13 +20,11 @@ use crate::pool::Priority;
 /// stay cold for ever if losing threw its work away. With a lease's term, this is still under two seconds.
 const GRACE: Duration = Duration::from_millis(400);
 
-/// Builds with the same key take the same turnstile, and the second finds the first one's index.
-const TURNSTILES: usize = 64;
-
 pub struct Indexes {
     /// Of cached lookups, by [`Program::lookup_key`]. Those of gathered ones end with their query.
     kept: Cache<u128, Arc<Prepared>>,
-    turnstiles: [Arc<Mutex<()>>; TURNSTILES],
+    /// Builds with the same key take turns, and the second finds the first one's index.
+    turns: parking_lot::Mutex<HashMap<u128, Weak<Mutex<()>>>>,
 }
 
 impl Indexes {
@@ -35,7 +34,23 @@ impl Indexes {
             .max_capacity((bytes >> 10) as u64)
             .weigher(|_, index: &Arc<Prepared>| 1 + (index.bytes() >> 10) as u32)
             .time_to_idle(Duration::from_secs(3600));
-        Self { kept: kept.build(), turnstiles: std::array::from_fn(|_| Arc::default()) }
+        Self { kept: kept.build(), turns: Default::default() }
+    }
+
+    pub fn get(&self, key: u128) -> Option<Arc<Prepared>> {
+        self.kept.get(&key)
+    }
+
+    pub fn keep(&self, key: u128, index: Arc<Prepared>) {
+        self.kept.insert(key, index);
+    }
+
+    pub fn turn_of(&self, key: u128) -> Arc<Mutex<()>> {
+        let mut turns = self.turns.lock();
+        turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = turns.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+        turns.insert(key, Arc::downgrade(&turn));
+        turn
     }
 
     pub fn tidy(&self) {
@@ -64,7 +79,7 @@ impl Tasks {
         if is_ready() {
             return Ok(());
         }
-        let turn = self.indexes.turnstiles[key as usize % TURNSTILES].clone().lock_owned().await;
+        let turn = self.indexes.turn_of(key).lock_owned().await;
         if is_ready() {
             return Ok(());
         }
@@ -85,7 +100,7 @@ impl Tasks {
             program.set_lookup(lookup, index);
             Ok(())
         };
-        self.pool.run(Priority::FIRST, build).await
+        self.builders(lookup).run(Priority::FIRST, build).await
     }
 }
 

@@ -10,6 +10,7 @@ mod fanout;
 mod harvest;
 mod layout;
 mod lookups;
+mod partitioned;
 pub mod shuffle;
 mod worker;
 
@@ -27,6 +28,7 @@ use uuid::Uuid;
 pub use self::fanout::{Dispatcher, Fanout, Progress, Supplies};
 pub use self::harvest::{Harvest, Memory};
 pub use self::layout::Layout;
+use self::partitioned::Range;
 use self::shuffle::{Errand, Findings, Traffic};
 pub use self::worker::{Tasks, routes};
 use crate::pool::Priority;
@@ -58,19 +60,27 @@ pub enum Job {
         path: Vec<Extent>,
     },
     Shuffle(Errand),
+    /// A worker asks these of others: to own a range of a partitioned lookup, and for the rows that lie in it.
+    Index(Range),
+    Split(Range),
 }
 
 impl Job {
     /// The lookups that must be at hand.
-    fn lookups<'a>(&self, recipe: &'a Recipe) -> impl Iterator<Item = usize> + use<'a> {
-        let end = if let Self::Gather { lookup, .. } = self { *lookup } else { recipe.lookups.len() };
-        (0..end).filter(|&lookup| recipe.lookups[lookup].source != Source::Shuffled)
+    pub fn lookups<'a>(&self, recipe: &'a Recipe) -> impl Iterator<Item = usize> + use<'a> {
+        let lookups = match self {
+            Self::Gather { lookup, .. } => recipe.lookups_under(*lookup),
+            Self::Index(range) | Self::Split(range) => recipe.lookups_under(range.lookup),
+            _ => (0..recipe.lookups.len()).collect(),
+        };
+        lookups.into_iter().filter(|&lookup| recipe.lookups[lookup].source != Source::Shuffled)
     }
 
     /// The inputs that are read partition by partition, the driver first.
     pub fn inputs(&self, recipe: &Recipe) -> Vec<usize> {
         match self {
             Self::Gather { lookup, .. } => recipe.lookups[*lookup].rows.aligned_inputs(),
+            Self::Index(range) | Self::Split(range) => recipe.lookups[range.lookup].rows.aligned_inputs(),
             Self::Rounds { .. } => recipe.rows.aligned_inputs(),
             Self::Shuffle(errand) => errand.inputs(recipe),
         }

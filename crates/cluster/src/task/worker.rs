@@ -1,5 +1,6 @@
 //! A worker's side of a task: find the segments, have the lookups ready, and compute; or delegate and merge.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -11,11 +12,13 @@ use ballpark_transport::{Lease, Peers, Router};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
 use nix::time::ClockId;
+use parking_lot::Mutex;
 use tracing::Instrument;
 use uuid::Uuid;
 
 use super::layout::Digests;
 use super::lookups::Indexes;
+use super::partitioned::{self, Client, Ranges};
 use super::shuffle::{self, Room, Shelf, Workplace};
 use super::{
     Dispatcher, Done, Effort, Fanout, Harvest, Job, Memory, Output, Progress, Reply, Stage, Supplies, Supply,
@@ -34,7 +37,10 @@ const TIDY_EVERY: Duration = Duration::from_secs(2);
 pub struct Tasks {
     pub pool: Pool,
     /// It merges on threads of its own, or each of a branch's replies would wait for some task to end.
-    dispatcher: Dispatcher,
+    pub(super) dispatcher: Dispatcher,
+    /// By the number of a lookup in its recipe: see [`partitioned`].
+    builders: Mutex<HashMap<usize, Arc<Pool>>>,
+    pub(super) ranges: Ranges,
     layouts: Digests,
     pub(super) indexes: Indexes,
     sizes: Remembered,
@@ -71,6 +77,8 @@ impl Tasks {
             room: Room::new(shuffle_memory.unwrap_or(ballpark_memory::total() / 4), dir),
             indexes: Indexes::new(dispatcher.memory.limit()),
             sizes: Remembered::within(dispatcher.memory.limit() / 4),
+            ranges: Ranges::new(pool.twin(), dispatcher.memory.limit()),
+            builders: Mutex::default(),
             runs: runs.build(),
             layouts: Digests::default(),
             pool,
@@ -84,6 +92,7 @@ impl Tasks {
             tokio::time::sleep(TIDY_EVERY).await;
             self.runs.run_pending_tasks();
             self.indexes.tidy();
+            self.ranges.tidy();
             self.sizes.tidy();
         }
     }
@@ -93,19 +102,28 @@ impl Tasks {
         self.runs.remove(id).inspect(|run| run.shelf.clear());
     }
 
+    /// The threads that make a lookup.
+    pub(super) fn builders(&self, lookup: usize) -> Arc<Pool> {
+        self.builders.lock().entry(lookup).or_insert_with(|| Arc::new(self.pool.twin())).clone()
+    }
+
     pub(super) fn run(&self, id: Uuid) -> Arc<Run> {
         self.runs.get_with(id, Arc::default)
     }
 }
 
 pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    let (for_tasks, for_pulls, for_supplies) = (node.clone(), node.clone(), node.clone());
+    let [for_tasks, for_pulls, for_probes, for_supplies] = [(); 4].map(|()| node.clone());
     router
         .task(move |task: Task, lease| {
             let span = tracing::info_span!("task", query_id = task.stage.query_id);
             answer(for_tasks.clone(), task, lease).instrument(span)
         })
         .task(move |pull, lease| shuffle::supply(for_pulls.clone(), pull, lease))
+        .task(move |ask, lease| {
+            let node = for_probes.clone();
+            async move { partitioned::answer(&node, ask, lease).await }
+        })
         .call(move |supply: Supply| {
             let run = for_supplies.tasks.run(supply.run);
             run.supplies.add(supply.lookup, supply.pieces);
@@ -129,7 +147,13 @@ async fn answer(node: Arc<WorkerNode>, mut task: Task, lease: Lease) -> Result<R
     if task.delegate {
         return delegate(&node, &run, task, lease).await.map(Reply::Done);
     }
-    let done = compute(&node, &run, &task, lease).await;
+    if let Job::Index(range) = task.stage.job {
+        let query = (run.program(&task.stage, &node.tasks), run.supplies.clone());
+        return partitioned::index(&node, query, (&task.stage, &task.layout), range).await.map(Reply::Done);
+    }
+    let client = Arc::new(Client::new(&node, &run.supplies, &task, lease.clone()));
+    let mut done = compute(&node, &run, &task, &client, lease).await;
+    done.iter_mut().for_each(|done| done.effort += client.effort());
     if let Err(error) = &done
         && error.code == "corrupt"
     {
@@ -140,12 +164,24 @@ async fn answer(node: Arc<WorkerNode>, mut task: Task, lease: Lease) -> Result<R
     done.map(Reply::Done)
 }
 
-async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -> Result<Done> {
+async fn compute(
+    node: &Arc<WorkerNode>,
+    run: &Run,
+    task: &Task,
+    client: &Arc<Client>,
+    lease: Lease,
+) -> Result<Done> {
     let Task { stage, layout, .. } = task;
-    let program = run.program(stage, &node.tasks);
+    let program = Arc::new(run.program(stage, &node.tasks).asking(client.clone()));
     let segments = Arc::new(open(node, task).await?);
     for lookup in stage.job.lookups(&stage.recipe).filter(|&lookup| !program.has_lookup(lookup)) {
-        node.tasks.prepare(stage.run, &program, lookup, &segments, run.supplies.get(lookup), &lease).await?;
+        if stage.recipe.lookups[lookup].source == Source::Partitioned {
+            client.prepare(&program, lookup).await?;
+        } else {
+            node.tasks
+                .prepare(stage.run, &program, lookup, &segments, run.supplies.get(lookup), &lease)
+                .await?;
+        }
     }
 
     let pool = &node.tasks.pool;
@@ -156,6 +192,8 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
         let (output, effort) = place.run(errand, which).await?;
         return Ok(Done::alone(output, effort, threads));
     }
+    let builders = if let Job::Split(range) = job { Some(node.tasks.builders(range.lookup)) } else { None };
+    let holder = node.clone();
     let work = move || {
         let (began, stop) = (thread_time()?, &|| lease.check());
         let output = match job {
@@ -165,12 +203,15 @@ async fn compute(node: &Arc<WorkerNode>, run: &Run, task: &Task, lease: Lease) -
             Job::Rounds { sampling, path } => {
                 Output::Totals(program.run(sampling, &path, &which, &segments, stop)?)
             }
-            Job::Shuffle(_) => unreachable!("errands have a workplace of their own"),
+            Job::Split(range) => {
+                Output::Pieces(holder.tasks.ranges.split(&program, range, &which, (&segments, stop))?)
+            }
+            Job::Shuffle(_) | Job::Index(_) => unreachable!("those are done elsewhere"),
         };
         let effort = Effort { tasks: 1, cpu: thread_time()? - began, ..Effort::default() };
         Ok(Done::alone(output, effort, threads))
     };
-    pool.run(stage.priority, work).await
+    builders.as_deref().unwrap_or(pool).run(stage.priority, work).await
 }
 
 async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {

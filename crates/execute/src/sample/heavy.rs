@@ -86,6 +86,17 @@ impl HeavyKeys {
         self.usual + self.excess.values().copied().fold(0.0, f32::max)
     }
 
+    /// The excesses of no more than `most` keys, after the greatest excess of any other.
+    pub fn heaviest(&self, most: usize) -> (f32, Vec<(u64, f32)>) {
+        let mut listed: Vec<_> = self.excess.iter().map(|(&hash, &excess)| (hash, excess)).collect();
+        let unlisted = match listed.len() > most {
+            true => listed.select_nth_unstable_by(most, |a, b| b.1.total_cmp(&a.1)).1.1,
+            false => 0.0,
+        };
+        listed.retain(|&(_, excess)| excess > unlisted);
+        (unlisted, listed)
+    }
+
     #[inline]
     pub fn excess_of(&self, hash: u64) -> Option<f32> {
         self.sieve.may_hold(hash as i64).then(|| self.excess.get(&hash).copied()).flatten()

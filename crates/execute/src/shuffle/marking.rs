@@ -5,7 +5,7 @@
 
 use ballpark_error::Result;
 use ballpark_estimate::Mark;
-use ballpark_plan::{Polynomial, Scalar, Side, Step, Term};
+use ballpark_plan::{Polynomial, Scalar, Side};
 
 use super::{Parcel, Shuffle};
 use crate::fold::{HashFold, Shape};
@@ -86,12 +86,6 @@ impl Shuffle<'_> {
 
     /// If a side is folded, the keys and sums that fold its rows again.
     pub(super) fn refold(self, side: Side) -> Option<(Vec<Scalar>, Vec<Polynomial>)> {
-        let Step::Fold { keys, sums, .. } = self.rows(side) else { return None };
-        let column = |(at, key): (usize, &Scalar)| Scalar::column(at, key.data_type().clone());
-        let total = |(at, sum): (usize, &Polynomial)| {
-            let factors = vec![Scalar::column(keys.len() + at, sum.data_type())];
-            Polynomial { terms: vec![Term { coefficient: 1, factors }] }
-        };
-        Some((keys.iter().enumerate().map(column).collect(), sums.iter().enumerate().map(total).collect()))
+        crate::fold::refold(self.rows(side))
     }
 }

@@ -36,6 +36,7 @@ pub use self::parcel::Parcel;
 pub use self::routing::{Routing, Survey};
 pub use self::send::{Consignment, Sent};
 pub use self::summary::KeySummary;
+pub(crate) use self::summary::fingerprint;
 use crate::dictionary::key_hashes;
 use crate::frame::{Frame, concatenate};
 use crate::steps::Runner;

@@ -46,7 +46,7 @@ struct Packed {
 
 impl Parcel {
     /// Without `packing`, everything goes as it is in memory.
-    pub(super) fn of(frame: &Frame, packing: bool) -> Result<Self> {
+    pub(crate) fn of(frame: &Frame, packing: bool) -> Result<Self> {
         let column = |array| if packing { Column::packed(array) } else { Column::arrow(array) };
         let columns = frame.columns.iter().map(column).collect::<Result<Vec<_>>>()?;
         let marks = if packing { Packed::of(&frame.draws) } else { Packed::with(&frame.draws, 0, 32) };
@@ -54,7 +54,7 @@ impl Parcel {
         Ok(Self { rows: frame.rows(), opened_bytes: frame.bytes(), bytes })
     }
 
-    pub(super) fn open(&self) -> Result<Frame> {
+    pub(crate) fn open(&self) -> Result<Frame> {
         let (columns, marks): (Vec<Column>, Packed) =
             postcard::from_bytes(&self.bytes).map_err(Error::bug)?;
         let columns = columns.into_iter().map(|column| column.open(self.rows)).collect::<Result<_>>()?;
@@ -63,6 +63,10 @@ impl Parcel {
 
     pub fn rows(&self) -> usize {
         self.rows
+    }
+
+    pub(crate) fn opened_bytes(&self) -> usize {
+        self.opened_bytes
     }
 
     /// About the most memory that it takes to index its rows, which are copied on the way.

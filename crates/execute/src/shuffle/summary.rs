@@ -12,7 +12,7 @@ const LISTED_KEYS: usize = 512;
 const BITS_PER_KEY: f64 = 9.6;
 const HASHES: u32 = 6;
 
-pub(super) fn fingerprint(hash: u64) -> u32 {
+pub(crate) fn fingerprint(hash: u64) -> u32 {
     hash as u32
 }
 

@@ -120,7 +120,7 @@ impl Design {
             recipe.lookups.push(Lookup {
                 rows: Step::Scan { input, filters: Vec::new(), columns },
                 keys: bind(right, &layout)?,
-                source: if source.is_kept_by_workers() { Source::Cached } else { Source::Gathered },
+                source: source.of_outliers(),
                 expected_rows: 0,
                 is_of_outliers: true,
             });

@@ -6,13 +6,13 @@ use itertools::Itertools;
 use super::chain::{Chain, Link, Shape};
 use super::fold::Fold;
 use super::scope::Scope;
-use crate::{JoinKind, Source};
+use crate::{JoinKind, Recipe, Source};
 
-pub fn explain(chain: &Chain, scope: &Scope) -> Vec<String> {
-    describe(chain, "sample", scope)
+pub fn explain(chain: &Chain, recipe: &Recipe, scope: &Scope) -> Vec<String> {
+    describe(chain, "sample", recipe, scope)
 }
 
-fn describe(chain: &Chain, verb: &str, scope: &Scope) -> Vec<String> {
+fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<String> {
     let facts = scope.facts(chain.driver);
     let name = match &facts.table.name {
         name if *name == facts.alias => name.clone(),
@@ -33,8 +33,11 @@ fn describe(chain: &Chain, verb: &str, scope: &Scope) -> Vec<String> {
         } else {
             "read"
         };
-        lines.push(heading(link));
-        let inside = describe(&link.right, verb, scope).into_iter().chain(advice(chain, link, scope));
+        let lookup = recipe.lookups.iter().position(|it| it.rows.driver() == link.right.driver);
+        lines.push(heading(link, lookup, recipe));
+        let is_local = |at: usize| matches!(recipe.lookups[at].source, Source::Cached | Source::Sought);
+        let advice = lookup.filter(|&at| !is_local(at)).and_then(|_| advice(chain, link, scope));
+        let inside = describe(&link.right, verb, recipe, scope).into_iter().chain(advice);
         lines.extend(inside.map(|line| format!("  {line}")));
         lines.extend(link.filters.iter().map(|filter| format!("keep {}", filter.human_display())));
     }
@@ -46,16 +49,24 @@ fn folding(Fold { keys, sums, .. }: &Fold) -> String {
     format!("fold into {sums} by ({})", keys.iter().map(|key| &key.0).join(", "))
 }
 
-fn heading(link: &Link) -> String {
-    let shape = match link.shape {
-        Shape::Aligned => "aligned ripple: no row moves".into(),
-        Shape::Lookup(Source::Cached) => "lookup ripple: cached on each worker".into(),
-        Shape::Lookup(Source::Sought) => "lookup ripple: sought by key in each worker's copy".into(),
-        Shape::Lookup(Source::Shuffled) => "shuffled ripple: both sides are sampled and meet by key".into(),
-        Shape::Lookup(Source::Gathered) => {
-            format!("lookup ripple: about {} rows gathered and sent to each worker", link.right_rows as u64)
-        }
+fn shape(lookup: usize, recipe: &Recipe) -> String {
+    let (of, rows) = (&recipe.lookups[lookup], recipe.lookups[lookup].expected_rows);
+    let how = match of.source {
+        Source::Cached => "hash lookup: cached on each worker".into(),
+        Source::Sought => "index lookup: sought by key in each worker's copy".into(),
+        Source::Gathered => format!("broadcast: about {rows} rows gathered and sent to each worker"),
+        Source::Partitioned => format!(
+            "partitioned lookup: keys are sent to the owners of {} ranges, which index about {rows} rows for {}",
+            of.ranges(recipe.partitions),
+            if recipe.is_reusable(lookup) { "all queries" } else { "this query" },
+        ),
+        Source::Shuffled => return "shuffled ripple: both sides are sampled and meet by key".into(),
     };
+    format!("lookup ripple, by {how}")
+}
+
+fn heading(link: &Link, lookup: Option<usize>, recipe: &Recipe) -> String {
+    let shape = lookup.map_or("aligned ripple: no row moves".into(), |lookup| shape(lookup, recipe));
     let kind = match link.kind {
         JoinKind::Inner => "join",
         JoinKind::Left => "left join",
@@ -70,9 +81,6 @@ fn heading(link: &Link) -> String {
 
 /// The key with the most values spreads rows best.
 fn advice(chain: &Chain, link: &Link, scope: &Scope) -> Option<String> {
-    if matches!(link.shape, Shape::Aligned | Shape::Lookup(Source::Cached | Source::Sought)) {
-        return None;
-    }
     let stored = |key: &Expr, input: usize| scope.stored(scope.uncast(key)).filter(|(of, _)| *of == input);
     let pairs = link
         .keys

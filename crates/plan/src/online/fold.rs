@@ -79,11 +79,12 @@ pub fn partners(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planne
     Ok(())
 }
 
-/// Folds all that is joined before a shuffle, so that a hot key crosses the network as one row.
+/// Folds all that is joined before a shuffle, so that a hot key crosses the network as one row. With none, it does so
+/// before a partitioned lookup that gives each row many partners.
 pub fn before_shuffle(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<()> {
-    let Some(at) = chain.links.iter().position(|link| link.shape == Shape::Lookup(Source::Shuffled)) else {
-        return Ok(());
-    };
+    let shuffled = chain.links.iter().position(|link| link.shape == Shape::Lookup(Source::Shuffled));
+    let fans_out = |link: &Link| link.shape == Shape::Lookup(Source::Partitioned) && link.fans_out;
+    let Some(at) = shuffled.or_else(|| chain.links.iter().position(fans_out)) else { return Ok(()) };
     let side = chain.links[..at].iter().fold(1 << chain.driver, |side, link| side | link.right.inputs());
     let (mut trial, mut rewritten) = (chain.clone(), sums.clone());
     let fold = Fold::of(side, Reach::Hashed, &mut trial.links[at..], Some(&mut rewritten), scope)?;

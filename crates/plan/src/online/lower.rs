@@ -11,6 +11,7 @@ use super::fold::Fold;
 use super::measures::{self, Sums};
 use super::ranges::expected_rows;
 use super::scope::Scope;
+use super::source::is_worth_seeking;
 use super::{Planned, obstacle};
 use crate::dialect::comparable;
 use crate::{
@@ -130,6 +131,8 @@ impl Lowering<'_> {
                 return obstacle("it joins two very large tables on a key that they are not sharded by");
             }
             Shape::Lookup(source) => {
+                let is_partitioned = source == Source::Sought && !is_worth_seeking(&rows, &keys, self.scope);
+                let source = if is_partitioned { Source::Partitioned } else { source };
                 // A shuffled side is folded slice by slice, which may merge nothing.
                 let expected = match source {
                     Source::Shuffled => expected_rows(link.right.driver, self.scope),

@@ -80,8 +80,9 @@ pub fn plan(
 ) -> Planned<(OnlinePlan, Option<&'static str>)> {
     let mut scope = Scope::default();
     (scope.avoided, scope.partitions) = (avoided.to_vec(), snapshot.partitions);
-    let readers = u64::from(snapshot.partitions).min(snapshot.workers.len() as u64).max(1);
-    scope.copied_bytes = snapshot.tables.values().map(|table| table.bytes()).max().unwrap_or(0) / readers;
+    scope.readers = u64::from(snapshot.partitions).min(snapshot.workers.len() as u64).max(1);
+    scope.copied_bytes =
+        snapshot.tables.values().map(|table| table.bytes()).max().unwrap_or(0) / scope.readers;
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
     let leaves_out =
         query.leave_out_unmatched(&scope).then_some("rows with no partner were left out of the sample");
@@ -104,21 +105,18 @@ pub fn plan(
     let design = Design::of(&chain, &sums, &scope);
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
-    if sums.can_be_shuffled() && !avoided.contains(&Source::Shuffled) {
-        chain.shuffle_largest(&scope);
-        fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
-    }
-    if avoided.is_empty() && chain.gathers_too_much(readers, &scope) {
-        return obstacle("copying its large tables to every worker would take longer than the exact answer");
-    }
+    chain.settle_sources(sums.can_be_shuffled(), &scope);
+    fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
     let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
     let second_pass = finish.needs_second_pass().or(leaves_out);
     let mut recipe = lower::recipe(&chain, &sums, inputs, &scope)?;
     design.apply(&mut recipe, groups_are_keys, &scope)?;
+    let explanation =
+        explain::explain(&chain, &recipe, &scope).into_iter().chain(design.explain(&scope)).collect();
     let plan = OnlinePlan {
         finish,
         recipe,
-        explanation: explain::explain(&chain, &scope).into_iter().chain(design.explain(&scope)).collect(),
+        explanation,
         segments: scope.into_segments(),
         limits: design.limits,
         schema,

@@ -28,6 +28,8 @@ pub struct Scope {
     pub avoided: Vec<Source>,
     /// The largest table that is cheaper to copy to every worker than the cluster's largest is to shuffle once.
     pub copied_bytes: u64,
+    /// How many workers can share a table.
+    pub readers: u64,
     /// Of the cluster.
     pub partitions: u32,
     columns: HashMap<String, Known>,
@@ -65,6 +67,10 @@ impl Scope {
             .collect();
         self.inputs.insert(input, Facts::new(alias, table.clone(), columns.clone()));
         columns
+    }
+
+    pub fn avoids(&self, source: Source) -> bool {
+        self.avoided.contains(&source)
     }
 
     /// A new column for something computed.

@@ -300,6 +300,18 @@ SELECT s.g, SUM(s.price * o.fee) AS total, AVG(o.fee) AS mean FROM skewed s JOIN
 -- Gathered lookup with a huge fan-out: gathered
 SELECT o.kind, COUNT(*) AS count, AVG(s.bell - o.fee) AS mean FROM skewed s JOIN offers o ON o.tariff = s.tariff GROUP BY o.kind
 
+-- Partitioned lookup with one huge fee: partitioned
+SELECT AVG(a.odd_fee) AS mean FROM spiky s JOIN accounts a ON a.tariff = s.tariff % 5000
+
+-- Partitioned lookup with one key of 300 rows: partitioned
+SELECT s.g, COUNT(*) AS count, SUM(a.fee) AS total FROM spiky s JOIN accounts a ON a.tariff = s.busy_tariff GROUP BY s.g
+
+-- Partitioned lookup with a huge fan-out: partitioned
+SELECT o.kind, COUNT(*) AS count, AVG(s.bell - o.fee) AS mean FROM skewed s JOIN offers o ON o.tariff = s.tariff GROUP BY o.kind
+
+-- Two partitioned lookups in a chain, with an extreme value in the far one: partitioned
+SELECT t.g % 4 AS kind, SUM(b.cost * a.odd_fee) AS total FROM trips t JOIN bids b ON b.id = t.depot JOIN accounts a ON a.tariff = b.lane GROUP BY t.g % 4
+
 -- Shuffled join, many to many: shuffled
 SELECT t.g % 4 AS kind, COUNT(*) AS count, AVG(t.amount - b.cost) AS "mean near zero", SUM(t.claim * b.cost) AS "Pareto total"
 FROM trips t JOIN bids b ON b.lane = t.lane AND b.region = t.region GROUP BY t.g % 4

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use super::cases::{Case, on_threads};
 use super::report::Report;
 use crate::harness::Harness;
+use crate::partitioned::OTHER_SHAPES;
 
 const ROUNDS: u32 = 8;
 /// A large table's first round is a far smaller share of it than one in eight.
@@ -38,6 +39,7 @@ impl Trial {
         let without = match shape.as_str() {
             "shuffled" => &PREFERRED[..2],
             "sought" => &PREFERRED[..],
+            "partitioned" => &OTHER_SHAPES[..],
             _ => &[],
         };
         let (client, question) = (harness.client(), harness.question(title, sql)?);

@@ -18,6 +18,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use crate::harness::Harness;
+use crate::partitioned::OTHER_SHAPES;
 
 const QUERIES_IN_A_WORLD: usize = 200;
 /// Skewed keys can join to billions of rows, which DuckDB would list one by one.
@@ -80,7 +81,10 @@ fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
         }
     };
     for sql in queries {
-        let mut request = json!({"sql": sql, "seed": dice.below(1 << 30)});
+        let seed = dice.below(1 << 30);
+        // Tables as small as these would seldom be partitioned.
+        let without = if seed.is_multiple_of(3) { &OTHER_SHAPES[..] } else { &[] };
+        let mut request = json!({"sql": sql, "seed": seed, "without": without});
         if dice.one_in(2) {
             request["max_step"] = json!(dice.pick(&[0.25, 0.5]));
         }

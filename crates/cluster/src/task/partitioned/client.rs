@@ -1,0 +1,218 @@
+//! How one task reaches the owners of its partitioned lookups.
+//!
+//! Every worker works out the same owners from the task's layout: the holders of the side's table, in turn. An owner
+//! that fails or falls silent is passed over for the next. Workers need not agree on that, since any can own any range.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ballpark_error::{Error, Result};
+use ballpark_execute::partitioned::{Owners, Partners, Probe};
+use ballpark_execute::{Prepared, Program};
+use ballpark_transport::Lease;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all, try_join_all};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Answer, Ask, Range, answer};
+use crate::WorkerNode;
+use crate::pool::Priority;
+use crate::scatter::Address;
+use crate::task::fanout::send;
+use crate::task::{Effort, Job, Layout, Output, Stage, Supplies, Task, size};
+
+/// After so many owners have failed at a range, the task fails, and its coordinator looks for news of the holders.
+const ATTEMPTS: usize = 3;
+const CHECK_LEASE_EVERY: Duration = Duration::from_millis(50);
+
+pub struct Client {
+    node: Arc<WorkerNode>,
+    supplies: Arc<Supplies>,
+    stage: Arc<Stage>,
+    layout: Layout,
+    lease: Lease,
+    runtime: Handle,
+    effort: Mutex<Effort>,
+}
+
+impl Client {
+    pub(in crate::task) fn new(
+        node: &Arc<WorkerNode>,
+        supplies: &Arc<Supplies>,
+        task: &Task,
+        lease: Lease,
+    ) -> Self {
+        Self {
+            node: node.clone(),
+            supplies: supplies.clone(),
+            stage: task.stage.clone(),
+            layout: task.layout.of_lookups(),
+            lease,
+            runtime: Handle::current(),
+            effort: Mutex::default(),
+        }
+    }
+
+    /// What the owners have spent for this task, building aside, and all that has moved.
+    pub fn effort(&self) -> Effort {
+        *self.effort.lock()
+    }
+
+    /// Has every range indexed, unless this worker remembers their synopses. The lookups before it are ready.
+    pub async fn prepare(&self, program: &Arc<Program>, lookup: usize) -> Result<()> {
+        let (recipe, tasks) = (&self.stage.recipe, &self.node.tasks);
+        let (of, is_reusable) = (&recipe.lookups[lookup], recipe.is_reusable(lookup));
+        let segments = self.layout.lots_of(of.rows.driver()).flat_map(|lot| &*lot.segments).collect_vec();
+        let mut identity = program.identity_of(lookup, segments)?;
+        if !is_reusable {
+            identity = xxh3_128(&[identity.to_le_bytes(), self.stage.run.into_bytes()].concat());
+        }
+        // The other tasks of a round arrive with this one, and will find its work done.
+        let turn = tasks.indexes.turn_of(identity);
+        let _turn = turn.lock().await;
+        if let Some(known) = tasks.indexes.get(identity) {
+            program.set_lookup(lookup, known);
+        }
+        if program.has_lookup(lookup) {
+            return Ok(());
+        }
+        let ranges = (0..of.ranges(recipe.partitions)).collect_vec();
+        let synopses = self
+            .at_owners(lookup, &ranges, |owner, ranges| {
+                let range = |at: usize| Range { lookup, identity, number: at as u32 };
+                try_join_all(ranges.iter().map(|&at| self.index(owner.clone(), range(at)))).boxed()
+            })
+            .await?;
+        let merger = program.clone();
+        let merge = move || merger.prepare_partitioned(lookup, identity, &synopses);
+        let prepared: Arc<Prepared> = tasks.builders(lookup).run(Priority::FIRST, merge).await?;
+        if is_reusable {
+            tasks.indexes.keep(identity, prepared.clone());
+        }
+        program.set_lookup(lookup, prepared);
+        Ok(())
+    }
+
+    /// One result for each of `ranges`. `ask` is given an owner, and the places in `ranges` of those that it owns.
+    async fn at_owners<'a, T>(
+        &'a self,
+        lookup: usize,
+        ranges: &[u32],
+        ask: impl Fn(Address, &[usize]) -> BoxFuture<'a, Result<Vec<T>>>,
+    ) -> Result<Vec<T>> {
+        let (owners, mut failed) = (self.owners(lookup), Vec::new());
+        let mut results: Vec<Option<T>> = ranges.iter().map(|_| None).collect();
+        let mut error = Error::transient("unreachable", "no worker that could index a lookup answers");
+        for _ in 0..ATTEMPTS {
+            let is_well = |owner: &&Address| !failed.contains(*owner) && !self.node.peers.is_silent(owner);
+            let owner_of = |at: &usize| {
+                let turns = owners.iter().cycle().skip(ranges[*at] as usize % owners.len());
+                turns.take(owners.len()).find(is_well).cloned()
+            };
+            let due = results.iter().positions(Option::is_none).into_group_map_by(owner_of);
+            let due =
+                due.into_iter().map(|(owner, places)| Some((owner?, places))).collect::<Option<Vec<_>>>();
+            let Some(due) = due else { break };
+            let replies = join_all(due.iter().map(|(owner, places)| ask(owner.clone(), places))).await;
+            for ((owner, places), reply) in due.into_iter().zip(replies) {
+                match reply {
+                    Ok(some) => places.into_iter().zip(some).for_each(|(at, one)| results[at] = Some(one)),
+                    Err(cause) if cause.is_transient() => {
+                        failed.push(owner);
+                        error = cause;
+                    }
+                    Err(cause) => return Err(cause),
+                }
+            }
+        }
+        results.into_iter().collect::<Option<_>>().ok_or(error)
+    }
+
+    /// Each table begins with another, so that no worker owns the first range of all. One with no segments to read
+    /// has no holders, and each worker then indexes its nothing for itself.
+    fn owners(&self, lookup: usize) -> Vec<Address> {
+        let input = self.stage.recipe.lookups[lookup].rows.driver();
+        let holders = self.layout.lots_of(input).flat_map(|lot| &lot.holders).unique().sorted();
+        let mut owners = holders.map(|holder| Address::from(holder.as_str())).collect_vec();
+        if owners.is_empty() {
+            owners.push(self.node.address.as_str().into());
+        }
+        let first =
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.stage.recipe.inputs[input].table);
+        let first = first as usize % owners.len();
+        owners.rotate_left(first);
+        owners
+    }
+
+    /// Returns the range's synopsis.
+    async fn index(&self, owner: Address, range: Range) -> Result<Bytes> {
+        // An urgent query may come to wait for the same index.
+        let priority = self.stage.priority.min(Priority::urgent_for(Duration::ZERO));
+        let stage = Arc::new(Stage { job: Job::Index(range), priority, ..Stage::clone(&self.stage) });
+        let task = Task { stage, layout: self.layout.clone(), delegate: false };
+        let done = send(self.node.tasks.dispatcher.clone(), self.supplies.clone(), owner, task).await?;
+        *self.effort.lock() += done.effort;
+        let Output::Pieces(mut pieces) = done.output else { return Err(Error::bug("that is no synopsis")) };
+        pieces.pop().ok_or_else(|| Error::bug("a range has no synopsis"))
+    }
+
+    async fn probe(&self, owner: Address, lookup: usize, ask: Ask) -> Result<Vec<Partners>> {
+        for _ in 0..ATTEMPTS {
+            let reply = if *owner == *self.node.address {
+                answer(&self.node, Ask { probes: ask.probes.clone(), ..ask }, self.lease.clone()).await?
+            } else {
+                let reply = self.node.peers.run(&owner, &ask).await?;
+                self.effort.lock().bytes_moved += size(&ask) + size(&reply);
+                reply
+            };
+            match reply {
+                Answer::Partners(partners, effort) => {
+                    *self.effort.lock() += effort;
+                    return Ok(partners);
+                }
+                Answer::Lacks { ranges } => {
+                    let range = |number| Range { lookup, identity: ask.identity, number };
+                    try_join_all(ranges.into_iter().map(|number| self.index(owner.clone(), range(number))))
+                        .await?;
+                }
+            }
+        }
+        Err(Error::transient(
+            "overloaded",
+            format!("the worker at {owner} has no room for this query's indexes"),
+        ))
+    }
+
+    async fn lapse(&self) -> Error {
+        loop {
+            match self.lease.check() {
+                Ok(()) => tokio::time::sleep(CHECK_LEASE_EVERY).await,
+                Err(lapsed) => return lapsed,
+            }
+        }
+    }
+}
+
+impl Owners for Client {
+    fn ask(&self, lookup: usize, identity: u128, probes: Vec<Probe>) -> Result<Vec<Partners>> {
+        if probes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let ranges = probes.iter().map(|probe| probe.range).collect_vec();
+        let answers = self.at_owners(lookup, &ranges, |owner, places| {
+            let probes = places.iter().map(|&at| probes[at].clone()).collect();
+            self.probe(owner, lookup, Ask { identity, priority: self.stage.priority, probes }).boxed()
+        });
+        self.runtime.block_on(async {
+            tokio::select! {
+                answers = answers => answers,
+                lapsed = self.lapse() => Err(lapsed),
+            }
+        })
+    }
+}

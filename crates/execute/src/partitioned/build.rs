@@ -1,0 +1,191 @@
+//! From a side's partitions to the indexes of its ranges, and what all workers must know of those.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{ArrayRef, UInt32Array};
+use ballpark_error::{Error, Result};
+use ballpark_plan::{Scalar, Stop};
+use bytes::Bytes;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::routing::{route, within_range};
+use super::{Partners, Probe, Remote, returned_columns};
+use crate::dictionary::{is_integer, key_hashes, key_integers};
+use crate::fold::merge_pieces;
+use crate::frame::{Frame, key_of, take_all};
+use crate::join::{Index, rows_by_id};
+use crate::lineage::count_columns;
+use crate::sample::HeavyKeys;
+use crate::shuffle::{KeySummary, Parcel, fingerprint};
+use crate::{Counts, Prepared, Program, Segments};
+
+/// Every worker is told of a side's heavy keys, but of no more than this. Lighter ones then count as usual.
+const MOST_HEAVY_KEYS: usize = 2 << 20;
+/// Rows are put in the order of their keys if those fill one in so many of the places that they span.
+const SPARSEST: u64 = 8;
+
+/// One range of a partitioned lookup, at its owner.
+pub struct RangeIndex {
+    index: Index,
+    /// Of each row, as the range knows them.
+    keys: Vec<ArrayRef>,
+    filter: OnceLock<KeySummary>,
+    /// A [`Synopsis`], as it travels.
+    pub synopsis: Bytes,
+}
+
+/// What a task must know of a range before it samples.
+#[derive(Serialize, Deserialize)]
+struct Synopsis {
+    rows: u64,
+    most_rows_of_a_key: u32,
+    /// As in [`HeavyKeys`].
+    usual: f32,
+    excess: Vec<(u64, f32)>,
+    counts: Vec<Counts>,
+}
+
+impl Program {
+    /// One partition of a lookup's side, as a piece for each range.
+    pub fn split(
+        &self,
+        lookup: usize,
+        partition: u32,
+        segments: &Segments,
+        stop: Stop,
+    ) -> Result<Vec<Bytes>> {
+        let (of, partitions) = (&self.recipe().lookups[lookup], self.recipe().partitions);
+        if of.is_of_outliers {
+            return Ok(vec![self.gather(lookup, partitions, &[partition], segments, stop)?]);
+        }
+        let (columns, rows) = self.read_partitions(&of.rows, partitions, &[partition], segments, stop)?;
+        let keys = of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?;
+        let piece = |rows: &UInt32Array| {
+            stop()?;
+            encode(&Parcel::of(&Frame::new(take_all(&columns, rows)?, vec![0; rows.len()]), true)?)
+        };
+        route(keys, rows, of.ranges(partitions))?.rows.iter().map(piece).collect()
+    }
+
+    /// Indexes one range, given its piece of every partition in any order.
+    pub fn index_range(&self, lookup: usize, pieces: &[Bytes], stop: Stop) -> Result<RangeIndex> {
+        let (recipe, of) = (self.recipe(), &self.recipe().lookups[lookup]);
+        let ranges = of.ranges(recipe.partitions);
+        if of.is_of_outliers {
+            let Prepared { heavy, mut counts, index, .. } = self.of_gathered_outliers(pieces)?;
+            let (unlisted, excess) = heavy.heaviest(MOST_HEAVY_KEYS);
+            counts[of.rows.driver()] += Counts { excess: unlisted, ..Counts::default() };
+            let synopsis = Synopsis { rows: 0, most_rows_of_a_key: 0, usual: heavy.usual, excess, counts };
+            return RangeIndex::new(index, Vec::new(), &synopsis);
+        }
+        let open = |piece: &Bytes| stop().and_then(|()| decode::<Parcel>(piece)?.open());
+        let (mut columns, rows) = merge_pieces(recipe, &of.rows, pieces.iter().map(open))?;
+        let width = columns.len();
+        columns.extend(within_range(
+            of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?,
+            ranges,
+        )?);
+        if let Some(order) = key_order(&columns[width..])? {
+            columns = take_all(&columns, &order)?;
+        }
+        let keys = columns[width..].to_vec();
+        let scalars = (width..).zip(&keys).map(|(at, key)| Scalar::column(at, key.data_type().clone()));
+        let index = Index::new(columns, rows, &scalars.collect_vec(), stop)?;
+
+        let weights = index.weights(&count_columns(recipe, &of.rows), |_| 1.0)?;
+        let heavy = HeavyKeys::by_rows(&weights, None, |ids| index.hashes(ids, &of.keys))?;
+        let (unlisted, mut excess) = heavy.heaviest(MOST_HEAVY_KEYS / ranges as usize);
+        excess.iter_mut().for_each(|(_, excess)| *excess -= unlisted);
+        let synopsis = Synopsis {
+            rows: rows as u64,
+            most_rows_of_a_key: index.most_rows_of_a_key(),
+            usual: heavy.usual + unlisted,
+            excess,
+            counts: Vec::new(),
+        };
+        RangeIndex::new(index.project(&returned_columns(recipe, lookup)), keys, &synopsis)
+    }
+
+    /// What a task needs in order to probe, from the synopsis of every range.
+    pub fn prepare_partitioned(
+        &self,
+        lookup: usize,
+        identity: u128,
+        synopses: &[Bytes],
+    ) -> Result<Arc<Prepared>> {
+        let synopses: Vec<Synopsis> = synopses.iter().map(|bytes| decode(bytes)).try_collect()?;
+        let usual = synopses.iter().map(|it| it.usual).fold(1.0, f32::max);
+        let excess = synopses
+            .iter()
+            .flat_map(|it| it.excess.iter().map(move |&(hash, excess)| (hash, excess - (usual - it.usual))));
+        let heavy = HeavyKeys::new(usual, excess.filter(|&(_, excess)| excess > 0.0));
+        let remote = Remote::new(
+            identity,
+            returned_columns(self.recipe(), lookup),
+            synopses.len(),
+            synopses.iter().map(|it| it.rows).sum(),
+            synopses.iter().map(|it| it.most_rows_of_a_key).max().unwrap_or(0),
+        );
+        Ok(Arc::new(Prepared {
+            remote: Some(remote),
+            counts: synopses.into_iter().flat_map(|it| it.counts).collect(),
+            ..Prepared::of(Index::new(Vec::new(), 0, &[], &|| Ok(()))?, heavy)
+        }))
+    }
+}
+
+impl RangeIndex {
+    fn new(index: Index, keys: Vec<ArrayRef>, synopsis: &Synopsis) -> Result<Self> {
+        Ok(Self { index, keys, filter: OnceLock::new(), synopsis: encode(synopsis)? })
+    }
+
+    pub fn bytes(&self) -> usize {
+        let keys: usize = self.keys.iter().map(|key| key.get_array_memory_size()).sum();
+        self.index.bytes() + keys + self.synopsis.len()
+    }
+
+    pub fn answer(&self, probe: &Probe) -> Result<Partners> {
+        let keys = probe.keys.open()?;
+        let (counts, rows) = self.index.partners(&keys.columns, keys.rows())?;
+        Ok(Partners {
+            counts: Parcel::of(&Frame::new(Vec::new(), counts), true)?,
+            rows: Parcel::of(&rows, true)?,
+            filter: probe.wants_filter.then(|| self.filter()).transpose()?,
+        })
+    }
+
+    /// Few joins ever want one, so it is made when one does.
+    fn filter(&self) -> Result<KeySummary> {
+        if let Some(filter) = self.filter.get() {
+            return Ok(filter.clone());
+        }
+        let hashes = key_hashes(&self.keys, self.keys.first().map_or(0, |key| key.len()))?;
+        let make = || KeySummary::of(hashes.into_iter().flatten().map(fingerprint).collect());
+        Ok(self.filter.get_or_init(make).clone())
+    }
+}
+
+/// Keys that count upward mostly do so with time, and a segment's rows are of one time. Their partners then lie
+/// close together, in the processor's cache.
+fn key_order(keys: &[ArrayRef]) -> Result<Option<UInt32Array>> {
+    let [key] = keys else { return Ok(None) };
+    if !is_integer(key.data_type()) {
+        return Ok(None);
+    }
+    let values = key_integers(key)?;
+    let span = values.iter().minmax().into_option();
+    let span = span.filter(|(least, most)| most.abs_diff(**least) < SPARSEST * values.len() as u64);
+    Ok(span.map(|(&least, &most)| {
+        let places = values.iter().map(|key| key.abs_diff(least) as u32).collect_vec();
+        rows_by_id(&places, most.abs_diff(least) as usize + 1).into()
+    }))
+}
+
+fn encode(value: &impl Serialize) -> Result<Bytes> {
+    postcard::to_stdvec(value).map(Bytes::from).map_err(Error::bug)
+}
+
+fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(Error::bug)
+}
