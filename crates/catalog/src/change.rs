@@ -9,7 +9,10 @@ use arrow_schema::SchemaRef;
 use ballpark_storage::{SegmentId, SegmentInfo};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessChange, Correction, Provenance, Publication, Snapshot, Stored, Table, Worker};
+use crate::{
+    AccessChange, Correction, ProjectionChange, Provenance, Publication, Refresh, Snapshot, Stored, Table,
+    Worker,
+};
 
 /// A change that names files carries `begun`: a version read before any of those files was written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +39,8 @@ pub enum Change {
         segments: Vec<Placed>,
         provenance: Provenance,
         new_files_only: bool,
+        /// They keep the table's projections current. One that cannot land is left out, and the load lands without it.
+        refreshes: Vec<Refresh>,
     },
     Publish(Publication),
     Correct {
@@ -91,6 +96,7 @@ pub enum Change {
         name: String,
     },
     Access(AccessChange),
+    Projection(ProjectionChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -124,6 +130,13 @@ pub struct HolderChange {
 }
 
 impl Snapshot {
+    /// What the next version would be, if the rules allowed the change.
+    pub fn after(&self, change: &Change) -> Self {
+        let mut next = self.clone();
+        next.apply(change);
+        next
+    }
+
     /// Moves on to the next version. Only the parts that other snapshots share, and that change, are copied.
     pub(crate) fn apply(&mut self, change: &Change) {
         self.version += 1;
@@ -132,10 +145,15 @@ impl Snapshot {
                 (self.partitions, self.copies) = (*partitions, *copies)
             }
             Change::CreateTable(table) => self.append(table, Vec::new(), &Provenance::default()),
-            Change::DropTable { name } => drop(self.tables.remove(name)),
-            Change::Load { table, segments, provenance, .. } => {
-                self.append(table, self.stored(segments), provenance)
+            Change::DropTable { name } => {
+                self.tables.remove(name);
+                self.restart_projections_of(name);
             }
+            Change::Load { table, segments, provenance, refreshes, .. } => {
+                self.append(table, self.stored(segments), provenance);
+                refreshes.iter().for_each(|refresh| self.refresh(refresh));
+            }
+            Change::Projection(change) => self.change_projection(change),
             Change::Publish(publication) => self.publish(publication),
             Change::Correct { correction, added, .. } => self.correct(correction, self.stored(added)),
             Change::Retain { table, retention } => {
@@ -167,31 +185,22 @@ impl Snapshot {
     }
 
     pub(crate) fn append(&mut self, definition: &Definition, segments: Vec<Arc<Stored>>, load: &Provenance) {
+        self.mark_pending(&definition.name, &Vec::from_iter(segments.iter().map(|stored| stored.info.id)));
         let new = || Arc::new(Table::new(self.version, definition.clone()));
-        let table = self.tables.entry(definition.name.clone()).or_insert_with(new);
-        let table = Arc::make_mut(table);
-        if let Some(first) = segments.first() {
-            table.last_loads.rotate_right(1);
-            table.last_loads[0] = first.info.id.as_u128() as u64;
-        }
-        for stored in &segments {
-            table.distinct.iter_mut().zip(&stored.info.columns).for_each(|(all, its)| all.merge(&its.sketch));
-        }
-        table.segments.extend(segments);
+        let table = Arc::make_mut(self.tables.entry(definition.name.clone()).or_insert_with(new));
+        table.append(segments);
         Arc::make_mut(&mut table.provenance).add(load);
     }
 
     fn replace(&mut self, table_id: u64, removed: &[SegmentId], added: &[Placed]) {
         let added = self.stored(added);
-        let name = self.tables.values().find(|table| table.id == table_id).map(|table| table.name.clone());
-        if let Some(table) = name.and_then(|name| self.tables.get_mut(&name)) {
-            let segments = &mut Arc::make_mut(table).segments;
+        if let Some(Table { segments, .. }) = self.table_mut(|table| table.is(table_id, removed)) {
             removed.iter().for_each(|&id| segments.remove(id));
             segments.extend(added);
         }
     }
 
-    fn stored(&self, segments: &[Placed]) -> Vec<Arc<Stored>> {
+    pub(crate) fn stored(&self, segments: &[Placed]) -> Vec<Arc<Stored>> {
         let stored = |placed: &Placed| Stored {
             info: placed.info.clone(),
             holders: self.standing(&placed.copies).map(|worker| worker.name.clone()).collect(),
@@ -241,11 +250,18 @@ impl Snapshot {
     }
 
     fn set_holders(&mut self, id: SegmentId, holders: Vec<String>) {
-        let table = self.tables.values().find(|table| table.segments.get(id).is_some());
-        if let Some(table) = table.map(|table| table.name.clone()).and_then(|name| self.tables.get_mut(&name))
-        {
-            Arc::make_mut(table).segments.set_holders(id, holders);
+        if let Some(table) = self.table_mut(|table| table.segments.get(id).is_some()) {
+            table.segments.set_holders(id, holders);
         }
+    }
+
+    /// A table, or the rows of a projection.
+    fn table_mut(&mut self, is_wanted: impl Fn(&Table) -> bool) -> Option<&mut Table> {
+        if let Some(name) = self.tables.values().find(|table| is_wanted(table)).map(|it| it.name.clone()) {
+            return self.tables.get_mut(&name).map(Arc::make_mut);
+        }
+        let name = self.projections.values().find(|it| is_wanted(&it.stored))?.name.clone();
+        self.projections.get_mut(&name).map(|projection| Arc::make_mut(&mut Arc::make_mut(projection).stored))
     }
 
     fn place(&mut self) {

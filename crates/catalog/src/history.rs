@@ -19,10 +19,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::log::Tail;
 use crate::mirror::Lineage;
-use crate::{Change, Snapshot, Swap};
+use crate::{Change, Projection, ProjectionChange, Snapshot, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 10;
+const FORMAT: u32 = 11;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -181,6 +181,8 @@ impl History {
         }
         let swap = Swap::in_change(&entry.change).map(Arc::new);
         self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, before.version)));
+        self.departed
+            .extend(left_projections(&before, &snapshot, &entry.change).map(|id| (id, before.version)));
         let gap = if entry.after.0 == before.version { entry.after.1 } else { Duration::ZERO };
         let (snapshot, nonce) = (Arc::new(snapshot), Some(entry.nonce));
         self.versions.push_back(Version { snapshot, nonce, known_since: Instant::now(), gap, swap });
@@ -236,6 +238,25 @@ impl History {
         lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
         Some((snapshot, lasting))
     }
+}
+
+/// The segments that a change has taken from projections, other than by compaction.
+fn left_projections<'a>(
+    before: &'a Snapshot,
+    after: &'a Snapshot,
+    change: &'a Change,
+) -> impl Iterator<Item = SegmentId> + 'a {
+    let refreshes = match change {
+        Change::Load { refreshes, .. } => &refreshes[..],
+        Change::Projection(ProjectionChange::Refresh(refresh)) => std::slice::from_ref(refresh),
+        _ => &[],
+    };
+    let is_emptied = |old: &&Arc<Projection>| {
+        after.projections.get(&old.name).is_none_or(|new| new.stored.id != old.stored.id)
+    };
+    let emptied = before.projections.values().filter(is_emptied).flat_map(|old| old.stored.segments.iter());
+    let rejoined = refreshes.iter().flat_map(|refresh| &refresh.removed).copied();
+    emptied.map(|stored| stored.info.id).chain(rejoined.filter(|&id| after.segment(id).is_none()))
 }
 
 /// A record is its format (4 bytes), the checksum of the rest (8 bytes), and the value in postcard.

@@ -7,6 +7,7 @@
 //! writer was paused, and nothing here needs a lock, a lease or a leader.
 //!
 //! - `change`: what can happen, and `rules`: when it may. `revision` has both for long loads and corrections.
+//! - `projection`: the same for further copies of a table's columns.
 //! - `snapshot`, `placement`, `access`: what is true at one version.
 //! - `segments`, `partition`, `selection`: a table's segments, and those that a query reads.
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
@@ -21,6 +22,7 @@ mod log;
 mod mirror;
 mod partition;
 mod placement;
+mod projection;
 mod revision;
 mod rules;
 mod segments;
@@ -37,6 +39,7 @@ pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};
 pub use partition::Partition;
+pub use projection::{Prejoin, Projection, ProjectionChange, ProjectionDefinition, Refresh, SourceColumn};
 pub use revision::{Correction, Provenance, Publication, Swap, is_staging, staging_name};
 pub use segments::Segments;
 pub use selection::{Selected, Selection, Summary};

@@ -176,7 +176,7 @@ impl Correction {
 
 impl Snapshot {
     pub fn require_unused(&self, name: &str) -> Result<()> {
-        let kind = match (self.tables.contains_key(name), self.views.contains_key(name)) {
+        let kind = match (self.stored_table(name).is_some(), self.views.contains_key(name)) {
             (false, false) => return Ok(()),
             (is_table, _) => ["view", "table"][usize::from(is_table)],
         };
@@ -196,7 +196,7 @@ impl Snapshot {
         if table.name != correction.table.name {
             Arc::make_mut(&mut self.access).follow_rename(&table.name, &correction.table.name);
         }
-        let Table { segments, mut provenance, retention, .. } = Arc::unwrap_or_clone(table);
+        let Table { name: old_name, segments, mut provenance, retention, .. } = Arc::unwrap_or_clone(table);
         for file in forgotten_files {
             Arc::make_mut(&mut provenance).files.remove(file);
         }
@@ -208,5 +208,6 @@ impl Snapshot {
         self.append(&correction.table, kept.chain(added).collect(), &Provenance::default());
         Arc::make_mut(&mut self.tables[name]).last_loads[0] = *mark;
         publication.iter().for_each(|publication| self.publish(publication));
+        self.restart_projections_of(&old_name);
     }
 }

@@ -21,7 +21,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::DropView { name } if !now.views.contains_key(name) => {
             Err(Error::user("unknown_table", format!("there is no view {name}; SHOW VIEWS lists them")))
         }
-        Change::Load { table, table_id, load_id, begun, segments, provenance, new_files_only } => {
+        Change::Load { table, table_id, load_id, begun, segments, provenance, new_files_only, .. } => {
             new_load(history, table, *table_id, load_id.as_deref())?;
             provenance.must_be_new_to(now.tables.get(&table.name).filter(|_| *new_files_only))?;
             not_swept(now, *begun)?;
@@ -45,6 +45,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::Sweep { horizon } if *horizon > now.version + 1 => {
             Err(Error::bug(format!("a sweep's horizon, {horizon}, lies in the future")))
         }
+        Change::Projection(change) => change.check(now),
         Change::Access(change) => now.access.check(change),
         Change::Retire { worker } => can_retire(now, named(now, worker)?),
         Change::Remove { worker } => can_remove(now, named(now, worker)?),
@@ -82,7 +83,7 @@ pub(crate) fn new_load(
     }
 }
 
-fn not_swept(now: &Snapshot, begun: u64) -> Result<()> {
+pub(crate) fn not_swept(now: &Snapshot, begun: u64) -> Result<()> {
     if begun < now.horizon {
         return Err(Error::transient(
             "swept",
@@ -92,7 +93,7 @@ fn not_swept(now: &Snapshot, begun: u64) -> Result<()> {
     Ok(())
 }
 
-fn durable(now: &Snapshot, segments: &[Placed]) -> Result<()> {
+pub(crate) fn durable(now: &Snapshot, segments: &[Placed]) -> Result<()> {
     let needed = now.hosts_needed();
     for Placed { info, copies } in segments {
         let hosts = count_hosts(now.standing(copies));
@@ -106,13 +107,14 @@ fn durable(now: &Snapshot, segments: &[Placed]) -> Result<()> {
 }
 
 fn same_rows(now: &Snapshot, table_id: u64, removed: &[SegmentId], added: &[Placed]) -> Result<()> {
-    let removed: HashSet<_> = removed.iter().collect();
-    let table = now.tables.values().find(|table| table.id == table_id);
-    let found: Vec<_> = removed.iter().filter_map(|&&id| table?.segments.get(id)).collect();
-    if table.is_none() || found.len() < removed.len() {
-        return Err(Error::transient("conflict", "some of the segments to replace are already gone"));
+    let conflict = |why| Error::transient("conflict", format!("some of the segments to replace {why}"));
+    let table = now.stored_tables().find(|table| table.is(table_id, removed));
+    let table = table.ok_or_else(|| conflict("are already gone"))?;
+    if removed.iter().any(|&id| now.is_pending(id)) {
+        return Err(conflict("have yet to be taken into a projection"));
     }
-    let before: u64 = found.iter().map(|stored| stored.info.rows).sum();
+    let found = removed.iter().collect::<HashSet<_>>().into_iter().filter_map(|&id| table.segments.get(id));
+    let before: u64 = found.map(|stored| stored.info.rows).sum();
     let after: u64 = added.iter().map(|placed| placed.info.rows).sum();
     if before != after {
         return Err(Error::bug(format!("segments of {before} rows were to be replaced by {after} rows")));

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
-use crate::{Access, Definition, Holder, Provenance, Segments};
+use crate::{Access, Definition, Holder, Projection, Provenance, Segments};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -21,6 +21,7 @@ pub struct Snapshot {
     /// How many copies of each segment to aim for.
     pub copies: u32,
     pub tables: OrdMap<String, Arc<Table>>,
+    pub projections: OrdMap<String, Arc<Projection>>,
     /// The SELECT that each view stands for.
     pub views: Arc<BTreeMap<String, String>>,
     pub workers: Arc<BTreeMap<String, Worker>>,
@@ -88,16 +89,28 @@ impl Snapshot {
     pub fn emptied(&self) -> Self {
         let emptied =
             |table: &Arc<Table>| (table.name.clone(), Arc::new(Table::new(table.id, table.definition())));
-        Self { tables: self.tables.values().map(emptied).collect(), ..self.clone() }
+        Self { tables: self.tables.values().map(emptied).collect(), ..self.without_projections() }
     }
 
-    /// Every segment of every table.
+    pub fn without_projections(&self) -> Self {
+        Self { projections: OrdMap::new(), ..self.clone() }
+    }
+
+    /// All that has segments: the tables, and the rows of the projections.
+    pub fn stored_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.tables.values().chain(self.projections.values().map(|projection| &projection.stored))
+    }
+
+    pub fn stored_table(&self, name: &str) -> Option<&Arc<Table>> {
+        self.tables.get(name).or_else(|| self.stored_tables().find(|table| table.name == name))
+    }
+
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Stored>> {
-        self.tables.values().flat_map(|table| table.segments.iter())
+        self.stored_tables().flat_map(|table| table.segments.iter())
     }
 
     pub fn segment(&self, id: SegmentId) -> Option<&Arc<Stored>> {
-        self.tables.values().find_map(|table| table.segments.get(id))
+        self.stored_tables().find_map(|table| table.segments.get(id))
     }
 
     /// Where the partition's copies belong while only the `available` workers can take them: at most
@@ -146,6 +159,22 @@ impl Table {
             provenance,
             retention,
         }
+    }
+
+    /// The projections that one correction has emptied share an id, so segments must tell them apart.
+    pub(crate) fn is(&self, id: u64, segments: &[SegmentId]) -> bool {
+        self.id == id && segments.iter().all(|&segment| self.segments.get(segment).is_some())
+    }
+
+    pub fn append(&mut self, segments: Vec<Arc<Stored>>) {
+        if let Some(first) = segments.first() {
+            self.last_loads.rotate_right(1);
+            self.last_loads[0] = first.info.id.as_u128() as u64;
+        }
+        for stored in &segments {
+            self.distinct.iter_mut().zip(&stored.info.columns).for_each(|(all, its)| all.merge(&its.sketch));
+        }
+        self.segments.extend(segments);
     }
 
     pub fn definition(&self) -> Definition {

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::history::{self, History};
-use crate::{exact, load, membership, query, reachability, upkeep, witness};
+use crate::{exact, load, membership, projection, query, reachability, upkeep, witness};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
@@ -38,6 +38,7 @@ pub struct CoordinatorOptions {
     /// The places in object stores that workers may load from.
     pub allowed_sources: Places,
     pub upkeep: upkeep::UpkeepOptions,
+    pub layout: projection::LayoutOptions,
     /// The bytes that all queries' totals may take. By default, an eighth of the machine.
     pub query_memory: Option<usize>,
     pub exact_limits: exact::ExactLimits,
@@ -62,6 +63,7 @@ pub struct Coordinator {
     catching_up: CancellationToken,
     pub(crate) loads: load::Loads,
     pub(crate) upkeep: upkeep::Upkeep,
+    pub(crate) projections: projection::Projections,
     pub(crate) queries: query::Queries,
     pub(crate) exact: exact::Lanes,
     pub(crate) history_log: Arc<History>,
@@ -81,6 +83,7 @@ impl Coordinator {
             trust_catalog,
             allowed_sources,
             upkeep,
+            layout,
             query_memory,
             exact_limits,
         } = options;
@@ -99,7 +102,8 @@ impl Coordinator {
             witnesses: witness::Witnesses::new(*trust_catalog),
             reachability: reachability::Reachability::default(),
             catching_up: CancellationToken::new(),
-            loads: load::Loads::new(allowed_sources.clone()),
+            loads: load::Loads::new(allowed_sources.clone(), load::Spooler::new(dir, address)),
+            projections: projection::Projections::new(*layout),
             upkeep: upkeep::Upkeep::new(*upkeep),
             exact: exact::Lanes::new(dir, *exact_limits),
             history_log: History::new(dir),
@@ -119,6 +123,7 @@ impl Coordinator {
         router = load::coordinator_routes(router, self);
         router = reachability::routes(router, self);
         router = upkeep::routes(router, self);
+        router = projection::routes(router, self);
         router = query::coordinator_routes(router, self);
         router = history::routes(router, self);
         let ended = tokio::select! {
@@ -149,6 +154,7 @@ impl Coordinator {
             () = self.follow_catalog() => Ok(()),
             () = self.bound_history() => Ok(()),
             () = self.repeat_cancels() => Ok(()),
+            () = self.study_demand() => Ok(()),
             () = self.keep_history() => Ok(()),
             () = self.compare_backlogs() => Ok(()),
             failed = self.keep_up_apart() => failed,

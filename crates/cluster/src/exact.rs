@@ -5,7 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Result;
-use ballpark_exact::{Cluster, Holder};
+use ballpark_exact::{Cluster, Holder, Sink};
 pub use ballpark_exact::{ExactLimits, Hosted, Lanes, Progress, routes, run};
 use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::Peers;
@@ -22,6 +22,10 @@ impl Cluster for Coordinator {
 
     fn lanes(&self) -> &Lanes {
         &self.exact
+    }
+
+    fn sink(&self) -> Arc<dyn Sink> {
+        self.loads.spooler.clone()
     }
 
     fn latest(&self) -> Arc<Snapshot> {
@@ -49,6 +53,10 @@ impl Holder for WorkerNode {
 
     fn hosted(&self) -> &Hosted {
         &self.exact
+    }
+
+    fn sink(&self) -> Arc<dyn Sink> {
+        self.spooler.clone()
     }
 
     async fn open_segment(self: Arc<Self>, id: SegmentId, holders: Vec<String>) -> Result<Arc<Segment>> {

@@ -50,6 +50,7 @@ pub struct WorkerNode {
     pub(crate) copies: copies::Copies,
     pub(crate) builds: load::Builds,
     pub(crate) imports: load::Imports,
+    pub(crate) spooler: Arc<load::Spooler>,
     pub(crate) tasks: task::Tasks,
     pub(crate) exact: exact::Hosted,
 }
@@ -79,6 +80,7 @@ impl WorkerNode {
             copies: copies::Copies::default(),
             builds: load::Builds::new(threads),
             imports: load::Imports::new(threads),
+            spooler: load::Spooler::new(&dir, &address),
             exact: exact::Hosted::new(&dir, threads, exact_limits),
             name,
             host,

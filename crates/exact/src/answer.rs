@@ -69,7 +69,7 @@ pub async fn whole(mut rows: Rows, schema: SchemaRef, disk: &Spill) -> Result<Re
     spool.finish()
 }
 
-fn explained(error: DataFusionError) -> Error {
+pub fn explained(error: DataFusionError) -> Error {
     let DataFusionError::ResourcesExhausted(error) = error.find_root() else { return error.into() };
     let advice = "filter its inputs, or raise --exact-memory";
     Error::user(OUT_OF_MEMORY, format!("the query needs more memory than it may have; {advice} ({error})"))

@@ -7,6 +7,7 @@ use arrow::array::RecordBatch;
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
 use ballpark_transport::Peers;
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
@@ -14,13 +15,13 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
-use crate::answer;
 use crate::members::Members;
 use crate::node::{Allowance, Host, ListCheckpoints, Sandbox};
 use crate::optimize::{Network, with_inputs};
-use crate::physical::{Joins, Member, Setting};
+use crate::physical::{Joins, Member, RECEIPTS, Setting};
 use crate::scan::{Fractions, Pieces, Reader};
 use crate::steps::{Results, Steps};
+use crate::{Sink, answer};
 
 /// For each so many members.
 const REPORT_EVERY: (Duration, usize) = (Duration::from_millis(200), 64);
@@ -31,6 +32,9 @@ pub struct Shared<'a> {
     pub id: Uuid,
     pub peers: &'a Peers,
     pub plan: &'a ExactPlan,
+    /// The coordinator's own, and what every node's is told if the rows are to be stored.
+    pub sink: Arc<dyn Sink>,
+    pub order: Option<Bytes>,
     pub network: Network,
     pub fractions: Arc<Fractions>,
     pub results: Arc<Results>,
@@ -72,7 +76,13 @@ impl Attempt<'_> {
     async fn answer(&self, attempt: Uuid, sandbox: &Sandbox) -> Result<RecordBatch> {
         let Shared { peers, plan, network, ref fractions, ref results, .. } = *self.query;
         let reader = Reader::new(peers, None);
-        let setting = Setting::new(plan.row_bytes, peers.stage_channels(attempt), &reader, sandbox)?;
+        let setting = Setting::new(
+            plan.row_bytes,
+            peers.stage_channels(attempt),
+            &reader,
+            self.query.sink.clone(),
+            sandbox,
+        )?;
         let members = Members {
             attempt,
             peers: peers.clone(),
@@ -86,12 +96,13 @@ impl Attempt<'_> {
         let known = try_join_all(self.members.iter().map(|member| self.member(member, attempt))).await?;
         let (pieces, joins, plan, results, disk) =
             (self.pieces.clone(), self.joins, plan.clone(), results.clone(), sandbox.spill.clone());
-        let vouching = members.clone();
+        let (vouching, order) = (members.clone(), self.query.order.clone());
+        let schema = if order.is_some() { RECEIPTS.clone() } else { plan.schema.clone() };
         let work = async move {
             let planner = setting.into_planner(known, pieces, joins);
             let steps = Steps { planner, network, results, members: vouching };
-            let rows = steps.start(with_inputs(&plan)?, plan.schema.clone()).await?;
-            answer::whole(rows, plan.schema, &disk).await
+            let rows = steps.start(with_inputs(&plan)?, schema.clone(), order).await?;
+            answer::whole(rows, schema, &disk).await
         };
         let mut work = AbortOnDropHandle::new(sandbox.handle.spawn(work));
         let pause = REPORT_EVERY.0 * self.members.len().div_ceil(REPORT_EVERY.1).max(1) as u32;

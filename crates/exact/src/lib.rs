@@ -34,15 +34,17 @@ mod steps;
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Result;
 use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::Peers;
 use bytes::Bytes;
+use futures::stream::BoxStream;
 
 pub use self::node::{ExactLimits, Hosted, routes};
-pub use self::query::{Lanes, run};
+pub use self::query::{Lanes, run, store};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Progress {
@@ -52,12 +54,21 @@ pub struct Progress {
     pub unreachable: Vec<u32>,
 }
 
+/// Where a node puts the rows of a query that are to be stored.
+#[async_trait]
+pub trait Sink: Send + Sync {
+    /// Returns a receipt. It is called on the attempt's own threads, and may compute there.
+    async fn consume(&self, order: &[u8], rows: BoxStream<'static, Result<RecordBatch>>) -> Result<Bytes>;
+}
+
 /// What a query needs of the coordinator that runs it.
 #[async_trait]
 pub trait Cluster: Send + Sync {
     fn peers(&self) -> &Peers;
 
     fn lanes(&self) -> &Lanes;
+
+    fn sink(&self) -> Arc<dyn Sink>;
 
     /// The newest snapshot that it knows, for where copies are now.
     fn latest(&self) -> Arc<Snapshot>;
@@ -77,6 +88,8 @@ pub trait Holder: Send + Sync + 'static {
     fn peers(&self) -> &Peers;
 
     fn hosted(&self) -> &Hosted;
+
+    fn sink(&self) -> Arc<dyn Sink>;
 
     /// From its own disk, or else from one of the `holders`.
     async fn open_segment(self: Arc<Self>, id: SegmentId, holders: Vec<String>) -> Result<Arc<Segment>>;

@@ -5,11 +5,12 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Kind, Result};
 use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::ExactPlan;
+use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
@@ -64,6 +65,28 @@ pub async fn run(
     snapshot: &Snapshot,
     progress: &watch::Sender<Progress>,
 ) -> Result<RecordBatch> {
+    run_into(cluster, plan, snapshot, progress, None).await
+}
+
+/// Runs the plan into the [`Sink`](crate::Sink) of each node that makes any of its rows. Every row is in exactly one of
+/// the receipts. Sinks may have taken other rows too, from attempts that failed.
+pub async fn store(
+    cluster: &dyn Cluster,
+    plan: &ExactPlan,
+    snapshot: &Snapshot,
+    order: Bytes,
+) -> Result<Vec<Bytes>> {
+    let receipts = run_into(cluster, plan, snapshot, &watch::Sender::default(), Some(order)).await?;
+    Ok(receipts.column(0).as_binary::<i32>().iter().flatten().map(Bytes::copy_from_slice).collect())
+}
+
+async fn run_into(
+    cluster: &dyn Cluster,
+    plan: &ExactPlan,
+    snapshot: &Snapshot,
+    progress: &watch::Sender<Progress>,
+    order: Option<Bytes>,
+) -> Result<RecordBatch> {
     let fractions = Arc::new(Fractions::new(plan, progress.clone()));
     let members = ((fractions.largest_input() / SMALL_ROWS * MEMBERS_FOR_SMALL_ROWS) as usize)
         .min(snapshot.workers.len());
@@ -75,6 +98,8 @@ pub async fn run(
         id: Uuid::new_v4(),
         peers: cluster.peers(),
         plan,
+        sink: cluster.sink(),
+        order,
         network,
         fractions,
         results: Arc::default(),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
+use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -51,12 +52,12 @@ pub struct Steps {
 
 impl Steps {
     /// Runs the parts that come first, and starts the rest.
-    pub async fn start(&self, plan: LogicalPlan, schema: SchemaRef) -> Result<Rows> {
-        self.stream(&self.prepare(plan).await?, schema).await
+    pub async fn start(&self, plan: LogicalPlan, schema: SchemaRef, sink: Option<Bytes>) -> Result<Rows> {
+        self.stream(&self.prepare(plan).await?, schema, sink).await
     }
 
-    async fn stream(&self, part: &Estimated, schema: SchemaRef) -> Result<Rows> {
-        Ok(conformed(self.planner.execute(part).await?, schema, self.planner.batch_rows()))
+    async fn stream(&self, part: &Estimated, schema: SchemaRef, sink: Option<Bytes>) -> Result<Rows> {
+        Ok(conformed(self.planner.execute(part, sink).await?, schema, self.planner.batch_rows()))
     }
 
     /// What is left of a plan once all the parts that come first have been run.
@@ -104,7 +105,7 @@ impl Steps {
         }
         let schema = nullable(part.plan.schema().as_arrow());
         let (batches, is_all) =
-            up_to(self.network.most_bytes, &mut self.stream(part, schema.clone()).await?).await?;
+            up_to(self.network.most_bytes, &mut self.stream(part, schema.clone(), None).await?).await?;
         if !is_all {
             self.results.0.lock().too_large.push(name.clone());
             return Ok(());

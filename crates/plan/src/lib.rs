@@ -24,8 +24,8 @@ pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Intere
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
 pub use sql::{
-    check_limits, condition, plan, plan_avoiding, plan_exactly, quoted, relations_read, stored_type_named,
-    type_name,
+    check_limits, condition, plan, plan_avoiding, plan_exactly, quoted, relations_read, spelled,
+    stored_type_named, type_name, wishes,
 };
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};
 pub use write::{CorrectionPlan, Rewrite, Write};

@@ -7,6 +7,7 @@
 use std::ops::{Index, IndexMut};
 
 use arrow::datatypes::DataType;
+use ballpark_catalog::Table;
 use ballpark_storage::Span;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -88,6 +89,14 @@ pub struct Input {
     pub edition: Edition,
     /// The type of each of the table's columns.
     pub types: Vec<DataType>,
+}
+
+impl Input {
+    pub fn new(alias: String, table: &Table) -> Self {
+        let types = table.schema.fields().iter().map(|field| field.data_type().clone()).collect();
+        let edition = Edition { last_loads: table.last_loads, rows: table.rows() };
+        Self { alias, table: table.name.clone(), edition, types }
+    }
 }
 
 /// Which rows a table holds, however they are cut into segments.

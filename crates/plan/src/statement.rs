@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{AccessChange, Selection, Stored, Table};
+use ballpark_catalog::{AccessChange, Projection, Selection, Stored, Table};
 use ballpark_estimate::Limits;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
@@ -62,6 +62,8 @@ pub struct OnlinePlan {
     pub recipe: Recipe,
     /// For each of the recipe's inputs, the segments that its predicates do not rule out.
     pub segments: Vec<Selection>,
+    /// Those that it reads in the place of tables.
+    pub projections: Vec<Arc<Projection>>,
     /// What a joined row can add to each measure.
     pub limits: Limits,
     pub finish: Finish,

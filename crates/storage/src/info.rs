@@ -17,6 +17,11 @@ impl SegmentId {
         Self(rand::random())
     }
 
+    /// Enough to tell a table's segments apart, in a column of SQL.
+    pub fn low_bits(self) -> i64 {
+        self.as_u128() as i64
+    }
+
     pub fn as_u128(self) -> u128 {
         u128::from_be_bytes(self.0)
     }
@@ -75,6 +80,8 @@ pub struct ColumnStats {
     pub longest_text: u32,
     /// Absent if it holds no numbers.
     pub bulk: Option<Bulk>,
+    /// What one stored value takes in the file, on average. A key's rows may share one.
+    pub value_bytes: f32,
 }
 
 /// Where a column's numbers lie, in stored units.

@@ -18,7 +18,7 @@ use ballpark_error::{Error, Result};
 use futures::future::try_join_all;
 use tokio::time::timeout;
 
-use crate::node::CredentialsCommand;
+use crate::node::{CredentialsCommand, Layout};
 pub use embedded::Embedded;
 use manifest::{Manifest, Node, Role};
 use ports::Claims;
@@ -94,6 +94,9 @@ pub struct Up {
     copies: u32,
     #[arg(long, default_value = "embedded")]
     catalog: CatalogKind,
+    /// Whether the cluster builds projections for the queries that it sees
+    #[arg(long, env = "BALLPARK_LAYOUT", default_value = "auto")]
+    layout: Layout,
     /// A power of two [default: twice the workers, from 32 to 256]
     #[arg(long)]
     partitions: Option<u32>,
@@ -189,6 +192,8 @@ impl Up {
         for _ in 0..self.coordinators {
             let added = cluster.add(Role::Coordinator, None);
             cluster.nodes[added].flags.clone_from(&self.coordinator_flag);
+            let layout = if self.layout == Layout::Auto { "auto" } else { "fixed" };
+            cluster.nodes[added].flags.push(format!("--layout={layout}"));
             if workers == 1 || self.hosts == Some(1) {
                 cluster.nodes[added].flags.push("--allow-one-host".into());
             }

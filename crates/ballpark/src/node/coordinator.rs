@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ballpark_catalog::{Backend, Settings};
-use ballpark_cluster::{Coordinator, CoordinatorOptions, UpkeepOptions};
+use ballpark_cluster::{Coordinator, CoordinatorOptions, LayoutOptions, UpkeepOptions};
 use ballpark_error::Result;
 use ballpark_lake::Places;
 use ballpark_server::{Tls, Tokens};
@@ -69,11 +69,28 @@ pub struct CoordinatorCommand {
     /// The most MiB a second that repair and rebalancing send to one worker
     #[arg(long, env = "BALLPARK_REPAIR_RATE", default_value_t = 200, value_parser = 1..=1 << 20)]
     repair_rate: i64,
+    /// Whether the cluster builds projections for the queries that it sees
+    #[arg(long, env = "BALLPARK_LAYOUT", default_value = "auto")]
+    layout: Layout,
+    /// The disk that projections may take, in percent of what the tables do
+    #[arg(long, env = "BALLPARK_PROJECTION_BUDGET", default_value_t = 100)]
+    projection_budget: u32,
+    /// For how long a projection that the cluster has built may go unread before it is dropped
+    #[arg(long, env = "BALLPARK_UNUSED_SECONDS", default_value_t = 7 * 86_400)]
+    unused_seconds: u64,
     /// The most MiB that the groups of all running queries may take [default: an eighth of the machine]
     #[arg(long, env = "BALLPARK_QUERY_MEMORY")]
     query_memory: Option<u32>,
     #[command(flatten)]
     oidc: OidcFlags,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Layout {
+    /// It keeps further copies of some columns, within a budget
+    Auto,
+    /// Each table has only the layout that its loads declared
+    Fixed,
 }
 
 impl CoordinatorCommand {
@@ -138,6 +155,14 @@ impl CoordinatorCommand {
             trust_catalog: self.trust_catalog,
             allowed_sources: Places::new(&self.allow_source)?,
             query_memory: self.query_memory.map(|mebibytes| (mebibytes as usize) << 20),
+            layout: LayoutOptions {
+                budget: if self.layout == Layout::Auto {
+                    f64::from(self.projection_budget) / 100.0
+                } else {
+                    0.0
+                },
+                unused_after: Duration::from_secs(self.unused_seconds),
+            },
             upkeep: UpkeepOptions {
                 away_after: Duration::from_secs(self.away_seconds.into()),
                 bytes_per_second: self.repair_rate.unsigned_abs() << 20,

@@ -24,7 +24,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 
-pub use coordinator::CoordinatorCommand;
+pub use coordinator::{CoordinatorCommand, Layout};
 pub use credentials::{CredentialsCommand, FirstTokens, catalog_access};
 pub use member::{MemberCommand, answers_with_quorum};
 pub use worker::WorkerCommand;

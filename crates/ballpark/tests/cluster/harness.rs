@@ -32,7 +32,9 @@ impl Harness {
         // Left to itself DuckDB takes most of the machine's memory for one unlucky query, and then its disk.
         duckdb.execute("SET threads = 4; SET memory_limit = '4GB'; SET temp_directory = ''")?;
         let binary = std::env::var("BALLPARK_BINARY").unwrap_or(BINARY.into());
-        let cluster = Cluster::up(Path::new(&binary), &dir.path().join("cluster"), flags)?;
+        // A test of one join shape must not find its query read from a projection at the sixth asking.
+        let flags = if flags.contains("--layout") { flags.into() } else { format!("{flags} --layout fixed") };
+        let cluster = Cluster::up(Path::new(&binary), &dir.path().join("cluster"), &flags)?;
         Ok(Self { cluster, duckdb, files: AtomicUsize::new(0), dir })
     }
 

@@ -44,6 +44,7 @@ pub(super) fn segment(rows: u64, workers: &[usize]) -> Placed {
 pub(super) fn load(catalog: &Catalog, id: Option<&str>, segment: &Placed) -> Change {
     let now = catalog.known();
     Change::Load {
+        refreshes: Vec::new(),
         table: table(DataType::Int64),
         table_id: now.tables.get("t").map(|table| table.id),
         load_id: id.map(String::from),

@@ -14,6 +14,7 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::{Source, Statement};
 
 pub use self::caller::{Caller, Role};
+pub(crate) use self::statements::lists_projections;
 use crate::Coordinator;
 
 /// `access` is the latest, even where the `snapshot` is an older one that a query is resumed on.

@@ -39,6 +39,10 @@ pub fn plan(caller: &Caller, access: &Access, sql: &str) -> Result<Option<Statem
         .ok_or_else(|| Error::user("bad_sql", format!("the forms are: {FORMS}")))
 }
 
+pub fn lists_projections(sql: &str) -> bool {
+    sql.len() < 100 && words(sql) == ["show", "projections"]
+}
+
 pub fn lists_tables(sql: &str) -> bool {
     words(sql).first().is_some_and(|word| word == "show")
 }

@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 
 use super::spool::SpooledRows;
 use crate::copies::{Remove, blocking, with};
+use crate::pool::give_way;
 use crate::{Located, WorkerNode};
 
 /// Or a third of the node's memory, if that is less.
@@ -107,7 +108,7 @@ impl Builds {
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    let router = super::import::routes(router, node);
+    let router = super::leases::routes(super::import::routes(router, node), &node.spooler);
     router.call(with(node, |node, order: Build| async move { node.build(order).await }))
 }
 
@@ -150,7 +151,9 @@ impl WorkerNode {
                 }
                 None => rows,
             };
-            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(Error::bug)?;
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
+            let pool = if is_optional { pool.start_handler(|_| give_way()) } else { pool };
+            let pool = pool.build().map_err(Error::bug)?;
             Ok((pool.install(|| build_segments(&rows, layout, &earlier))?, memory))
         })
         .await;

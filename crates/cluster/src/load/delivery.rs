@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use ballpark_catalog::{Change, Correction, Definition, Holder, Placed, Snapshot, Stored, Worker};
+use ballpark_catalog::{Change, Correction, Definition, Holder, Placed, Refresh, Snapshot, Stored, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{Layout, NO_ROOM, SegmentId, SegmentInfo};
 use futures::future::join_all;
@@ -87,7 +87,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn order(&self, partition: Option<u32>, source: Source, replacing: &[SegmentId]) -> Build {
         let snapshot = self.fleet.catalog().known();
         let may_share_keys = |other: Option<u32>| other.is_none() || other == partition;
-        let table = snapshot.tables.get(&self.table.name).into_iter();
+        let table = snapshot.stored_table(&self.table.name).into_iter();
         let sharing = [None, partition].into_iter().dedup();
         let stored = table.cartesian_product(sharing).flat_map(|(table, of)| table.segments.of_partition(of));
         let stored = stored.filter(|old| !replacing.contains(&old.info.id));
@@ -230,7 +230,12 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     }
 
     /// Steps 3 and 4, for a load.
-    pub async fn commit_load(&self, table_id: Option<u64>, load: &Identity) -> Result<Loaded> {
+    pub async fn commit_load(
+        &self,
+        table_id: Option<u64>,
+        load: &Identity,
+        refreshes: &[Refresh],
+    ) -> Result<Loaded> {
         let attempt = || async {
             let snapshot = self.fleet.latest().await?;
             if self.fleet.catalog().receipt(&self.table.name, &load.id).is_some() {
@@ -240,8 +245,17 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             let rows = segments.iter().map(|placed| placed.info.rows).sum();
             let Identity { id, provenance, new_files_only } = load.clone();
             let (table, load_id, begun) = (self.table.clone(), Some(id), snapshot.version);
-            let change =
-                Change::Load { table, table_id, load_id, begun, segments, provenance, new_files_only };
+            let refreshes = refreshes.to_vec();
+            let change = Change::Load {
+                table,
+                table_id,
+                load_id,
+                begun,
+                segments,
+                provenance,
+                new_files_only,
+                refreshes,
+            };
             match self.commit(change).await {
                 Ok(snapshot) => Ok(Some(Loaded { rows, snapshot, repeated: false })),
                 Err(error) if error.code == "repeated_load" => Ok(None),
@@ -275,20 +289,26 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         self.commit(Change::Replace { table_id, begun: snapshot.version, removed, added }).await.map(drop)
     }
 
-    async fn confirm(&self, snapshot: &Snapshot) -> Result<Vec<Placed>> {
+    /// Step 3.
+    pub async fn confirm(&self, snapshot: &Snapshot) -> Result<Vec<Placed>> {
         let parcels = self.parcels.lock().clone();
         let confirming =
             stream::iter(parcels).map(|parcel| async move { self.spread(snapshot, &parcel).await });
         let parcels: Vec<Parcel> = confirming.buffer_unordered(PARCELS_AT_ONCE).try_collect().await?;
+        *self.parcels.lock() = parcels;
+        Ok(self.placed())
+    }
+
+    /// The segments that have been built, and where they were last known to be.
+    pub fn placed(&self) -> Vec<Placed> {
+        let parcels = self.parcels.lock();
         let placed = parcels.iter().flat_map(|parcel| {
             parcel.segments.iter().map(|info| Placed { info: info.clone(), copies: parcel.holders.clone() })
         });
-        let placed = placed.collect();
-        *self.parcels.lock() = parcels;
-        Ok(placed)
+        placed.collect()
     }
 
-    async fn commit(&self, change: Change) -> Result<u64> {
+    pub async fn commit(&self, change: Change) -> Result<u64> {
         let outcome = self.fleet.commit(change).await;
         let may_go_in = |error: &Error| ["outcome_unknown", "catalog_full"].contains(&error.code.as_str());
         if outcome.as_ref().err().is_none_or(may_go_in) {

@@ -23,9 +23,11 @@ mod build;
 mod delivery;
 mod digest;
 mod import;
+mod leases;
 mod publish;
 mod request;
 mod route;
+mod select;
 #[cfg(test)]
 mod simulation;
 mod spool;
@@ -45,10 +47,10 @@ pub(crate) use self::build::{Build, Builds, Source, routes as worker_routes};
 pub(crate) use self::delivery::{Delivery, Uncommitted};
 pub use self::import::Import;
 pub(crate) use self::import::Imports;
+pub(crate) use self::leases::Spooler;
 pub use self::publish::{Publish, Replacing};
 pub use self::request::LoadRequest;
 pub(crate) use self::route::small_load_rows;
-use self::spool::Spools;
 use crate::Coordinator;
 
 /// Each holds about one block of rows in memory, besides those that are being routed.
@@ -86,13 +88,13 @@ pub(crate) struct Loads {
     running: Semaphore,
     /// Shared by all loads: one for each block that is being routed.
     cores: Arc<Semaphore>,
-    spools: Arc<Spools>,
+    pub spooler: Arc<Spooler>,
     places: Places,
     pub uncommitted: Uncommitted,
 }
 
 impl Loads {
-    pub fn new(places: Places) -> Self {
+    pub fn new(places: Places, spooler: Arc<Spooler>) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let share_of = |most: usize| (most * (ballpark_memory::total() >> 20) / AMPLE_MIB).clamp(1, most);
         let at_once = share_of(MOST_LOADS_AT_ONCE);
@@ -100,7 +102,7 @@ impl Loads {
             admitted: Semaphore::new(at_once + LOADS_WAITING),
             running: Semaphore::new(at_once),
             cores: Arc::new(Semaphore::new(cores.min(share_of(MOST_ROUTING_CORES)))),
-            spools: Arc::default(),
+            spooler,
             places,
             uncommitted: Uncommitted::default(),
         }
@@ -108,7 +110,7 @@ impl Loads {
 }
 
 pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
-    spool::routes(router, &coordinator.loads.spools)
+    spool::routes(router, &coordinator.loads.spooler.spools)
 }
 
 impl Coordinator {
@@ -147,8 +149,10 @@ impl Coordinator {
             };
             let provenance = Provenance { digest, files: request.files.into_iter().collect() };
             let identity = Identity { id, provenance, new_files_only: request.new_files_only };
-            let loaded =
-                delivery.commit_load(snapshot.tables.get(&table.name).map(|it| it.id), &identity).await?;
+            let table_id = snapshot.tables.get(&table.name).map(|it| it.id);
+            let carried = self.refreshes_for(&table, delivery.placed()).await;
+            let loaded = delivery.commit_load(table_id, &identity, &carried.refreshes).await?;
+            drop(carried);
             self.witness_load(loaded.snapshot).await.map(|()| loaded)
         }
         .await;
@@ -167,7 +171,7 @@ impl Coordinator {
         let (full, mut to_build) = mpsc::channel(1);
         let building = async {
             while let Some(spool) = to_build.recv().await {
-                let spool = self.loads.spools.offer(spool, &self.address);
+                let spool = self.loads.spooler.spools.offer(spool, &self.address);
                 let order = |(partition, rows)| delivery.order(partition, Source::Spool(rows), &[]);
                 delivery.build_all(spool.partitions().map(order).collect()).await?;
             }

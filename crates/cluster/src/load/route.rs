@@ -48,6 +48,11 @@ pub(super) struct Block {
 }
 
 impl Block {
+    pub fn into_rows(self, table: &Definition) -> Result<RecordBatch> {
+        let batches = self.batches.into_iter().map(|batch| conform(&batch, &table.schema));
+        Ok(concat_batches(&table.schema, &batches.collect::<Result<Vec<_>>>()?)?)
+    }
+
     /// Other rows of its load are being read elsewhere.
     pub fn of_many(self) -> Self {
         Self { is_whole_load: false, ..self }
@@ -154,17 +159,25 @@ pub(super) fn digest_of(block: Block, table: &Definition) -> Result<u128> {
 
 /// Adds the block's rows to the spool, and returns their digest.
 pub(super) fn split(block: Block, table: &Definition, partitions: u32, spool: &Spool) -> Result<u128> {
-    let batches = block.batches.into_iter().map(|batch| conform(&batch, &table.schema));
-    let rows = concat_batches(&table.schema, &batches.collect::<Result<Vec<_>>>()?)?;
-    let digest = digest(&rows)?;
+    let is_small = block.is_whole_load && block.rows as u64 <= small_load_rows(table.time_column, partitions);
+    let rows = block.into_rows(table)?;
+    deal(&rows, table, Some(partitions).filter(|_| !is_small), spool)?;
+    digest(&rows)
+}
+
+/// Adds rows to the spool, by partition if there are to be any.
+pub(super) fn deal(
+    rows: &RecordBatch,
+    table: &Definition,
+    partitions: Option<u32>,
+    spool: &Spool,
+) -> Result<()> {
     let append = |partition, columns: Vec<ArrayRef>| {
         let batch =
             RecordBatch::try_new(table.schema.clone(), columns.into_iter().map(own_strings).collect())?;
         spool.append(&Piece::encode(partition, &batch, bytes_of(&batch))?)
     };
-    if block.is_whole_load && block.rows as u64 <= small_load_rows(table.time_column, partitions) {
-        return append(None, rows.columns().to_vec()).map(|()| digest);
-    }
+    let Some(partitions) = partitions else { return append(None, rows.columns().to_vec()) };
 
     let mut shares = vec![Vec::new(); partitions as usize];
     let key = table.shard_key.map(|column| rows.column(column));
@@ -176,7 +189,7 @@ pub(super) fn split(block: Block, table: &Definition, partitions: u32, spool: &S
         let columns = rows.columns().iter().map(|column| take(column, &share, None));
         append(Some(partition), columns.collect::<Result<_, _>>()?)?;
     }
-    Ok(digest)
+    Ok(())
 }
 
 /// A share of a string column still points at the text of the whole block, all of which would be written.

@@ -50,12 +50,13 @@ use self::resume::Bookmark;
 use self::ripple::Ended;
 use self::run::Run;
 use self::statement::{Query, Reading};
+use self::update::Technique;
 pub use self::update::{QueryRequest, RunningQuery, State, Update};
 use crate::fairness::Share;
 use crate::pool::Priority;
 use crate::scatter::Crew;
 use crate::task::{Dispatcher, Memory};
-use crate::{Caller, Coordinator, access};
+use crate::{Caller, Coordinator, access, projection};
 
 /// What the queries of one coordinator share.
 pub(crate) struct Queries {
@@ -206,7 +207,16 @@ impl Coordinator {
     ) -> impl FnOnce() -> Result<Statement> + use<> {
         let (avoided, sql, caller) = (request.avoided_sources(), request.sql.clone(), caller.clone());
         let grants = self.catalog.known().access.clone();
-        move || access::plan(&caller, &grants, &avoided, &sql, &snapshot)
+        let demand = access::lists_projections(&sql).then(|| self.projections.demand.of_all());
+        let snapshot = if request.uses(Technique::Projections) {
+            snapshot
+        } else {
+            snapshot.without_projections().into()
+        };
+        move || match demand {
+            Some(demand) => projection::show(&snapshot, &demand, &caller, &grants).map(Statement::Listing),
+            None => access::plan(&caller, &grants, &avoided, &sql, &snapshot),
+        }
     }
 
     /// Enough for a first line. Only a query that reads rows has an outline.

@@ -187,6 +187,12 @@ impl Publisher {
         true
     }
 
+    /// The query is starting again, on another plan.
+    pub fn forget_route(&mut self) {
+        (self.bookmark.grain, self.bookmark.route) = (None, Route::default());
+        self.unreachable(Vec::new());
+    }
+
     /// For whoever resumes from the next update.
     pub fn note_priority(&mut self, priority: Priority) {
         self.bookmark.is_background = priority == Priority::Background;

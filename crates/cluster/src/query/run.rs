@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::Snapshot;
+use ballpark_catalog::{Projection, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_memory::OUT_OF_MEMORY;
-use ballpark_plan::Asked;
-use ballpark_plan::ExactPlan;
+use ballpark_plan::{Asked, ExactPlan, OnlinePlan, Statement};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either};
 use tokio::sync::watch;
@@ -86,6 +85,9 @@ impl Run {
             match query {
                 Query::Answered(_) => Ok(None),
                 Query::Reads { reading, analyze } => {
+                    if let (Reading::Online(plan), None) = (&reading, &self.request.resume) {
+                        self.coordinator.projections.demand.note(&self.request.sql, plan);
+                    }
                     let overdue = overdue(timeout, self.urgent.age());
                     tokio::select! {
                         ending = self.read_while(has_client, &reading, analyze) => ending.map(Some),
@@ -131,7 +133,7 @@ impl Run {
     async fn read(&mut self, reading: &Reading, analyze: bool) -> Result<Ending> {
         let mut analysis = Analysis::default();
         let ending = match reading {
-            Reading::Online(plan) => match Online::new(self, plan, &mut analysis)?.converge().await {
+            Reading::Online(plan) => match self.converge(plan, &mut analysis).await {
                 Err(error) if outgrew_memory(&error) => Ending::Exact(self.spill().await?),
                 ending => ending?,
             },
@@ -147,6 +149,32 @@ impl Run {
             return Ok(ending);
         }
         Ok(Ending::Exact(lines("analysis", analysis.lines(&ending, self.publisher.elapsed()))))
+    }
+
+    /// A query that is waiting for a projection which has been given up starts again, from the tables themselves.
+    async fn converge(&mut self, plan: &Arc<OnlinePlan>, analysis: &mut Analysis) -> Result<Ending> {
+        let (coordinator, is_waiting) = (self.coordinator.clone(), self.publisher.is_waiting());
+        let is_gone = |read: &Arc<Projection>| {
+            coordinator
+                .catalog
+                .known()
+                .projections
+                .get(&read.name)
+                .is_none_or(|it| it.stored.id != read.stored.id)
+        };
+        tokio::select! {
+            ending = Online::new(self, plan, analysis)?.converge() => return ending,
+            () = until(|| is_waiting() && plan.projections.iter().any(is_gone)), if !plan.projections.is_empty() => {}
+        }
+        let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.without_projections());
+        let planning = move || ballpark_plan::plan(&sql, &snapshot);
+        self.layouts = Layouts::default();
+        self.publisher.forget_route();
+        match coordinator.queries.planner.plan(self.urgent, planning).await? {
+            Statement::Online(plan) => Online::new(self, &Arc::new(plan), analysis)?.converge().await,
+            Statement::Exact(plan) => self.exactly(&plan, false).await.map(Ending::Exact),
+            _ => Err(Error::bug("a query was planned as something else")),
+        }
     }
 
     /// Starts again on the exact-only path, which shares the groups out among workers and their disks.

@@ -39,6 +39,7 @@ pub struct QueryRequest {
 #[serde(rename_all = "snake_case")]
 pub enum Technique {
     Focus,
+    Projections,
     KeySummaries,
     ParcelPacking,
     HotKeySplitting,

@@ -20,6 +20,9 @@ pub(super) fn authorize(write: &Write, caller: &Caller) -> Result<()> {
         Write::Define { change: ballpark_catalog::Change::Retain { .. }, .. } => {
             caller.require(Role::Admin, "set a retention")
         }
+        Write::Define { change: ballpark_catalog::Change::Projection(_), .. } => {
+            caller.require(Role::Admin, "create or drop projections")
+        }
         _ => caller.require(Role::Loader, "add rows or columns, or change views"),
     }
 }

@@ -252,7 +252,7 @@ impl Layout {
 
 /// An input's.
 fn lots<'a>(plan: &'a OnlinePlan, input: usize, newest: &'a Snapshot) -> impl Iterator<Item = Lot> + 'a {
-    let table = newest.tables.get(&plan.recipe.inputs[input].table).map(|table| &table.segments);
+    let table = newest.stored_table(&plan.recipe.inputs[input].table).map(|table| &table.segments);
     let of_partition = move |selected: &'a Selected| {
         let segments = selected.kept.segments().iter();
         if table.is_some_and(|table| table.still_has(selected)) {

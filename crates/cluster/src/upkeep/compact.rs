@@ -48,7 +48,7 @@ impl<F: Fleet> Steward<'_, F> {
     pub async fn compact(&self) -> Result<()> {
         let snapshot = self.fleet.catalog().known();
         let mut outcome = Ok(());
-        for table in snapshot.tables.values() {
+        for table in snapshot.stored_tables() {
             let merges = self.affordable(self.merges(table, &snapshot), table, &snapshot);
             if !merges.is_empty() {
                 let delivery = Delivery::new(self.fleet, self.uncommitted, table.definition()).optional();
@@ -73,7 +73,7 @@ impl<F: Fleet> Steward<'_, F> {
         let mut candidates: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for stored in table.segments.iter() {
             let is_small = stored.info.partition.is_none() || stored.info.rows < small;
-            if is_small && view.is_reachable(stored) {
+            if is_small && view.is_reachable(stored) && !snapshot.is_pending(stored.info.id) {
                 candidates.entry(stored.info.partition).or_default().push(stored.clone());
             }
         }

@@ -194,6 +194,7 @@ impl Coordinator {
             repeat("mirroring", TICK, mirror),
             repeat("repair", TICK, repair),
             repeat("compaction", TICK, || steward.compact()),
+            self.lay_out(|projection, snapshot| steward.is_lost(projection, snapshot)),
             repeat("retention", 5 * TICK, || self.expire()),
             repeat("sweeping", (grace / 4).max(TICK), sweep),
         );

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Change, HolderChange, Snapshot, Stored, Worker};
+use ballpark_catalog::{Change, HolderChange, Projection, Snapshot, Stored, Table, Worker};
 use ballpark_error::Result;
 use ballpark_storage::SegmentId;
 use futures::future::join_all;
@@ -112,7 +112,7 @@ impl<'a> View<'a> {
         let partitions = self.snapshot.partitions;
         let homes: Vec<_> = (0..partitions).map(|p| self.snapshot.homes_among(p, |_| true)).collect();
         let (spares, mut mends) = (self.survey.spares(), Vec::new());
-        for table in self.snapshot.tables.values() {
+        for table in self.snapshot.stored_tables() {
             for stored in table.segments.iter() {
                 let partition = home_partition(&table.name, stored.info.partition, partitions);
                 let is_home = |name: &String| homes[partition as usize].iter().any(|home| home.name == *name);
@@ -136,6 +136,18 @@ impl<'a> View<'a> {
 }
 
 impl<F: Fleet> Steward<'_, F> {
+    /// Whether some of a projection's rows are out of reach while all of its sources' are at hand. Queries should then
+    /// carry on without it.
+    pub fn is_lost(&self, projection: &Projection, snapshot: &Snapshot) -> bool {
+        let survey = self.survey.lock();
+        let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
+        let is_whole = |table: &Table| table.segments.iter().all(|stored| view.is_reachable(stored));
+        let has_seen_all = snapshot.workers.keys().all(|name| survey.workers.contains_key(name));
+        has_seen_all
+            && !is_whole(&projection.stored)
+            && projection.definition.sources().all(|name| is_whole(&snapshot.tables[name]))
+    }
+
     /// Plans one pass. `before` is the status that the last one gave.
     pub fn plan_repairs(&self, before: &UpkeepStatus) -> Repairs {
         let (snapshot, now) = (self.fleet.catalog().known(), self.fleet.now());

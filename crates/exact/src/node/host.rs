@@ -132,7 +132,7 @@ async fn host(node: Arc<dyn Holder>, Host { query, attempt, row_bytes }: Host) -
     let (reader, sources) =
         (Reader::new(peers, Some(node.clone())), Arc::<Mutex<BTreeSet<String>>>::default());
     let channels = Noting { channels: peers.stage_channels(attempt), sources: sources.clone() };
-    let worker = Setting::new(row_bytes, channels, &reader, &sandbox)?
+    let worker = Setting::new(row_bytes, channels, &reader, node.sink(), &sandbox)?
         .sending_from(node.address())?
         .into_worker(checkpoints.clone());
 

@@ -13,12 +13,14 @@ use serde::{Deserialize, Serialize};
 
 use super::fragment::{Fragment, FragmentExec, Steps};
 use super::opaque::OpaqueExec;
+use super::sink::SinkExec;
 use super::{Batches, BatchesExec};
 use crate::scan::{Scan, ScanExec, Unit};
 
 #[derive(Serialize, Deserialize)]
 enum Step {
     Opaque,
+    Sink(Bytes),
     Scan(Arc<Scan>),
     Batches(Bytes),
     Fragment { steps: Bytes, id: u128, units: Vec<Arc<Unit>>, replayed: Vec<usize>, streams: usize },
@@ -37,6 +39,7 @@ impl PhysicalExtensionCodec for Codec {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         Ok(match (postcard::from_bytes(bytes).map_err(Error::bug)?, inputs) {
             (Step::Opaque, [input]) => OpaqueExec::over(input.clone()),
+            (Step::Sink(order), [input]) => SinkExec::over(input.clone(), order),
             (Step::Scan(scan), []) => ScanExec::of(scan)?,
             (Step::Batches(rows), []) => BatchesExec::of(Arc::new(Batches::decode(&rows)?)),
             (Step::Fragment { steps, id, units, replayed, streams }, []) => {
@@ -55,6 +58,8 @@ impl PhysicalExtensionCodec for Codec {
     ) -> Result<()> {
         let step = if node.is::<OpaqueExec>() {
             Step::Opaque
+        } else if let Some(SinkExec { order, .. }) = node.downcast_ref() {
+            Step::Sink(order.clone())
         } else if let Some(ScanExec { leaf, .. }) = node.downcast_ref() {
             Step::Scan(leaf.clone())
         } else if let Some(BatchesExec { leaf, .. }) = node.downcast_ref() {

@@ -13,8 +13,10 @@ mod interrupt;
 mod leaf;
 mod opaque;
 mod session;
+mod sink;
 
 pub use self::batches::{Batches, BatchesExec};
 pub use self::checkpoint::{Checkpoint, Checkpoints};
 pub use self::leaf::{Leaf, LeafExec, extension};
 pub use self::session::{Joins, Member, Planner, Setting};
+pub use self::sink::RECEIPTS;

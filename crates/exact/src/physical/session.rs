@@ -8,6 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use ballpark_error::Error;
+use bytes::Bytes;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DataFusionError, Result};
@@ -36,7 +37,9 @@ use super::fragment::{Fragment, FragmentExec};
 use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
 use super::opaque::HideFacts;
+use super::sink::SinkExec;
 use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
+use crate::Sink;
 use crate::node::Sandbox;
 use crate::optimize::Estimated;
 use crate::scan::{Pieces, Reader, SMALL_ROWS};
@@ -76,6 +79,7 @@ impl Setting {
         row_bytes: usize,
         channels: impl ChannelResolver + Send + Sync + 'static,
         reader: &Arc<Reader>,
+        sink: Arc<dyn Sink>,
         sandbox: &Sandbox,
     ) -> Result<Self> {
         if row_bytes > ballpark_memory::total() / ROWS_IN_MEMORY {
@@ -92,6 +96,7 @@ impl Setting {
             .with_target_partitions(STREAMS)
             .with_batch_size((batch_bytes / row_bytes.max(1)).clamp(1, BATCH_ROWS))
             .with_extension(reader.clone())
+            .with_extension(Arc::new(sink))
             .with_distributed_option_extension(distributed)
             .with_distributed_user_codec(Codec)
             .with_distributed_channel_resolver(channels);
@@ -186,6 +191,7 @@ impl Planner {
     pub async fn execute(
         &self,
         Estimated { plan, estimate }: &Estimated,
+        sink: Option<Bytes>,
     ) -> Result<SendableRecordBatchStream> {
         let batches = |rows: f64| rows / self.batch_rows() as f64;
         let is_small = batches(estimate.below.scanned.max(estimate.below.shuffled).max(estimate.rows))
@@ -197,6 +203,9 @@ impl Planner {
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
         let logical = stoppable(plan.clone())?;
         let mut physical = session.query_planner().create_physical_plan(&logical, &session).await?;
+        if let Some(order) = sink {
+            physical = SinkExec::over(physical, order);
+        }
         tracing::debug!(?estimate.below, "planned\n{}", displayable(physical.as_ref()).indent(false));
         if estimate.below.scanned >= SMALL_ROWS as f64 && !self.members.is_empty() && can_travel(&physical) {
             let receivers = (batches(estimate.below.shuffled) / BATCHES_A_RECEIVER).ceil().max(1.0) as usize;

@@ -5,14 +5,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use ballpark_error::{Error, Result};
 use ballpark_memory::{compact, shown_bytes};
-use ballpark_storage::{Rows, Segment};
+use ballpark_storage::{Rows, Segment, SegmentInfo};
 use ballpark_transport::{Peers, Request};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -77,11 +77,23 @@ impl Read {
                 }
             }
             if !rows.is_empty() {
-                batches.push(rows.batch(table, columns)?);
+                batches.push(decode(&rows, segment, table, columns)?);
             }
         }
         Ok(batches)
     }
+}
+
+/// A column beyond the segment's own is its [`SegmentId::low_bits`](ballpark_storage::SegmentId::low_bits).
+fn decode(rows: &Rows, segment: &Segment, table: &SchemaRef, columns: &[usize]) -> Result<RecordBatch> {
+    let SegmentInfo { id, columns: stored, .. } = segment.info();
+    let (own, ids) = columns.split_at(columns.iter().take_while(|&&column| column < stored.len()).count());
+    let batch = rows.batch(table, own)?;
+    if ids.is_empty() {
+        return Ok(batch);
+    }
+    let ids: ArrayRef = Arc::new(Int64Array::from_value(id.low_bits(), rows.len()));
+    Ok(RecordBatch::try_new(table.project(columns)?.into(), [batch.columns(), &[ids]].concat())?)
 }
 
 fn is_corrupt<T>(result: &Result<T>) -> bool {

@@ -25,13 +25,15 @@ pub fn intersect(a: Range, b: Range) -> Range {
     (a.0.max(b.0), a.1.min(b.1))
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Facts {
     pub alias: String,
     pub table: Arc<Table>,
     pub columns: Vec<Expr>,
     /// On the side of a left join that is filled with NULLs.
     pub optional: bool,
+    /// Columns that are NULL only in rows that a predicate drops.
+    pub never_null: Vec<usize>,
     /// Ranges that the query states, by column.
     pub stated: BTreeMap<usize, Range>,
     /// Those, and ranges outside which no row has a partner.
@@ -93,6 +95,7 @@ impl Facts {
             table,
             columns,
             optional: false,
+            never_null: Vec::new(),
             stated: BTreeMap::new(),
             ranges: BTreeMap::new(),
             predicates: Vec::new(),
@@ -128,7 +131,19 @@ impl Facts {
     }
 
     pub fn may_be_null(&self, column: usize) -> bool {
-        self.optional || self.summary(column).nulls > 0 && !self.stated.contains_key(&column)
+        self.optional
+            || self.has_nulls(column)
+                && !self.stated.contains_key(&column)
+                && !self.never_null.contains(&column)
+    }
+
+    pub fn has_nulls(&self, column: usize) -> bool {
+        self.summary(column).nulls > 0
+    }
+
+    /// Whether a value of its shard key usually has several rows.
+    pub fn has_long_keys(&self) -> bool {
+        self.table.shard_key.is_some_and(|key| !self.is_nearly_unique(key))
     }
 
     pub fn is_always_null(&self, column: usize) -> bool {

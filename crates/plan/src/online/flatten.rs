@@ -15,6 +15,7 @@ use super::scope::{Inputs, Scope, is_strict};
 use super::{Planned, obstacle};
 use crate::{Input, JoinKind};
 
+#[derive(Clone)]
 pub struct Query {
     pub block: Block,
     pub groups: Vec<Expr>,
@@ -23,7 +24,7 @@ pub struct Query {
 }
 
 /// Every combination of rows of `tables`, joined to each of `attached`, where all `predicates` hold.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Block {
     pub tables: Vec<usize>,
     pub attached: Vec<Attached>,
@@ -31,6 +32,7 @@ pub struct Block {
 }
 
 /// The right side of a left, semi or anti join.
+#[derive(Clone)]
 pub struct Attached {
     pub kind: JoinKind,
     pub block: Block,
@@ -38,7 +40,7 @@ pub struct Attached {
 }
 
 /// What is done with the groups. Its expressions read `keys` and `aggregates`.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Outline {
     pub keys: Vec<Expr>,
     pub aggregates: Vec<Expr>,
@@ -64,7 +66,7 @@ impl Block {
 
     /// Makes an inner join of each left join whose unmatched rows a predicate would drop anyway. Otherwise,
     /// in `a LEFT JOIN b .. JOIN c ON c.k = b.k`, c could not reach a by way of b, and would meet all of it.
-    fn tighten(&mut self, scope: &Scope) {
+    pub fn tighten(&mut self, scope: &Scope) {
         let is_needed = |attached: &Attached, predicates: &[Expr]| {
             let mut compared = predicates.iter().filter_map(equality).flat_map(|(a, b)| [a, b]);
             attached.kind == JoinKind::Left

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! flatten     the logical plan as tables, predicates and aggregates, with no tree left (with `rows`)
+//! projection  some of those tables replaced by a projection, where the rest of the plan is then cheaper
 //! ranges      predicates as ranges of stored integers; segments pruned
 //! chain       the driver, the order of the joins, and the shape of each (by `sizes` and `source`)
 //! measures    each aggregate as a function of plain sums (by `algebra`)
@@ -24,6 +25,7 @@ mod fold;
 mod lower;
 mod measures;
 mod monotone;
+mod projection;
 mod ranges;
 mod rows;
 mod scope;
@@ -38,14 +40,17 @@ use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Error;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 
 use crate::sql::Reference;
 use crate::{Expected, Finish, Input, KeyOfAGroup, OnlinePlan, Source};
 use chain::Chain;
 use design::Design;
+use flatten::Query;
 pub use flatten::{Outline, constants};
 use measures::Sums;
+use projection::Substitution;
+pub use projection::{defined_by, wishes};
 pub use ranges::segments_of;
 pub use scope::Scope;
 
@@ -86,6 +91,33 @@ pub fn plan(
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
     let leaves_out =
         query.leave_out_unmatched(&scope).then_some("rows with no partner were left out of the sample");
+    let calls = query.aggregates.iter().cloned().map(Expr::AggregateFunction);
+    let above: Vec<_> = query.groups.iter().cloned().chain(calls).collect();
+    let alternatives = projection::alternatives(&query.block, &above, &scope, snapshot);
+    let plan_with = |substitutions: &[Substitution]| {
+        laid_out(query.clone(), substitutions, inputs.into(), schema.clone(), scope.clone())
+    };
+    // On a tie, the tables are read as they are.
+    let mut best = plan_with(&[]);
+    for (plan, cost) in alternatives.iter().flat_map(|substitutions| plan_with(substitutions)) {
+        if !best.as_ref().is_ok_and(|(_, least)| *least <= cost) {
+            best = Ok((plan, cost));
+        }
+    }
+    let (plan, _) = best?;
+    let second_pass = plan.finish.needs_second_pass().or(leaves_out);
+    Ok((plan, second_pass))
+}
+
+/// The plan that reads these projections, and its cost.
+fn laid_out(
+    mut query: Query,
+    substitutions: &[Substitution],
+    mut inputs: Vec<Input>,
+    schema: SchemaRef,
+    mut scope: Scope,
+) -> Planned<(OnlinePlan, f64)> {
+    substitutions.iter().for_each(|it| it.apply(&mut query.block, &mut inputs, &mut scope));
     ranges::narrow(&mut query.block, &mut scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
     let key_of_a_group = chain.key_of_a_group(&query.groups, &scope);
@@ -108,12 +140,13 @@ pub fn plan(
     chain.settle_sources(sums.can_be_shuffled(), &scope);
     fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
     let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
-    let second_pass = finish.needs_second_pass().or(leaves_out);
-    let mut recipe = lower::recipe(&chain, &sums, inputs, &scope)?;
+    let mut recipe = lower::recipe(&chain, &sums, &inputs, &scope)?;
     design.apply(&mut recipe, groups_are_keys, &scope)?;
-    let explanation =
-        explain::explain(&chain, &recipe, &scope).into_iter().chain(design.explain(&scope)).collect();
+    let taken = substitutions.iter().map(|it| it.explain(&inputs));
+    let explanation = taken.chain(explain::explain(&chain, &recipe, &scope)).chain(design.explain(&scope)).collect();
+    let are_keys_long = scope.facts(chain.driver).has_long_keys();
     let plan = OnlinePlan {
+        projections: substitutions.iter().map(|it| it.projection.clone()).collect(),
         finish,
         recipe,
         explanation,
@@ -124,7 +157,8 @@ pub fn plan(
         key_of_a_group,
         expected,
     };
-    Ok((plan, second_pass))
+    let cost = projection::cost(&plan, are_keys_long);
+    Ok((plan, cost))
 }
 
 /// For each input of an exact plan, the segments that the predicates on its scans do not rule out.

@@ -21,7 +21,7 @@ use crate::{Scalar, Source};
 /// A set of inputs, one bit for each.
 pub type Inputs = u64;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Scope {
     pub inputs: BTreeMap<usize, Facts>,
     /// Where the right sides of joins should not come from.
@@ -35,7 +35,7 @@ pub struct Scope {
     columns: HashMap<String, Known>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Known {
     field: FieldRef,
     made_from: Inputs,
@@ -54,23 +54,37 @@ impl ExprSchema for Scope {
 impl Scope {
     /// Returns the table's columns.
     pub fn add_input(&mut self, input: usize, alias: &str, table: &Arc<Table>) -> Vec<Expr> {
-        let fields = table.schema.fields().iter().enumerate();
-        let columns: Vec<_> = fields
-            .map(|(at, field)| {
-                self.add(
-                    format!("{alias}.{}", field.name()),
-                    field.data_type().clone(),
-                    1 << input,
-                    Some((input, at)),
-                )
-            })
-            .collect();
+        let names = table.schema.fields().iter().map(|field| format!("{alias}.{}", field.name()));
+        let columns = self.add_columns(input, table, names);
         self.inputs.insert(input, Facts::new(alias, table.clone(), columns.clone()));
         columns
     }
 
     pub fn avoids(&self, source: Source) -> bool {
         self.avoided.contains(&source)
+    }
+
+    /// Has an input read another table, whose columns take these names. Its old names are forgotten.
+    pub fn replace_input(&mut self, input: usize, table: &Arc<Table>, names: Vec<String>) {
+        let Facts { alias, optional, columns, .. } = self.facts(input).clone();
+        columns.iter().for_each(|column| self.forget(column));
+        let columns = self.add_columns(input, table, names);
+        self.inputs.insert(input, Facts::new(&alias, table.clone(), columns));
+        self.facts_mut(input).optional = optional;
+    }
+
+    fn add_columns(
+        &mut self,
+        input: usize,
+        table: &Table,
+        names: impl IntoIterator<Item = String>,
+    ) -> Vec<Expr> {
+        let fields = table.schema.fields().iter().zip(names).enumerate();
+        fields
+            .map(|(at, (field, name))| {
+                self.add(name, field.data_type().clone(), 1 << input, Some((input, at)))
+            })
+            .collect()
     }
 
     /// A new column for something computed.

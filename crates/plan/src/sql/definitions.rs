@@ -59,25 +59,27 @@ pub fn create_table(create: &CreateTable) -> Result<Statement> {
 
 /// The shard key and the time column.
 pub fn layout(create: &CreateTable, schema: &Schema) -> Result<(Option<usize>, Option<usize>)> {
-    let refuse = |what: &str| Err(Error::user("unsupported", what));
-    let (mut shard_key, mut time_column) = (None, None);
+    options(create, schema, ["shard_key", "time_column"]).map(Into::into)
+}
+
+/// The column that each of these options names.
+pub fn options(create: &CreateTable, schema: &Schema, names: [&str; 2]) -> Result<[Option<usize>; 2]> {
+    let refusal = || {
+        Error::user("unsupported", format!("the options are WITH ({} = COLUMN)", names.join(" = COLUMN, ")))
+    };
     let options = match &create.table_options {
         CreateTableOptions::None => &[][..],
         CreateTableOptions::With(options) => options,
-        _ => return refuse(OPTIONS),
+        _ => return Err(refusal()),
     };
+    let mut columns = [None; 2];
     for option in options {
-        let SqlOption::KeyValue { key, value } = option else { return refuse(OPTIONS) };
-        match normalize(key).as_str() {
-            "shard_key" => shard_key = Some(column_named(value, schema)?),
-            "time_column" => time_column = Some(column_named(value, schema)?),
-            _ => return refuse(OPTIONS),
-        }
+        let SqlOption::KeyValue { key, value } = option else { return Err(refusal()) };
+        let at = names.iter().position(|name| *name == normalize(key)).ok_or_else(refusal)?;
+        columns[at] = Some(column_named(value, schema)?);
     }
-    Ok((shard_key, time_column))
+    Ok(columns)
 }
-
-const OPTIONS: &str = "a table's options are WITH (shard_key = COLUMN, time_column = COLUMN)";
 
 fn column_named(value: &ast::Expr, schema: &Schema) -> Result<usize> {
     let name = match value {

@@ -15,6 +15,7 @@ mod library;
 pub(crate) mod null_keys;
 mod order;
 mod parse;
+mod projection;
 mod query;
 mod rules;
 mod shorthand;
@@ -31,6 +32,7 @@ use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
 use crate::{ExactPlan, Source, Statement};
 pub use definitions::type_name;
+pub use projection::{spelled, wishes};
 pub(crate) use query::Reference;
 use query::Typed;
 pub use write::{condition, quoted, stored_type_named};
@@ -61,7 +63,10 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
 
 /// Takes a join's right side from an `avoided` source only where no other will do, whatever the sizes.
 pub fn plan_avoiding(avoided: &[Source], sql: &str, snapshot: &Snapshot) -> Result<Statement> {
-    plan_statement(parse::parse(sql)?, sql, snapshot, avoided)
+    match projection::plan(sql, snapshot) {
+        Some(write) => Ok(Statement::Write(write?.into())),
+        None => plan_statement(parse::parse(sql)?, sql, snapshot, avoided),
+    }
 }
 
 /// The exact-only plan of a query that has an online one too.
@@ -112,7 +117,7 @@ fn plan_statement(
         _ => Err(Error::user(
             "unsupported",
             "Ballpark runs SELECT, EXPLAIN SELECT, INSERT, UPDATE, DELETE, CREATE, ALTER and DROP (one at a time), SHOW \
-             TABLES, SHOW VIEWS and DESCRIBE, and nothing else; for files, use `ballpark load` or `ballpark export`",
+             TABLES, SHOW VIEWS, SHOW PROJECTIONS and DESCRIBE, and nothing else; for files, use `ballpark load` or `ballpark export`",
         )),
     }
 }

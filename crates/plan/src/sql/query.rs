@@ -21,7 +21,7 @@ use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
 use super::{bulk, correlated, duplicates, errors, grouping, order, unknowns};
-use crate::{Edition, ExactPlan, Input, Source, Statement, dialect, online};
+use crate::{ExactPlan, Input, Source, Statement, dialect, online};
 
 /// One use of a table in a query.
 #[derive(Debug)]
@@ -52,7 +52,7 @@ pub struct Typed<'a> {
     sql: &'a str,
     snapshot: &'a Snapshot,
     logical: LogicalPlan,
-    inputs: Vec<Input>,
+    pub inputs: Vec<Input>,
     /// What `now()` is, on both paths.
     began: DateTime<Utc>,
 }
@@ -149,14 +149,7 @@ fn number_inputs(plan: LogicalPlan) -> Planned<(LogicalPlan, Vec<Input>)> {
                 let mut candidates =
                     (1..).map(|n| if n == 1 { wanted.clone() } else { format!("{wanted}_{n}") });
                 let alias = candidates.find(|name| inputs.iter().all(|input| input.alias != *name));
-                let types = table.schema.fields().iter().map(|field| field.data_type().clone()).collect();
-                let edition = Edition { last_loads: table.last_loads, rows: table.rows() };
-                inputs.push(Input {
-                    alias: alias.unwrap_or(wanted),
-                    table: table.name.clone(),
-                    edition,
-                    types,
-                });
+                inputs.push(Input::new(alias.unwrap_or(wanted), &table));
                 scan.source = Arc::new(Reference { input: inputs.len() - 1, table });
                 return Ok(Transformed::yes(LogicalPlan::TableScan(scan)));
             }

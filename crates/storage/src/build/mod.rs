@@ -89,9 +89,10 @@ fn build_segment(rows: &Load, band: Band, layout: Layout, fan_out: &FanOut) -> R
     for (values, per_run) in sorted.iter().zip(per_run) {
         let stored = if per_run { take(values, &starts, None)? } else { values.clone() };
         let (bulk, outliers) = outliers::find(values)?.unzip();
-        all_stats.push(stats::describe(&stored, values.null_count() as u64, bulk));
+        let start = writer.len();
         let encoding = Encoding::write(&mut writer, &stored, if per_run { &pinned } else { &[] });
         let outliers = Outliers::write(&mut writer, &outliers.unwrap_or_default());
+        all_stats.push(stats::describe(&stored, values.null_count() as u64, bulk, writer.len() - start));
         columns.push(Column { encoding, per_run, outliers });
     }
 

@@ -1,5 +1,7 @@
 //! Which rows go in which segment, and in what order.
 
+use std::ops::RangeInclusive;
+
 use arrow::array::{Array, AsArray, BooleanBufferBuilder};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
@@ -11,7 +13,7 @@ use rayon::prelude::*;
 
 use super::Layout;
 use super::load::{Load, Place};
-use crate::format::{MAX_ROWS, stored_integers};
+use crate::format::{Line, MAX_ROWS, stored_integers};
 use crate::position::{hashes, position_in};
 use crate::{Position, SegmentId};
 
@@ -89,7 +91,7 @@ pub(super) fn cut(load: &Load, layout: Layout) -> Result<Vec<Band>> {
             .is_some_and(|nulls| nulls[batch as usize].is_none_or(|nulls| nulls.is_valid(row as usize)))
     };
     let bands = split_evenly(&mut rows, for_time.max(for_size).min(load.len()));
-    Ok(bands.into_par_iter().map(|rows| sort(rows, has_key)).collect())
+    Ok(bands.into_par_iter().map(|rows| sort(rows, layout, has_key)).collect())
 }
 
 fn bands_for_time(rows: &[Row], unit: &DataType) -> usize {
@@ -127,8 +129,23 @@ fn split_evenly(rows: &mut [Row], parts: usize) -> Vec<&mut [Row]> {
     bands
 }
 
-fn sort(rows: &mut [Row], has_key: impl Fn(Place) -> bool) -> Band {
+/// Moves rows that are in a random order to evenly spaced positions. Those need not be stored, and give every slice its
+/// fair number of rows.
+fn space_evenly(rows: &mut [Row], positions: RangeInclusive<Position>) {
+    let width = u64::from(positions.end() - positions.start()) + 1;
+    let gap = width.div_ceil(rows.len() as u64);
+    let first = u64::from(*positions.start()) + rand::random_range(0..gap);
+    let line = Line::through(first as i64, (width - gap) as u32, rows.len());
+    for (index, row) in rows.iter_mut().enumerate() {
+        row.hash = (line.at(index) as u64) << 32 | index as u64;
+    }
+}
+
+fn sort(rows: &mut [Row], layout: Layout, has_key: impl Fn(Place) -> bool) -> Band {
     rows.sort_unstable_by_key(|row| row.hash);
+    if layout.shard_key.is_none() {
+        space_evenly(rows, layout.positions());
+    }
     let mut random = SmallRng::seed_from_u64(rand::random());
     let mut key_starts = BooleanBufferBuilder::new(rows.len());
     key_starts.append_n(rows.len(), false);

@@ -9,7 +9,7 @@ use crate::position::hash_values;
 use crate::{Bulk, ColumnStats, DistinctSketch};
 
 /// `values` holds every value of the column, but perhaps not as often as the column does.
-pub(super) fn describe(values: &dyn Array, nulls: u64, bulk: Option<Bulk>) -> ColumnStats {
+pub(super) fn describe(values: &dyn Array, nulls: u64, bulk: Option<Bulk>, bytes: usize) -> ColumnStats {
     let integers = stored_integers(values).map(|all| Int64Array::new(all.into(), values.nulls().cloned()));
     let float_range = match values.data_type() {
         DataType::Float32 => {
@@ -31,6 +31,7 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, bulk: Option<Bulk>) -> Co
         sketch,
         longest_text: values.as_string_view_opt().and_then(|texts| texts.lengths().max()).unwrap_or(0),
         bulk,
+        value_bytes: bytes as f32 / values.len() as f32,
     }
 }
 

@@ -13,6 +13,7 @@
 
 mod ahead;
 mod column;
+mod line;
 mod numbers;
 mod pages;
 mod runs;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use ahead::Ahead;
 pub(crate) use column::{Column, Encoding, Outliers, stored_integers};
+pub(crate) use line::Line;
 pub(crate) use numbers::{Decoded, Numbers};
 pub(crate) use pages::Writer;
 pub(crate) use runs::{Runs, repeat_runs};
@@ -35,7 +37,7 @@ use crate::keys::Counted;
 use crate::{Position, SegmentInfo};
 
 const MAGIC: [u8; 8] = *b"BALLPARK";
-const VERSION: u32 = 8;
+const VERSION: u32 = 9;
 const TRAILER_BYTES: usize = 24;
 
 /// Bounds the memory that building or compacting one segment takes, and the cost of copying it.

@@ -7,6 +7,8 @@
 //! ```text
 //! least: i64 | bits: u8 | has NULLs: u8 | validity, if so | low 32 bits, packed | high bits, packed
 //! ```
+//!
+//! A stream that is constant, all NULL or evenly spaced is a [`Line`], and has no pages.
 
 use std::ops::Range;
 
@@ -18,7 +20,7 @@ use bitpacking::{BitPacker, BitPacker8x};
 use serde::{Deserialize, Serialize};
 
 use super::pages::{Pages, Writer};
-use super::{Ahead, Selection, corrupt};
+use super::{Ahead, Line, Selection, corrupt};
 
 /// One block of the packer: 256 values.
 pub(super) const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
@@ -28,15 +30,34 @@ const BLOCK: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Numbers {
-    pages: Pages,
+    values: Values,
     len: u32,
     step: u64,
     /// Copies of the few values that are read alone, again and again. Sorted by index.
     pinned: Vec<(u32, i64)>,
 }
 
+#[derive(Serialize, Deserialize)]
+enum Values {
+    Paged(Pages),
+    /// `None` if all are NULL.
+    Line(Option<Line>),
+}
+
 impl Numbers {
     pub fn write(writer: &mut Writer, values: &[i64], nulls: Option<&NullBuffer>, pin: &[u32]) -> Self {
+        let line = match nulls.map_or(0, NullBuffer::null_count) {
+            0 => Line::of(values).map(Some),
+            nulls => (nulls == values.len()).then_some(None),
+        };
+        if let Some(line) = line {
+            return Self {
+                values: Values::Line(line),
+                len: values.len() as u32,
+                step: 1,
+                pinned: Vec::new(),
+            };
+        }
         let step = match nulls {
             Some(nulls) => common_step(nulls.valid_indices().map(|index| values[index])),
             None => common_step(values.iter().copied()),
@@ -48,7 +69,7 @@ impl Numbers {
         });
         let pin = pin.iter().filter(|&&index| nulls.is_none_or(|nulls| nulls.is_valid(index as usize)));
         let pinned = pin.map(|&index| (index, values[index as usize])).collect();
-        Self { pages, len: values.len() as u32, step, pinned }
+        Self { values: Values::Paged(pages), len: values.len() as u32, step, pinned }
     }
 
     pub fn len(&self) -> u32 {
@@ -72,12 +93,13 @@ impl Numbers {
 
     /// Lists the pages that reading these values will unpack.
     pub fn list_pages<'a>(&self, file: &'a [u8], at: &Selection, pages: &mut Vec<&'a [u8]>) {
+        let Values::Paged(stored) = &self.values else { return };
         let mut unlisted = 0;
         let mut list = |first: u32, last: u32| {
             let these = unlisted.max(first as usize / PAGE_VALUES)..last as usize / PAGE_VALUES + 1;
             if !these.is_empty() && (first != last || self.pinned_at(first).is_none()) {
                 unlisted = these.end;
-                pages.extend(these.filter_map(|page| self.pages.unchecked(file, page)));
+                pages.extend(these.filter_map(|page| stored.unchecked(file, page)));
             }
         };
         match at {
@@ -268,8 +290,20 @@ impl Cursor<'_> {
 
     fn unpack(&mut self, page: usize) -> Result<()> {
         self.page = usize::MAX;
+        let pages = match &self.numbers.values {
+            Values::Paged(pages) => pages,
+            Values::Line(line) => {
+                let (at, first) = (|index| line.map_or(0, |line| line.at(index)), page * PAGE_VALUES);
+                (self.page, self.least) = (page, at(first));
+                self.validity = line.is_none().then_some([0; PAGE_VALUES / 8]);
+                for (index, low) in (first..).zip(&mut self.low[..PAGE_VALUES]) {
+                    *low = at(index).wrapping_sub(self.least) as u32;
+                }
+                return Ok(());
+            }
+        };
         self.ahead.inspect(|ahead| ahead.step());
-        self.numbers.pages.read(self.file, page, |content| {
+        pages.read(self.file, page, |content| {
             let (&[least @ .., bits, has_nulls], rest) = content.split_first_chunk::<10>()?;
             let (validity, packed) = rest.split_at_checked(usize::from(has_nulls != 0) * PAGE_VALUES / 8)?;
             if bits > 64 || packed.len() != usize::from(bits) * PAGE_VALUES / 8 {

@@ -27,6 +27,10 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
+    pub fn len(&self) -> usize {
+        self.file.len()
+    }
+
     /// Appends `count` pages. `fill` appends the content of each.
     pub(super) fn pages(&mut self, count: usize, mut fill: impl FnMut(usize, &mut Vec<u8>)) -> Pages {
         let seed = rand::random();

@@ -241,7 +241,9 @@ async fn attempt(fleet: &Simulated<'_>, world: &Mutex<World>, load: usize) -> Re
             };
             delivery.build_all(builds).await?;
         }
-        delivery.commit_load(table_id, &super::Identity { id: load.to_string(), ..Default::default() }).await
+        delivery
+            .commit_load(table_id, &super::Identity { id: load.to_string(), ..Default::default() }, &[])
+            .await
     }
     .await;
     delivery.clear_away().await;

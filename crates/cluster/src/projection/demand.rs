@@ -1,0 +1,124 @@
+//! What the analysts ask for. Each coordinator counts its own queries, and keeps the others' last reports.
+//!
+//! None of it is durable. A coordinator that restarts has forgotten its share, which at worst delays a projection.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ballpark_catalog::{ProjectionDefinition, Snapshot};
+use ballpark_plan::OnlinePlan;
+use ballpark_transport::{Request, Router};
+use futures::future::join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::Coordinator;
+use crate::copies::{blocking, with};
+
+const STUDY_EVERY: Duration = Duration::from_secs(1);
+/// In each such period. Of more queries than this, the latest stand for all.
+const MOST_STUDIED: usize = 32;
+const MOST_WISHES: usize = 256;
+/// Old askings count for half after this long.
+const HALF_LIFE: Duration = Duration::from_secs(86_400);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// How many queries have lately wished for each.
+    pub wishes: HashMap<ProjectionDefinition, f64>,
+    /// How many have read each projection.
+    pub reads: HashMap<String, u64>,
+}
+
+pub(crate) struct Demand {
+    is_studied: bool,
+    /// The SQL of queries that are yet to be studied. That takes another planning, which no query should wait for.
+    asked: Mutex<VecDeque<String>>,
+    own: Mutex<Report>,
+    others: Mutex<HashMap<String, Report>>,
+}
+
+impl Demand {
+    pub fn new(is_studied: bool) -> Self {
+        let (asked, own, others) = Default::default();
+        Self { is_studied, asked, own, others }
+    }
+
+    pub fn note(&self, sql: &str, plan: &OnlinePlan) {
+        for projection in &plan.projections {
+            *self.own.lock().reads.entry(projection.name.clone()).or_default() += 1;
+        }
+        if self.is_studied {
+            let mut asked = self.asked.lock();
+            asked.push_front(sql.into());
+            asked.truncate(MOST_STUDIED);
+        }
+    }
+
+    /// Of the whole cluster.
+    pub fn of_all(&self) -> Report {
+        let mut all = self.own.lock().clone();
+        for Report { wishes, reads } in self.others.lock().values().cloned() {
+            wishes.into_iter().for_each(|(wish, times)| *all.wishes.entry(wish).or_default() += times);
+            reads.into_iter().for_each(|(name, times)| *all.reads.entry(name).or_default() += times);
+        }
+        all
+    }
+
+    fn count(&self, wishes: Vec<ProjectionDefinition>, after: Duration, snapshot: &Snapshot) {
+        let Report { wishes: counted, reads } = &mut *self.own.lock();
+        reads.retain(|name, _| snapshot.projections.contains_key(name));
+        counted.values_mut().for_each(|times| *times *= 0.5_f64.powf(after.div_duration_f64(HALF_LIFE)));
+        // Room is made first, so that a new wish has time to be repeated.
+        let rarest = counted.iter().sorted_by(|a, b| b.1.total_cmp(a.1)).skip(MOST_WISHES);
+        rarest.map(|(wish, _)| wish.clone()).collect_vec().iter().for_each(|wish| _ = counted.remove(wish));
+        wishes.into_iter().for_each(|wish| *counted.entry(wish).or_default() += 1.0);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskDemand;
+
+impl Request for AskDemand {
+    const METHOD: &'static str = "ask_demand";
+    type Reply = Report;
+}
+
+pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router.call(with(coordinator, |coordinator, AskDemand| async move {
+        Ok(coordinator.projections.demand.own.lock().clone())
+    }))
+}
+
+impl Coordinator {
+    pub(crate) async fn study_demand(&self) {
+        let (demand, mut studied) = (&self.projections.demand, Instant::now());
+        loop {
+            sleep(STUDY_EVERY).await;
+            let (asked, snapshot) = (std::mem::take(&mut *demand.asked.lock()), self.catalog.known());
+            let wishes = match (asked.is_empty(), snapshot.clone()) {
+                (true, _) => Vec::new(),
+                (false, of) => blocking(move || Ok(wishes(&asked, &of))).await.unwrap_or_default(),
+            };
+            demand.count(wishes, std::mem::replace(&mut studied, Instant::now()).elapsed(), &snapshot);
+
+            let others = snapshot.coordinators.iter().filter(|(name, _)| **name != self.name);
+            let reports = others.map(|(name, address)| async move {
+                Some((
+                    name.clone(),
+                    timeout(STUDY_EVERY, self.peers.call(address, &AskDemand)).await.ok()?.ok()?,
+                ))
+            });
+            let reports = join_all(reports.collect_vec()).await;
+            demand.others.lock().extend(reports.into_iter().flatten());
+        }
+    }
+}
+
+fn wishes(asked: &VecDeque<String>, snapshot: &Snapshot) -> Vec<ProjectionDefinition> {
+    let repeats = |table: &str, columns: &[&String]| super::advisor::repeats(snapshot, table, columns);
+    asked.iter().flat_map(|sql| ballpark_plan::wishes(sql, snapshot, &repeats).unwrap_or_default()).collect()
+}

@@ -1,0 +1,211 @@
+//! Laying the tables out for the queries that are asked.
+//!
+//! - `demand`: every coordinator notes which projections its queries would have liked, and which they used.
+//! - `advisor`: from that and the budget, which projections to create and to drop. Pure.
+//! - `refresh`: taking pending rows into a projection, by an exact query and the steps of a load.
+//! - `show`: SHOW PROJECTIONS.
+//!
+//! The leader of upkeep advises, and refreshes whatever is behind, a step at a time. So a build survives any fault, and
+//! loses one step to it. A small load does not leave its projections behind at all: it refreshes them before it commits.
+
+mod advisor;
+mod demand;
+mod refresh;
+mod show;
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use ballpark_catalog::{Change, Definition, Placed, Projection, ProjectionChange, Refresh, Snapshot};
+use ballpark_error::Result;
+use ballpark_storage::NO_ROOM;
+use futures::future::join_all;
+use itertools::Itertools;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{sleep, timeout};
+
+use self::advisor::Advisor;
+pub(crate) use self::demand::{Demand, routes};
+use self::refresh::pending_rows;
+pub(crate) use self::show::show;
+use crate::Coordinator;
+use crate::load::Delivery;
+
+/// The most rows that one step takes in, for each worker. Every step reads the partners again.
+const STEP_ROWS: u64 = 16 << 20;
+/// The same for a refresh that a load waits for, and for how long it waits.
+const CARRIED_ROWS: u64 = 256 << 10;
+const CARRIED_WITHIN: Duration = Duration::from_secs(4);
+/// A step that has failed is tried again with half the rows, since it must fit between two faults.
+const MOST_HALVINGS: u32 = 4;
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy)]
+pub struct LayoutOptions {
+    /// The disk that projections may take, as a multiple of what the tables do. Zero for a fixed layout.
+    pub budget: f64,
+    /// For how long a projection that the cluster has made may go unread.
+    pub unused_after: Duration,
+}
+
+pub(crate) struct Projections {
+    options: LayoutOptions,
+    pub demand: Demand,
+    /// Held by the one load that is refreshing, since two at once would spoil each other's work.
+    turn: Mutex<()>,
+}
+
+/// The refreshes that go with a load. It must be kept until the load is committed.
+#[derive(Default)]
+pub(crate) struct Carried<'a> {
+    pub refreshes: Vec<Refresh>,
+    deliveries: Vec<Delivery<'a, Coordinator>>,
+    turn: Option<MutexGuard<'a, ()>>,
+}
+
+impl Projections {
+    pub fn new(options: LayoutOptions) -> Self {
+        Self { options, demand: Demand::new(options.budget > 0.0), turn: Mutex::default() }
+    }
+}
+
+impl Coordinator {
+    /// What would keep the projections current, if these segments were loaded now. No load fails for want of that, or
+    /// waits long for it.
+    pub(crate) async fn refreshes_for(&self, table: &Definition, segments: Vec<Placed>) -> Carried<'_> {
+        let load = Change::Load {
+            table: table.clone(),
+            segments,
+            table_id: None,
+            load_id: None,
+            begun: 0,
+            provenance: Default::default(),
+            new_files_only: false,
+            refreshes: Vec::new(),
+        };
+        let mut carried = Carried::default();
+        if !self.catalog.known().projections_of(&table.name).is_empty() {
+            match timeout(CARRIED_WITHIN, self.carry(&load, &table.name, &mut carried)).await {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => tracing::warn!(table.name, %error, "a load leaves a projection behind"),
+                Err(_) => tracing::warn!(table.name, "a load is not waiting for its projections"),
+            }
+        }
+        carried
+    }
+
+    async fn carry<'a>(&'a self, load: &Change, table: &str, carried: &mut Carried<'a>) -> Result<()> {
+        carried.turn = Some(self.projections.turn.lock().await);
+        let mut now = self.catalog.latest().await?;
+        loop {
+            let (then, most) = (now.after(load), CARRIED_ROWS * now.workers.len() as u64);
+            let behind = then.projections_of(table).into_iter().map(|name| &then.projections[&name]);
+            let behind = behind.filter(|it| !it.is_current() && it.broken_join.is_none());
+            let behind = behind.filter(|it| pending_rows(it, &then) <= most).collect_vec();
+            carried.deliveries = behind.iter().map(|it| self.delivery_for(it)).collect();
+            let steps =
+                behind.iter().zip(&carried.deliveries).map(|(it, to)| self.step(it, (&now, &then), most, to));
+            let mut outcome = Ok(());
+            carried.refreshes.clear();
+            for step in join_all(steps.collect_vec()).await {
+                match step {
+                    Ok(ProjectionChange::Refresh(refresh)) => carried.refreshes.push(refresh),
+                    other => outcome = outcome.and(other.map(drop)),
+                }
+            }
+            now = self.catalog.latest().await?;
+            let then = now.after(load);
+            if carried.refreshes.iter().all(|refresh| refresh.check(&then).is_ok()) {
+                return outcome;
+            }
+        }
+    }
+
+    fn delivery_for(&self, projection: &Projection) -> Delivery<'_, Self> {
+        Delivery::new(self, &self.loads.uncommitted, projection.stored.definition()).optional()
+    }
+
+    /// The leader's duty. `is_lost` says whether some of a projection's rows can be had only from its sources.
+    pub(crate) async fn lay_out(&self, is_lost: impl Fn(&Projection, &Snapshot) -> bool) {
+        let advising = async {
+            let mut advisor = Advisor::new(self.projections.options, Instant::now());
+            loop {
+                sleep(5 * LOOK_EVERY).await;
+                let snapshot = self.catalog.known();
+                let lost = snapshot.projections.values().filter(|it| is_lost(it, &snapshot));
+                let mut changes = lost.map(|it| restart(it, None)).collect_vec();
+                changes.extend(advisor.advise(&snapshot, &self.projections.demand.of_all(), Instant::now()));
+                for change in changes {
+                    tracing::info!(?change, "laying out");
+                    if let Err(error) = self.catalog.commit(Change::Projection(change)).await {
+                        tracing::warn!(%error, "the layout will be tried again");
+                    }
+                }
+            }
+        };
+        // A long build does not hold up one that is only a load behind.
+        tokio::join!(advising, self.catch_up_projections(false), self.catch_up_projections(true));
+    }
+
+    async fn catch_up_projections(&self, builds: bool) {
+        let mut failures: HashMap<String, (u32, Instant)> = HashMap::new();
+        loop {
+            sleep(LOOK_EVERY).await;
+            let snapshot = self.catalog.known();
+            failures.retain(|name, _| snapshot.projections.contains_key(name));
+            let workers = snapshot.workers.len() as u64;
+            for projection in
+                snapshot.projections.values().filter(|it| !it.is_current() && it.broken_join.is_none())
+            {
+                let (failed, next) = failures.entry(projection.name.clone()).or_insert((0, Instant::now()));
+                if builds != (pending_rows(projection, &snapshot) > CARRIED_ROWS * workers)
+                    || Instant::now() < *next
+                {
+                    continue;
+                }
+                match self
+                    .take_step(&projection.name, (STEP_ROWS * workers) >> MOST_HALVINGS.min(*failed))
+                    .await
+                {
+                    Ok(()) => *failed = failed.saturating_sub(1).min(MOST_HALVINGS),
+                    Err(error) if error.code == "conflict" => {}
+                    Err(error) => {
+                        tracing::warn!(projection.name, %error, "a refresh will be tried again");
+                        *failed += if error.code == NO_ROOM { 2 * MOST_HALVINGS } else { 1 };
+                        *next = Instant::now() + LOOK_EVERY * 2_u32.pow(10.min(*failed));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn take_step(&self, name: &str, most_rows: u64) -> Result<()> {
+        let now = self.catalog.latest().await?;
+        let Some(projection) = now.projections.get(name).filter(|it| !it.is_current()) else { return Ok(()) };
+        let delivery = self.delivery_for(projection);
+        let overtaken = async {
+            while self
+                .catalog
+                .known()
+                .projections
+                .get(name)
+                .is_some_and(|it| it.refreshed == projection.refreshed)
+            {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        let outcome = tokio::select! {
+            step = self.step(projection, (&now, &now), most_rows, &delivery) => match step {
+                Ok(change) => delivery.commit(Change::Projection(change)).await.map(drop),
+                Err(error) => Err(error),
+            },
+            () = overtaken => Ok(()),
+        };
+        delivery.clear_away().await;
+        outcome
+    }
+}
+
+fn restart(projection: &Projection, broken_join: Option<usize>) -> ProjectionChange {
+    ProjectionChange::Restart { name: projection.name.clone(), id: projection.stored.id, broken_join }
+}

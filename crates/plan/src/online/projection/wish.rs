@@ -1,0 +1,211 @@
+//! The projections that would serve a query best.
+//!
+//! From each large table, every join is followed in which a row has one partner at most. Those are made beforehand, and the
+//! rows are dealt at random. If two large tables are still to be joined, on a key with few rows, both are sharded by it.
+
+use std::cmp::Reverse;
+
+use arrow::datatypes::DataType;
+use ballpark_catalog::{Prejoin, ProjectionDefinition, SourceColumn};
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use itertools::Itertools;
+
+use super::edges::{Edge, Needs, blocks, edges};
+use crate::Input;
+use crate::online::flatten::{Block, Flattener, equality, substitute};
+use crate::online::scope::{Inputs, Scope};
+use crate::online::{Planned, obstacle, ranges};
+
+/// A smaller table is soon read, however it is laid out.
+const LEAST_ROWS: u64 = 1_000_000;
+/// A smaller partner costs little to look up, and a correction to it would have the whole projection built again.
+const LEAST_PARTNER_ROWS: u64 = 30_000;
+/// Distinct counts are rough, so a key is tried if they come to this share of the rows. A build finds out for certain.
+const NEARLY_UNIQUE: f64 = 0.7;
+/// Larger keys would be cut up, and their partners sought one by one.
+const MOST_KEY_ROWS: f64 = 64.0;
+/// Clustering by a column with fewer values would prune little.
+const LEAST_CLUSTERED_VALUES: f64 = 8.0;
+
+/// Whether a table is known to have a value twice in these columns.
+pub type Repeats<'a> = &'a dyn Fn(&str, &[&String]) -> bool;
+
+/// For each aggregate over a join of tables.
+pub fn wishes(plan: &LogicalPlan, inputs: &[Input], repeats: Repeats) -> Vec<ProjectionDefinition> {
+    let mut wishes = Vec::new();
+    _ = plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::Aggregate(aggregate) = node
+            && let Ok((block, above, scope)) = flattened(&aggregate.input, &node.expressions(), inputs)
+        {
+            wishes.extend(of_block(&block, &above, &scope, repeats));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    wishes
+}
+
+/// The projection that a SELECT of plain columns and left joins describes, with its columns in the order given.
+pub fn defined_by(plan: &LogicalPlan, inputs: &[Input]) -> Planned<ProjectionDefinition> {
+    let columns = plan.schema().columns().into_iter().map(Expr::Column).collect_vec();
+    let (block, columns, scope) = flattened(plan, &columns, inputs)?;
+    let ([root], []) = (&block.tables[..], &block.predicates[..]) else {
+        return obstacle("it must keep every row of its table: use LEFT JOIN, and no WHERE");
+    };
+    let tree = Tree::grow(&block, *root, &mut 0, &scope, &|_| true);
+    if tree.inputs.len() < inputs.len() {
+        return obstacle("each join must equate columns of two tables, none of them floats, and do no more");
+    }
+    let columns: Option<Vec<_>> = columns.iter().map(|column| tree.column(column, &scope)).collect();
+    match columns.filter(|columns| columns.iter().all_unique()) {
+        Some(columns) => Ok(tree.definition(columns, &scope)),
+        None => obstacle("it may only list stored columns, each once"),
+    }
+}
+
+fn flattened(rows: &LogicalPlan, above: &[Expr], inputs: &[Input]) -> Planned<(Block, Vec<Expr>, Scope)> {
+    if inputs.len() > Inputs::BITS as usize {
+        return obstacle("it reads too many tables");
+    }
+    let mut scope = Scope::default();
+    let (mut block, columns) = Flattener { inputs, scope: &mut scope }.rows(rows)?;
+    block.tighten(&scope);
+    let above = above.iter().map(|expr| substitute(expr, rows.schema(), &columns)).try_collect()?;
+    Ok((block, above, scope))
+}
+
+fn of_block(whole: &Block, above: &[Expr], scope: &Scope, repeats: Repeats) -> Vec<ProjectionDefinition> {
+    let rows = |input: usize| scope.facts(input).table.rows();
+    let is_prejoined = |edge: &Edge| {
+        let (table, keys) = (&scope.facts(edge.child).table, edge.keys.iter().map(|key| &key.columns.1));
+        let columns = keys.clone().filter_map(|name| table.schema.index_of(name).ok()).unique();
+        let values: f64 = columns.map(|at| table.distinct[at].count()).product();
+        table.rows() >= LEAST_PARTNER_ROWS
+            && values >= NEARLY_UNIQUE * table.rows() as f64
+            && !repeats(&table.name, &keys.collect_vec())
+    };
+    let (mut taken, mut trees) = (0, Vec::new());
+    for block in blocks(whole) {
+        for &root in block.tables.iter().sorted_by_key(|&&root| Reverse(rows(root))) {
+            if taken >> root & 1 == 0 && rows(root) >= LEAST_ROWS {
+                trees.push(Tree::grow(block, root, &mut taken, scope, &is_prejoined));
+            }
+        }
+    }
+    let (needs, mut filtered) = (Needs::of(whole, above, scope), scope.clone());
+    ranges::narrow(&mut whole.clone(), &mut filtered);
+    let shard_keys = shard_keys(&trees, &needs);
+    let wish = |(tree, shard_key): (&Tree, Option<SourceColumn>)| {
+        let columns = tree.inputs.iter().enumerate().flat_map(|(source, &input)| {
+            let names = needs.columns(input, tree.joins.iter().map(|(_, edge)| edge));
+            names.into_iter().map(move |name| (source, name))
+        });
+        let cluster_by = tree.cluster_by(&filtered);
+        let wish =
+            ProjectionDefinition { shard_key, cluster_by, ..tree.definition(columns.collect(), scope) };
+        (!wish.columns.is_empty() && tree.gains_from(&wish, scope)).then_some(wish)
+    };
+    trees.iter().zip(shard_keys).filter_map(wish).collect()
+}
+
+/// For each tree. The first is the largest, and the others follow the first key that suits it.
+fn shard_keys(trees: &[Tree], Needs { expressions, scope }: &Needs) -> Vec<Option<SourceColumn>> {
+    let has_short_keys = |tree: &Tree, key: &Expr| {
+        let values = |(input, at): (usize, usize)| scope.facts(input).table.distinct[at].count();
+        scope
+            .stored(key)
+            .is_some_and(|it| scope.facts(tree.inputs[0]).table_rows() <= MOST_KEY_ROWS * values(it))
+    };
+    let place = |key| {
+        let key = scope.uncast(key);
+        let mut places = trees.iter().enumerate().filter(|(_, tree)| has_short_keys(tree, key));
+        places.find_map(|(at, tree)| Some((at, tree.column(key, scope)?)))
+    };
+    let pairs = expressions.iter().copied().filter_map(equality).filter_map(|(a, b)| place(a).zip(place(b)));
+    let pairs = pairs.flat_map(|(a, b)| [(a.clone(), b.clone()), (b, a)]).filter(|(a, b)| a.0 < b.0);
+    let mut keys = vec![None; trees.len()];
+    for ((ours, key), (theirs, partner)) in pairs.sorted_by_key(|(a, b)| (a.0, b.0)) {
+        if *keys[ours].get_or_insert(key.clone()) == key {
+            keys[theirs].get_or_insert(partner);
+        }
+    }
+    keys
+}
+
+/// A table, and the partners that can be reached from it.
+struct Tree {
+    /// By source.
+    inputs: Vec<usize>,
+    /// Each with its parent's source.
+    joins: Vec<(usize, Edge)>,
+}
+
+impl Tree {
+    fn grow(
+        block: &Block,
+        root: usize,
+        taken: &mut Inputs,
+        scope: &Scope,
+        follows: &dyn Fn(&Edge) -> bool,
+    ) -> Self {
+        let mut tree = Self { inputs: vec![root], joins: Vec::new() };
+        *taken |= 1 << root;
+        let mut parent = 0;
+        while let Some(&input) = tree.inputs.get(parent) {
+            for edge in edges(block, input, scope) {
+                if *taken >> edge.child & 1 == 0 && follows(&edge) {
+                    *taken |= 1 << edge.child;
+                    tree.inputs.push(edge.child);
+                    tree.joins.push((parent, edge));
+                }
+            }
+            parent += 1;
+        }
+        tree
+    }
+
+    fn column(&self, expr: &Expr, scope: &Scope) -> Option<SourceColumn> {
+        let (input, at) = scope.stored(expr)?;
+        let source = self.inputs.iter().position(|&it| it == input)?;
+        Some((source, scope.facts(input).table.schema.field(at).name().clone()))
+    }
+
+    fn definition(&self, columns: Vec<SourceColumn>, scope: &Scope) -> ProjectionDefinition {
+        let name = |input: usize| scope.facts(input).table.name.clone();
+        let join = |(parent, edge): &(usize, Edge)| Prejoin {
+            parent: *parent,
+            table: name(edge.child),
+            keys: edge.columns(),
+        };
+        let (table, joins) = (name(self.inputs[0]), self.joins.iter().map(join).collect());
+        ProjectionDefinition { table, joins, columns, shard_key: None, cluster_by: None }
+    }
+
+    /// Of the columns that the query keeps a range of: a table's time column, or another time, or the one with most values.
+    fn cluster_by(&self, scope: &Scope) -> Option<SourceColumn> {
+        let ranges = self.inputs.iter().map(|&input| scope.facts(input)).flat_map(|facts| {
+            facts.stated.keys().map(move |&at| {
+                let of = facts.table.schema.field(at).data_type();
+                let is_time = matches!(of, DataType::Date32 | DataType::Timestamp(..));
+                let values = if is_time { f64::MAX } else { facts.table.distinct[at].count() };
+                (&facts.columns[at], facts.table.time_column == Some(at), values)
+            })
+        });
+        let worthwhile = ranges.filter(|&(.., values)| values >= LEAST_CLUSTERED_VALUES);
+        let (column, ..) = worthwhile.min_by_key(|&(_, is_own, values)| Reverse((is_own, values as u64)))?;
+        self.column(column, scope)
+    }
+
+    /// Whether it is any better than the table as it lies.
+    fn gains_from(&self, wish: &ProjectionDefinition, scope: &Scope) -> bool {
+        let facts = scope.facts(self.inputs[0]);
+        let own = |column: Option<usize>| column.and_then(|at| self.column(&facts.columns[at], scope));
+        let is_resharded = match wish.shard_key {
+            Some(_) => wish.shard_key != own(facts.table.shard_key),
+            None => facts.has_long_keys(),
+        };
+        !wish.joins.is_empty()
+            || is_resharded
+            || wish.cluster_by.is_some() && facts.table.time_column.is_none()
+    }
+}
