@@ -15,6 +15,7 @@ use arrow::datatypes::{
 };
 use ballpark_error::{Error, Result};
 use ballpark_plan::{EXACT_SUM, Polynomial, Scalar};
+use itertools::izip;
 
 /// One number for each row. Decimals are unscaled, and NULL is zero.
 #[derive(Clone, Debug)]
@@ -163,15 +164,30 @@ impl Product {
     }
 }
 
+/// In blocks, so that a product never leaves the nearest cache.
 fn add_narrow(terms: &[Product], rows: usize) -> Vec<i64> {
-    let mut sum = vec![0; rows];
-    for term in terms {
-        let mut product = vec![term.coefficient as i64; rows];
-        for factor in &term.factors {
-            let Numbers::Narrow(values) = factor else { unreachable!("only narrow numbers have a bound") };
-            product.iter_mut().zip(values).for_each(|(product, value)| *product *= value);
+    const BLOCK: usize = 512;
+    let (mut sum, mut product) = (vec![0; rows], [0; BLOCK]);
+    for (first, sum) in (0..).step_by(BLOCK).zip(sum.chunks_mut(BLOCK)) {
+        for term in terms {
+            let mut factors = term.factors.iter().map(|factor| match factor {
+                Numbers::Narrow(values) => &values[first..],
+                _ => unreachable!("only narrow numbers have a bound"),
+            });
+            let coefficient = term.coefficient as i64;
+            let Some(mut values) = factors.next() else {
+                sum.iter_mut().for_each(|sum| *sum += coefficient);
+                continue;
+            };
+            if let Some(second) = factors.next() {
+                izip!(&mut product, values, second).for_each(|(product, a, b)| *product = a.wrapping_mul(*b));
+                factors.for_each(|more| {
+                    izip!(&mut product, more).for_each(|(product, by)| *product = product.wrapping_mul(*by))
+                });
+                values = &product;
+            }
+            sum.iter_mut().zip(values).for_each(|(sum, value)| *sum += coefficient * value);
         }
-        sum.iter_mut().zip(&product).for_each(|(sum, product)| *sum += product);
     }
     sum
 }

@@ -11,11 +11,14 @@ use ballpark_storage::Rows;
 use crate::Counts;
 use crate::dictionary::key_integers;
 use crate::fold::{self, Shape};
-use crate::frame::{FRAME_ROWS, Frame, truths};
+use crate::frame::{Frame, truths};
 use crate::numbers::Numbers;
 use crate::sample::Batch;
 use crate::sieve::{KeyTest, Sieve};
 use crate::steps::Sink;
+
+/// Rows are read about this many at a time, so that a few columns of them fit in a core's own cache.
+const SCANNED_ROWS: usize = 16 << 10;
 
 pub struct Scan<'a> {
     /// Of the table's columns.
@@ -73,11 +76,11 @@ impl Scan<'_> {
         let (mut rows, mut some, mut waiting) = (Rows::new(), Vec::new(), 0);
         for (segment, ranges) in &batch.rows {
             for (range, draw) in ranges {
-                for start in range.clone().step_by(FRAME_ROWS) {
-                    let end = range.end.min(start.saturating_add(FRAME_ROWS as u32));
+                for start in range.clone().step_by(SCANNED_ROWS) {
+                    let end = range.end.min(start.saturating_add(SCANNED_ROWS as u32));
                     some.push((start..end, *draw));
                     waiting += (end - start) as usize;
-                    if waiting >= FRAME_ROWS {
+                    if waiting >= SCANNED_ROWS {
                         rows.push_labelled(segment, &std::mem::take(&mut some));
                         flush(std::mem::take(&mut rows))?;
                         waiting = 0;

@@ -43,7 +43,13 @@ fn main() -> Result<()> {
     let (mut partitions, mut nanos, mut bytes) = (Vec::new(), 0.0, 0);
     for (partition, load) in (0..).zip(loads) {
         let (shard_key, time_column) = (Some(QUOTE), Some(TIME));
-        let layout = Layout { shard_key, time_column, partition: Some(partition), partitions: PARTITIONS };
+        let layout = Layout {
+            shard_key,
+            time_column,
+            flags: (0, 0),
+            partition: Some(partition),
+            partitions: PARTITIONS,
+        };
         let started = cpu_nanos();
         let built = build_segments(&load, layout, &[])?;
         nanos += cpu_nanos() - started;

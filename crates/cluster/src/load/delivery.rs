@@ -15,10 +15,12 @@
 //! to its reserve ends it, since going on would scatter the partition or leave it short of a copy.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ballpark_catalog::{Change, Correction, Definition, Holder, Placed, Refresh, Snapshot, Stored, Worker};
+use ballpark_catalog::{
+    Change, Correction, Definition, Holder, Placed, Projection, Refresh, Snapshot, Stored, Worker,
+};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{Layout, NO_ROOM, SegmentId, SegmentInfo};
 use futures::future::join_all;
@@ -96,7 +98,12 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             earlier.extend(parcel.located(&snapshot));
         }
         let Definition { shard_key, time_column, .. } = self.table;
-        let layout = Layout { shard_key, time_column, partition, partitions: snapshot.partitions };
+        let projection =
+            snapshot.projections.values().map(Arc::as_ref).find(|it| it.stored.name == self.table.name);
+        let flags = projection.map_or((0, 0), |Projection { definition: of, .. }| {
+            (of.matched_column(0), of.matched_column(of.joins.len()))
+        });
+        let layout = Layout { shard_key, time_column, flags, partition, partitions: snapshot.partitions };
         Build {
             source,
             schema: self.table.schema.clone(),

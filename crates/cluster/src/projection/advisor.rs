@@ -1,7 +1,7 @@
 //! Which projections to create and to drop. Pure.
 //!
 //! Each query has *wishes*: the projections that would serve it best. Those that are wished for often enough are taken in
-//! order of the work that they would spare, for as long as the budget lasts. Wishes for the same table and shard key are
+//! order of the processor time that their queries take without them, for as long as the budget lasts. Wishes for the same table and shard key are
 //! merged, so that a table has one wide projection where it could have many narrow ones with the same columns in each.
 //!
 //! A build is dear, so the advisor is slow to change its mind. It waits until its choice has stood for a few seconds, and
@@ -17,7 +17,7 @@ use ballpark_storage::SegmentInfo;
 use itertools::Itertools;
 
 use super::LayoutOptions;
-use super::demand::Report;
+use super::demand::{Report, Wanted};
 
 /// Five, less what they may have aged.
 const LEAST_ASKINGS: f64 = 4.5;
@@ -132,19 +132,19 @@ impl Advisor {
             let mut all = snapshot.projections.values().filter(|it| it.broken_join.is_none());
             all.any(|it| it.reason.is_none() == by_admin && serves(&it.definition, wish))
         };
-        let worth = |&(wish, askings): &(&ProjectionDefinition, f64)| {
-            let work = snapshot.tables[&wish.table].rows() as f64 * (1 + wish.joins.len()) as f64;
-            askings * work * if served_by(wish, false) { SERVED_COUNTS } else { 1.0 }
+        let worth = |(wish, wanted): &(&ProjectionDefinition, &Wanted)| match served_by(wish, false) {
+            // What its queries would cost without it has been forgotten.
+            true if wanted.unserved == 0.0 => f64::INFINITY,
+            true => SERVED_COUNTS * wanted.askings * wanted.seconds / wanted.unserved,
+            false => wanted.askings * wanted.seconds / wanted.unserved.max(1.0),
         };
-        let wishes = demand.wishes.iter().map(|(wish, &askings)| (wish, askings));
-        let wishes = wishes.filter(|(wish, askings)| {
-            *askings >= LEAST_ASKINGS && is_possible(wish) && !served_by(wish, true)
-        });
+        let is_due = |(wish, wanted): &(&ProjectionDefinition, &Wanted)| {
+            wanted.askings >= LEAST_ASKINGS && is_possible(wish) && !served_by(wish, true)
+        };
+        let wishes = demand.wishes.iter().filter(is_due).sorted_by(|a, b| worth(b).total_cmp(&worth(a)));
+        let wishes = wishes.map(|(wish, wanted)| (wish, wanted.askings));
         // What is there already comes last, since it may serve queries that a restart has made the cluster forget.
         let existing = kept.iter().filter(|it| is_possible(&it.definition)).map(|it| (&it.definition, 0.0));
-        let wishes = wishes.sorted_by_cached_key(|it| {
-            (std::cmp::Reverse(worth(it).log2().round() as i64), format!("{:?}", it.0))
-        });
 
         let mut choices: Vec<Choice> = Vec::new();
         for (wish, askings) in wishes.chain(existing) {
@@ -227,7 +227,7 @@ fn merged(first: &ProjectionDefinition, second: &ProjectionDefinition) -> Option
     (first.shard_key == second.shard_key.as_ref().map(renumbered)).then_some(both)
 }
 
-fn serves(projection: &ProjectionDefinition, wish: &ProjectionDefinition) -> bool {
+pub(super) fn serves(projection: &ProjectionDefinition, wish: &ProjectionDefinition) -> bool {
     merged(projection, wish)
         .is_some_and(|both| both.columns == projection.columns && both.joins == projection.joins)
 }

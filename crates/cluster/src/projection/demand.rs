@@ -6,7 +6,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{ProjectionDefinition, Snapshot};
+use ballpark_catalog::{Projection, ProjectionDefinition, Snapshot};
 use ballpark_plan::OnlinePlan;
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
+use super::advisor::{repeats, serves};
 use crate::Coordinator;
 use crate::copies::{blocking, with};
 
@@ -27,16 +28,44 @@ const HALF_LIFE: Duration = Duration::from_secs(86_400);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Report {
-    /// How many queries have lately wished for each.
-    pub wishes: HashMap<ProjectionDefinition, f64>,
+    pub wishes: HashMap<ProjectionDefinition, Wanted>,
     /// How many have read each projection.
     pub reads: HashMap<String, u64>,
 }
 
+/// How much a projection has lately been wished for.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Wanted {
+    pub askings: f64,
+    /// Those that had to do without it, and the seconds of processor time that they took.
+    pub unserved: f64,
+    pub seconds: f64,
+}
+
+impl Wanted {
+    fn add(&mut self, other: Self) {
+        self.askings += other.askings;
+        self.unserved += other.unserved;
+        self.seconds += other.seconds;
+    }
+
+    fn age(&mut self, by: Duration) {
+        for count in [&mut self.askings, &mut self.unserved, &mut self.seconds] {
+            *count *= 0.5_f64.powf(by.div_duration_f64(HALF_LIFE));
+        }
+    }
+}
+
+/// A query that has ended. Finding its wishes takes another planning, which no query should wait for.
+struct Asked {
+    sql: String,
+    cpu: Duration,
+    read: Vec<Arc<Projection>>,
+}
+
 pub(crate) struct Demand {
     is_studied: bool,
-    /// The SQL of queries that are yet to be studied. That takes another planning, which no query should wait for.
-    asked: Mutex<VecDeque<String>>,
+    asked: Mutex<VecDeque<Asked>>,
     own: Mutex<Report>,
     others: Mutex<HashMap<String, Report>>,
 }
@@ -47,13 +76,13 @@ impl Demand {
         Self { is_studied, asked, own, others }
     }
 
-    pub fn note(&self, sql: &str, plan: &OnlinePlan) {
+    pub fn note(&self, sql: &str, plan: &OnlinePlan, cpu: Duration) {
         for projection in &plan.projections {
             *self.own.lock().reads.entry(projection.name.clone()).or_default() += 1;
         }
         if self.is_studied {
             let mut asked = self.asked.lock();
-            asked.push_front(sql.into());
+            asked.push_front(Asked { sql: sql.into(), cpu, read: plan.projections.clone() });
             asked.truncate(MOST_STUDIED);
         }
     }
@@ -62,20 +91,20 @@ impl Demand {
     pub fn of_all(&self) -> Report {
         let mut all = self.own.lock().clone();
         for Report { wishes, reads } in self.others.lock().values().cloned() {
-            wishes.into_iter().for_each(|(wish, times)| *all.wishes.entry(wish).or_default() += times);
+            wishes.into_iter().for_each(|(wish, wanted)| all.wishes.entry(wish).or_default().add(wanted));
             reads.into_iter().for_each(|(name, times)| *all.reads.entry(name).or_default() += times);
         }
         all
     }
 
-    fn count(&self, wishes: Vec<ProjectionDefinition>, after: Duration, snapshot: &Snapshot) {
+    fn count(&self, wishes: Vec<(ProjectionDefinition, Wanted)>, after: Duration, snapshot: &Snapshot) {
         let Report { wishes: counted, reads } = &mut *self.own.lock();
         reads.retain(|name, _| snapshot.projections.contains_key(name));
-        counted.values_mut().for_each(|times| *times *= 0.5_f64.powf(after.div_duration_f64(HALF_LIFE)));
+        counted.values_mut().for_each(|wanted| wanted.age(after));
         // Room is made first, so that a new wish has time to be repeated.
-        let rarest = counted.iter().sorted_by(|a, b| b.1.total_cmp(a.1)).skip(MOST_WISHES);
+        let rarest = counted.iter().sorted_by(|a, b| b.1.askings.total_cmp(&a.1.askings)).skip(MOST_WISHES);
         rarest.map(|(wish, _)| wish.clone()).collect_vec().iter().for_each(|wish| _ = counted.remove(wish));
-        wishes.into_iter().for_each(|wish| *counted.entry(wish).or_default() += 1.0);
+        wishes.into_iter().for_each(|(wish, wanted)| counted.entry(wish).or_default().add(wanted));
     }
 }
 
@@ -118,7 +147,16 @@ impl Coordinator {
     }
 }
 
-fn wishes(asked: &VecDeque<String>, snapshot: &Snapshot) -> Vec<ProjectionDefinition> {
-    let repeats = |table: &str, columns: &[&String]| super::advisor::repeats(snapshot, table, columns);
-    asked.iter().flat_map(|sql| ballpark_plan::wishes(sql, snapshot, &repeats).unwrap_or_default()).collect()
+fn wishes(asked: &VecDeque<Asked>, snapshot: &Snapshot) -> Vec<(ProjectionDefinition, Wanted)> {
+    let repeats = |table: &str, columns: &[&String]| repeats(snapshot, table, columns);
+    let mut all = Vec::new();
+    for Asked { sql, cpu, read } in asked {
+        let wishes = ballpark_plan::wishes(sql, snapshot, &repeats).unwrap_or_default();
+        let seconds = cpu.as_secs_f64() / wishes.len() as f64;
+        all.extend(wishes.into_iter().map(|wish| {
+            let unserved = f64::from(!read.iter().any(|it| serves(&it.definition, &wish)));
+            (wish, Wanted { askings: 1.0, unserved, seconds: unserved * seconds })
+        }));
+    }
+    all
 }

@@ -17,6 +17,7 @@ pub(super) struct Analysis {
     shuffle: Vec<String>,
     rounds: u32,
     effort: Effort,
+    gathering: Duration,
     /// When, and after how many rows.
     usable: Option<(Duration, u64)>,
     /// The worst relative half-width of the largest groups, and the share read: once usable, or else at the last estimate.
@@ -34,6 +35,7 @@ impl Analysis {
 
     pub fn gathered(&mut self, plan: &OnlinePlan, lookup: usize, effort: Effort) {
         let alias = &plan.recipe.inputs[plan.recipe.lookups[lookup].rows.driver()].alias;
+        self.gathering += effort.cpu;
         let what = if plan.recipe.lookups[lookup].is_of_outliers { "the outliers of " } else { "" };
         self.details.push(format!("gathering {what}{alias}: {}", describe(effort)));
     }
@@ -64,6 +66,11 @@ impl Analysis {
         self.effort += effort;
     }
 
+    /// Of the workers, so far.
+    pub fn cpu(&self) -> Duration {
+        self.gathering + self.effort.cpu
+    }
+
     pub fn estimated(&mut self, error: Option<Width>, fraction: f64) {
         if self.usable.is_none() {
             self.width = Some((error, fraction));
@@ -82,6 +89,9 @@ impl Analysis {
         self.details.append(&mut self.shuffle);
         for (index, input) in plan.recipe.inputs.iter().enumerate() {
             let segments = plan.segments[index].len();
+            if segments == 0 && !plan.projections.is_empty() {
+                continue;
+            }
             let mut line = format!("{}: {} rows read from {segments} segments", input.alias, read[index]);
             if let Some(counts) = counts.get(index).filter(|counts| counts.read > 0) {
                 let rate = 100.0 * counts.passed as f64 / counts.read as f64;
@@ -94,8 +104,8 @@ impl Analysis {
         );
     }
 
-    pub fn lines(self, ending: &Ending, elapsed: Duration) -> Vec<String> {
-        let mut lines = self.details;
+    pub fn lines(&self, ending: &Ending, elapsed: Duration) -> Vec<String> {
+        let mut lines = self.details.clone();
         lines.extend(self.usable.map(|(after, rows)| format!("usable after {after:.1?} and {rows} rows")));
         lines.push(match ending {
             Ending::Exact(rows) => format!("exact after {elapsed:.1?}, with {} rows", rows.num_rows()),

@@ -85,9 +85,6 @@ impl Run {
             match query {
                 Query::Answered(_) => Ok(None),
                 Query::Reads { reading, analyze } => {
-                    if let (Reading::Online(plan), None) = (&reading, &self.request.resume) {
-                        self.coordinator.projections.demand.note(&self.request.sql, plan);
-                    }
                     let overdue = overdue(timeout, self.urgent.age());
                     tokio::select! {
                         ending = self.read_while(has_client, &reading, analyze) => ending.map(Some),
@@ -131,7 +128,13 @@ impl Run {
     }
 
     async fn read(&mut self, reading: &Reading, analyze: bool) -> Result<Ending> {
-        let mut analysis = Analysis::default();
+        let (coordinator, sql) = (self.coordinator.clone(), self.request.sql.clone());
+        // Most queries end by being dropped.
+        let mut analysis = scopeguard::guard(Analysis::default(), |analysis| {
+            if let Reading::Online(plan) = reading {
+                coordinator.projections.demand.note(&sql, plan, analysis.cpu());
+            }
+        });
         let ending = match reading {
             Reading::Online(plan) => match self.converge(plan, &mut analysis).await {
                 Err(error) if outgrew_memory(&error) => Ending::Exact(self.spill().await?),

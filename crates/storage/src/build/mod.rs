@@ -35,6 +35,9 @@ const KEYS_PER_SPLIT: usize = 64;
 pub struct Layout {
     pub shard_key: Option<usize>,
     pub time_column: Option<usize>,
+    /// Some columns of small integers, from the first to just before the second. Rows with a zero in any are put in
+    /// segments of their own, so that a query which wants none of them need test no row.
+    pub flags: (usize, usize),
     /// The partition that all the rows belong to, or `None` for a small load of any positions.
     pub partition: Option<u32>,
     pub partitions: u32,
@@ -61,7 +64,11 @@ pub fn build_segments(
     }
     let known = |column: Option<usize>| column.is_none_or(|column| column < rows.schema().fields().len());
     let placed = layout.partitions.is_power_of_two() && layout.partition.unwrap_or(0) < layout.partitions;
-    if !(known(layout.shard_key) && known(layout.time_column) && placed) {
+    if !(known(layout.shard_key)
+        && known(layout.time_column)
+        && known(layout.flags.1.checked_sub(1))
+        && placed)
+    {
         return Err(Error::bug(format!("{layout:?} does not fit the rows")));
     }
     let bands = order::cut(&rows, layout)?;

@@ -78,11 +78,22 @@ pub(super) fn cut(load: &Load, layout: Layout) -> Result<Vec<Band>> {
             strings.flat_map(|strings| strings.lengths()).map(|length| length as usize).sum::<usize>();
     }
 
-    let for_time = layout
-        .time_column
-        .filter(|_| !rows.is_empty())
-        .map_or(1, |column| bands_for_time(&rows, load.batches[0].column(column).data_type()));
-    let for_size = rows.len().div_ceil(MAX_ROWS).max(text_bytes.div_ceil(MOST_TEXT_BYTES));
+    let bands = |rows: &[Row]| {
+        let unit = layout.time_column.map(|column| load.schema().field(column).data_type());
+        let for_text = (text_bytes as f64 * rows.len() as f64 / load.len() as f64) as usize;
+        let for_size = rows.len().div_ceil(MAX_ROWS).max(for_text.div_ceil(MOST_TEXT_BYTES));
+        unit.map_or(1, |unit| bands_for_time(rows, unit)).max(for_size).min(rows.len())
+    };
+    let mut unflagged = Vec::new();
+    if rows.len() >= LEAST_BAND_ROWS && layout.partition.is_some() {
+        for column in layout.flags.0..layout.flags.1 {
+            let flags = load.batches.iter().map(|batch| stored_integers(batch.column(column)));
+            let flags: Vec<_> =
+                flags.collect::<Option<_>>().ok_or_else(|| Error::bug("a flag is no integer"))?;
+            unflagged
+                .extend(rows.extract_if(.., |row| flags[row.place.0 as usize][row.place.1 as usize] == 0));
+        }
+    }
     let key_nulls: Option<Vec<_>> =
         layout.shard_key.map(|key| load.batches.iter().map(|batch| batch.column(key).nulls()).collect());
     let has_key = |(batch, row): Place| {
@@ -90,7 +101,9 @@ pub(super) fn cut(load: &Load, layout: Layout) -> Result<Vec<Band>> {
             .as_ref()
             .is_some_and(|nulls| nulls[batch as usize].is_none_or(|nulls| nulls.is_valid(row as usize)))
     };
-    let bands = split_evenly(&mut rows, for_time.max(for_size).min(load.len()));
+    let parts = [&mut rows, &mut unflagged].into_iter().filter(|rows| !rows.is_empty());
+    let bands: Vec<_> =
+        parts.map(|rows| (bands(rows), rows)).flat_map(|(bands, rows)| split_evenly(rows, bands)).collect();
     Ok(bands.into_par_iter().map(|rows| sort(rows, layout, has_key)).collect())
 }
 

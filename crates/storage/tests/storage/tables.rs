@@ -11,7 +11,8 @@ use rand::prelude::*;
 pub const ID: usize = 0;
 pub const KEY: usize = 1;
 
-pub const KEYED: Layout = Layout { shard_key: Some(KEY), time_column: None, partition: None, partitions: 32 };
+pub const KEYED: Layout =
+    Layout { shard_key: Some(KEY), time_column: None, flags: (0, 0), partition: None, partitions: 32 };
 
 pub fn table(columns: Vec<ArrayRef>) -> RecordBatch {
     let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..columns[0].len() as i64));
