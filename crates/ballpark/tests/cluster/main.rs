@@ -17,6 +17,7 @@ mod node_protocol;
 mod operating;
 mod partitioned;
 mod power;
+mod projections;
 mod random;
 mod rollback;
 mod rounds;

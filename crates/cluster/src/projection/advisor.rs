@@ -139,7 +139,10 @@ impl Advisor {
             false => wanted.askings * wanted.seconds / wanted.unserved.max(1.0),
         };
         let is_due = |(wish, wanted): &(&ProjectionDefinition, &Wanted)| {
-            wanted.askings >= LEAST_ASKINGS && is_possible(wish) && !served_by(wish, true)
+            wanted.askings >= LEAST_ASKINGS
+                && wanted.idle < self.options.unused_after
+                && is_possible(wish)
+                && !served_by(wish, true)
         };
         let wishes = demand.wishes.iter().filter(is_due).sorted_by(|a, b| worth(b).total_cmp(&worth(a)));
         let wishes = wishes.map(|(wish, wanted)| (wish, wanted.askings));
@@ -235,4 +238,96 @@ pub(super) fn serves(projection: &ProjectionDefinition, wish: &ProjectionDefinit
 /// Whatever their order, or that of their columns.
 fn same(a: &[ProjectionDefinition], b: &[ProjectionDefinition]) -> bool {
     a.len() == b.len() && a.iter().all(|a| b.iter().any(|b| serves(a, b) && serves(b, a)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::datatypes::{DataType, Field, Schema};
+    use ballpark_catalog::{Change, Definition, Stored, Table};
+    use ballpark_storage::{ColumnStats, SegmentId};
+
+    use super::*;
+
+    /// A table of ten columns that take a byte each, and an advisor that may use so many more.
+    struct Script {
+        snapshot: Snapshot,
+        advisor: Advisor,
+        demand: Report,
+        now: Instant,
+    }
+
+    impl Script {
+        fn with_room_for(columns: u32) -> Self {
+            let fields = ('a'..='j').map(|name| Field::new(name, DataType::Int8, true)).collect_vec();
+            let (name, schema) = ("t".to_owned(), Arc::new(Schema::new(fields)));
+            let mut table =
+                Table::new(0, Definition { name: name.clone(), schema, shard_key: None, time_column: None });
+            let stats = vec![ColumnStats { value_bytes: 1.0, ..ColumnStats::default() }; 10];
+            let info = SegmentInfo {
+                id: SegmentId::random(),
+                partition: None,
+                rows: 100,
+                bytes: 1000,
+                columns: stats,
+            };
+            table.append(vec![Arc::new(Stored { info, holders: Vec::new() })]);
+            let options =
+                LayoutOptions { budget: f64::from(columns) / 9.9, unused_after: Duration::from_secs(1000) };
+            let snapshot =
+                Snapshot { tables: [(name, Arc::new(table))].into_iter().collect(), ..Snapshot::default() };
+            let now = Instant::now();
+            Self { snapshot, advisor: Advisor::new(options, now), demand: Report::default(), now }
+        }
+
+        fn ask(&mut self, columns: &str, askings: f64, seconds: f64) -> &mut Self {
+            let columns = columns.chars().map(|name| (0, name.into())).collect();
+            let wish = ProjectionDefinition {
+                table: "t".into(),
+                joins: Vec::new(),
+                columns,
+                shard_key: None,
+                cluster_by: None,
+            };
+            self.demand
+                .wishes
+                .insert(wish, Wanted { askings, unserved: askings, seconds, idle: Duration::ZERO });
+            self
+        }
+
+        /// The columns of each projection, so many seconds later.
+        fn after(&mut self, seconds: u32) -> Vec<String> {
+            for _ in 0..seconds {
+                self.now += Duration::from_secs(1);
+                for change in self.advisor.advise(&self.snapshot, &self.demand, self.now) {
+                    self.snapshot = self.snapshot.after(&Change::Projection(change));
+                }
+            }
+            let columns =
+                |it: &Arc<Projection>| it.definition.columns.iter().map(|column| &column.1).sorted().join("");
+            self.snapshot.projections.values().map(columns).collect()
+        }
+    }
+
+    #[test]
+    fn wishes_that_come_in_a_row_get_one_projection() {
+        let mut script = Script::with_room_for(10);
+        assert!(script.ask("ab", 4.0, 1.0).after(60).is_empty());
+        assert!(script.ask("ab", 5.0, 1.0).after(3).is_empty());
+        assert!(script.ask("bc", 5.0, 1.0).after(3).is_empty());
+        assert_eq!(script.after(4), ["abc"]);
+        assert_eq!(script.ask("d", 5.0, 1.0).after(7), ["abcd"]);
+        script.demand = Report::default();
+        assert_eq!(script.ask("e", 5.0, 1.0).after(7), ["abcde"]);
+    }
+
+    #[test]
+    fn the_budget_goes_to_the_dearest_queries_and_is_not_moved_for_a_small_gain() {
+        let mut script = Script::with_room_for(4);
+        assert_eq!(script.ask("abc", 5.0, 10.0).ask("def", 9.0, 8.0).ask("g", 5.0, 1.0).after(7), ["abcg"]);
+        assert_eq!(script.ask("def", 9.0, 15.0).after(60), ["abcg"]);
+        assert_eq!(script.ask("def", 9.0, 25.0).after(7), ["defg"]);
+        assert!(Script::with_room_for(0).ask("a", 50.0, 50.0).after(60).is_empty());
+    }
 }

@@ -40,16 +40,20 @@ pub(crate) struct Wanted {
     /// Those that had to do without it, and the seconds of processor time that they took.
     pub unserved: f64,
     pub seconds: f64,
+    /// Since the last.
+    pub idle: Duration,
 }
 
 impl Wanted {
     fn add(&mut self, other: Self) {
+        self.idle = if self.askings > 0.0 { self.idle.min(other.idle) } else { other.idle };
         self.askings += other.askings;
         self.unserved += other.unserved;
         self.seconds += other.seconds;
     }
 
     fn age(&mut self, by: Duration) {
+        self.idle += by;
         for count in [&mut self.askings, &mut self.unserved, &mut self.seconds] {
             *count *= 0.5_f64.powf(by.div_duration_f64(HALF_LIFE));
         }
@@ -155,7 +159,7 @@ fn wishes(asked: &VecDeque<Asked>, snapshot: &Snapshot) -> Vec<(ProjectionDefini
         let seconds = cpu.as_secs_f64() / wishes.len() as f64;
         all.extend(wishes.into_iter().map(|wish| {
             let unserved = f64::from(!read.iter().any(|it| serves(&it.definition, &wish)));
-            (wish, Wanted { askings: 1.0, unserved, seconds: unserved * seconds })
+            (wish, Wanted { askings: 1.0, unserved, seconds: unserved * seconds, idle: Duration::ZERO })
         }));
     }
     all

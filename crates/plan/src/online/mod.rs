@@ -143,7 +143,8 @@ fn laid_out(
     let mut recipe = lower::recipe(&chain, &sums, &inputs, &scope)?;
     design.apply(&mut recipe, groups_are_keys, &scope)?;
     let taken = substitutions.iter().map(|it| it.explain(&inputs));
-    let explanation = taken.chain(explain::explain(&chain, &recipe, &scope)).chain(design.explain(&scope)).collect();
+    let explanation =
+        taken.chain(explain::explain(&chain, &recipe, &scope)).chain(design.explain(&scope)).collect();
     let are_keys_long = scope.facts(chain.driver).has_long_keys();
     let plan = OnlinePlan {
         projections: substitutions.iter().map(|it| it.projection.clone()).collect(),
