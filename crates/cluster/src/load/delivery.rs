@@ -1,6 +1,6 @@
 //! The load protocol: getting new segments onto enough hosts, and then into the catalog exactly once.
 //!
-//! 1. **Build.** Each partition's rows go to its first home that answers. The segments made are a *parcel*.
+//! 1. **Build.** Each partition's rows go to the home that has had the fewest builds of this delivery. The segments made are a *parcel*.
 //! 2. **Spread.** The partition's other homes fetch the parcel. A home that fails is replaced by the next
 //!    host in line. If too few hosts have it, as when the builder died, the parcel is built again.
 //! 3. **Confirm.** Read the catalog's version, and spread every parcel once more. This costs a round trip
@@ -66,6 +66,8 @@ pub(crate) struct Delivery<'a, F> {
     table: Definition,
     is_optional: bool,
     parcels: Mutex<Vec<Parcel>>,
+    /// By worker, how many builds it has been sent.
+    builds: Mutex<BTreeMap<String, usize>>,
     /// Every segment built, those of abandoned parcels too.
     built: Mutex<Vec<SegmentId>>,
     /// By worker, those that it may have.
@@ -76,8 +78,8 @@ pub(crate) struct Delivery<'a, F> {
 
 impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, table: Definition) -> Self {
-        let (parcels, built, litter, offered) = Default::default();
-        Self { fleet, uncommitted, table, is_optional: false, parcels, built, litter, offered }
+        let (parcels, builds, built, litter, offered) = Default::default();
+        Self { fleet, uncommitted, table, is_optional: false, parcels, builds, built, litter, offered }
     }
 
     pub fn optional(mut self) -> Self {
@@ -164,7 +166,8 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             if homes.len() < snapshot.hosts_needed() {
                 return Err(failures.too_few(homes.len(), &snapshot));
             }
-            match self.fleet.call(homes[0], build).await {
+            let builder = self.builder_among(&homes);
+            match self.fleet.call(builder, build).await {
                 Ok(Built { segments, holder }) => {
                     let ids = segments.iter().map(|info| info.id);
                     self.uncommitted.0.lock().extend(ids.clone());
@@ -176,17 +179,24 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                         Source::Spool(_) => Vec::new(),
                     };
                     let parcel = Parcel { partition, segments, holders: vec![holder], inputs };
-                    self.note_litter(homes[0], &parcel);
+                    self.note_litter(builder, &parcel);
                     let parcel = self.spread(&snapshot, &parcel).await?;
                     // A home may have failed to fetch it because the two that have it were lost just then. That must
                     // be found out now, while it can still be built again.
                     let is_short = parcel.holders.len() < snapshot.copies as usize;
                     return if is_short { self.spread(&snapshot, &parcel).await } else { Ok(parcel) };
                 }
-                Err(error) if error.is_transient() && error.code != NO_ROOM => failures.note(homes[0], error),
+                Err(error) if error.is_transient() && error.code != NO_ROOM => failures.note(builder, error),
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    fn builder_among<'s>(&self, homes: &[&'s Worker]) -> &'s Worker {
+        let mut builds = self.builds.lock();
+        let builder = homes.iter().min_by_key(|home| builds.get(&home.name)).expect("a load needs a host");
+        *builds.entry(builder.name.clone()).or_default() += 1;
+        builder
     }
 
     /// Has as many hosts keep the parcel as should and can. Those returned have said so during this call.

@@ -5,6 +5,7 @@
 //!
 //! A chunk whose worker fails goes to another. The spools are kept on [`leases`](super::leases).
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -101,28 +102,32 @@ impl Coordinator {
         self.holding(id, &workers, working).await
     }
 
+    /// Has the orders read, the largest first, and returns their spools in the order of the files. Files are
+    /// mostly named in order of time, so a build then gets a short span of it, and cuts that into few and narrow bands.
     async fn deal(
         &self,
         orders: Vec<ReadFiles>,
         workers: &[&Worker],
         bytes_read: &AtomicU64,
     ) -> Result<Vec<Spooled>> {
+        let orders =
+            orders.into_iter().enumerate().sorted_by_key(|(_, order)| bytes(&order.files)).collect_vec();
         let mut failure = Error::transient("too_few_copies", "no worker answers; see `ballpark status`");
-        let (mut waiting, mut workers, done) = (orders, workers.to_vec(), Mutex::new(Vec::new()));
+        let (mut waiting, mut workers, done) = (orders, workers.to_vec(), Mutex::new(BTreeMap::new()));
         for _ in 0..ATTEMPTS {
             let (queue, failed) = (Mutex::new(waiting), Mutex::new(Vec::new()));
             let next = || queue.lock().pop();
             let work = async |worker: &Worker| {
-                while let Some(order) = next() {
+                while let Some((at, order)) = next() {
                     match self.call(worker, &order).await {
-                        Ok(spooled) => done.lock().push(spooled),
+                        Ok(spooled) => _ = done.lock().insert(at, spooled),
                         Err(error) if error.is_transient() => {
-                            failed.lock().push((worker.name.clone(), order, error));
+                            failed.lock().push((worker.name.clone(), (at, order), error));
                             break;
                         }
                         Err(error) => return Err(error),
                     }
-                    bytes_read.fetch_add(order.files.iter().map(File::bytes_in_range).sum(), Relaxed);
+                    bytes_read.fetch_add(bytes(&order.files), Relaxed);
                 }
                 Ok(())
             };
@@ -135,18 +140,18 @@ impl Coordinator {
                 failure = error.during(name);
             }
         }
-        if waiting.is_empty() { Ok(done.into_inner()) } else { Err(failure) }
+        if waiting.is_empty() { Ok(done.into_inner().into_values().collect()) } else { Err(failure) }
     }
 }
 
-/// Smallest first, so that the largest are taken first.
 fn chunks(files: &[File], workers: usize) -> Vec<Vec<File>> {
-    let bytes = |files: &[File]| files.iter().fold(0, |sum, file| file.bytes_in_range().saturating_add(sum));
     let enough = (bytes(files) / (2 * CHUNKS_AT_ONCE * workers.max(1)) as u64).min(MOST_CHUNK_BYTES);
     let ranges = files.iter().flat_map(|file| file.in_ranges(enough.max(LEAST_RANGE_BYTES))).collect_vec();
-    let mut chunks = File::in_groups(&ranges, enough);
-    chunks.sort_by_key(|chunk| bytes(chunk));
-    chunks
+    File::in_groups(&ranges, enough)
+}
+
+fn bytes(files: &[File]) -> u64 {
+    files.iter().fold(0, |sum, file| file.bytes_in_range().saturating_add(sum))
 }
 
 /// A worker's part in imports.

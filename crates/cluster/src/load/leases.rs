@@ -10,7 +10,9 @@ use std::time::Duration;
 use ballpark_catalog::{Definition, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
+use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -142,7 +144,8 @@ impl Coordinator {
     }
 }
 
-/// A partition's builds go one after another, so that each knows the keys of those before it.
+/// A partition's builds go one after another, so that each knows the keys of those before it. All partitions go at
+/// once, however many workers there are, and a worker queues what it has no memory for.
 async fn build(
     shares: Shares,
     table: &Definition,
@@ -152,17 +155,12 @@ async fn build(
     let rows: u64 = shares.iter().map(|(_, share)| share.rows()).sum();
     let is_small = rows <= small_load_rows(table.time_column, partitions);
     let shares = shares.into_iter().map(|(partition, share)| (partition.filter(|_| !is_small), share));
-    let mut builds = shares
-        .into_group_map()
-        .into_iter()
-        .map(|(at, shares)| (at, SpooledRows::builds(shares)))
-        .collect_vec();
-    loop {
-        let next = builds.iter_mut().filter_map(|(partition, builds)| Some((*partition, builds.pop()?)));
-        let orders = next.map(|(at, rows)| delivery.order(at, Source::Spool(rows), &[])).collect_vec();
-        if orders.is_empty() {
-            return Ok(());
+    let of_partition = async |(partition, shares)| {
+        for rows in SpooledRows::builds(shares) {
+            delivery.build_all(vec![delivery.order(partition, Source::Spool(rows), &[])]).await?;
         }
-        delivery.build_all(orders).await?;
-    }
+        Ok(())
+    };
+    let partitions = shares.into_group_map().into_iter().map(of_partition);
+    partitions.collect::<FuturesUnordered<_>>().try_collect().await
 }

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -27,8 +28,9 @@ const BUILD_ROWS: u64 = 16 << 20;
 const BUILD_BYTES: u64 = 1 << 30;
 /// However little disk is free, a spool smaller than this would only make crumbs.
 const LEAST_SPOOL_BYTES: u64 = 64 << 20;
-const PIECES_A_READ: usize = 16;
-const READS_AT_ONCE: usize = 3;
+/// Decoded. A build is cut into parts between reads, so this is far less than the least that a builder can hold.
+const READ_BYTES: u64 = 4 << 20;
+const READS_AT_ONCE: usize = 8;
 
 /// Some rows of one partition, encoded.
 pub(super) struct Piece {
@@ -53,7 +55,7 @@ impl Piece {
 }
 
 /// Where a piece lies in the file.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 struct Extent {
     offset: u64,
     length: usize,
@@ -98,11 +100,19 @@ impl Spool {
         let disk = nix::sys::statvfs::fstatvfs(&self.file).map_err(std::io::Error::from)?;
         let free = disk.blocks_available() * disk.fragment_size();
         let contents = self.contents.lock();
-        let is_enough = |share: &Vec<Extent>| builds_worth(share.iter()) >= 1.0;
+        let is_enough =
+            |share: &Vec<Extent>| builds_worth(share.iter().map(|it| (it.rows, it.decoded_bytes))) >= 1.0;
         Ok(contents.length >= (free / 4).max(LEAST_SPOOL_BYTES) || contents.shares.values().any(is_enough))
     }
 
-    fn read(&self, extent: Extent) -> Result<Bytes> {
+    fn read(&self, ReadSpool { partition, pieces, .. }: ReadSpool) -> Result<Vec<Bytes>> {
+        let extents =
+            self.contents.lock().shares.get(&partition).and_then(|all| Some(all.get(pieces)?.to_vec()));
+        let extents = extents.ok_or_else(|| Error::user("bad_request", "the spool has no such pieces"))?;
+        extents.into_iter().map(|extent| self.read_piece(extent)).collect()
+    }
+
+    fn read_piece(&self, extent: Extent) -> Result<Bytes> {
         let mut bytes = vec![0; extent.length];
         self.file.read_exact_at(&mut bytes, extent.offset)?;
         if crc32fast::hash(&bytes) != extent.checksum {
@@ -140,11 +150,22 @@ impl Offered {
     pub fn partitions(&self) -> impl Iterator<Item = (Option<u32>, SpooledRows)> {
         let shares = self.spool.contents.lock().shares.clone();
         shares.into_iter().map(|(partition, extents)| {
-            let read =
-                |some: &[Extent]| (self.address.clone(), ReadSpool { spool: self.id, extents: some.into() });
-            // A build is cut into parts between requests, so where pieces are few each has its own.
-            let at_once = PIECES_A_READ.min(extents.len().div_ceil(PIECES_A_READ));
-            (partition, SpooledRows(extents.chunks(at_once).map(read).collect()))
+            let mut reads: Vec<Read> = Vec::new();
+            for (at, Extent { rows, decoded_bytes, .. }) in extents.into_iter().enumerate() {
+                match reads.last_mut().filter(|last| last.decoded_bytes + decoded_bytes <= READ_BYTES) {
+                    Some(last) => {
+                        last.request.pieces.end += 1;
+                        last.rows += rows;
+                        last.decoded_bytes += decoded_bytes;
+                    }
+                    None => {
+                        let request = ReadSpool { spool: self.id, partition, pieces: at..at + 1 };
+                        reads.push(Read { address: self.address.clone(), request, rows, decoded_bytes });
+                    }
+                }
+            }
+            reads.shrink_to_fit();
+            (partition, SpooledRows(reads))
         })
     }
 }
@@ -157,38 +178,50 @@ impl Drop for Offered {
 
 /// What a builder needs to know to read one partition's rows: which requests to send, and to whom.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct SpooledRows(Vec<(String, ReadSpool)>);
+pub(crate) struct SpooledRows(Vec<Read>);
+
+/// It names pieces by their numbers, since a coordinator could not hold where each piece of a large import lies.
+#[derive(Clone, Serialize, Deserialize)]
+struct Read {
+    address: String,
+    request: ReadSpool,
+    rows: u64,
+    decoded_bytes: u64,
+}
 
 impl SpooledRows {
-    fn extents(&self) -> impl Iterator<Item = &Extent> + Clone {
-        self.0.iter().flat_map(|(_, read)| &read.extents)
-    }
-
     pub(super) fn is_at(&self, address: &str) -> bool {
-        self.0.iter().any(|(at, _)| at == address)
+        self.0.iter().any(|read| read.address == address)
     }
 
     pub fn rows(&self) -> u64 {
-        self.extents().map(|extent| extent.rows).sum()
+        self.0.iter().map(|read| read.rows).sum()
     }
 
     pub fn decoded_bytes(&self) -> u64 {
-        self.extents().map(|extent| extent.decoded_bytes).sum()
+        self.0.iter().map(|read| read.decoded_bytes).sum()
     }
 
-    /// The same rows in about so many parts, as far as there are pieces.
+    /// The same rows, in order, in about so many parts of one size, as far as there are reads.
     pub fn parts(&self, parts: usize) -> impl Iterator<Item = Self> {
-        self.0.chunks(self.0.len().div_ceil(parts).max(1)).map(|reads| Self(reads.into()))
+        let (each, mut bytes) = (self.decoded_bytes().div_ceil(parts as u64).max(1), 0);
+        let ends_part = move |read: &Read| {
+            let part = bytes / each;
+            bytes += read.decoded_bytes;
+            bytes / each > part
+        };
+        self.0.split_inclusive(ends_part).map(|reads| Self(reads.into()))
     }
 
     /// One partition's shares of many spools, as few builds as will hold them.
     pub(super) fn builds(shares: Vec<Self>) -> Vec<Self> {
         let all = Self(shares.into_iter().flat_map(|share| share.0).collect());
-        all.parts(builds_worth(all.extents()).ceil().max(1.0) as usize).collect()
+        let worth = builds_worth(all.0.iter().map(|read| (read.rows, read.decoded_bytes)));
+        all.parts(worth.ceil().max(1.0) as usize).collect()
     }
 
     pub async fn read(&self, peers: &Peers) -> Result<Vec<RecordBatch>> {
-        let reads = stream::iter(self.0.clone()).map(|(address, request)| async move {
+        let reads = stream::iter(self.0.clone()).map(|Read { address, request, .. }| async move {
             let pieces = peers.call(&address, &request).await?;
             let decode = move || pieces.iter().map(|piece| Piece::decode(piece)).collect::<Result<Vec<_>>>();
             Ok::<_, Error>(blocking(decode).await?.concat())
@@ -201,16 +234,17 @@ impl SpooledRows {
     }
 }
 
-/// How many builders these pieces would fill.
-fn builds_worth<'a>(extents: impl Iterator<Item = &'a Extent>) -> f64 {
-    let (rows, bytes) = extents.fold((0, 0), |(rows, bytes), it| (rows + it.rows, bytes + it.decoded_bytes));
+/// How many builders would be filled by pieces of so many rows and decoded bytes.
+fn builds_worth(pieces: impl Iterator<Item = (u64, u64)>) -> f64 {
+    let (rows, bytes) = pieces.fold((0, 0), |all, piece| (all.0 + piece.0, all.1 + piece.1));
     (rows as f64 / BUILD_ROWS as f64).max(bytes as f64 / BUILD_BYTES as f64)
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 struct ReadSpool {
     spool: u128,
-    extents: Vec<Extent>,
+    partition: Option<u32>,
+    pieces: Range<usize>,
 }
 
 impl Request for ReadSpool {
@@ -219,9 +253,9 @@ impl Request for ReadSpool {
 }
 
 pub(super) fn routes(router: Router, spools: &Arc<Spools>) -> Router {
-    router.call(with(spools, |spools, ReadSpool { spool, extents }| async move {
-        let spool = spools.0.lock().get(&spool).cloned();
+    router.call(with(spools, |spools, request: ReadSpool| async move {
+        let spool = spools.0.lock().get(&request.spool).cloned();
         let spool = spool.ok_or_else(|| Error::transient("missing", "the load has ended"))?;
-        blocking(move || extents.into_iter().map(|extent| spool.read(extent)).collect()).await
+        blocking(move || spool.read(request)).await
     }))
 }
