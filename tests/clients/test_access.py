@@ -5,7 +5,7 @@ import os
 import signal
 import urllib.error
 import urllib.request
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 
 import adbc_driver_flightsql.dbapi
@@ -299,3 +299,32 @@ def test_a_closed_table_is_restored_closed(cluster, admin, tmp_path):
         assert over_http(new, new.issue("bo", "--group", "hr"), "SELECT COUNT(*) FROM payroll") == [(1000,)]
     finally:
         new.manage("down")
+
+
+def test_settings_saved_queries_and_the_grant_of_new_tables_are_restored(tmp_path):
+    old, new = Cluster(tmp_path / "old"), Cluster(tmp_path / "new")
+
+    def save(cluster, token, name, **fields):
+        body, headers = json.dumps(fields).encode(), {"Authorization": f"Bearer {token}"}
+        urllib.request.urlopen(urllib.request.Request(f"{cluster.urls[0]}/v1/saved/{name}", body, headers, method="PUT"))
+
+    with ExitStack() as stack:
+        for cluster in (old, new):
+            cluster.manage("up", "--workers", "1")
+            stack.callback(cluster.manage, "down")
+        old.sql("REVOKE SELECT ON ALL TABLES FROM PUBLIC")
+        for setting in ("bo SET until = '2%'", "bo SET max_queries = off", "ALL SET max_queries = 9"):
+            old.sql(f"ALTER USER {setting}")
+        old_bo, new_bo = (cluster.issue("bo", "--group", "hr") for cluster in (old, new))
+        save(old, old_bo, "pay", sql="SELECT 1", until=0.01, team="hr")
+        save(old, old_bo, "rewritten", sql="SELECT 2")
+        save(new, new_bo, "rewritten", sql="SELECT 3")
+        old.run("backup", tmp_path / "backup")
+        new.run("restore", tmp_path / "backup")
+
+        assert over_http(new, new.token, "SHOW USER SETTINGS") == over_http(old, old.token, "SHOW USER SETTINGS") != []
+        pay, rewritten = get(old, old_bo, "/v1/saved")
+        assert get(new, new_bo, "/v1/saved") == [pay, rewritten | {"sql": "SELECT 3"}]
+        ballpark.Client(new.urls, new.token).load("later", ROWS)
+        with pytest.raises(ballpark.Error, match="may not read later"):
+            over_http(new, new_bo, "SELECT COUNT(*) FROM later")

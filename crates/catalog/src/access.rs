@@ -67,6 +67,17 @@ pub enum AccessChange {
         owner: String,
         name: String,
     },
+    /// Whatever this cluster has already been told stands.
+    Restore(BackedUpAccess),
+}
+
+/// An [`Access`] as JSON can hold it, which has only text for keys, and no infinity.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackedUpAccess {
+    default_readers: Grantees,
+    readers: BTreeMap<String, Grantees>,
+    settings: Vec<(String, Setting, Option<f64>)>,
+    saved: Vec<SavedQuery>,
 }
 
 impl Default for Access {
@@ -83,6 +94,18 @@ impl Default for Access {
 impl Access {
     pub fn readers_of(&self, relation: &str) -> &Grantees {
         self.readers.get(staged_for(relation)).unwrap_or(&self.default_readers)
+    }
+
+    pub fn backed_up(&self) -> BackedUpAccess {
+        let Self { default_readers, readers, settings, saved } = self.clone();
+        let finite =
+            |((grantee, setting), value): (_, f64)| (grantee, setting, value.is_finite().then_some(value));
+        BackedUpAccess {
+            default_readers,
+            readers,
+            settings: settings.into_iter().map(finite).collect(),
+            saved,
+        }
     }
 
     /// A closed table must not open by being renamed. A name that has grants of its own keeps them.
@@ -135,7 +158,23 @@ impl Access {
                 self.saved.push(query.clone());
             }
             AccessChange::Unsave { owner, name } => self.unsave(owner, name),
+            AccessChange::Restore(backup) => self.restore(backup.clone()),
         }
+    }
+
+    fn restore(&mut self, BackedUpAccess { default_readers, readers, settings, saved }: BackedUpAccess) {
+        // The backup's grants may close what is open here, but must never open what is closed.
+        if self.default_readers.contains(PUBLIC) {
+            self.default_readers = default_readers;
+            for (name, readers) in readers {
+                self.readers.entry(name).or_insert(readers);
+            }
+        }
+        for (grantee, setting, value) in settings {
+            self.settings.entry((grantee, setting)).or_insert(value.unwrap_or(f64::INFINITY));
+        }
+        let own: BTreeSet<_> = self.saved.iter().map(|it| (it.owner.clone(), it.name.clone())).collect();
+        self.saved.extend(saved.into_iter().filter(|it| !own.contains(&(it.owner.clone(), it.name.clone()))));
     }
 
     fn unsave(&mut self, owner: &str, name: &str) {

@@ -31,7 +31,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 
-pub use access::{Access, AccessChange, PUBLIC, QUERY_HISTORY, SavedQuery, Setting};
+pub use access::{Access, AccessChange, BackedUpAccess, PUBLIC, QUERY_HISTORY, SavedQuery, Setting};
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, Placed};
 pub use history::{History, Receipt};

@@ -108,9 +108,9 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
     spawn_blocking(move || store.put(id, &bytes)).await.map_err(Error::bug)?
 }
 
-/// Restores the tables named, or else all of them and the views. None of them may exist.
+/// Restores the tables named, or else all of them with the views, settings and saved queries. None of the tables may exist.
 pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()> {
-    let Backup { mut tables, views, closed, .. } = read_list(dir)?;
+    let Backup { mut tables, views, closed, access, .. } = read_list(dir)?;
     if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
@@ -133,6 +133,9 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
     }
 
     // Before any rows, so that what was closed is never open.
+    if names.is_empty() {
+        client.ask_any_with(Method::PUT, &["access"], |request| request.json(&access)).await?;
+    }
     for (name, readers) in closed.iter().filter(|(name, _)| names.is_empty() || names.contains(name)) {
         client.execute(format!("REVOKE SELECT ON {} FROM PUBLIC", quoted(name))).await?;
         for reader in readers {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballpark_catalog::{Definition, PUBLIC, Table, is_staging};
+use ballpark_catalog::{AccessChange, BackedUpAccess, Change, Definition, PUBLIC, Table, is_staging};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use bytes::Bytes;
@@ -21,6 +21,8 @@ pub struct Backup {
     pub views: BTreeMap<String, String>,
     /// The readers of each table and view that not everybody may read.
     pub closed: BTreeMap<String, BTreeSet<String>>,
+    /// All the grants, and everybody's settings and saved queries.
+    pub access: BackedUpAccess,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,7 +38,7 @@ pub struct BackedUpTable {
 }
 
 impl Backup {
-    pub const FORMAT: u32 = 6;
+    pub const FORMAT: u32 = 7;
 }
 
 impl BackedUpTable {
@@ -69,7 +71,12 @@ impl Coordinator {
             snapshot: snapshot.version,
             tables,
             views: (*snapshot.views).clone(),
+            access: snapshot.access.backed_up(),
         })
+    }
+
+    pub async fn restore_access(&self, access: BackedUpAccess) -> Result<()> {
+        self.define(Change::Access(AccessChange::Restore(access))).await
     }
 
     /// The file of a segment that the snapshot has, or that the latest one still does.

@@ -49,6 +49,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/workers/{name}", delete(retire))
         .route("/v1/backup", get(backup))
         .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
+        .route("/v1/access", put(restore_access))
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
         .route_service("/arrow.flight.protocol.FlightService/{method}", Flight::service(gateway.clone()))
@@ -163,6 +164,24 @@ async fn backup(
         gateway.coordinator.backup().await
     };
     Ok(Json(gateway.audit(&caller, "backup", "").of(listing).await?))
+}
+
+async fn restore_access(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    body: Body,
+) -> Result<Json<Value>, Refusal> {
+    let restoring = async {
+        caller.require(Role::Admin, "restore grants, settings and saved queries")?;
+        let unusable =
+            |why: String| Error::user("bad_request", format!("send the `access` of a backup: {why}"));
+        let body = timeout(STALL, axum::body::to_bytes(body, usize::MAX)).await;
+        let body = body.map_err(|it| unusable(it.to_string()))?.map_err(|it| unusable(it.to_string()))?;
+        let access = serde_json::from_slice(&body).map_err(|it| unusable(it.to_string()))?;
+        gateway.coordinator.restore_access(access).await
+    };
+    gateway.audit(&caller, "restore", "access").of(restoring).await?;
+    Ok(Json(json!({ "restored": "access" })))
 }
 
 async fn segment_file(
