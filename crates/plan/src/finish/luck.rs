@@ -6,6 +6,10 @@
 //!
 //! The crowd is only the groups that the sample cannot tell from this one. A clear winner has none, and is
 //! not widened. HAVING, LIMIT and `max_rows` all pick.
+//!
+//! A group needs no crowd to be lucky. The 21st largest, 2.5% behind the 20th, is shown in 20 rows only when its count
+//! has come out far too high, and then its interval misses half the time. All that gives it away is that it only just
+//! made the cut. So where groups are picked by size, a narrow lead is doubted too.
 
 use arrow::array::{Array, Float64Array};
 use arrow::datatypes::DataType;
@@ -25,6 +29,11 @@ use crate::online::{Outline, Scope};
 const REACH: f64 = 2.0;
 /// LIMIT picks its number whatever happens, but a group may pass a HAVING by the luck of one run in many.
 const PASSING_BY_LUCK: f64 = 1.5;
+
+/// A lead of so many half-widths owes nothing to luck.
+const CLEAR_LEAD: f64 = 1.5;
+/// No lead at all would call for an endless interval. This makes it at most 1.7 times as wide.
+const LEAST_FOR_A_LEAD: f64 = 0.02;
 
 /// Picking groups by their size flatters their totals, but not their means.
 #[derive(Clone, Copy)]
@@ -143,7 +152,11 @@ pub fn confidences(
             (Crowd::new(&values, shown, view.stop)?, Crowd::new(&values, &beaten, view.stop)?);
         for (miss, before, &group, reach) in izip!(&mut misses, &before_ranking, rows, reaches(formula)?) {
             if is_shown[group as usize] {
-                *miss = miss.min(before * winners.odds(&beaten, values.value(group as usize), reach));
+                let value = values.value(group as usize);
+                *miss = miss.min(before * winners.odds(&beaten, value, reach));
+                if view.finish.order.is_empty() {
+                    *miss = miss.min(before * beaten.odds_of_lead(value, reach));
+                }
             }
         }
     }
@@ -163,6 +176,16 @@ impl Crowd {
         order::first(values, usize::MAX, f64::total_cmp, stop).map(Self)
     }
 
+    /// How much less often an interval may miss, for a group that was picked by its lead over all of these. Given the
+    /// pick, its estimate is a normal that is cut off at the runner-up's. The power stays just under the tail that is left.
+    fn odds_of_lead(&self, value: f64, reach: Option<f64>) -> f64 {
+        let (Some(runner_up), Some(reach)) = (self.0.last(), reach.filter(|&reach| reach > 0.0)) else {
+            return 1.0;
+        };
+        let half_widths = (value - runner_up).abs() / (reach / REACH);
+        (half_widths / CLEAR_LEAD).powi(4).clamp(LEAST_FOR_A_LEAD, 1.0)
+    }
+
     /// With no reach, nothing can be told apart.
     fn near(&self, value: f64, reach: Option<f64>) -> f64 {
         let Some(reach) = reach else { return self.0.len() as f64 };
@@ -179,6 +202,27 @@ impl Crowd {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_group_that_is_shown_only_when_it_is_too_high_is_still_covered() {
+        use rand::{SeedableRng, rngs::StdRng};
+        use rand_distr::{Distribution, StandardNormal};
+        use statrs::distribution::{ContinuousCDF, Normal};
+
+        let (mut random, normal) = (StdRng::seed_from_u64(1), Normal::standard());
+        for behind in [0.0, 1.0, 2.0, 3.0] {
+            let (mut shown, mut missed) = (0.0, 0.0);
+            for _ in 0..100_000 {
+                let [error, rival]: [f64; 2] = [(); 2].map(|()| StandardNormal.sample(&mut random));
+                if error > behind + rival {
+                    let miss = 0.05 * Crowd(vec![behind + rival]).odds_of_lead(error, Some(REACH * 1.96));
+                    shown += 1.0;
+                    missed += f64::from(error.abs() > normal.inverse_cdf(1.0 - miss / 2.0));
+                }
+            }
+            assert!(missed / shown < 0.05, "{missed} of {shown}, at {behind} standard errors behind");
+        }
+    }
 
     #[test]
     fn only_a_winner_from_a_crowd_is_doubted() {
