@@ -13,10 +13,13 @@
 //! ```text
 //! backlog    256 ─ ─ ─ ─╱╲─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─ ─
 //!                     ╱    ╲
-//!                   ╱        ╲______________          3 s of work
+//!                   ╱        ╲______________          2 s of work
 //!            _____╱                         ╲______
 //!                 queueing │ shedding         │ queueing
 //! ```
+//!
+//! A small cluster would take minutes to drain the queue that showed it to be overloaded, and refuse everybody meanwhile.
+//! So while it sheds, a query that has waited very long for its first stage *steps aside* into the background.
 //!
 //! Queries that run on to exact are a second backlog under the same rule. Those that wait out an outage are in neither.
 
@@ -26,7 +29,7 @@ use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
-use futures::future::{join_all, ready};
+use futures::future::{join_all, pending, ready};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -38,10 +41,14 @@ const LONGEST_QUEUE: usize = 256;
 /// A longer queue that is gone in this time was a burst.
 const STANDING: Duration = Duration::from_secs(2);
 /// While it sheds, a coordinator keeps as many queries as it has served in the last such time.
-const HORIZON: Duration = Duration::from_secs(3);
+const HORIZON: Duration = Duration::from_secs(2);
 /// But never fewer than these, which is enough to keep the workers busy.
 const FEWEST: usize = 8;
 const CALM_AFTER: Duration = Duration::from_secs(5);
+/// A cluster that serves nine queries a second drains the longest queue before any of it has waited so long.
+const STEP_ASIDE_AFTER: Duration = Duration::from_secs(30);
+/// Fewer urgent queries than this leave the workers gaps, between their rounds.
+const SATURATING: usize = 4;
 const COMPARE_EVERY: Duration = Duration::from_millis(500);
 
 /// How many places each served query takes with it, until the backlog is short. One of runs to exact is cut back
@@ -65,6 +72,7 @@ struct Backlog {
     /// When each query that was served within the horizon left.
     served: VecDeque<Instant>,
     too_long_since: Option<Instant>,
+    saturating_since: Option<Instant>,
     shedding: Option<Shedding>,
 }
 
@@ -93,8 +101,8 @@ impl Backlog {
             tracing::info!("no longer overloaded");
         }
         let affordable = FEWEST.max(self.served.len());
-        let is_standing = self.too_long_since.is_some_and(|since| now - since >= STANDING);
-        if self.shedding.is_none() && (is_standing || self.elsewhere.is_refusing) && self.here >= affordable {
+        let is_overloaded = is_standing(self.too_long_since, now) || self.elsewhere.is_refusing;
+        if self.shedding.is_none() && is_overloaded && self.here >= affordable {
             tracing::warn!(self.here, self.elsewhere.length, "overloaded, and refusing some queries");
             self.shedding = Some(Shedding { places: self.here as f64, last_refusal: now });
         }
@@ -115,14 +123,23 @@ impl Backlog {
 
     fn serve(&mut self, descent: f64, now: Instant) {
         self.served.push_back(now);
+        self.descend(descent);
+    }
+
+    fn descend(&mut self, descent: f64) {
         self.shedding.iter_mut().for_each(|shedding| shedding.places -= descent);
     }
 
     fn observe(&mut self, now: Instant) {
-        let is_too_long = self.here + self.elsewhere.length > LONGEST_QUEUE;
-        self.too_long_since = is_too_long.then(|| self.too_long_since.unwrap_or(now));
+        let length = self.here + self.elsewhere.length;
+        self.too_long_since = (length > LONGEST_QUEUE).then(|| self.too_long_since.unwrap_or(now));
+        self.saturating_since = (length >= SATURATING).then(|| self.saturating_since.unwrap_or(now));
         while self.served.pop_front_if(|left| now - *left > HORIZON).is_some() {}
     }
+}
+
+fn is_standing(since: Option<Instant>, now: Instant) -> bool {
+    since.is_some_and(|since| now - since >= STANDING)
 }
 
 /// A backlog for each class.
@@ -139,7 +156,8 @@ impl Admission {
 
     pub fn readmit(self: &Arc<Self>) -> Ticket {
         self.0.lock()[Class::Urgent as usize].here += 1;
-        Ticket { admission: self.clone(), class: Class::Urgent, is_held_up: false, is_served: false }
+        let (admission, queued_since) = (self.clone(), Some(Instant::now()));
+        Ticket { admission, class: Class::Urgent, queued_since, is_held_up: false, is_served: false }
     }
 
     fn lengths(&self) -> [usize; 2] {
@@ -151,12 +169,40 @@ impl Admission {
 pub(super) struct Ticket {
     admission: Arc<Admission>,
     class: Class,
+    /// Until its first stage. Those that have waited longest are also the ones being served, and must go on.
+    queued_since: Option<Instant>,
     is_held_up: bool,
     /// One that leaves before it has had any answer says nothing of what the cluster can do.
     is_served: bool,
 }
 
 impl Ticket {
+    pub fn note_stage(&mut self) {
+        self.queued_since = None;
+    }
+
+    /// Returns only if the query has stepped aside.
+    pub async fn until_it_steps_aside(&mut self) {
+        while self.queued_since.is_some() && self.class == Class::Urgent {
+            sleep(COMPARE_EVERY).await;
+            if self.steps_aside(Instant::now()) {
+                return;
+            }
+        }
+        pending().await
+    }
+
+    fn steps_aside(&mut self, now: Instant) -> bool {
+        let is_due = self.queued_since.is_some_and(|since| now - since >= STEP_ASIDE_AFTER)
+            && self.admission.0.lock()[Class::Urgent as usize].shedding.is_some();
+        if is_due {
+            // It takes its place with it, or the queue would fill again.
+            self.admission.0.lock()[Class::Urgent as usize].descend(URGENT_DESCENT);
+            self.move_to(Class::Background);
+        }
+        is_due
+    }
+
     pub fn note_answer(&mut self) {
         self.is_served = true;
     }
@@ -207,21 +253,24 @@ pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 }
 
 impl Coordinator {
-    /// Runs for as long as the coordinator does. With a short backlog of its own, it has no need to ask.
+    /// Runs for as long as the coordinator does. With a short queue of its own and no run to exact, it has no need to ask.
     pub(crate) async fn compare_backlogs(&self) {
         let admission = &self.queries.admission;
         loop {
             sleep(COMPARE_EVERY).await;
-            let is_short = admission.lengths().iter().all(|&length| length < FEWEST);
-            let others = if is_short { Vec::new() } else { self.others() };
+            let [urgent, background] = admission.lengths();
+            let others = if urgent < FEWEST && background == 0 { Vec::new() } else { self.others() };
             let asked =
                 others.iter().map(|other| timeout(COMPARE_EVERY, self.peers.call(other, &AskBacklogs)));
             let replies: Vec<_> = join_all(asked).await.into_iter().flatten().flatten().collect();
-            for (class, backlog) in admission.0.lock().iter_mut().enumerate() {
+            let (mut backlogs, now) = (admission.0.lock(), Instant::now());
+            for (class, backlog) in backlogs.iter_mut().enumerate() {
                 backlog.elsewhere =
                     replies.iter().map(|reports| reports[class]).fold(Report::default(), Report::and);
-                backlog.observe(Instant::now());
+                backlog.observe(now);
             }
+            let is_saturated = is_standing(backlogs[Class::Urgent as usize].saturating_since, now);
+            self.queries.dispatcher.crew.set_saturated(is_saturated);
         }
     }
 }
@@ -307,6 +356,22 @@ mod tests {
         let before = script.backlog.here;
         assert!((78..=82).contains(&(300 - script.play(100, 3, 1))));
         assert!(script.backlog.here < before);
+    }
+
+    #[test]
+    fn a_queue_that_would_take_minutes_steps_aside_but_only_in_an_overload() {
+        let admission = Arc::new(Admission::default());
+        let mut tickets: Vec<_> = (0..=LONGEST_QUEUE).map(|_| admission.readmit()).collect();
+        let later = Instant::now() + STEP_ASIDE_AFTER;
+        let has_room = |now| admission.0.lock()[Class::Urgent as usize].has_room(now);
+        assert!(has_room(later) && !tickets[0].steps_aside(later));
+        assert!(!has_room(later + STANDING) && !tickets[0].steps_aside(later - STEP_ASIDE_AFTER / 2));
+
+        tickets[0].note_stage();
+        tickets.iter_mut().for_each(|ticket| _ = ticket.steps_aside(later));
+        assert_eq!(admission.lengths(), [1, LONGEST_QUEUE]);
+        let admitted = (0..100).map_while(|_| has_room(later + STANDING).then(|| admission.readmit()));
+        assert_eq!(admitted.collect::<Vec<_>>().len(), FEWEST - 1, "the queue does not fill again");
     }
 
     #[test]

@@ -43,7 +43,7 @@ pub(super) struct Publisher {
     next: Update,
     bookmark: Bookmark,
     secret: [u8; 32],
-    ticket: Ticket,
+    pub ticket: Ticket,
     began: Instant,
     /// How old the query was when it began here.
     age_at_start: Duration,

@@ -1,7 +1,7 @@
 //! The task that carries a query to its end, whichever way it goes, and accounts for it.
 
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -12,6 +12,7 @@ use ballpark_plan::{Asked, ExactPlan, OnlinePlan, Statement};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either};
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::analysis::Analysis;
@@ -25,7 +26,7 @@ use crate::pool::Priority;
 use crate::reachability::Verdict;
 use crate::{Coordinator, exact};
 
-const LOOK_FOR_CLIENT_EVERY: Duration = Duration::from_millis(50);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LEAST_WAIT: Duration = Duration::from_millis(500);
 
 pub(super) struct Run {
@@ -242,9 +243,12 @@ async fn overdue(timeout: Option<Duration>, age: Duration) -> Error {
     Error::user("timeout", format!("the query ran for longer than its user's limit of {timeout:?}; {advice}"))
 }
 
+/// All queries look at the same moments. A long queue would otherwise wake its coordinator thousands of times a second.
 async fn until(holds: impl Fn() -> bool) {
+    static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
     while !holds() {
-        tokio::time::sleep(LOOK_FOR_CLIENT_EVERY).await;
+        let looks = EPOCH.elapsed().div_duration_f64(LOOK_EVERY).floor();
+        tokio::time::sleep_until(*EPOCH + LOOK_EVERY.mul_f64(looks + 1.0)).await;
     }
 }
 

@@ -15,6 +15,9 @@ use itertools::Itertools;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::online::Online;
+use super::run::Run;
+use super::throttle::Permit;
+use crate::pool::Priority;
 use crate::task::{Fanout, Harvest, Job, Layout, Progress, Stage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
@@ -35,15 +38,13 @@ impl Online<'_> {
     /// Gets a stage done on the partitions that `choose` leaves in its layout.
     pub async fn fan_out(
         &mut self,
-        stage: Arc<Stage>,
+        mut stage: Arc<Stage>,
         harvest: &Harvest,
         choose: impl Fn(Layout) -> Layout,
     ) -> Result<()> {
         let coordinator = self.run.coordinator.clone();
-        let partitions = self.rounds.sampling.partitions as usize;
         // A stage that waits out an outage gives its place up, so as not to hold up queries of other tables.
-        let mut place =
-            Some(coordinator.queries.throttle.admit(stage.priority, self.run.urgent, partitions).await);
+        let mut place = Some(self.queue(&mut stage).await);
         let mut layout = choose(self.layout(&stage, LAYOUT_LASTS).await?);
         let dispatcher = &coordinator.queries.dispatcher;
         let mut fanout = Fanout::new(dispatcher, &self.supplies, stage.clone(), layout.clone());
@@ -86,6 +87,23 @@ impl Online<'_> {
                 }
             }
         }
+    }
+
+    async fn queue(&mut self, stage: &mut Arc<Stage>) -> Permit {
+        let Run { coordinator, publisher, urgent, .. } = &mut *self.run;
+        let admit = |priority| {
+            coordinator.queries.throttle.admit(priority, *urgent, self.rounds.sampling.partitions as usize)
+        };
+        let place = tokio::select! {
+            place = admit(stage.priority) => place,
+            () = publisher.ticket.until_it_steps_aside() => {
+                self.priority = Priority::Background;
+                Arc::make_mut(stage).priority = self.priority;
+                admit(self.priority).await
+            }
+        };
+        publisher.ticket.note_stage();
+        place
     }
 
     /// Where a stage's segments are, as of no longer ago than `staleness`.

@@ -82,6 +82,11 @@ impl Crew {
         Self { reserve: Some(Reserve::default()), ..Self::default() }
     }
 
+    /// Whether urgent queries have lately left the workers no time to spare.
+    pub fn set_saturated(&self, is_saturated: bool) {
+        self.reserve.iter().for_each(|reserve| reserve.set_saturated(is_saturated));
+    }
+
     /// Notes how many tasks a worker says it can run at once.
     pub fn set_threads(&self, worker: &Address, threads: usize) {
         self.urgent.lock().set_threads(worker, threads);

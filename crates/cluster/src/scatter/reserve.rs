@@ -6,12 +6,16 @@
 //!
 //! Most saturation is brief, as after an outage, and a turn taken then keeps every analyst in the backlog waiting
 //! for longer. So a query gets none while it is young.
+//!
+//! A stage also waits long behind other background stages, as when their backlog drains after an overload. A turn then
+//! gains them nothing, and holds up analysts who would have been served at once. So turns are rare unless the cluster
+//! is *saturated* with urgent queries.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, OwnedMutexGuard};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::{Mutex, OwnedMutexGuard, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 /// Several times what a round is sized to take.
 const STARVED_AFTER: Duration = Duration::from_secs(3);
@@ -20,10 +24,15 @@ const OLD_AFTER: Duration = Duration::from_secs(10);
 /// The rest is so many times as long as the turn was, so that one coordinator's turns take a tenth of the time.
 const REST: u32 = 9;
 const LONGEST_REST: Duration = Duration::from_secs(10);
+/// A stage may still be starving unseen, such as on one slow machine that has the only copy of its rows.
+const UNSATURATED_REST: Duration = Duration::from_secs(30);
 
-/// Holds the time at which the next turn may begin.
 #[derive(Clone)]
-pub struct Reserve(Arc<Mutex<Instant>>);
+pub struct Reserve {
+    /// The time at which the next turn may begin.
+    next: Arc<Mutex<Instant>>,
+    is_saturated: watch::Sender<bool>,
+}
 
 /// It ends when dropped.
 pub struct Turn {
@@ -33,16 +42,21 @@ pub struct Turn {
 
 impl Default for Reserve {
     fn default() -> Self {
-        Self(Arc::new(Mutex::new(Instant::now())))
+        Self { next: Arc::new(Mutex::new(Instant::now())), is_saturated: watch::Sender::new(false) }
     }
 }
 
 impl Reserve {
+    pub fn set_saturated(&self, is_saturated: bool) {
+        self.is_saturated.send_replace(is_saturated);
+    }
+
     /// For a stage that begins now, of a query that was asked `age` ago.
     pub async fn turn(self, age: Duration) -> Turn {
         sleep(STARVED_AFTER.max(OLD_AFTER.saturating_sub(age))).await;
-        let next = self.0.lock_owned().await;
+        let next = self.next.lock_owned().await;
         sleep_until(*next).await;
+        _ = timeout_at(*next + UNSATURATED_REST, self.is_saturated.subscribe().wait_for(|&it| it)).await;
         Turn { next, began: Instant::now() }
     }
 }
@@ -105,8 +119,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn turns_wait_for_the_cluster_to_be_saturated() {
+        let reserve = Reserve::default();
+        let mut turn = reserve.clone().turn(OLD_AFTER).boxed();
+        assert!(tokio::time::timeout(STARVED_AFTER * 11 / 10, &mut turn).await.is_err());
+        reserve.set_saturated(true);
+        assert!(tokio::time::timeout(UNSATURATED_REST / 2, turn).await.is_ok());
+    }
+
+    #[tokio::test]
     async fn a_young_query_waits_for_its_turn_behind_an_old_one_that_starved_later() {
         let reserve = Reserve::default();
+        reserve.set_saturated(true);
         tokio::select! {
             biased;
             _ = reserve.clone().turn(Duration::ZERO) => panic!("the young one went first"),
@@ -117,6 +141,7 @@ mod tests {
     #[tokio::test]
     async fn every_starved_stage_gets_a_turn_and_does_each_item_once() {
         let crew = Arc::new(Crew::with_reserve());
+        crew.set_saturated(true);
         let items_of_a_stage = async |_| {
             let (mut scatter, mut done) = (Scatter::new(&crew, Starved(Priority::Background)), Vec::new());
             while let Some(Event::Reply { items, .. }) = scatter.next().await.unwrap() {
