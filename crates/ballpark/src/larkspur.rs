@@ -48,6 +48,9 @@ pub struct Generate {
     events: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Give events and quotes some 60 columns and 1.4 KB a row, as in production. The answers stay the same.
+    #[arg(long)]
+    wide: bool,
     /// Make only this share of every table, so that many machines can make the whole: 0/8 to 7/8.
     #[arg(long, default_value = "0/1")]
     part: Part,
@@ -59,6 +62,7 @@ pub struct Generate {
 impl Generate {
     fn run(self) -> Result<()> {
         let (data, part) = (DataSet::new(self.events, self.seed), self.part);
+        let data = if self.wide { data.wide() } else { data };
         for table in Table::ALL {
             let began = Instant::now();
             let outcome = match &self.out {

@@ -9,6 +9,8 @@
 //! Where several workers share each core, their tenths would add up to most of it. Their background threads
 //! then get only idle time, and [`crate::scatter`] sees to it that no query starves.
 //!
+//! A thread that must wait for the disk does not count as computing, so another takes the next job meanwhile.
+//!
 //! Threads start when there is work for them and end when there has been none, since a thousand idle
 //! workers may share a host.
 
@@ -17,6 +19,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
+use ballpark_storage::Reader;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::oneshot;
@@ -24,6 +27,8 @@ use tokio::sync::oneshot;
 use crate::fairness::{FairQueue, Share};
 
 const MAX_QUEUED: usize = 16_384;
+/// Each has several requests in flight. More would only have the youngest query delay the oldest at the disk.
+const MOST_WAITING_FOR_DISK: usize = 8;
 const IDLE_LIFE: Duration = Duration::from_secs(10);
 
 /// Sorts in the order in which one user's work is served.
@@ -88,12 +93,13 @@ pub struct Pool {
     threads: usize,
     urgent: Arc<Lane>,
     background: Arc<Lane>,
-    /// What a background thread does first.
-    give_way: fn(),
 }
 
-#[derive(Default)]
 struct Lane {
+    /// How many threads may compute at once.
+    cores: usize,
+    /// What a thread does first, in the background lane.
+    give_way: Option<fn()>,
     queue: Mutex<Queue>,
     arrival: Condvar,
 }
@@ -106,20 +112,30 @@ struct Queue {
     jobs: FairQueue<Ticket, Job>,
     tickets: u64,
     threads: usize,
+    /// Of those, the ones that are in a job, and the ones whose job waits for the disk.
+    busy: usize,
+    waiting: usize,
 }
 
 impl Pool {
     pub fn new(threads: usize) -> Self {
-        Self { threads: threads.max(1), urgent: Arc::default(), background: Arc::default(), give_way }
+        Self::with(threads, give_way)
     }
 
     pub fn crowded(threads: usize) -> Self {
-        Self { give_way: take_only_idle_time, ..Self::new(threads) }
+        Self::with(threads, take_only_idle_time)
+    }
+
+    fn with(threads: usize, give_way: fn()) -> Self {
+        let cores = threads.max(1);
+        let lane =
+            |give_way| Arc::new(Lane { cores, give_way, queue: Mutex::default(), arrival: Condvar::new() });
+        Self { threads: cores, urgent: lane(None), background: lane(Some(give_way)) }
     }
 
     /// Another of the same kind, with threads of its own.
     pub fn twin(&self) -> Self {
-        Self { give_way: self.give_way, ..Self::new(self.threads) }
+        Self::with(self.threads, self.background.give_way.unwrap_or(give_way))
     }
 
     pub fn threads(&self) -> usize {
@@ -138,22 +154,12 @@ impl Pool {
     }
 
     fn enqueue(&self, priority: Priority, job: Job) -> Result<Place<'_>> {
-        let is_background = priority == Priority::Background;
-        let lane = if is_background { &self.background } else { &self.urgent };
+        let lane = if priority == Priority::Background { &self.background } else { &self.urgent };
         let mut queue = lane.queue.lock();
         if queue.jobs.len() >= MAX_QUEUED {
             return Err(Error::transient("overloaded", "this node has too many tasks waiting"));
         }
-        if !lane.arrival.notify_one() && queue.threads < self.threads {
-            let (lane, give_way) = (lane.clone(), self.give_way);
-            std::thread::Builder::new().name("compute".into()).spawn(move || {
-                if is_background {
-                    give_way();
-                }
-                lane.serve();
-            })?;
-            queue.threads += 1;
-        }
+        lane.rouse(&mut queue)?;
         queue.tickets += 1;
         let ticket = (priority, queue.tickets);
         queue.jobs.push(priority.share(), ticket, job);
@@ -175,17 +181,51 @@ impl Drop for Place<'_> {
 }
 
 impl Lane {
-    fn serve(&self) {
+    /// How many jobs may have begun.
+    fn places(&self, queue: &Queue) -> usize {
+        self.cores + queue.waiting.min(MOST_WAITING_FOR_DISK)
+    }
+
+    /// Has one more thread look for a job.
+    fn rouse(self: &Arc<Self>, queue: &mut Queue) -> std::io::Result<()> {
+        if !self.arrival.notify_one() && queue.threads < self.places(queue) {
+            let lane = self.clone();
+            std::thread::Builder::new().name("compute".into()).spawn(move || lane.serve())?;
+            queue.threads += 1;
+        }
+        Ok(())
+    }
+
+    fn serve(self: Arc<Self>) {
+        self.give_way.inspect(|give_way| give_way());
+        let lane = self.clone();
+        Reader { is_urgent: self.give_way.is_none(), idling: Box::new(move |wait| lane.idle(wait)) }.adopt();
         let mut queue = self.queue.lock();
         loop {
-            if let Some(job) = queue.jobs.pop() {
+            if queue.busy < self.places(&queue)
+                && let Some(job) = queue.jobs.pop()
+            {
+                queue.busy += 1;
                 ballpark_memory::begin_work();
                 MutexGuard::unlocked(&mut queue, job);
+                queue.busy -= 1;
             } else if self.arrival.wait_for(&mut queue, IDLE_LIFE).timed_out() && queue.jobs.len() == 0 {
                 queue.threads -= 1;
                 return;
             }
         }
+    }
+
+    /// Lends this thread's core for as long as it waits. It then carries on at once, since it may hold a lock that
+    /// others want, and no job begins until the lane is within its cores again.
+    fn idle(self: &Arc<Self>, wait: &mut dyn FnMut()) {
+        let mut queue = self.queue.lock();
+        queue.waiting += 1;
+        if queue.jobs.len() > 0 {
+            _ = self.rouse(&mut queue);
+        }
+        MutexGuard::unlocked(&mut queue, wait);
+        queue.waiting -= 1;
     }
 }
 
@@ -268,6 +308,20 @@ mod tests {
             has_begun.recv().unwrap();
             pool.run(other, move || Ok(release.send(()))).await.unwrap().expect("it had to wait");
         }
+    }
+
+    #[tokio::test]
+    async fn a_job_that_waits_for_the_disk_lends_its_core() {
+        let pool = Pool::new(1);
+        let ((release, held), lane) = (mpsc::channel(), pool.urgent.clone());
+        let read = move || {
+            let mut was_released = false;
+            lane.idle(&mut || was_released = held.recv_timeout(Duration::from_secs(20)).is_ok());
+            Ok(was_released)
+        };
+        let compute = move || Ok(release.send(()).is_ok());
+        let both = tokio::join!(pool.run(Priority::FIRST, read), pool.run(Priority::FIRST, compute));
+        assert_eq!(both, (Ok(true), Ok(true)));
     }
 
     #[tokio::test]

@@ -11,6 +11,7 @@ use ballpark_storage::Segment;
 
 use crate::lineage::multiplying_sides;
 use crate::partitioned::Owners;
+use crate::prefetch::fetch_round;
 use crate::sample::{Focus, HeavyKeys, Itinerary, Sample, Sizer, Strata};
 use crate::steps::{Batches, Runner};
 use crate::tally::Tally;
@@ -75,6 +76,7 @@ impl Program {
             let under_way = RefCell::new(VecDeque::new());
             let batches: Batches = &|read| {
                 samples.iter().zip(partitions).try_for_each(|(sample, &partition)| {
+                    fetch_round(step, &itinerary, sample, stop)?;
                     itinerary.each_batch(sample, |batch| {
                         under_way.borrow_mut().push_back(partition);
                         read(batch)

@@ -20,6 +20,7 @@ use crate::frame::{Frame, concatenate, truths};
 use crate::join::Index;
 use crate::lineage::{at_scan, stored_column};
 use crate::partitioned::Owners;
+use crate::prefetch::Reading;
 use crate::sample::Batch;
 use crate::scan::Scan;
 use crate::sieve::{KeyTest, Record, Sieve};
@@ -322,6 +323,7 @@ impl<'a> Runner<'a> {
 
     fn scan(&self, step: &Step, wanted: Wanted, fold: Option<fold::Shape>, sink: Sink) -> Result<()> {
         let Step::Scan { input, filters, columns } = step else { unreachable!("only a scan is scanned") };
+        Reading::of(step, wanted.positions || wanted.at.is_some()).fetch_batch(wanted.batch, self.stop)?;
         let scan = Scan {
             types: &self.recipe.inputs[*input].types,
             filters,

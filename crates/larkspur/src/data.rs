@@ -16,6 +16,7 @@ use arrow::datatypes::SchemaRef;
 use rayon::prelude::*;
 
 use crate::draw::{Draw, Purpose};
+use crate::wide;
 
 const LANES: u64 = 20_000;
 const CARRIERS: u64 = 80_000;
@@ -74,11 +75,17 @@ impl Table {
 pub struct DataSet {
     events: u64,
     draw: Draw,
+    is_wide: bool,
 }
 
 impl DataSet {
     pub fn new(events: u64, seed: u64) -> Self {
-        Self { events, draw: Draw::new(seed) }
+        Self { events, draw: Draw::new(seed), is_wide: false }
+    }
+
+    /// The same rows, with events and quotes as wide as production's.
+    pub fn wide(self) -> Self {
+        Self { is_wide: true, ..self }
     }
 
     pub fn rows(self, table: Table) -> u64 {
@@ -106,11 +113,15 @@ impl DataSet {
     pub fn batch(self, table: Table, rows: Range<u64>) -> RecordBatch {
         let ids_from_one = rows.start + 1..rows.end + 1;
         let columns = match table {
-            Table::Events => self.events(rows),
-            Table::Quotes => self.quotes(rows),
+            Table::Events => self.events(rows.clone()),
+            Table::Quotes => self.quotes(rows.clone()),
             Table::Tariffs => self.tariffs(ids_from_one),
             Table::Lanes => self.lanes(ids_from_one),
         };
+        let mut columns = Vec::from_iter(columns.into_iter().map(|(name, array)| (name.to_string(), array)));
+        if self.is_wide && table.time_column().is_some() {
+            columns.extend(wide::columns(self.draw.apart(table as u64), rows, |row| self.second(table, row)));
+        }
         RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|(name, array)| (name, array, true)))
             .expect("the columns are of one length")
     }
@@ -267,7 +278,7 @@ pub fn parse_count(text: &str) -> Result<u64> {
     Ok(count as u64)
 }
 
-fn integers(values: impl Iterator<Item = u64>) -> ArrayRef {
+pub(crate) fn integers(values: impl Iterator<Item = u64>) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values(values.map(|value| value as i32)))
 }
 
@@ -275,16 +286,16 @@ fn big_integers(values: impl Iterator<Item = u64>) -> ArrayRef {
     Arc::new(Int64Array::from_iter_values(values.map(|value| value as i64)))
 }
 
-fn strings(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
+pub(crate) fn strings(values: impl Iterator<Item = impl AsRef<str>>) -> ArrayRef {
     Arc::new(StringArray::from_iter_values(values))
 }
 
-fn decimals(precision: u8, scale: i8, digits: impl Iterator<Item = i128>) -> ArrayRef {
+pub(crate) fn decimals(precision: u8, scale: i8, digits: impl Iterator<Item = i128>) -> ArrayRef {
     let array = Decimal128Array::from_iter_values(digits);
     Arc::new(array.with_precision_and_scale(precision, scale).expect("a valid decimal type"))
 }
 
-fn moments(seconds: impl Iterator<Item = i64>) -> ArrayRef {
+pub(crate) fn moments(seconds: impl Iterator<Item = i64>) -> ArrayRef {
     let micros = seconds.map(|second| second * 1_000_000);
     Arc::new(TimestampMicrosecondArray::from_iter_values(micros))
 }
@@ -305,6 +316,16 @@ mod tests {
             assert_eq!(piece, DataSet::new(1_000_000, 7).batch(table, 0..1000).slice(300, 100));
             assert_ne!(piece, DataSet::new(1_000_000, 8).batch(table, 300..400));
         }
+    }
+
+    #[test]
+    fn wide_rows_are_the_narrow_ones_and_much_more() {
+        let data = DataSet::new(1_000_000, 7);
+        let [narrow, wide] = [data, data.wide()].map(|data| data.batch(Table::Events, 0..1000));
+        assert_eq!(wide.project(&Vec::from_iter(0..narrow.num_columns())).unwrap(), narrow);
+        let texts = wide.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
+        let text_bytes = texts.map(|texts| texts.value_data().len()).sum::<usize>() / 1000;
+        assert!(wide.num_columns() == 60 && (1300..1500).contains(&text_bytes), "{text_bytes}");
     }
 
     #[test]

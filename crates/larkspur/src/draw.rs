@@ -26,6 +26,7 @@ pub enum Purpose {
     StandingRank,
     StandingQuote,
     Lag,
+    Detail,
 }
 
 #[derive(Clone, Copy)]
@@ -38,7 +39,12 @@ impl Draw {
         Self { seed: scramble(seed) }
     }
 
-    fn bits(self, row: u64, purpose: Purpose) -> u64 {
+    /// Draws that are independent of these, and of those for any other number.
+    pub fn apart(self, number: u64) -> Self {
+        Self::new(self.seed ^ scramble(number))
+    }
+
+    pub fn bits(self, row: u64, purpose: Purpose) -> u64 {
         scramble(scramble(row) ^ scramble(self.seed.wrapping_add(purpose as u64)))
     }
 

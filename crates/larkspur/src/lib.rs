@@ -10,6 +10,7 @@ mod faults;
 mod files;
 mod mix;
 mod verify;
+mod wide;
 
 pub use analysts::{Record, Report, Truth, Workload};
 pub use bench::Bench;

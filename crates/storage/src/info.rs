@@ -64,6 +64,14 @@ pub struct SegmentInfo {
     pub columns: Vec<ColumnStats>,
 }
 
+impl SegmentInfo {
+    /// Whether every row has a stored integer from `low` to `high` in this column.
+    pub fn lies_between(&self, column: usize, low: i64, high: i64) -> bool {
+        let stats = self.columns.get(column).filter(|stats| stats.nulls == 0);
+        stats.and_then(|stats| stats.range).is_some_and(|(least, greatest)| low <= least && greatest <= high)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ColumnStats {
     pub nulls: u64,

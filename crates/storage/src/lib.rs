@@ -6,6 +6,7 @@
 //!
 //! A load goes through [`build_segments`] into a [`Store`]. A query seeks with
 //! [`Segment::rows_at`], collects the ranges in [`Rows`], and decodes only the columns it needs.
+//! On a cold disk, it is much quicker if it has first said what it will read: see [`prefetch`].
 //! Nothing here knows about SQL, the network or async.
 
 mod build;
@@ -15,8 +16,9 @@ mod folder;
 mod format;
 mod info;
 mod keys;
-mod mapping;
+mod paging;
 mod position;
+mod prefetch;
 mod rows;
 mod schema;
 mod segment;
@@ -29,7 +31,9 @@ pub use disk::NO_ROOM;
 pub use folder::{create_synced_folder, replace_file, sync_folder};
 pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};
 pub use keys::LargeKeys;
+pub use paging::Reader;
 pub use position::{Position, partition_of, positions, positions_agree, positions_of_partition};
+pub use prefetch::{Projected, prefetch};
 pub use rows::{KeyRuns, Rows};
 pub use schema::{conform, convert, find_column, normalize, stored_schema, stored_type, widens};
 pub use segment::Segment;

@@ -7,7 +7,7 @@ use std::fs::File;
 use std::hash::Hash;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -18,18 +18,18 @@ use parking_lot::Mutex;
 
 use crate::format::{self, Column, Footer, Runs};
 use crate::keys::{Counted, Rolls};
-use crate::{Outlier, Position, Rows, SegmentInfo, mapping};
+use crate::paging::Contents;
+use crate::{Outlier, Position, Rows, SegmentInfo};
 
 const BATCH_ROWS: u32 = 1 << 16;
 const REMEMBERED_SEEKS: usize = 1024;
 
 pub struct Segment {
-    file: Bytes,
+    file: Contents,
     footer: Footer,
     /// Every query seeks the same hot keys and slices, in every segment of a partition.
     rows_of_keys: Mutex<HashMap<Position, Range<u32>>>,
     rows_of_slices: Mutex<HashMap<RangeInclusive<Position>, Range<u32>>>,
-    span: OnceLock<RangeInclusive<Position>>,
     rolls: Rolls,
 }
 
@@ -39,18 +39,21 @@ impl Segment {
     }
 
     pub fn from_bytes(file: Bytes) -> Result<Self> {
+        Self::of(file.into())
+    }
+
+    fn of(file: Contents) -> Result<Self> {
         Ok(Self {
             footer: Footer::read(&file)?,
             file,
             rows_of_keys: Mutex::default(),
             rows_of_slices: Mutex::default(),
-            span: OnceLock::new(),
             rolls: Rolls::default(),
         })
     }
 
     pub(crate) fn map(file: &File) -> Result<Self> {
-        Self::from_bytes(mapping::map(file)?)
+        Self::of(Contents::map(file)?)
     }
 
     pub fn info(&self) -> &SegmentInfo {
@@ -58,11 +61,16 @@ impl Segment {
     }
 
     /// The whole file, unchecked.
-    pub fn bytes(&self) -> &Bytes {
-        &self.file
+    pub fn bytes(&self) -> Result<Bytes> {
+        self.bytes_at(0..self.file.len())
     }
 
-    /// Checks every byte of the file.
+    /// As much of this range of the file as there is, unchecked. What was not in memory does not stay there.
+    pub fn bytes_at(&self, range: Range<usize>) -> Result<Bytes> {
+        self.file.copy(range.start.min(self.file.len())..range.end.min(self.file.len()))
+    }
+
+    /// Checks every byte of the file. Those that were not in memory do not stay there.
     pub fn verify(&self) -> Result<()> {
         let checked = Footer::read(&self.file).and_then(|_| format::verify(&self.file));
         checked.map_err(|error| self.blame(error))
@@ -82,13 +90,8 @@ impl Segment {
     }
 
     /// Its least and its greatest position.
-    pub fn span(&self) -> Result<RangeInclusive<Position>> {
-        if let Some(span) = self.span.get() {
-            return Ok(span.clone());
-        }
-        let of = |row| self.runs().position_of(&self.file, row).map_err(|error| self.blame(error));
-        let span = of(0)?..=of(self.runs().rows().saturating_sub(1))?;
-        Ok(self.span.get_or_init(|| span).clone())
+    pub fn span(&self) -> RangeInclusive<Position> {
+        self.runs().span()
     }
 
     /// The rows at each of these ascending positions.
@@ -121,6 +124,10 @@ impl Segment {
             rows.push(&segment, start..end.min(start + BATCH_ROWS));
             rows.batch(&table, &columns)
         })
+    }
+
+    pub(crate) fn contents(&self) -> &Contents {
+        &self.file
     }
 
     pub(crate) fn counted(&self) -> &Counted {

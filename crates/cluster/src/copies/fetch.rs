@@ -62,10 +62,8 @@ async fn read_piece(
     }
     node.on_disk(move |node| {
         let segment = node.open_copy(id)?.ok_or_else(|| Error::transient("missing", "it has no copy"))?;
-        let whole = segment.bytes();
-        let rest = whole.get(offset..).unwrap_or_default();
-        // Copied here, so that it is not a network thread that waits for the disk.
-        Ok(Piece { bytes: Bytes::copy_from_slice(&rest[..rest.len().min(PIECE_BYTES)]), of: whole.len() })
+        let bytes = segment.bytes_at(offset..offset.saturating_add(PIECE_BYTES))?;
+        Ok(Piece { bytes, of: segment.info().bytes as usize })
     })
     .await
 }

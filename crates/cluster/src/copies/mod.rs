@@ -230,7 +230,7 @@ impl WorkerNode {
         let _place = self.copies.keepers.acquire().await;
         let turn = self.copies.turn(id).await;
         let bytes = match self.on_disk(move |node| node.verified_copy(id)).await? {
-            Some(cached) => cached.bytes().clone(),
+            Some(cached) => blocking(move || cached.bytes()).await?,
             None => download(&self.peers, &located).await?,
         };
         self.in_turn(turn, move |node| node.put(id, &bytes, is_optional)).await

@@ -1,7 +1,7 @@
 //! Finding copies that have rotted, and taking them out of use.
 //!
 //! Queries check what they read, but they prefer one copy and recent rows. The others are read here, slowly
-//! enough that neither the disk nor the page cache should notice. Rot seldom comes alone, though, so one bad
+//! enough that the disk should not notice, and nothing that is read stays in memory. Rot seldom comes alone, though, so one bad
 //! copy, whoever finds it, has the whole disk checked in a hurry.
 //!
 //! A bad copy goes into quarantine. Only a good copy, or the sweep, gets rid of it, and each pass and each

@@ -50,6 +50,14 @@ impl Condition {
         })
     }
 
+    pub fn columns_read(&self, segment: &SegmentInfo) -> Vec<usize> {
+        match self {
+            Self::Between { column, low, high } if segment.lies_between(*column, *low, *high) => Vec::new(),
+            Self::Between { column, .. } | Self::Among { column, .. } => vec![*column],
+            Self::Predicate(predicate) => predicate.columns().to_vec(),
+        }
+    }
+
     pub fn passing(&self, rows: &Rows, table: &Schema) -> Result<Rows> {
         let type_of = |column: usize| table.field(column).data_type();
         match self {

@@ -12,7 +12,7 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use ballpark_error::{Error, Result};
 use ballpark_memory::{compact, shown_bytes};
-use ballpark_storage::{Rows, Segment, SegmentInfo};
+use ballpark_storage::{Projected, Rows, Segment, SegmentInfo, prefetch};
 use ballpark_transport::{Peers, Request};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -65,6 +65,12 @@ impl Read {
         if let Some(positions) = &self.piece.only {
             let there = segment.rows_at(positions.clone())?;
             range = range.start.max(there.start)..range.end.min(there.end);
+        }
+        // Where the first condition passes few rows, most pages of the other columns are never read.
+        let first_read = conditions.first().map_or(columns.clone(), |it| it.columns_read(segment.info()));
+        let projected = Projected { segment, columns: first_read, positions: false };
+        if !range.is_empty() && !projected.is_resident() {
+            prefetch(vec![(projected, vec![range.clone()])], false, &|| Ok(()))?;
         }
         let step = if conditions.is_empty() { BATCH_ROWS } else { TESTED_ROWS };
         let mut batches = Vec::new();

@@ -63,7 +63,7 @@ impl Batch {
                 self.home.iter().map(|home| segment.rows_of_slice(home)).collect::<Result<Vec<_>>>()?;
             if !sought.is_empty() {
                 // Where keys grow with time, a key can be in only one of a partition's segments.
-                let (span, range) = (segment.span()?, column.and_then(|at| segment.info().columns[at].range));
+                let (span, range) = (segment.span(), column.and_then(|at| segment.info().columns[at].range));
                 let may_hold = |key: Option<i64>| {
                     key.zip(range).is_none_or(|(key, (low, high))| (low..=high).contains(&key))
                 };

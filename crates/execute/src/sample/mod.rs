@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
 use ballpark_estimate::{Class, Draw, Sampling};
-use ballpark_storage::Position;
+use ballpark_storage::{Position, Segment};
 use itertools::Itertools;
 
 pub use self::batch::Batch;
@@ -111,6 +111,13 @@ impl Sample {
             pieces
         };
         Self { pieces: strata.shares.iter().map(pieces_of).collect(), strata, order }
+    }
+
+    /// Each segment that it may read, with its input.
+    pub fn segments(&self) -> impl Iterator<Item = (usize, &Arc<Segment>)> {
+        let Strata { input, shares, partners, .. } = &self.strata;
+        let partners = partners.iter().map(|(input, segment)| (*input, segment));
+        shares.iter().map(|share| (*input, &share.segment)).chain(partners)
     }
 
     /// A pair of ranges of positions in every segment, and all else that is read with that.

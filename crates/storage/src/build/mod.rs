@@ -8,6 +8,7 @@ mod fan_out;
 mod load;
 mod order;
 mod outliers;
+mod pins;
 mod stats;
 
 use std::ops::RangeInclusive;
@@ -92,12 +93,14 @@ fn build_segment(rows: &Load, band: Band, layout: Layout, fan_out: &FanOut) -> R
     let runs = Runs::write(&mut writer, len as u32, starts.values(), &positions, continued);
 
     let pinned = runs.pinned();
+    let found: Vec<_> = sorted.iter().map(outliers::find).collect::<Result<_>>()?;
+    let pinned_rows = pins::choose(&band, &fan_out.hot, found.iter().flatten());
     let (mut columns, mut all_stats) = (Vec::new(), Vec::new());
-    for (values, per_run) in sorted.iter().zip(per_run) {
+    for ((values, per_run), found) in sorted.iter().zip(per_run).zip(found) {
         let stored = if per_run { take(values, &starts, None)? } else { values.clone() };
-        let (bulk, outliers) = outliers::find(values)?.unzip();
+        let (bulk, outliers) = found.unzip();
         let start = writer.len();
-        let encoding = Encoding::write(&mut writer, &stored, if per_run { &pinned } else { &[] });
+        let encoding = Encoding::write(&mut writer, &stored, if per_run { &pinned } else { &pinned_rows });
         let outliers = Outliers::write(&mut writer, &outliers.unwrap_or_default());
         all_stats.push(stats::describe(&stored, values.null_count() as u64, bulk, writer.len() - start));
         columns.push(Column { encoding, per_run, outliers });

@@ -12,6 +12,7 @@ use super::numbers::Numbers;
 use super::text::{Dictionary, Text};
 use super::{Decoded, Selection, Strings, Writer, corrupt};
 use crate::Outlier;
+use crate::paging::Contents;
 use crate::schema::SHORT_DECIMAL_DIGITS;
 
 /// A dictionary stays in memory while its segment is open.
@@ -43,7 +44,7 @@ impl Outliers {
     }
 
     /// Of a segment with so many rows.
-    pub fn read(&self, file: &[u8], segment_rows: u32) -> Result<Vec<Outlier>> {
+    pub fn read(&self, file: &Contents, segment_rows: u32) -> Result<Vec<Outlier>> {
         let all = Selection::range(0..self.rows.len().min(segment_rows));
         let (mut rows, mut values) = (Decoded::with_capacity(all.len()), Decoded::with_capacity(all.len()));
         self.rows.read(file, &all, &mut rows, |row| row as u32)?;
@@ -103,11 +104,21 @@ impl Encoding {
         }
     }
 
+    /// Those that a read of some values takes a few pages of. Strings that are not coded have none.
+    pub fn streams(&self) -> impl Iterator<Item = &Numbers> {
+        let streams = match self {
+            Self::Narrow(numbers) | Self::Coded { codes: numbers, .. } => [Some(numbers), None],
+            Self::Wide { low, high } => [Some(low), Some(high)],
+            Self::Text(_) => [None, None],
+        };
+        streams.into_iter().flatten()
+    }
+
     pub fn narrow(&self) -> Result<&Numbers> {
         if let Self::Narrow(numbers) = self { Ok(numbers) } else { Err(wrong_type()) }
     }
 
-    pub fn read_wide(&self, file: &[u8], at: &Selection, out: &mut Decoded<i128>) -> Result<()> {
+    pub fn read_wide(&self, file: &Contents, at: &Selection, out: &mut Decoded<i128>) -> Result<()> {
         let Self::Wide { low, high } = self else { return Err(wrong_type()) };
         let (start, mut highs) = (out.values.len(), Decoded::with_capacity(at.len()));
         low.read(file, at, out, i128::from)?;
@@ -118,7 +129,7 @@ impl Encoding {
         Ok(())
     }
 
-    pub fn read_strings(&self, file: &[u8], at: &Selection, out: &mut Strings) -> Result<()> {
+    pub fn read_strings(&self, file: &Contents, at: &Selection, out: &mut Strings) -> Result<()> {
         match (self, self.coded(file)?) {
             (Self::Text(text), _) => text.read(file, at, out),
             (_, Some((codes, dictionary))) => dictionary.read(file, codes, at, out),
@@ -127,7 +138,7 @@ impl Encoding {
     }
 
     /// The codes and what they stand for, if this is a column of coded strings.
-    pub fn coded(&self, file: &[u8]) -> Result<Option<(&Numbers, &Dictionary)>> {
+    pub fn coded(&self, file: &Contents) -> Result<Option<(&Numbers, &Dictionary)>> {
         let Self::Coded { codes, entries, dictionary } = self else { return Ok(None) };
         let dictionary = match dictionary.get() {
             Some(decoded) => decoded,

@@ -13,9 +13,12 @@
 
 mod ahead;
 mod column;
+mod grid;
 mod line;
+mod needs;
 mod numbers;
 mod pages;
+mod pinned;
 mod runs;
 mod selection;
 mod text;
@@ -27,18 +30,23 @@ use serde::{Deserialize, Serialize};
 pub(crate) use ahead::Ahead;
 pub(crate) use column::{Column, Encoding, Outliers, stored_integers};
 pub(crate) use line::Line;
+pub(crate) use needs::{Need, fetch};
 pub(crate) use numbers::{Decoded, Numbers};
 pub(crate) use pages::Writer;
+pub(crate) use pinned::MOST_READ_TOGETHER;
 pub(crate) use runs::{Runs, repeat_runs};
 pub(crate) use selection::Selection;
 pub(crate) use text::Strings;
 
 use crate::keys::Counted;
+use crate::paging::Contents;
 use crate::{Position, SegmentInfo};
 
 const MAGIC: [u8; 8] = *b"BALLPARK";
-const VERSION: u32 = 9;
+const VERSION: u32 = 10;
 const TRAILER_BYTES: usize = 24;
+/// This much is read with the trailer. Only a longer footer takes a second request.
+const LIKELY_FOOTER_BYTES: usize = 4 << 10;
 
 /// Bounds the memory that building or compacting one segment takes, and the cost of copying it.
 pub(crate) const MAX_ROWS: usize = 2 << 20;
@@ -67,7 +75,7 @@ impl Footer {
         Ok(file.into())
     }
 
-    pub fn read(file: &[u8]) -> Result<Self> {
+    pub fn read(file: &Contents) -> Result<Self> {
         let (body, [length, checksum, _, version]) = split_trailer(file)?;
         // Transient, because a damaged version looks the same, and another copy may be sound.
         if version != VERSION {
@@ -75,7 +83,9 @@ impl Footer {
                 "it claims format version {version}, and this Ballpark reads only version {VERSION}"
             )));
         }
-        let footer = body.len().checked_sub(length as usize).map(|start| body[start..].to_vec());
+        let start = body.len().checked_sub(length as usize);
+        start.map_or(Ok(()), |start| file.fetch(start..body.len()))?;
+        let footer = start.map(|start| body[start..].to_vec());
         let footer = footer.filter(|footer| crc32fast::hash(footer) == checksum);
         let footer = footer.ok_or_else(|| corrupt("its footer fails its checksum"))?;
         let footer = postcard::from_bytes::<Self>(&footer).ok().filter(Self::is_consistent);
@@ -93,15 +103,18 @@ impl Footer {
 }
 
 /// Checks the bytes that [`Footer::read`] does not.
-pub(crate) fn verify(file: &[u8]) -> Result<()> {
+pub(crate) fn verify(file: &Contents) -> Result<()> {
     let (body, [_, _, checksum, _]) = split_trailer(file)?;
-    if crc32fast::hash(&file[..body.len() + 8]) != checksum {
+    let mut crc = crc32fast::Hasher::new();
+    file.stream(0..body.len() + 8, |piece| crc.update(piece))?;
+    if crc.finalize() != checksum {
         return Err(corrupt("the file fails its checksum"));
     }
     Ok(())
 }
 
-fn split_trailer(file: &[u8]) -> Result<(&[u8], [u32; 4])> {
+fn split_trailer(file: &Contents) -> Result<(&[u8], [u32; 4])> {
+    file.fetch(file.len().saturating_sub(LIKELY_FOOTER_BYTES)..file.len())?;
     let split = file.split_last_chunk::<TRAILER_BYTES>().filter(|(_, trailer)| trailer.ends_with(&MAGIC));
     let (body, trailer) = split.ok_or_else(|| corrupt("the file is cut short, or is no segment"))?;
     let (numbers, _) = trailer.as_chunks();

@@ -10,6 +10,7 @@
 //!
 //! A stream that is constant, all NULL or evenly spaced is a [`Line`], and has no pages.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use arrow::array::BooleanBufferBuilder;
@@ -20,21 +21,24 @@ use bitpacking::{BitPacker, BitPacker8x};
 use serde::{Deserialize, Serialize};
 
 use super::pages::{Pages, Writer};
-use super::{Ahead, Line, Selection, corrupt};
+use super::pinned::{Copies, Pinned};
+use super::{Ahead, Line, Need, Selection, corrupt, fetch};
+use crate::paging::{Contents, NO_STOP};
 
 /// One block of the packer: 256 values.
 pub(super) const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
 /// A range no longer than this is read as a block of just this length, and the excess is dropped. That spares
 /// it a loop whose length the processor cannot predict.
 const BLOCK: usize = 16;
+/// Among more pinned values than this, finding one takes as long as unpacking a page that is in memory.
+const FEW_PINNED: usize = 128;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Numbers {
     values: Values,
     len: u32,
     step: u64,
-    /// Copies of the few values that are read alone, again and again. Sorted by index.
-    pinned: Vec<(u32, i64)>,
+    pinned: Option<Pinned>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,7 +59,7 @@ impl Numbers {
                 values: Values::Line(line),
                 len: values.len() as u32,
                 step: 1,
-                pinned: Vec::new(),
+                pinned: None,
             };
         }
         let step = match nulls {
@@ -68,7 +72,7 @@ impl Numbers {
             write_page(file, &values[start..start + len], nulls, step);
         });
         let pin = pin.iter().filter(|&&index| nulls.is_none_or(|nulls| nulls.is_valid(index as usize)));
-        let pinned = pin.map(|&index| (index, values[index as usize])).collect();
+        let pinned = Pinned::write(writer, pin.map(|&index| (index, values[index as usize])));
         Self { values: Values::Paged(pages), len: values.len() as u32, step, pinned }
     }
 
@@ -76,14 +80,42 @@ impl Numbers {
         self.len
     }
 
-    pub(super) fn cursor<'a>(&'a self, file: &'a [u8]) -> Cursor<'a> {
-        let (low, high) = ([0; PAGE_VALUES + BLOCK], None);
-        Cursor { numbers: self, file, page: usize::MAX, least: 0, validity: None, low, high, ahead: None }
+    fn pages(&self) -> Option<&Pages> {
+        if let Values::Paged(pages) = &self.values { Some(pages) } else { None }
+    }
+
+    pub fn is_resident(&self, file: &Contents) -> bool {
+        self.pages().is_none_or(|pages| pages.is_resident(file))
+    }
+
+    /// What reading these values takes. A line takes nothing.
+    pub fn need<'a>(&'a self, file: &'a Contents, at: Selection) -> Option<Need<'a>> {
+        Some(Need { file, pages: self.pages()?, pinned: self.pinned.as_ref(), at: Cow::Owned(at) })
+    }
+
+    /// The same through a [cursor](Self::cursor), which does not look at pinned values.
+    pub(super) fn cursor_need<'a>(&'a self, file: &'a Contents, at: &'a Selection) -> Option<Need<'a>> {
+        Some(Need { file, pages: self.pages()?, pinned: None, at: Cow::Borrowed(at) })
+    }
+
+    pub(super) fn cursor<'a>(&'a self, file: &'a Contents) -> Cursor<'a> {
+        Cursor {
+            numbers: self,
+            file,
+            page: usize::MAX,
+            least: 0,
+            validity: None,
+            low: [0; PAGE_VALUES + BLOCK],
+            high: None,
+            ahead: None,
+            copies: None,
+            is_fetched: self.is_resident(file),
+        }
     }
 
     pub fn read<T>(
         &self,
-        file: &[u8],
+        file: &Contents,
         at: &Selection,
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T,
@@ -91,13 +123,19 @@ impl Numbers {
         self.read_ahead(file, at, &Ahead::default(), out, convert)
     }
 
-    /// Lists the pages that reading these values will unpack.
-    pub fn list_pages<'a>(&self, file: &'a [u8], at: &Selection, pages: &mut Vec<&'a [u8]>) {
-        let Values::Paged(stored) = &self.values else { return };
-        let mut unlisted = 0;
+    /// Lists the pages that reading these values will unpack, unless the disk may be needed for some.
+    pub fn list_pages<'a>(
+        &self,
+        file: &'a Contents,
+        at: &Selection,
+        pages: &mut Vec<&'a [u8]>,
+    ) -> Result<()> {
+        let Some(stored) = self.pages().filter(|pages| pages.is_resident(file)) else { return Ok(()) };
+        let (copies, mut unlisted) = (self.copies(file, true)?, 0);
         let mut list = |first: u32, last: u32| {
             let these = unlisted.max(first as usize / PAGE_VALUES)..last as usize / PAGE_VALUES + 1;
-            if !these.is_empty() && (first != last || self.pinned_at(first).is_none()) {
+            let is_pinned = || copies.is_some_and(|copies| copies.of_range(&(first..last + 1)).is_some());
+            if !these.is_empty() && !is_pinned() {
                 unlisted = these.end;
                 pages.extend(these.filter_map(|page| stored.unchecked(file, page)));
             }
@@ -106,19 +144,24 @@ impl Numbers {
             Selection::Ranges(ranges) => ranges.iter().for_each(|range| list(range.start, range.end - 1)),
             Selection::List(all) => by_page(all).for_each(|here| list(here[0], here[here.len() - 1])),
         }
+        Ok(())
     }
 
     /// As [`Self::read`], where `ahead` has been given [those pages](Self::list_pages).
     pub fn read_ahead<T>(
         &self,
-        file: &[u8],
+        file: &Contents,
         at: &Selection,
         ahead: &Ahead,
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T,
     ) -> Result<()> {
         let mut cursor = self.cursor(file);
-        cursor.ahead = Some(ahead);
+        if let Some(need) = self.cursor_need(file, at).filter(|_| !cursor.is_fetched) {
+            fetch(&[Need { pinned: self.pinned.as_ref(), ..need }], false, NO_STOP)?;
+        }
+        cursor.copies = self.copies(file, cursor.is_fetched)?;
+        (cursor.ahead, cursor.is_fetched) = (Some(ahead), true);
         match at {
             Selection::Ranges(ranges) => {
                 ranges.iter().try_for_each(|range| cursor.read_range(range.clone(), out, &convert))
@@ -127,9 +170,11 @@ impl Numbers {
         }
     }
 
-    fn pinned_at(&self, index: u32) -> Option<i64> {
-        let found = self.pinned.binary_search_by_key(&index, |&(index, _)| index).ok()?;
-        Some(self.pinned[found].1)
+    /// The pinned values, where they are worth looking at.
+    #[inline]
+    fn copies(&self, file: &Contents, is_resident: bool) -> Result<Option<&Copies>> {
+        let pinned = self.pinned.as_ref().filter(|pinned| !is_resident || pinned.len() <= FEW_PINNED);
+        pinned.map(|pinned| pinned.copies(file)).transpose()
     }
 }
 
@@ -166,16 +211,19 @@ impl<T> Decoded<T> {
 /// Reads a stream, and keeps the last page unpacked.
 pub(super) struct Cursor<'a> {
     numbers: &'a Numbers,
-    file: &'a [u8],
+    file: &'a Contents,
     page: usize,
     least: i64,
     validity: Option<[u8; PAGE_VALUES / 8]>,
     low: [u32; PAGE_VALUES + BLOCK],
     high: Option<Box<[u32; PAGE_VALUES]>>,
     ahead: Option<&'a Ahead<'a>>,
+    copies: Option<&'a Copies>,
+    /// Whether the pages that it will turn to are known to be in memory.
+    is_fetched: bool,
 }
 
-impl Cursor<'_> {
+impl<'a> Cursor<'a> {
     #[inline]
     pub fn get(&mut self, index: u32) -> Result<i64> {
         self.turn_to(index)?;
@@ -202,10 +250,8 @@ impl Cursor<'_> {
         out: &mut Decoded<T>,
         convert: impl Fn(i64) -> T,
     ) -> Result<()> {
-        if end.wrapping_sub(start) == 1
-            && let Some(value) = self.pinned_elsewhere(start)
-        {
-            out.push(convert(value), true);
+        if let Some(values) = self.copies_unless_at(start).and_then(|copies| copies.of_range(&(start..end))) {
+            out.values.extend(values.iter().map(|&value| convert(value)));
             return Ok(());
         }
         while start < end {
@@ -234,10 +280,8 @@ impl Cursor<'_> {
     fn read_list<T>(&mut self, list: &[u32], out: &mut Decoded<T>, convert: impl Fn(i64) -> T) -> Result<()> {
         for here in by_page(list) {
             let last = here[here.len() - 1];
-            if here[0] == last
-                && let Some(value) = self.pinned_elsewhere(last)
-            {
-                here.iter().for_each(|_| out.push(convert(value), true));
+            if let Some(values) = self.copies_unless_at(last).and_then(|copies| copies.of_list(here)) {
+                out.values.extend(values.map(&convert));
                 continue;
             }
             self.turn_to(last)?;
@@ -255,10 +299,10 @@ impl Cursor<'_> {
         Ok(())
     }
 
-    /// A pinned value that is not on the page at hand.
+    /// The pinned values, unless this one is on the page at hand.
     #[inline]
-    fn pinned_elsewhere(&self, index: u32) -> Option<i64> {
-        if index as usize / PAGE_VALUES == self.page { None } else { self.numbers.pinned_at(index) }
+    fn copies_unless_at(&self, index: u32) -> Option<&'a Copies> {
+        self.copies.filter(|_| index as usize / PAGE_VALUES != self.page)
     }
 
     /// Most pages need only a 32-bit multiplication and an addition, which vectorise.
@@ -303,6 +347,9 @@ impl Cursor<'_> {
             }
         };
         self.ahead.inspect(|ahead| ahead.step());
+        if !self.is_fetched {
+            pages.fetch(self.file, page)?;
+        }
         pages.read(self.file, page, |content| {
             let (&[least @ .., bits, has_nulls], rest) = content.split_first_chunk::<10>()?;
             let (validity, packed) = rest.split_at_checked(usize::from(has_nulls != 0) * PAGE_VALUES / 8)?;
@@ -326,7 +373,7 @@ impl Cursor<'_> {
 }
 
 /// The indexes on each page. Looking ahead by eights keeps it cheap whether they are two or two thousand.
-fn by_page(mut list: &[u32]) -> impl Iterator<Item = &[u32]> {
+pub(super) fn by_page(mut list: &[u32]) -> impl Iterator<Item = &[u32]> {
     std::iter::from_fn(move || {
         let page = *list.first()? as usize / PAGE_VALUES;
         let on_page = |index: &&u32| **index as usize / PAGE_VALUES == page;

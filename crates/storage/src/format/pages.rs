@@ -8,17 +8,24 @@
 //! its own: each CRC starts from the page's number and a random seed, so a damaged directory that points
 //! at some other sound page is caught as well.
 
-use std::sync::atomic::{Ordering, fence};
+use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering, fence};
 
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::corrupt;
+use crate::paging::{Contents, Reader, minute};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pages {
+    start: u32,
     directory: u32,
+    end: u32,
     seed: u32,
+    /// The minute in which the kernel was last told to keep all of it.
+    #[serde(skip)]
+    kept: AtomicU32,
 }
 
 #[derive(Default)]
@@ -41,9 +48,9 @@ impl Writer {
             self.file.extend(checksum(seed, page, &self.file[start..]));
             offsets.push(self.file.len() as u32);
         }
-        let directory = self.file.len() as u32;
+        let (start, directory) = (offsets[0], self.file.len() as u32);
         self.file.extend(offsets.into_iter().flat_map(u32::to_le_bytes));
-        Pages { directory, seed }
+        Pages { start, directory, end: self.file.len() as u32, seed, kept: AtomicU32::new(0) }
     }
 
     pub(super) fn into_bytes(self) -> Result<Vec<u8>> {
@@ -56,13 +63,45 @@ impl Writer {
 }
 
 impl Pages {
+    /// All its bytes.
+    pub fn extent(&self) -> Range<usize> {
+        self.start as usize..self.end as usize
+    }
+
+    pub fn directory(&self) -> Range<usize> {
+        self.directory as usize..self.end as usize
+    }
+
+    /// Whether all of it is in memory. Nobody then works out which pages are used, so an urgent reader keeps them all.
     #[inline]
-    pub fn unchecked<'a>(&self, file: &'a [u8], page: usize) -> Option<&'a [u8]> {
+    pub fn is_resident(&self, file: &Contents) -> bool {
+        let is_resident = file.is_resident(self.extent());
+        if is_resident && self.kept.load(Ordering::Relaxed) != minute() && Reader::is_urgent() {
+            self.kept.store(minute(), Ordering::Relaxed);
+            (0..2).for_each(|_| file.keep(self.extent()));
+        }
+        is_resident
+    }
+
+    /// Returns once this page is in memory.
+    pub fn fetch(&self, file: &Contents, page: usize) -> Result<()> {
+        file.fetch(self.directory())?;
+        self.place(file, page..page + 1).map_or(Ok(()), |bytes| file.fetch(bytes))
+    }
+
+    /// Where some pages lie, if the directory is to be believed.
+    #[inline]
+    pub fn place(&self, file: &[u8], pages: Range<usize>) -> Option<Range<usize>> {
         let offset = |page: usize| {
             let entry = file.get(self.directory as usize + 4 * page..)?.first_chunk()?;
             Some(u32::from_le_bytes(*entry) as usize)
         };
-        file.get(offset(page)?..offset(page + 1)?)
+        Some(offset(pages.start)?..offset(pages.end)?)
+    }
+
+    #[inline]
+    pub fn unchecked<'a>(&self, file: &'a [u8], page: usize) -> Option<&'a [u8]> {
+        file.get(self.place(file, page..page + 1)?)
     }
 
     /// Has `copy` take what it needs from the page, and only then checks it. A mapped file can be damaged at

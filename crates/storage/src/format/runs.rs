@@ -5,7 +5,7 @@
 //! split into several runs.
 //!
 //! Every slice holds a few rows of every hot key, and finding their run, its position and its values would
-//! take a page apiece. So the longest runs are *pinned*: the footer has a copy of all that.
+//! take a page apiece. So the longest runs are *pinned*: the footer has their rows, and each stream a copy of their values.
 
 use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
@@ -13,9 +13,11 @@ use std::ops::{Range, RangeInclusive};
 use ballpark_error::Result;
 use serde::{Deserialize, Serialize};
 
+use super::grid::Grid;
 use super::numbers::{Cursor, Numbers, PAGE_VALUES};
-use super::{Decoded, Selection, Writer, corrupt};
+use super::{Decoded, Selection, Writer, corrupt, fetch};
 use crate::Position;
+use crate::paging::{Contents, NO_STOP};
 
 const LEAST_PINNED_ROWS: usize = 32;
 const MOST_PINNED: usize = 128;
@@ -25,6 +27,7 @@ const SPARSE: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Runs {
     rows: u32,
+    grid: Grid,
     positions: Sorted,
     /// `None` when every row is a run.
     starts: Option<Sorted>,
@@ -49,9 +52,10 @@ impl Runs {
         pinned.truncate(MOST_PINNED);
         pinned.sort_unstable_by_key(|&(_, run)| run);
 
+        let grid = Grid::of(rows, starts, positions);
         let positions = Sorted::write(writer, positions, &Vec::from_iter(pinned.iter().map(|&(_, run)| run)));
         let starts = (starts.len() < rows as usize).then(|| Sorted::write(writer, starts, &[]));
-        Self { rows, positions, starts, continued, pinned }
+        Self { rows, grid, positions, starts, continued, pinned }
     }
 
     pub fn pinned(&self) -> Vec<u32> {
@@ -84,7 +88,10 @@ impl Runs {
         run.wrapping_sub(self.continued.partition_point(|&continued| continued <= run) as u32)
     }
 
-    pub fn rows_at(&self, file: &[u8], positions: RangeInclusive<Position>) -> Result<Range<u32>> {
+    pub fn rows_at(&self, file: &Contents, positions: RangeInclusive<Position>) -> Result<Range<u32>> {
+        if let Some(rows) = self.grid.rows_at(&positions, self.rows) {
+            return Ok(rows);
+        }
         let mut cursor = self.positions.numbers.cursor(file);
         let first = self.positions.count_below(&mut cursor, i64::from(*positions.start()))?;
         let end = self.positions.count_below(&mut cursor, i64::from(*positions.end()) + 1)?;
@@ -92,12 +99,24 @@ impl Runs {
         self.rows_of(starts.as_mut(), first..end.max(first))
     }
 
-    pub fn position_of(&self, file: &[u8], row: u32) -> Result<Position> {
-        let run = match &self.starts {
-            Some(starts) => starts.last_at_most(&mut starts.numbers.cursor(file), row)?,
-            None => row,
+    /// The least position and the greatest.
+    pub fn span(&self) -> RangeInclusive<Position> {
+        self.grid.span()
+    }
+
+    /// The first row of each run, unless every row is one.
+    pub fn starts(&self) -> Option<&Numbers> {
+        self.starts.as_ref().map(|starts| &starts.numbers)
+    }
+
+    /// The runs of these rows and some more, found without reading anything. Pinned ones are left out.
+    pub fn around(&self, ranges: &[Range<u32>]) -> Selection {
+        let unpinned = ranges.iter().filter(|rows| self.pinned_around(rows).is_none());
+        let runs = |rows: &Range<u32>| match &self.starts {
+            Some(starts) => starts.around(rows.start, rows.end - 1),
+            None => rows.clone(),
         };
-        Ok(self.positions.numbers.cursor(file).get(run)? as Position)
+        Selection::union(unpinned.map(runs).collect())
     }
 
     /// The position of each run.
@@ -106,7 +125,10 @@ impl Runs {
     }
 
     /// The rows at each of these ascending positions. Reads only the pages that may hold one.
-    pub fn rows_of_each(&self, file: &[u8], sought: &[Position]) -> Result<Vec<Range<u32>>> {
+    pub fn rows_of_each(&self, file: &Contents, sought: &[Position]) -> Result<Vec<Range<u32>>> {
+        let around = |&position: &Position| self.positions.around(position.saturating_sub(1), position);
+        let streams = [Some(self.positions()), self.starts()];
+        fetch_runs(file, streams.into_iter().flatten(), sought.iter().map(around))?;
         let mut positions = self.positions.numbers.cursor(file);
         let mut starts = self.starts.as_ref().map(|starts| starts.numbers.cursor(file));
         let (mut found, mut run) = (Vec::with_capacity(sought.len()), 0);
@@ -129,12 +151,14 @@ impl Runs {
     }
 
     /// Cuts ascending ranges of rows where runs begin. Returns the run of each part, and the parts.
-    pub fn cut(&self, file: &[u8], ranges: &[Range<u32>]) -> Result<(Selection, Vec<Range<u32>>)> {
+    pub fn cut(&self, file: &Contents, ranges: &[Range<u32>]) -> Result<(Selection, Vec<Range<u32>>)> {
         let Some(starts) = &self.starts else {
             let rows = Selection::Ranges(ranges.to_vec());
             let parts = rows.iter().map(|row| row..row + 1).collect();
             return Ok((rows, parts));
         };
+        let unpinned = ranges.iter().filter(|rows| self.pinned_around(rows).is_none());
+        fetch_runs(file, [&starts.numbers], unpinned.map(|rows| starts.around(rows.start, rows.end - 1)))?;
         let mut cursor = starts.numbers.cursor(file);
         let likely = self.runs_in(ranges);
         let (mut runs, mut parts) = (Vec::with_capacity(ranges.len()), Vec::with_capacity(likely));
@@ -169,7 +193,7 @@ impl Runs {
     }
 
     /// The run of each of these ascending rows.
-    pub fn of_each(&self, file: &[u8], rows: &[u32]) -> Result<Vec<u32>> {
+    pub fn of_each(&self, file: &Contents, rows: &[u32]) -> Result<Vec<u32>> {
         let mut found = Vec::with_capacity(rows.len());
         let clusters: Vec<&[u32]> = clusters(rows).collect();
         let spans: Vec<_> = clusters.iter().map(|rows| rows[0]..rows[rows.len() - 1] + 1).collect();
@@ -211,6 +235,20 @@ impl Runs {
         let rows = start_of(runs.start)?..start_of(runs.end)?;
         if rows.start <= rows.end && rows.end <= self.rows { Ok(rows) } else { Err(out_of_order()) }
     }
+}
+
+/// Spares the cursors of these streams a trip to the disk for each page. The runs are looked at only if there may be any.
+fn fetch_runs<'a>(
+    file: &Contents,
+    streams: impl IntoIterator<Item = &'a Numbers>,
+    runs: impl Iterator<Item = Range<u32>>,
+) -> Result<()> {
+    let absent: Vec<_> = streams.into_iter().filter(|stream| !stream.is_resident(file)).collect();
+    if absent.is_empty() {
+        return Ok(());
+    }
+    let runs = Selection::union(runs.collect());
+    fetch(&Vec::from_iter(absent.iter().filter_map(|stream| stream.cursor_need(file, &runs))), false, NO_STOP)
 }
 
 /// Each run's number, once for each row of its part. Writing a fixed block and letting the next run overwrite
@@ -273,6 +311,13 @@ impl Sorted {
         let widened: Vec<i64> = values.iter().map(|&value| value.into()).collect();
         let firsts = values.iter().copied().step_by(PAGE_VALUES).collect();
         Self { numbers: Numbers::write(writer, &widened, None, pin), firsts }
+    }
+
+    /// The indexes of the pages in which a search for any value from `least` to `greatest` ends.
+    fn around(&self, least: u32, greatest: u32) -> Range<u32> {
+        let pages_from = |value: u32| self.firsts.partition_point(|&first| first <= value);
+        let (first, end) = (pages_from(least).saturating_sub(1), pages_from(greatest));
+        (first * PAGE_VALUES) as u32..self.numbers.len().min((end * PAGE_VALUES) as u32)
     }
 
     fn count_below(&self, cursor: &mut Cursor, value: i64) -> Result<u32> {

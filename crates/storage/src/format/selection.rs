@@ -17,6 +17,20 @@ impl Selection {
         Self::Ranges(Some(range).into_iter().filter(|range| !range.is_empty()).collect())
     }
 
+    /// Of ranges in any order. Those that only touch stay apart, since one may be pinned and the other not.
+    pub fn union(mut ranges: Vec<Range<u32>>) -> Self {
+        ranges.retain(|range| !range.is_empty());
+        ranges.sort_unstable_by_key(|range| range.start);
+        ranges.dedup_by(|next, last| {
+            let overlaps = next.start < last.end;
+            if overlaps {
+                last.end = last.end.max(next.end);
+            }
+            overlaps
+        });
+        Self::Ranges(ranges)
+    }
+
     pub fn len(&self) -> usize {
         match self {
             Self::Ranges(ranges) => ranges.iter().map(|range| (range.end - range.start) as usize).sum(),

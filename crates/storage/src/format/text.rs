@@ -1,5 +1,6 @@
 //! Strings: a stream of lengths, and beside each of its pages, a page of those strings' bytes.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use arrow::array::{Array, StringViewArray, make_view};
@@ -9,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::numbers::{Numbers, PAGE_VALUES};
 use super::pages::{Pages, Writer};
-use super::{Decoded, MAX_ROWS, Selection, corrupt};
+use super::{Decoded, MAX_ROWS, Need, Selection, corrupt, fetch};
+use crate::paging::{Contents, NO_STOP};
 
 /// A view holds a string this long within itself. Longer ones lie in a numbered buffer.
 const INLINE_BYTES: u32 = 12;
@@ -31,7 +33,11 @@ impl Text {
         Self { lengths, bytes }
     }
 
-    pub fn read(&self, file: &[u8], at: &Selection, out: &mut Strings) -> Result<()> {
+    pub fn read(&self, file: &Contents, at: &Selection, out: &mut Strings) -> Result<()> {
+        if !(self.lengths.is_resident(file) && self.bytes.is_resident(file)) {
+            let bytes = Need { file, pages: &self.bytes, pinned: None, at: Cow::Borrowed(at) };
+            fetch(&Vec::from_iter(self.lengths.cursor_need(file, at).into_iter().chain([bytes])), false, NO_STOP)?;
+        }
         let mut lengths = self.lengths.cursor(file);
         let mut long_strings: Vec<u8> = Vec::new();
         let (mut page, mut bytes) = (usize::MAX, Vec::new());
@@ -70,7 +76,7 @@ impl Text {
         Ok(())
     }
 
-    pub fn read_dictionary(&self, file: &[u8]) -> Result<Dictionary> {
+    pub fn read_dictionary(&self, file: &Contents) -> Result<Dictionary> {
         let mut entries = Strings::with_capacity(0);
         self.read(file, &Selection::range(0..self.lengths.len().min(MAX_ROWS as u32)), &mut entries)?;
         Ok(Dictionary { views: entries.views.values, long_strings: entries.buffers.pop() })
@@ -94,7 +100,7 @@ impl Dictionary {
         out.views.values.extend((0..self.len() as i64).map(view_of));
     }
 
-    pub fn read(&self, file: &[u8], codes: &Numbers, at: &Selection, out: &mut Strings) -> Result<()> {
+    pub fn read(&self, file: &Contents, codes: &Numbers, at: &Selection, out: &mut Strings) -> Result<()> {
         codes.read(file, at, &mut out.views, self.views_for(&mut out.buffers))
     }
 

@@ -17,6 +17,7 @@ use ballpark_error::{Error, Result};
 use hashbrown::hash_map::{Entry, HashMap};
 
 use crate::format::{Ahead, Decoded, Encoding, Numbers, Selection, Strings};
+use crate::paging::Contents;
 use crate::schema::SHORT_DECIMAL_DIGITS;
 use crate::{Position, Segment};
 use piece::Piece;
@@ -170,9 +171,7 @@ impl Rows {
                 None if stats.nulls == info.rows => {}
                 None => return Err(Error::bug(format!("column {column} holds no stored integers"))),
                 Some((least, greatest)) if low.max(least) > high.min(greatest) => {}
-                Some((least, greatest)) if low <= least && greatest <= high && stats.nulls == 0 => {
-                    kept.push_piece(piece.clone());
-                }
+                Some(_) if info.lies_between(column, low, high) => kept.push_piece(piece.clone()),
                 Some(_) => kept.push_piece(piece.passing(
                     (stored.encoding.narrow()?, stored.per_run),
                     test,
@@ -262,7 +261,7 @@ impl Rows {
         let mut entries_of = HashMap::new();
         for Piece { segment, .. } in &self.pieces {
             if let Entry::Vacant(unseen) = entries_of.entry(segment.info().id) {
-                let coded = segment.column(column)?.encoding.coded(segment.bytes())?;
+                let coded = segment.column(column)?.encoding.coded(segment.contents())?;
                 let few = coded.filter(|(_, dictionary)| listed + dictionary.len() <= self.len / 2);
                 let Some((codes, dictionary)) = few else { return Ok(None) };
                 dictionary.list(&mut entries);
@@ -313,12 +312,12 @@ impl Rows {
         let (mut reads, mut pages) = (Vec::with_capacity(self.pieces.len()), Vec::new());
         for piece @ Piece { segment, .. } in &self.pieces {
             let (stream, at) = find(piece).map_err(|error| segment.blame(error))?;
-            stream.list_pages(segment.bytes(), &at, &mut pages);
+            stream.list_pages(segment.contents(), &at, &mut pages).map_err(|error| segment.blame(error))?;
             reads.push((segment, stream, at));
         }
         let (ahead, mut out) = (Ahead::of(pages), Decoded::with_capacity(self.len));
         for (segment, stream, at) in reads {
-            let read = stream.read_ahead(segment.bytes(), &at, &ahead, &mut out, convert);
+            let read = stream.read_ahead(segment.contents(), &at, &ahead, &mut out, convert);
             read.map_err(|error| segment.blame(error))?;
         }
         Ok(out)
@@ -328,11 +327,11 @@ impl Rows {
     fn decode(
         &self,
         column: usize,
-        mut read: impl FnMut(&Encoding, &[u8], &Selection) -> Result<()>,
+        mut read: impl FnMut(&Encoding, &Contents, &Selection) -> Result<()>,
     ) -> Result<()> {
         self.each_piece(|piece| {
             let column = piece.segment.column(column)?;
-            read(&column.encoding, piece.segment.bytes(), piece.values_of(column)?.as_ref())
+            read(&column.encoding, piece.segment.contents(), piece.values_of(column)?.as_ref())
         })
     }
 }

@@ -81,7 +81,7 @@ impl Piece {
     ) -> Result<Self> {
         let passing = |at: &Selection| -> Result<Vec<u32>> {
             let mut passes = Decoded::with_capacity(at.len());
-            stream.read(self.segment.bytes(), at, &mut passes, test)?;
+            stream.read(self.segment.contents(), at, &mut passes, test)?;
             let (mut passes, nulls) = passes.finish();
             if let Some(nulls) = nulls {
                 (!nulls.inner()).set_indices().for_each(|offset| passes[offset] = null_passes);
@@ -157,7 +157,7 @@ impl Piece {
     }
 
     pub fn run_of_each(&self) -> Result<Cow<'_, Selection>> {
-        let (index, file) = (self.segment.runs(), self.segment.bytes());
+        let (index, file) = (self.segment.runs(), self.segment.contents());
         Ok(match (&self.rows, &self.runs) {
             _ if index.are_rows() => Cow::Borrowed(&self.rows),
             (Selection::List(_), Some(runs)) => Cow::Borrowed(runs),
@@ -174,7 +174,7 @@ impl Piece {
         if let Some(runs) = &self.runs {
             return Ok((Cow::Borrowed(runs), Cow::Borrowed(ranges)));
         }
-        let (runs, ranges) = self.segment.runs().cut(self.segment.bytes(), ranges)?;
+        let (runs, ranges) = self.segment.runs().cut(self.segment.contents(), ranges)?;
         Ok((Cow::Owned(runs), Cow::Owned(ranges)))
     }
 

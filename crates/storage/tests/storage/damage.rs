@@ -29,7 +29,7 @@ fn damage_is_noticed_by_the_read_that_meets_it() {
     let mut refused = 0;
     for _ in 0..20 {
         let table = random_table(random, 700);
-        let sound = build(&table, KEYED, &[])[0].bytes().to_vec();
+        let sound = build(&table, KEYED, &[])[0].bytes().unwrap().to_vec();
         let expected = read_everything(sound.clone(), table.schema_ref()).unwrap();
         for _ in 0..300 {
             let (mut file, at) = (sound.clone(), random.random_range(0..sound.len()));
@@ -60,7 +60,7 @@ fn nonsense_under_sound_checksums_does_not_panic() {
     let mut read_through = 0;
     for _ in 0..40 {
         let table = random_table(random, 600);
-        let sound = build(&table, KEYED, &[])[0].bytes().to_vec();
+        let sound = build(&table, KEYED, &[])[0].bytes().unwrap().to_vec();
         let end = sound.len() - 24;
         let footer = end - u32::from_le_bytes(sound[end..end + 4].try_into().unwrap()) as usize;
         for _ in 0..300 {
@@ -94,7 +94,7 @@ fn xor_unseen_by_crc(bytes: &mut [u8], multiplier: u8) {
 
 #[test]
 fn another_format_version_is_named() {
-    let mut file = build(&table(vec![integers(0..9)]), KEYED, &[])[0].bytes().to_vec();
+    let mut file = build(&table(vec![integers(0..9)]), KEYED, &[])[0].bytes().unwrap().to_vec();
     let version = file.len() - 12;
     file[version] = 99;
     let error = Segment::from_bytes(file.into()).err().unwrap();

@@ -134,8 +134,10 @@ const WHOLE: Layout = Layout { partition: Some(0), partitions: 1, ..KEYED };
 fn only_loads_that_ran_at_once_are_read_to_find_large_keys() {
     let is_read = |at_once| {
         let segments = in_waves(repeat_n(table(vec![integers(ordinary(0, 1))]), 4), at_once, WHOLE);
-        let mut file = segments[0].bytes().to_vec();
-        file[..segments[0].bytes().len() / 2].fill(0xa5);
+        let mut file = segments[0].bytes().unwrap().to_vec();
+        let trailer = file.len() - 24;
+        let footer = trailer - u32::from_le_bytes(file[trailer..trailer + 4].try_into().unwrap()) as usize;
+        file[..footer].fill(0xa5);
         let damaged = Arc::new(Segment::from_bytes(file.into()).unwrap());
         large_keys_unless(&[&segments[1..], &[damaged]].concat(), &|| Ok(())).is_err()
     };

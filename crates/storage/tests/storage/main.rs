@@ -1,5 +1,7 @@
 //! Storage through its public interface, against plain Arrow and real files.
 
+#[cfg(target_os = "linux")]
+mod cold;
 mod damage;
 mod large_keys;
 mod outliers;

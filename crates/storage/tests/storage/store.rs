@@ -12,7 +12,7 @@ use crate::tables::*;
 
 fn segment() -> (SegmentId, Bytes) {
     let segment = &build(&table(vec![integers(0..1000)]), KEYED, &[])[0];
-    (segment.info().id, segment.bytes().clone())
+    (segment.info().id, segment.bytes().unwrap())
 }
 
 #[test]
@@ -25,7 +25,7 @@ fn kept_segments_and_the_identity_of_the_disk_outlive_the_process() {
     assert_eq!(again.disk(), store.disk());
     assert_ne!(Store::open(dir.path().join("other")).unwrap().disk(), store.disk());
     assert_eq!(again.list().unwrap().iter().map(|entry| entry.id).collect::<Vec<_>>(), [id]);
-    assert_eq!(again.get(id).unwrap().unwrap().bytes(), &bytes);
+    assert_eq!(again.get(id).unwrap().unwrap().bytes().unwrap(), bytes);
 }
 
 #[test]
@@ -39,7 +39,7 @@ fn a_cache_keeps_what_was_used_last_and_leaves_other_files_alone() {
         let file = fs::File::open(dir.path().join(format!("{id}.cached"))).unwrap();
         file.set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
     }
-    assert_eq!(open().get(used.0).unwrap().bytes(), &used.1);
+    assert_eq!(open().get(used.0).unwrap().bytes().unwrap(), used.1);
     open().add(new.0, &new.1).unwrap();
     open().trim();
     assert_eq!([&used, &unused, &new].map(|(id, _)| open().get(*id).is_some()), [true, false, true]);
@@ -71,7 +71,7 @@ fn a_cache_holds_in_memory_a_bounded_part_of_what_its_disk_refuses() {
         cache.add(*id, bytes).unwrap();
         // As when a load has just been refused.
         cache.clear();
-        assert_eq!(cache.opened(*id).unwrap().bytes(), bytes);
+        assert_eq!(cache.opened(*id).unwrap().bytes().unwrap(), *bytes);
     }
     assert!(cache.get(segments[0].0).is_none());
     cache.remove(segments[39].0);
@@ -106,7 +106,7 @@ fn a_file_that_is_cut_short_under_its_readers_gives_right_rows_or_an_error() {
     let dir = tempfile::tempdir().unwrap();
     let store = Store::open(dir.path()).unwrap();
     let built = &build(&table(vec![integers(0..50_000)]), KEYED, &[])[0];
-    let (id, bytes) = (built.info().id, built.bytes());
+    let (id, bytes) = (built.info().id, &built.bytes().unwrap());
     let sound = all_rows(std::slice::from_ref(built)).positions().unwrap();
     for length in (0..bytes.len() as u64 / 4).step_by(499) {
         store.put(id, bytes).unwrap();

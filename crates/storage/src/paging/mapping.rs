@@ -28,7 +28,7 @@ static HANDLER: LazyLock<nix::Result<SigAction>> = LazyLock::new(|| {
 
 struct Mapping(Mmap);
 
-pub(crate) fn map(file: &File) -> io::Result<Bytes> {
+pub(super) fn map(file: &File) -> io::Result<Bytes> {
     (*HANDLER)?;
     // SAFETY: Ballpark never changes a file that it maps. If something else does, the checksums refuse it.
     let bytes = unsafe { Mmap::map(file)? };
@@ -67,4 +67,38 @@ extern "C" fn blank_out(signal: c_int, fault: *mut libc::siginfo_t, _: *mut c_vo
         // SAFETY: it restores the default, and may be called from a handler.
         unsafe { libc::signal(signal, libc::SIG_DFL) };
     }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Advice {
+    /// A page fault reads that page and no other.
+    NoReadAhead,
+    /// Sends the requests, and does not wait for them.
+    Read,
+    Used,
+    /// Pages that another process has mapped stay.
+    Evict,
+}
+
+/// The bytes are part of a mapping, from the start of a page. A kernel that does not know the advice costs only time.
+pub(super) fn advise(bytes: &[u8], advice: Advice) {
+    let advice = match advice {
+        Advice::NoReadAhead => libc::MADV_RANDOM,
+        Advice::Read => libc::MADV_WILLNEED,
+        #[cfg(target_os = "linux")]
+        Advice::Used => libc::MADV_POPULATE_READ,
+        #[cfg(target_os = "linux")]
+        Advice::Evict => libc::MADV_PAGEOUT,
+        #[cfg(not(target_os = "linux"))]
+        Advice::Used | Advice::Evict => return,
+    };
+    // SAFETY: none of these changes what the bytes read as.
+    unsafe { libc::madvise(bytes.as_ptr().cast_mut().cast(), bytes.len(), advice) };
+}
+
+/// Sets the low bit of each answer to whether that page of the bytes is in memory. A failure leaves them as they are.
+pub(super) fn find_resident(bytes: &[u8], answers: &mut [u8]) {
+    assert!(bytes.len() <= answers.len() * super::residency::block_bytes());
+    // SAFETY: it writes one answer for each page, and there is room for those.
+    unsafe { libc::mincore(bytes.as_ptr().cast_mut().cast(), bytes.len(), answers.as_mut_ptr().cast()) };
 }
