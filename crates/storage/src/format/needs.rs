@@ -12,10 +12,7 @@ use super::Selection;
 use super::numbers::{PAGE_VALUES, by_page};
 use super::pages::Pages;
 use super::pinned::Pinned;
-use crate::paging::{self, Contents, Stop};
-
-/// A stream this short is read whole, which takes the disk no longer than its directory and one slice would.
-const SHORT_STREAM_BYTES: usize = 128 << 10;
+use crate::paging::{self, Contents, Stop, WIDEST_GAP_BYTES};
 
 /// Some values of one stream.
 pub(crate) struct Need<'a> {
@@ -46,10 +43,10 @@ pub(crate) fn fetch(needs: &[Need], is_a_use: bool, stop: Stop) -> Result<()> {
 }
 
 impl Need<'_> {
-    /// What is read before anything is known of its pages.
+    /// What is read before anything is known of its pages. A short stream is not worth a second request.
     fn head(&self) -> Range<usize> {
         let whole = self.pages.extent();
-        if whole.len() <= SHORT_STREAM_BYTES { whole } else { self.pages.directory() }
+        if whole.len() <= WIDEST_GAP_BYTES { whole } else { self.pages.directory() }
     }
 
     /// Those that hold a value that is not pinned, as ranges that do not touch.

@@ -32,7 +32,7 @@ use bytes::Bytes;
 
 use mapping::{Advice, advise};
 pub use reader::Reader;
-pub(crate) use requests::fetch;
+pub(crate) use requests::{WIDEST_GAP_BYTES, fetch};
 use residency::Residency;
 pub(crate) use residency::minute;
 

@@ -1,13 +1,7 @@
 //! Reads the blocks that are missing, in few requests, with many in flight.
 //!
-//! A disk limits both its requests and its bytes, and one request costs as much as some 85 KB do. So it pays to read
-//! across a gap between two ranges. But those bytes also take memory from others, so only the smallest gaps are read,
-//! until they add up to a share of what was needed. Given the blocks 0..4, 5..9 and 19..23, that is the gap at 4:
-//!
-//! ```text
-//! needed   ████ ████          ████
-//! read     █████████          ████
-//! ```
+//! A disk limits both its requests and its bytes. Where those are 3,000 and 250 MiB a second, one request costs as much as
+//! 85 KB do. So a short gap between two ranges is read with them.
 
 use std::collections::VecDeque;
 use std::hint::black_box;
@@ -20,9 +14,7 @@ use super::mapping::{Advice, advise};
 use super::residency::block_bytes;
 use super::{Contents, Reader, Stop};
 
-const WIDEST_GAP_BYTES: usize = 64 << 10;
-/// The gaps may add one block for so many that are needed.
-const NEEDED_PER_GAP: usize = 4;
+pub(crate) const WIDEST_GAP_BYTES: usize = 64 << 10;
 const LARGEST_REQUEST_BYTES: usize = 1 << 20;
 /// The kernel cuts advice short at what the device takes at once, which is at least this.
 const SURELY_TAKEN_BYTES: usize = 128 << 10;
@@ -35,9 +27,13 @@ const BACKGROUND_WINDOW_BYTES: usize = 1 << 20;
 /// Returns once these ranges of bytes of these files are in memory.
 pub(crate) fn fetch(files: &[(&Contents, Vec<Range<usize>>)], stop: Stop) -> Result<()> {
     let [widest_gap, largest] = [WIDEST_GAP_BYTES, LARGEST_REQUEST_BYTES].map(|bytes| bytes / block_bytes());
+    let bridge = |a: Range<usize>, b: Range<usize>| match b.start - a.end <= widest_gap {
+        true => Ok(a.start..b.end),
+        false => Err((a, b)),
+    };
     let mut requests = Vec::new();
     for (file, ranges) in files {
-        for blocks in bridged(file.missing(ranges), widest_gap) {
+        for blocks in file.missing(ranges).into_iter().coalesce(bridge) {
             let firsts = blocks.clone().step_by(largest);
             requests
                 .extend(firsts.map(|first| Request { file, blocks: first..blocks.end.min(first + largest) }));
@@ -91,37 +87,5 @@ impl Request<'_> {
     fn wait(&self) {
         self.bytes().iter().step_by(block_bytes()).for_each(|byte| _ = black_box(*byte));
         self.file.forget(self.blocks.clone());
-    }
-}
-
-/// Joins ascending ranges across the gaps that are worth reading.
-fn bridged(ranges: Vec<Range<usize>>, widest_gap: usize) -> Vec<Range<usize>> {
-    let mut spare = ranges.iter().map(Range::len).sum::<usize>() / NEEDED_PER_GAP;
-    let mut is_joined = vec![false; ranges.len()];
-    for (gap, after) in (1..ranges.len()).map(|at| (ranges[at].start - ranges[at - 1].end, at)).sorted() {
-        if gap > widest_gap.min(spare) {
-            break;
-        }
-        (spare, is_joined[after]) = (spare - gap, true);
-    }
-    let mut joined: Vec<Range<usize>> = Vec::new();
-    for (range, is_joined) in ranges.into_iter().zip(is_joined) {
-        match joined.last_mut() {
-            Some(last) if is_joined => last.end = range.end,
-            _ => joined.push(range),
-        }
-    }
-    joined
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_smallest_gaps_are_read_while_they_add_little() {
-        assert_eq!(bridged(vec![0..4, 5..9, 19..23], 16), [0..9, 19..23]);
-        assert_eq!(bridged(vec![0..4, 7..11, 12..16], 16), [0..4, 7..16]);
-        assert_eq!(bridged(vec![0..400, 420..800, 810..900], 16), [0..400, 420..900]);
     }
 }
