@@ -1,10 +1,13 @@
 //! The one rule that makes a half-width.
 //!
 //! ```text
-//! half-width = 1.05 · √( t² V + z² κ B² ),    κ = ln(1 / α)
+//! half-width = 1.05 · √( min(t² V, z² max(V, n B²)) + z² κ B² ),    κ = ln(1 / α)
 //! ```
 //!
-//! `V` is the variance that the sample shows. But a sample that lacks the rare large units is low *and* looks
+//! `V` is the variance that the sample shows. Student's `t` allows for its own error, but never beyond the variance
+//! that all `n` rows would have at the bound.
+//!
+//! A sample that lacks the rare large units is low *and* looks
 //! precise, so it is given `κ` pseudo-observations: units that each move the estimate by `B`, the most that any unread
 //! unit could. At 95% there are three, as in the rule of three: a sample lacks all of three expected units 1 time in 20.
 //!

@@ -9,6 +9,7 @@
 //! limits      the most that one unread unit could add
 //! interval    the one rule that makes a half-width of those two
 //! histogram   percentiles, by the same rule
+//! replicates  functions of many groups' totals, by the same rule
 //! ```
 
 mod cells;
@@ -18,6 +19,7 @@ mod interval;
 mod limits;
 mod margins;
 mod moments;
+mod replicates;
 
 pub use design::{Class, Draw, Sampling};
 pub use histogram::{Histograms, Percentile, flip};
@@ -25,6 +27,7 @@ pub use interval::Width;
 pub use limits::{Addend, Ends, Limits, UnitShape};
 pub use margins::{Margins, Mark, TwoSided};
 pub use moments::{Moments, OneSided};
+pub use replicates::{Deviation, Pool, Sample, most_unseen};
 
 /// What a sample says about each group's totals. A query has a few *measures*, each a plain sum over
 /// joined rows; every aggregate and every expression over aggregates is a function of them.

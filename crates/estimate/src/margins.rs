@@ -17,7 +17,7 @@ use crate::cells::Cells;
 use crate::interval::Evidence;
 use crate::{Class, Draw, Estimator, Limits, UnitShape, Width};
 
-const BUNDLES: usize = 32;
+pub(crate) const BUNDLES: usize = 32;
 /// For each two classes, a group has a cell for each side's bundles, and then one for the total.
 const TOTAL: usize = 2 * BUNDLES;
 const CELLS: usize = TOTAL + 1;
@@ -122,7 +122,13 @@ impl TwoSided<'_> {
         })
     }
 
-    fn evidence(&self, group: usize, gradient: &[f64], side: usize) -> Evidence {
+    /// Each bundle's difference, weighted so that the squares add up to the variance, and its joined rows.
+    pub(crate) fn bundles(
+        &self,
+        group: usize,
+        gradient: &[f64],
+        side: usize,
+    ) -> ([f64; BUNDLES], [f64; BUNDLES]) {
         // Classes are independent, so their differences may share a bundle once each has its weight.
         let (mut differences, mut rows) = ([0.0; BUNDLES], [0.0; BUNDLES]);
         for (cell, chances, sums) in self.cells(group) {
@@ -134,6 +140,11 @@ impl TwoSided<'_> {
                 rows[cell % BUNDLES] += sums[gradient.len()];
             }
         }
+        (differences, rows)
+    }
+
+    pub(crate) fn evidence(&self, group: usize, gradient: &[f64], side: usize) -> Evidence {
+        let (differences, rows) = self.bundles(group, gradient, side);
         let squares = |of: [f64; BUNDLES]| of.iter().map(|it| it * it).sum::<f64>();
         let all: f64 = rows.iter().sum();
         Evidence {

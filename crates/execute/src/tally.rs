@@ -4,7 +4,7 @@
 use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use ballpark_error::Result;
-use ballpark_estimate::Draw;
+use ballpark_estimate::{Draw, Mark};
 use ballpark_plan::{Measure, Recipe};
 use hashbrown::HashMap;
 
@@ -26,6 +26,8 @@ pub struct Tally<'a> {
     others: HashMap<u64, u32>,
     /// For each measure that is a sum, two for each slot: one for either slice.
     sums: Vec<Option<Sums>>,
+    /// Of the current batch.
+    partition: u32,
 }
 
 impl<'a> Tally<'a> {
@@ -33,10 +35,19 @@ impl<'a> Tally<'a> {
         let sums =
             |measure: &Measure| if let Measure::Sum(of) = measure { Some(Sums::new(of)) } else { None };
         let (slots, firsts, others) = Default::default();
-        Self { recipe, totals, slots, firsts, others, sums: recipe.measures.iter().map(sums).collect() }
+        Self {
+            recipe,
+            totals,
+            slots,
+            firsts,
+            others,
+            sums: recipe.measures.iter().map(sums).collect(),
+            partition: 0,
+        }
     }
 
     pub fn add(&mut self, frame: &Frame, partition: u32) -> Result<()> {
+        self.partition = partition;
         let ids = self.totals.intern(&frame.keys(&self.recipe.groups)?, frame.rows())?;
         self.firsts.resize(self.totals.groups(), (NO_PAIR, 0));
         let slice =
@@ -92,6 +103,18 @@ impl<'a> Tally<'a> {
                 .zip(&*numbers.floats())
                 .for_each(|(slice, &sum)| slice[at] = sum);
             self.totals.add(at, &numbers.into_array(), &groups)?;
+        }
+        if let Some(replicates) = &mut self.totals.replicates {
+            let mark = |draw| Mark::new(0, self.partition, Draw(draw)).0;
+            let marks =
+                self.slots.iter().flat_map(|(_, draw)| [0, 1].map(|slice| mark(2 * draw.pair() + slice)));
+            let values = |at| slices.iter().skip(at).step_by(measures).copied().collect();
+            replicates.add(
+                0,
+                &groups,
+                &marks.collect::<Vec<_>>(),
+                &(0..measures).map(values).collect::<Vec<_>>(),
+            );
         }
         let moments = self.totals.moments()?;
         for ((group, draw), pair) in self.slots.drain(..).zip(slices.chunks_exact(2 * measures)) {

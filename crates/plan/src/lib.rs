@@ -6,12 +6,14 @@
 //! 2. `dialect` gives its numbers DuckDB's meaning.
 //! 3. `online` splits it in two: a [`Recipe`] of sums over joined rows, for the workers, and a [`Finish`],
 //!    which makes an answer of those sums on the coordinator.
+//! 4. `nested` takes a query that does more with its groups apart into several of those, and an outer query.
 //!
-//! A query that cannot be split so becomes an [`ExactPlan`], which says why. Nothing here reads a row or
+//! A query that cannot be split either way becomes an [`ExactPlan`], which says why. Nothing here reads a row or
 //! talks to a node: a plan is a function of the SQL and the snapshot, the same on every coordinator.
 
 mod dialect;
 mod finish;
+mod nested;
 mod online;
 mod recipe;
 mod scalar;
@@ -20,7 +22,8 @@ mod statement;
 mod write;
 
 pub use dialect::{Extreme, aggregate_functions, scalar_functions};
-pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Largest, Stop};
+pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Largest, Sampled, Stop};
+pub use nested::{Block, Found, NestedPlan};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
 pub use sql::{

@@ -39,6 +39,8 @@ pub struct Recipe {
     /// For each input.
     pub sizings: Vec<Sizing>,
     pub partitions: u32,
+    /// Something is computed across its groups, which takes their covariances.
+    pub keeps_replicates: bool,
 }
 
 /// How to tell the *size* of an input's rows: how many times more than an ordinary row each can add to a sum. It is

@@ -8,13 +8,16 @@ use ballpark_catalog::{AccessChange, Projection, Selection, Stored, Table};
 use ballpark_estimate::Limits;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
+use crate::nested::Part;
+use crate::online::Domain;
 use crate::sql::Reference;
-use crate::{Finish, Input, Recipe};
+use crate::{Finish, Input, NestedPlan, Recipe};
 
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "there is one for each query")]
 pub enum Statement {
     Online(OnlinePlan),
+    Nested(NestedPlan),
     Exact(ExactPlan),
     /// SHOW TABLES, DESCRIBE and EXPLAIN, which the snapshot alone answers.
     Listing(RecordBatch),
@@ -46,12 +49,22 @@ impl Statement {
                     .map(|it| format!("read again for the exact answer: {}", it.reason));
                 plan.explanation.iter().cloned().chain(again).collect()
             }
+            Self::Nested(plan) => plan.explain(),
             Self::Exact(plan) => {
                 let tree = plan.logical.display_indent().to_string();
                 let heading = format!("exact only, because {}", plan.reason);
                 std::iter::once(heading).chain(tree.lines().map(String::from)).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    /// If it has estimates: the columns of its answer, and which of them are estimated.
+    pub fn estimated_columns(&self) -> Option<(SchemaRef, Vec<bool>)> {
+        match self {
+            Self::Online(plan) => Some((plan.schema.clone(), plan.finish.estimated_columns())),
+            Self::Nested(plan) => Some((plan.schema(), plan.estimated_columns.clone())),
+            _ => None,
         }
     }
 }
@@ -75,6 +88,10 @@ pub struct OnlinePlan {
     /// Present if each group lies within one value of the driver's shard key, and so may be read whole at once.
     pub key_of_a_group: Option<KeyOfAGroup>,
     pub expected: Expected,
+    /// For each of the groups' keys, the values that it can have, if they can be counted.
+    pub(crate) domains: Vec<Option<Domain>>,
+    /// About how many values the key with the most has.
+    pub(crate) most_values: f64,
     /// What is read and how each join is made, in lines of words.
     pub explanation: Vec<String>,
 }
@@ -108,11 +125,18 @@ pub struct ExactPlan {
     pub schema: SchemaRef,
     /// About the most that any step holds for one row.
     pub row_bytes: usize,
+    /// Of an outer query, the rows of the blocks that it reads.
+    pub given: Vec<RecordBatch>,
 }
 
 impl ExactPlan {
     /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads, and its table, if it reads a stored one.
     pub fn input_of(scan: &TableScan) -> Option<(usize, &Arc<Table>)> {
         Reference::of(scan).map(|reference| (reference.input, &reference.table))
+    }
+
+    /// Those of [`Self::given`] that a scan reads, if it reads any, with all their columns.
+    pub fn given_to(&self, scan: &TableScan) -> Option<&RecordBatch> {
+        self.given.get(Part::of(scan)?)
     }
 }

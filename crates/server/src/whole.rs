@@ -44,11 +44,14 @@ impl Gateway {
         if let Some((_, plan)) = self.wrapper(sql, caller).await? {
             return Ok(columns(&plan.schema, &[], false));
         }
-        Ok(match self.coordinator.plan(sql, caller).await? {
-            Statement::Online(plan) if precision.until.is_some() => {
-                columns(&plan.schema, &plan.finish.estimated_columns(), precision.bounds)
-            }
+        let statement = self.coordinator.plan(sql, caller).await?;
+        if let Some((schema, estimated)) = statement.estimated_columns().filter(|_| precision.until.is_some())
+        {
+            return Ok(columns(&schema, &estimated, precision.bounds));
+        }
+        Ok(match statement {
             Statement::Online(plan) => columns(&plan.schema, &[], false),
+            Statement::Nested(plan) => columns(&plan.schema(), &[], false),
             Statement::Exact(plan) => columns(&plan.schema, &[], false),
             Statement::Listing(rows) => columns(&rows.schema(), &[], false),
             Statement::ExplainAnalyze(_) => {
@@ -96,14 +99,13 @@ impl Gateway {
             return Ok(None);
         }
         for wrapper in Wrapper::candidates(sql) {
-            let Ok(Statement::Online(subquery)) = self.coordinator.plan(&wrapper.subquery, caller).await
-            else {
+            let subquery = self.coordinator.plan(&wrapper.subquery, caller).await;
+            let Some((schema, estimated)) = subquery.ok().and_then(|it| it.estimated_columns()) else {
                 continue;
             };
-            let estimated = subquery.finish.estimated_columns();
-            let mut fields = subquery.schema.fields().iter().zip(&estimated);
+            let mut fields = schema.fields().iter().zip(&estimated);
             if fields.any(|(field, is_estimated)| *is_estimated && wrapper.names_bounds_of(field.name())) {
-                let columns = columns(&subquery.schema, &estimated, true);
+                let columns = columns(&schema, &estimated, true);
                 let planning =
                     spawn_blocking(move || wrapper.plan(columns).map(|plan| Some((wrapper, plan))));
                 return planning.await.map_err(Error::bug)?;

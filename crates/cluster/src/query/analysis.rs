@@ -33,6 +33,12 @@ impl Analysis {
         }
     }
 
+    pub fn block(&mut self, number: usize, block: Self) {
+        self.details.push(format!("block {number}:"));
+        let costs = block.details.into_iter().take_while(|line| !line.starts_with("with "));
+        self.details.extend(costs.map(|line| format!("  {line}")));
+    }
+
     pub fn gathered(&mut self, plan: &OnlinePlan, lookup: usize, effort: Effort) {
         let alias = &plan.recipe.inputs[plan.recipe.lookups[lookup].rows.driver()].alias;
         self.gathering += effort.cpu;
@@ -142,9 +148,10 @@ fn explain_width(plan: &OnlinePlan, counts: &[Counts], error: Option<Width>, fra
             let advice = "sharding it by a unique column would make that 1";
             lines.push(format!("  up to {} rows of {alias} are drawn together; {advice}", counts.unit_rows));
         }
-        if input != driver && counts.key_weight() > 1.0 {
+        if input != driver && counts.key_weight(false) > 1.0 {
             let advice = "a join on plain columns of one table lets the rows with most be read sooner";
-            lines.push(format!("  a row may have {} partners in {alias}; {advice}", counts.key_weight()));
+            lines
+                .push(format!("  a row may have {} partners in {alias}; {advice}", counts.key_weight(false)));
         }
     }
     let advice = "a filter on the summed columns, or LEAST and GREATEST, would narrow that";

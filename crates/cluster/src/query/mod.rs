@@ -1,7 +1,8 @@
 //! A query's life on its coordinator, from SQL to its last update.
 //!
 //! [`Coordinator::query`] takes a snapshot and plans. Whatever can be refused is refused by then. The rest
-//! runs as one task, which the stream of updates owns: [`online`] for rounds, or the exact-only path.
+//! runs as one task, which the stream of updates owns: [`online`] for rounds, [`nested`] for several
+//! sets of them under an outer query, or the exact-only path.
 //! Dropping that task drops every request it has out, and so stops the work on every worker.
 
 mod admission;
@@ -9,6 +10,7 @@ mod analysis;
 mod cancel;
 mod costs;
 mod metrics;
+mod nested;
 mod online;
 mod pacing;
 mod planner;
@@ -169,8 +171,16 @@ impl Coordinator {
         });
         let (publisher, feed) = Publisher::new(bookmark, self.secret, &query, &request, ticket, began);
         let (interest, layouts) = (helm.interest.clone(), Default::default());
-        let mut run =
-            Run { coordinator: self.clone(), request, snapshot, urgent, publisher, interest, layouts };
+        let mut run = Run {
+            coordinator: self.clone(),
+            request,
+            snapshot,
+            urgent,
+            publisher,
+            interest,
+            layouts,
+            outer: None,
+        };
         let query = match planning {
             None => {
                 run.announce(&query);
@@ -229,6 +239,7 @@ impl Coordinator {
         let outline = self.queries.planner.outline(self.planning(request, snapshot.emptied().into(), caller));
         let reading = match outline.await.ok()? {
             Statement::Online(plan) => Reading::Online(Arc::new(plan)),
+            Statement::Nested(plan) if request.focus.is_none() => Reading::Nested(Arc::new(plan)),
             Statement::Exact(plan) if request.focus.is_none() => Reading::Exact(Box::new(plan)),
             _ => return None,
         };

@@ -135,7 +135,8 @@ impl<'a> Online<'a> {
     /// Returns whether the client has been given an answer that is within its target. If it asked to stop there, the
     /// update is left for the query's ending to publish.
     async fn estimate(&mut self) -> Result<bool> {
-        let (answer, contenders) = self.answer(self.rounds.done.clone()).await?;
+        let (mut answer, mut contenders) = self.answer(self.rounds.done.clone()).await?;
+        self.run.consult_outer(&mut answer, &mut contenders, &self.fractions()).await;
         let (error, fractions) = (answer.error, self.fractions());
         tracing::debug!(done = ?self.rounds.done, ?error, "estimated");
         self.analysis.estimated(error, fractions[self.plan.recipe.rows.driver()]);

@@ -57,6 +57,13 @@ impl Bookmark {
         }
     }
 
+    /// For a block of a nested query, which starts from nothing and has a seed of its own.
+    pub fn of_block(&self, block: usize) -> Self {
+        let seed = Sha256::digest([self.seed, block as u64].map(u64::to_le_bytes).concat());
+        let seed = seed.iter().take(8).fold(0, |seed, &byte| seed << 8 | u64::from(byte));
+        Self { seed, grain: None, route: Route::default(), fractions: Vec::new(), ..self.clone() }
+    }
+
     pub fn age(&self) -> Duration {
         self.asked.elapsed().unwrap_or_default().clamp(self.age_at_round, self.age_at_round + LONGEST_MOVE)
     }

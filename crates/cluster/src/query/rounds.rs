@@ -30,7 +30,7 @@ use super::route::Route;
 
 /// An analyst may judge by other groups than those that are estimated to be the largest, and so need a little more.
 /// Rounds stay small until the error is this far inside the target.
-const BEYOND_DOUBT: f64 = 0.8;
+pub(super) const BEYOND_DOUBT: f64 = 0.8;
 
 /// A stage reads one more small round for each such time that the last stage was kept waiting.
 const WAIT_FOR_A_ROUND: Duration = Duration::from_millis(25);

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::analysis::Analysis;
+use super::nested::{Nested, Outer};
 use super::online::Online;
 use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
@@ -38,6 +39,8 @@ pub(super) struct Run {
     pub publisher: Publisher,
     pub interest: SharedInterest,
     pub layouts: Layouts,
+    /// Present if this is only one block of a nested query.
+    pub outer: Option<Outer>,
 }
 
 pub(super) enum Ending {
@@ -59,6 +62,9 @@ impl Run {
             Query::Reads { analyze: true, .. } => self.publisher.withhold_estimates(),
             Query::Reads { reading: Reading::Exact(plan), .. } if !plan.inputs.is_empty() => {
                 self.publisher.notice(format!("This query has no estimates, because {}.", plan.reason));
+            }
+            Query::Reads { reading: Reading::Nested(plan), .. } if !plan.doubts.is_empty() => {
+                self.publisher.notice(format!("The column {}.", plan.doubts.join(". The column ")));
             }
             Query::Reads { .. } | Query::Writes(_) => {}
         }
@@ -137,14 +143,16 @@ impl Run {
             }
         });
         let ending = match reading {
-            Reading::Online(plan) => match self.converge(plan, &mut analysis).await {
-                Err(error) if outgrew_memory(&error) => Ending::Exact(self.spill().await?),
-                ending => ending?,
-            },
+            Reading::Online(plan) => self.converge(plan, &mut analysis).await,
+            Reading::Nested(plan) => Nested::new(self, plan, &mut analysis).converge().await,
             Reading::Exact(plan) => {
                 analysis.exact_only(plan);
-                Ending::Exact(self.exactly(plan, true).await?)
+                Ok(Ending::Exact(self.exactly(plan, true).await?))
             }
+        };
+        let ending = match ending {
+            Err(error) if outgrew_memory(&error) => Ending::Exact(self.spill().await?),
+            ending => ending?,
         };
         if matches!(ending, Ending::Exact(_)) {
             self.note_usable(&mut analysis);
@@ -195,7 +203,7 @@ impl Run {
     /// Only the first time counts.
     pub fn note_usable(&self, analysis: &mut Analysis) {
         let elapsed = self.publisher.elapsed();
-        if analysis.usable(elapsed, self.publisher.latest().rows_read) {
+        if analysis.usable(elapsed, self.publisher.latest().rows_read) && self.outer.is_none() {
             self.coordinator.queries.metrics.usable(elapsed);
         }
     }
@@ -259,6 +267,9 @@ fn outgrew_memory(error: &Error) -> bool {
 /// Here, and not at the end of `finish`, since most queries end by being dropped.
 impl Drop for Run {
     fn drop(&mut self) {
+        if self.outer.is_some() {
+            return;
+        }
         let last = self.publisher.latest();
         let state = if last.state.is_final() { last.state } else { State::Cancelled };
         let elapsed = self.publisher.elapsed();

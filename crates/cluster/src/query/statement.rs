@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Change, Definition, is_staging};
 use ballpark_error::{Error, Result};
-use ballpark_plan::{ExactPlan, OnlinePlan, Statement, Write};
+use ballpark_plan::{ExactPlan, NestedPlan, OnlinePlan, Statement, Write};
 
 use crate::{Caller, Coordinator, Role};
 
@@ -18,6 +18,7 @@ pub(super) enum Query {
 
 pub(super) enum Reading {
     Online(Arc<OnlinePlan>),
+    Nested(Arc<NestedPlan>),
     Exact(Box<ExactPlan>),
 }
 
@@ -28,6 +29,7 @@ impl Query {
             Self::Writes(_) => lines("result", []).schema(),
             Self::Reads { analyze: true, .. } => lines("analysis", []).schema(),
             Self::Reads { reading: Reading::Online(plan), .. } => plan.schema.clone(),
+            Self::Reads { reading: Reading::Nested(plan), .. } => plan.schema(),
             Self::Reads { reading: Reading::Exact(plan), .. } => plan.schema.clone(),
         }
     }
@@ -36,6 +38,7 @@ impl Query {
     pub fn estimated_columns(&self) -> Vec<bool> {
         match self {
             Self::Reads { reading: Reading::Online(plan), analyze: false } => plan.finish.estimated_columns(),
+            Self::Reads { reading: Reading::Nested(plan), analyze: false } => plan.estimated_columns.clone(),
             _ => vec![false; self.schema().fields().len()],
         }
     }
@@ -44,6 +47,7 @@ impl Query {
         let inputs = match self {
             Self::Answered(_) | Self::Writes(_) => return Vec::new(),
             Self::Reads { reading: Reading::Online(plan), .. } => &plan.recipe.inputs,
+            Self::Reads { reading: Reading::Nested(plan), .. } => &plan.inputs,
             Self::Reads { reading: Reading::Exact(plan), .. } => &plan.inputs,
         };
         inputs.iter().map(|input| input.alias.clone()).collect()
@@ -59,6 +63,9 @@ impl Coordinator {
         let outcome = match statement {
             Statement::Online(plan) => {
                 return Ok(Query::Reads { reading: Reading::Online(Arc::new(plan)), analyze });
+            }
+            Statement::Nested(plan) => {
+                return Ok(Query::Reads { reading: Reading::Nested(Arc::new(plan)), analyze });
             }
             Statement::Exact(plan) => {
                 return Ok(Query::Reads { reading: Reading::Exact(Box::new(plan)), analyze });

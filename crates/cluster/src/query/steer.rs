@@ -36,7 +36,8 @@ impl Helm {
 
     pub fn turn(&self, interest: Option<Interest>) -> Result<()> {
         if let Some(interest) = &interest {
-            let no_estimates = || Error::user("bad_request", "a query with no estimates cannot be focused");
+            let no_estimates =
+                || Error::user("bad_request", "only an estimated query with one aggregation can be focused");
             interest.check(&self.plan.as_ref().ok_or_else(no_estimates)?.finish)?;
         }
         *self.interest.lock() = interest;

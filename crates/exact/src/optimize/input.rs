@@ -17,8 +17,8 @@ use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Projection, TableScan,
 use datafusion::physical_plan::ExecutionPlan;
 
 use super::estimate::{Below, Column, Estimate, Source};
-use super::scanned;
 use super::selectivity::as_range;
+use super::{Materialized, scanned};
 use crate::scan::{Condition, KeyFilter, Scan, ScanExec};
 
 /// A key filter that lets more of the rows through costs more than it saves.
@@ -62,6 +62,11 @@ pub fn with_inputs(plan: &ExactPlan) -> Result<LogicalPlan> {
                 identity: Vec::new(),
             };
             Ok(Transformed::yes(input.into_plan()))
+        }
+        LogicalPlan::TableScan(scan) if let Some(rows) = plan.given_to(scan) => {
+            let rows = scan.projection.as_ref().map_or(Ok(rows.clone()), |columns| rows.project(columns))?;
+            let rows = Materialized::given(&rows, plan.row_bytes)?;
+            Ok(Transformed::yes(Arc::new(rows).into_plan(&scan.projected_schema)))
         }
         _ => Ok(Transformed::no(node)),
     };

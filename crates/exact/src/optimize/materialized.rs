@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
+use arrow::array::RecordBatch;
 use arrow::compute::BatchCoalescer;
 use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
@@ -20,6 +21,8 @@ use crate::scan::{KeyFilter, compacted};
 /// Fewer rows cost too little to be worth a key filter, and so does one that keeps more of them.
 const LEAST_FILTERED_ROWS: f64 = 2000.0;
 const MOST_PASSING: f64 = 0.5;
+const BATCH_ROWS: usize = 8 << 10;
+const BATCH_BYTES: usize = 4 << 20;
 
 #[derive(Debug)]
 pub struct Materialized {
@@ -36,6 +39,16 @@ impl Materialized {
     /// What was `expected` of the rows is kept wherever they cannot cheaply say better.
     pub fn new(rows: Batches, expected: Estimate) -> Self {
         Self::named(rand::random(), rows, expected)
+    }
+
+    /// Rows that came with the plan. Each step may hold `row_bytes` for each.
+    pub fn given(rows: &RecordBatch, row_bytes: usize) -> Result<Self> {
+        let (count, step) = (rows.num_rows(), (BATCH_BYTES / row_bytes.max(1)).clamp(1, BATCH_ROWS));
+        let batches =
+            (0..count).step_by(step).map(|first| compacted(&rows.slice(first, step.min(count - first))));
+        let columns = rows.columns().iter().map(|values| Column::unknown(values.data_type(), count as f64));
+        let expected = Estimate { columns: columns.collect(), ..Estimate::default() };
+        Ok(Self::new(Batches::new(rows.schema(), batches.collect::<Result<_, _>>()?), expected))
     }
 
     fn named(id: u64, rows: Batches, expected: Estimate) -> Self {

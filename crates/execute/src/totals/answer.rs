@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use arrow::array::Array;
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Estimator, OneSided, Sampling, TwoSided, UnitShape, Width};
+use ballpark_estimate::{Estimator, OneSided, Sample, Sampling, TwoSided, UnitShape, Width};
 use ballpark_plan::Side::{Left, Right};
-use ballpark_plan::{Answer, Asked, Groups, KeyOfAGroup, OnlinePlan, Recipe, Side, Stop};
+use ballpark_plan::{Answer, Asked, Groups, KeyOfAGroup, OnlinePlan, Recipe, Sampled, Side, Stop};
 
 use super::{Counts, Spread, Total, Totals};
 use crate::lineage::multiplying_sides;
@@ -93,6 +93,17 @@ impl Totals {
             // However certain such groups are, those that have not been met may be as large.
             answer.error = answer.error.filter(|error| error.stated > CERTAIN || !extent.ahead.is_empty());
         }
+        if let Some(margins) = self.replicates.as_deref().cloned() {
+            let sample = Sample {
+                margins,
+                distributions: self.distributions.clone(),
+                fraction: [f64::from(extent.pairs) / f64::from(sampling.pairs()), 1.0],
+                fractions: sample.fractions.iter().map(|&left| [left, 1.0]).collect(),
+                limits: plan.limits.clone(),
+                units: [sample.unit; 2],
+            };
+            answer.sampled = Some(Sampled::new(plan, &groups, sample, stop)?.into());
+        }
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         Ok((answer, contenders))
     }
@@ -134,7 +145,18 @@ impl Totals {
             units: [unit(Left, Right), unit(Right, Left)],
             blame: Default::default(),
         };
-        let answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
+        let mut answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
+        if plan.recipe.keeps_replicates {
+            let sample = Sample {
+                margins: margins.clone(),
+                distributions: Vec::new(),
+                fraction: fractions(None),
+                fractions: sample.fractions.to_vec(),
+                limits: plan.limits.clone(),
+                units: sample.units,
+            };
+            answer.sampled = Some(Sampled::new(plan, &groups, sample, stop)?.into());
+        }
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         let joined: f64 = Numbers::of(&groups.measures[0])?.floats().iter().sum();
         let partners = joined / self.counts[inputs[Left]].passed as f64;
@@ -144,18 +166,13 @@ impl Totals {
     /// What an ordinary row's partners can weigh, in the joins with all other inputs together.
     fn partners_but_in(&self, recipe: &Recipe, inputs: &[usize]) -> f64 {
         let others = self.counts.iter().enumerate().filter(|(input, _)| !inputs.contains(input));
-        // A lookup's own joins may repeat an outlier in every row of its key.
         let repeats_rows = |input: usize| {
             recipe
                 .lookups
                 .iter()
                 .any(|it| it.rows.driver() == input && !multiplying_sides(&it.rows).is_empty())
         };
-        let weight = |(input, counts): (usize, &Counts)| match repeats_rows(input) {
-            true => f64::from(counts.key_rows.max(1.0) * (1.0 + counts.excess)),
-            false => counts.key_weight(),
-        };
-        others.map(weight).product()
+        others.map(|(input, counts)| counts.key_weight(repeats_rows(input))).product()
     }
 
     /// Each group's value of the column that the query can be focused by.

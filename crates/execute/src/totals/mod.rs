@@ -41,9 +41,11 @@ pub struct Counts {
 }
 
 impl Counts {
-    /// What the partners of an ordinary row can weigh in this input.
-    pub fn key_weight(&self) -> f64 {
-        f64::from(self.key_rows.max(1.0) + self.excess)
+    /// What the partners of an ordinary row can weigh in this input. Where its own joins repeat its rows, an outlier
+    /// may be in every row of its key.
+    pub fn key_weight(&self, repeats: bool) -> f64 {
+        let rows = self.key_rows.max(1.0);
+        f64::from(rows + self.excess * if repeats { rows } else { 1.0 })
     }
 
     pub(crate) fn add_all(ours: &mut [Self], theirs: &[Self]) {
@@ -70,6 +72,7 @@ pub struct Partial {
     /// The groups' keys, then their measures.
     columns: Bytes,
     spread: Spread,
+    replicates: Option<Box<Margins>>,
     distributions: Vec<Histograms>,
 }
 
@@ -77,6 +80,8 @@ pub struct Totals {
     keys: Keys,
     measures: Vec<Total>,
     spread: Spread,
+    /// Beside the moments of one side, if the recipe asks. Two sides have their margins anyway.
+    pub(crate) replicates: Option<Box<Margins>>,
     pub(crate) distributions: Vec<Histograms>,
     counts: Vec<Counts>,
 }
@@ -105,6 +110,8 @@ impl Totals {
                 None => Spread::OneSide(Moments::new(recipe.measures.len())),
                 Some(_) => Spread::TwoSides(Margins::new(recipe.measures.len())),
             },
+            replicates: (recipe.keeps_replicates && recipe.shuffled().is_none())
+                .then(|| Margins::new(recipe.measures.len()).into()),
             distributions: vec![Histograms::default(); recipe.distributions.len()],
             counts: vec![Counts::default(); recipe.inputs.len()],
         })
@@ -140,6 +147,11 @@ impl Totals {
             (Spread::Needless, Spread::Needless) => {}
             _ => return Err(foreign()),
         }
+        match (&mut self.replicates, &partial.replicates) {
+            (Some(ours), Some(theirs)) if ours.fits(theirs, groups) => ours.merge(theirs, &ids),
+            (None, None) => {}
+            _ => return Err(foreign()),
+        }
         for (ours, theirs) in self.distributions.iter_mut().zip(&partial.distributions) {
             ours.merge(theirs, &ids);
         }
@@ -156,6 +168,7 @@ impl Totals {
             columns: pack(&columns, self.groups())?,
             counts: self.counts,
             spread: self.spread,
+            replicates: self.replicates,
             distributions: self.distributions,
         })
     }
@@ -176,7 +189,8 @@ impl Totals {
             Spread::TwoSides(margins) => margins.bytes_of_a_group(),
             Spread::Needless => 0,
         };
-        spread + size_of::<i128>() * self.measures.len()
+        let replicates = self.replicates.as_deref().map_or(0, Margins::bytes_of_a_group);
+        spread + replicates + size_of::<i128>() * self.measures.len()
     }
 
     /// For each input.
@@ -185,7 +199,7 @@ impl Totals {
     }
 
     pub(crate) fn keep_only_sums(&mut self) {
-        self.spread = Spread::Needless;
+        (self.spread, self.replicates) = (Spread::Needless, None);
     }
 
     /// Adds joined rows with no regard for their slices.
@@ -239,6 +253,7 @@ impl Totals {
             Spread::TwoSides(margins) => margins.grow(self.keys.len()),
             Spread::Needless => {}
         }
+        self.replicates.iter_mut().for_each(|replicates| replicates.grow(self.keys.len()));
         self.distributions.iter_mut().for_each(|histograms| histograms.grow(self.keys.len()));
         for total in &mut self.measures {
             if let Total::Sum(sums) = total {

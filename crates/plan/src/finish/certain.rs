@@ -7,9 +7,9 @@ use ballpark_estimate::Ends;
 use datafusion::logical_expr::Operator;
 
 use super::Aggregate;
-use super::formula::{Curve, Node};
+use super::formula::{Curve, Node, Test, holds};
 
-const ANYTHING: Ends = (f64::NEG_INFINITY, f64::INFINITY);
+pub const ANYTHING: Ends = (f64::NEG_INFINITY, f64::INFINITY);
 /// These bounds are worked out in floats, and the exact answer may not be.
 const ROUNDING: f64 = 1e-12;
 
@@ -17,9 +17,21 @@ type Counted<'a> = &'a dyn Fn(usize) -> f64;
 type Given<'a> = &'a dyn Fn(usize) -> Option<f64>;
 
 /// `counted` gives the group's total of a measure over the rows that have been read.
-pub fn ends(node: &Node, counted: Counted, given: Given) -> Ends {
-    let of = |node| ends(node, counted, given);
+pub fn ends(node: &Node, counted: Counted, given: Given, operands: &dyn Fn(usize) -> Ends) -> Ends {
+    let of = |node| ends(node, counted, given, operands);
     match node {
+        Node::Operand(at) | Node::OperandOrZero(at) => operands(*at),
+        &Node::Extreme { given: at, limit, is_max } => match (given(at), is_max) {
+            (None, _) => ANYTHING,
+            (Some(seen), true) => (seen, limit.map_or(ANYTHING.1, |limit| limit.max(seen))),
+            (Some(seen), false) => (limit.map_or(ANYTHING.0, |limit| limit.min(seen)), seen),
+        },
+        Node::Choice { test, then, otherwise } if let Test::Sign(op, Node::Given(at)) = **test => {
+            match given(at).and_then(|difference| holds(op, difference)) {
+                Some(true) => of(then),
+                _ => otherwise.as_deref().map_or(ANYTHING, of),
+            }
+        }
         Node::Given(at) => given(*at).map_or(ANYTHING, |value| hull([value])),
         Node::Aggregate(Aggregate::Count(count)) => (counted(*count), f64::INFINITY),
         &Node::Aggregate(Aggregate::Sum { sum, scale, ends: (low, high), .. }) => {

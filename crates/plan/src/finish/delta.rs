@@ -10,7 +10,7 @@
 //! No interval goes beyond [what is certain](super::certain), and those bounds are stated where there is no other.
 
 use arrow::array::{Array, Float64Array};
-use ballpark_estimate::{Estimator, Width};
+use ballpark_estimate::{Ends, Estimator, Width};
 use datafusion::logical_expr::Operator;
 
 use super::formula::{Curve, Formula, Node, Test, holds};
@@ -31,6 +31,34 @@ pub struct Cell {
 }
 
 impl Cell {
+    /// So far to either side of `estimate`, but not beyond the ends that are certain.
+    pub fn around(estimate: f64, half: Option<Width>, (least, most): Ends) -> Self {
+        let half = half.filter(|half| half.stated > 0.0);
+        let (value, reach) = (estimate.max(least).min(most), half.map_or(f64::INFINITY, |half| half.stated));
+        // No estimate lies outside true bounds, so these are in error, and so may be all that they share.
+        if (value - estimate).abs() > ROUNDING * (1.0 + value.abs()) || !estimate.is_finite() {
+            return Self { value: Some(estimate), ..Self::default() };
+        }
+        let (low, high) = ((estimate - reach).max(least).min(value), (estimate + reach).min(most).max(value));
+        Self {
+            value: Some(value),
+            low: low.is_finite().then_some(low),
+            high: high.is_finite().then_some(high),
+            widening: (high - low) / 2.0 * half.map_or(1.0, |half| 1.0 - half.measured / half.stated),
+        }
+    }
+
+    /// Both ends may round to one number, which would claim a certainty that the sample does not have.
+    pub fn rounded(self, step: f64, round: fn(f64) -> f64) -> Self {
+        let to_step = |value: f64| rounded(value, step, round);
+        Self {
+            value: self.value.map(to_step),
+            low: self.low.map(|low| low.min(to_step(low))),
+            high: self.high.map(|high| high.max(to_step(high))),
+            ..self
+        }
+    }
+
     pub fn relative_half_width(&self) -> Option<Width> {
         let half = (self.high? - self.low?) / 2.0;
         let size = if half == 0.0 { 1.0 } else { self.value?.abs() };
@@ -41,27 +69,42 @@ impl Cell {
 
 pub struct Evidence<'a> {
     pub estimator: &'a dyn Estimator,
-    /// By row.
-    pub confidences: &'a [Confidence],
     /// For each measure, each group's total over the rows that have been read.
     pub counted: &'a [Float64Array],
     /// The values of [`Formula::given`], by row.
-    pub given: Vec<Float64Array>,
+    pub given: &'a [Float64Array],
+    /// In an outer query, these take the place of the measures.
+    pub operands: &'a [Operand],
+}
+
+/// What a formula needs of an estimate that it takes in. The estimator knows the rest.
+#[derive(Clone, Copy)]
+pub struct Operand {
+    pub value: Option<f64>,
+    pub slack: f64,
+    pub ends: Ends,
 }
 
 impl Evidence<'_> {
-    pub fn cell(&self, formula: &Formula, row: usize, group: usize) -> Cell {
-        Site { evidence: self, row, group }.cell(&formula.root)
+    pub fn cell(&self, formula: &Formula, row: usize, group: usize, confidence: Confidence) -> Cell {
+        Site { evidence: self, row, group, confidence }.cell(&formula.root)
+    }
+
+    /// For a step that goes on from it. With it comes what is certain of it.
+    pub fn point(&self, node: &Node, row: usize, confidence: f64) -> Option<(Point, Ends)> {
+        let confidence = Confidence { of_means: confidence, of_totals: confidence };
+        let site = Site { evidence: self, row, group: row, confidence };
+        Some((site.point(node).filter(|point| point.value.is_finite())?, site.ends(node)))
     }
 }
 
 /// A value, and how it moves with the measures.
 #[derive(Clone)]
-struct Point {
-    value: f64,
-    gradient: Vec<f64>,
+pub struct Point {
+    pub value: f64,
+    pub gradient: Vec<f64>,
     /// How far it may be off besides, by rounding or as a percentile. Infinite where the gradient is not to be trusted.
-    slack: f64,
+    pub slack: f64,
 }
 
 impl Point {
@@ -102,25 +145,18 @@ struct Site<'a> {
     evidence: &'a Evidence<'a>,
     row: usize,
     group: usize,
+    confidence: Confidence,
 }
 
 impl Site<'_> {
     fn cell(&self, node: &Node) -> Cell {
         match node {
-            Node::Extreme { given, limit, is_max } => {
-                let seen = self.given(*given);
-                let limit = seen
-                    .zip(*limit)
-                    .map(|(seen, limit)| if *is_max { limit.max(seen) } else { limit.min(seen) });
-                if *is_max {
-                    Cell { value: seen, low: seen, high: limit, widening: 0.0 }
-                } else {
-                    Cell { value: seen, low: limit, high: seen, widening: 0.0 }
-                }
-            }
+            Node::Extreme { given, .. } => self
+                .given(*given)
+                .map_or_else(Cell::default, |seen| Cell::around(seen, None, self.ends(node))),
             &Node::Aggregate(Aggregate::Percentile { distribution, p }) => {
-                let Evidence { estimator, confidences, .. } = self.evidence;
-                let found = estimator.percentile(self.group, distribution, p, confidences[self.row].of_means);
+                let found =
+                    self.evidence.estimator.percentile(self.group, distribution, p, self.confidence.of_means);
                 found.map_or_else(Cell::default, |it| Cell {
                     value: Some(it.value),
                     low: it.low,
@@ -128,51 +164,27 @@ impl Site<'_> {
                     widening: 0.0,
                 })
             }
-            // Both ends may round to one number, which would claim a certainty that the sample does not have.
-            Node::Round { value, step, round } => {
-                let (cell, to_step) = (self.cell(value), |value: f64| rounded(value, *step, *round));
-                Cell {
-                    value: cell.value.map(to_step),
-                    low: cell.low.map(|low| low.min(to_step(low))),
-                    high: cell.high.map(|high| high.max(to_step(high))),
-                    ..cell
-                }
-            }
-            _ => {
-                let Some(point) = self.point(node).filter(|point| point.value.is_finite()) else {
-                    return Cell::default();
-                };
-                let half = self.half_width(&point).filter(|half| half.stated > 0.0);
-                let (least, most) =
-                    certain::ends(node, &|measure| self.evidence.counted[measure].value(self.group), &|at| {
-                        self.given(at)
-                    });
-                let (value, reach) =
-                    (point.value.max(least).min(most), half.map_or(f64::INFINITY, |half| half.stated));
-                // No estimate lies outside true bounds, so these are in error, and so may be all that they share.
-                if (value - point.value).abs() > ROUNDING * (1.0 + value.abs()) {
-                    return Cell { value: Some(point.value), ..Cell::default() };
-                }
-                let (low, high) =
-                    ((point.value - reach).max(least).min(value), (point.value + reach).min(most).max(value));
-                Cell {
-                    value: Some(value),
-                    low: low.is_finite().then_some(low),
-                    high: high.is_finite().then_some(high),
-                    widening: (high - low) / 2.0 * half.map_or(1.0, |half| 1.0 - half.measured / half.stated),
-                }
-            }
+            Node::Round { value, step, round } => self.cell(value).rounded(*step, *round),
+            _ => match self.point(node).filter(|point| point.value.is_finite()) {
+                Some(point) => Cell::around(point.value, self.half_width(&point), self.ends(node)),
+                None => Cell::default(),
+            },
         }
     }
 
+    fn ends(&self, node: &Node) -> Ends {
+        let Evidence { counted, operands, .. } = self.evidence;
+        let counted = |measure: usize| counted[measure].value(self.group);
+        certain::ends(node, &counted, &|at| self.given(at), &|at| operands[at].ends)
+    }
+
     fn half_width(&self, point: &Point) -> Option<Width> {
-        let Evidence { estimator, confidences, .. } = self.evidence;
         let sampling = if point.is_constant() {
             Width::default()
         } else {
-            let Confidence { of_means, of_totals } = confidences[self.row];
+            let Confidence { of_means, of_totals } = self.confidence;
             let confidence = if of_means == of_totals || self.is_mean(point) { of_means } else { of_totals };
-            estimator.half_width(self.group, &point.gradient, confidence)?
+            self.evidence.estimator.half_width(self.group, &point.gradient, confidence)?
         };
         Some(sampling.map(|half| half + point.slack)).filter(|half| half.stated.is_finite())
     }
@@ -196,12 +208,22 @@ impl Site<'_> {
     }
 
     fn constant(&self, value: f64) -> Point {
-        Point { value, gradient: vec![0.0; self.evidence.counted.len()], slack: 0.0 }
+        Point {
+            value,
+            gradient: vec![0.0; self.evidence.counted.len() + self.evidence.operands.len()],
+            slack: 0.0,
+        }
     }
 
     fn total(&self, measure: usize) -> Point {
         let mut point = self.constant(self.evidence.estimator.total(self.group, measure));
         point.gradient[measure] = 1.0;
+        point
+    }
+
+    fn operand(&self, at: usize, value: f64) -> Point {
+        let mut point = Point { slack: self.evidence.operands[at].slack, ..self.constant(value) };
+        point.gradient[at] = 1.0;
         point
     }
 
@@ -218,7 +240,14 @@ impl Site<'_> {
                 Point { slack, ..self.constant(value) }
             }
             Node::Aggregate(aggregate) => self.aggregate(aggregate)?,
-            Node::Mean(parts) => self.point(&parts[0])?.apply(Operator::Divide, self.point(&parts[1])?),
+            &Node::Operand(at) => self.evidence.operands[at].value.map(|value| self.operand(at, value))?,
+            &Node::OperandOrZero(at) => self.operand(at, self.evidence.operands[at].value.unwrap_or(0.0)),
+            Node::Mean(parts) => {
+                // A count of rows has no slack, but a count of groups may.
+                let count = self.point(&parts[1])?;
+                let trusted = count.slack <= NEARLY_STRAIGHT * count.value;
+                self.point(&parts[0])?.apply(Operator::Divide, count).trusted_if(trusted)
+            }
             Node::Binary(op, operands) => {
                 let (left, right) = (self.point(&operands[0])?, self.point(&operands[1])?);
                 let trusted = *op != Operator::Divide || self.is_within(&right, NEARLY_STRAIGHT);
@@ -302,7 +331,7 @@ impl Site<'_> {
     }
 }
 
-fn rounded(value: f64, step: f64, round: fn(f64) -> f64) -> f64 {
+pub fn rounded(value: f64, step: f64, round: fn(f64) -> f64) -> f64 {
     if step < 1.0 {
         round(value * step.recip().round()) / step.recip().round()
     } else {

@@ -26,6 +26,10 @@ pub enum Node {
         is_max: bool,
     },
     Aggregate(Aggregate),
+    /// An estimate that an earlier step of an outer query has made.
+    Operand(usize),
+    /// The same, or zero while there is none.
+    OperandOrZero(usize),
     Binary(Operator, Box<[Node; 2]>),
     /// A quotient by the count of its own rows, which is never near zero where there is a sum at all.
     Mean(Box<[Node; 2]>),
@@ -61,7 +65,7 @@ pub enum Test {
 }
 
 impl Formula {
-    /// `None` if no interval can be carried through `expr`.
+    /// `None` if no interval can be carried through `expr`. With no `aggregates`, those of the outline are operands.
     pub fn of(expr: &Expr, outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Option<Self> {
         let mut reader = Reader { outline, aggregates, scope, given: Vec::new(), budget: 1_000 };
         Some(Self { root: reader.read(expr)?, given: reader.given })
@@ -104,14 +108,16 @@ impl Reader<'_> {
         }
         Some(match (expr, Kernel::called_by(expr)) {
             (Expr::Column(_), _) => {
-                match self.aggregates[self.outline.aggregates.iter().position(|it| it == expr)?] {
-                    Aggregate::Min { floor, .. } => {
+                let at = self.outline.aggregates.iter().position(|it| it == expr)?;
+                match self.aggregates.get(at) {
+                    None => Node::Operand(at),
+                    Some(&Aggregate::Min { floor, .. }) => {
                         Node::Extreme { given: self.give(expr)?, limit: floor, is_max: false }
                     }
-                    Aggregate::Max { ceiling, .. } => {
+                    Some(&Aggregate::Max { ceiling, .. }) => {
                         Node::Extreme { given: self.give(expr)?, limit: ceiling, is_max: true }
                     }
-                    ref other => Node::Aggregate(other.clone()),
+                    Some(other) => Node::Aggregate(other.clone()),
                 }
             }
             (Expr::Cast(cast), _) => {
@@ -175,6 +181,15 @@ impl Reader<'_> {
     }
 
     fn choice(&mut self, case: &Case) -> Option<Node> {
+        if let ([(test, then)], Some(otherwise)) = (&case.when_then_expr[..], &case.else_expr)
+            && let (Expr::IsNotNull(tested), None, []) = (&**test, &case.expr, self.aggregates)
+            && self.scope.span(otherwise) == Some((0.0, 0.0))
+            && otherwise.as_literal().is_some()
+            && let (Some(Node::Operand(a)), Some(Node::Operand(b))) = (self.read(tested), self.read(then))
+            && a == b
+        {
+            return Some(Node::OperandOrZero(a));
+        }
         let nothing = lit(ScalarValue::Float64(None));
         let mut node = self.read(case.else_expr.as_deref().unwrap_or(&nothing))?;
         for (test, then) in case.when_then_expr.iter().rev() {

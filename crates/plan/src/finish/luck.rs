@@ -15,8 +15,9 @@ use arrow::array::{Array, Float64Array};
 use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_estimate::Estimator;
+use datafusion::common::ExprSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 use itertools::{Itertools, izip};
 
 use super::delta::Cell;
@@ -26,9 +27,9 @@ use crate::Scalar;
 use crate::online::{Outline, Scope};
 
 /// Groups within so many half-widths of each other may be equal: the winner of thousands is that far ahead.
-const REACH: f64 = 2.0;
+pub const REACH: f64 = 2.0;
 /// LIMIT picks its number whatever happens, but a group may pass a HAVING by the luck of one run in many.
-const PASSING_BY_LUCK: f64 = 1.5;
+pub const PASSING_BY_LUCK: f64 = 1.5;
 
 /// A lead of so many half-widths owes nothing to luck.
 const CLEAR_LEAD: f64 = 1.5;
@@ -80,28 +81,33 @@ impl Criterion {
 impl Threshold {
     /// Those in HAVING and in ORDER BY.
     pub fn all(outline: &Outline, aggregates: &[Aggregate], scope: &Scope) -> Vec<Self> {
-        let float =
-            |side: &Expr| scope.type_of(side).is_numeric().then(|| cast(side.clone(), DataType::Float64));
-        let of = |test: &Expr| {
-            let compared = match test {
-                Expr::BinaryExpr(compare) if holds(compare.op, 0.0).is_some() => {
-                    float(&compare.left)? - float(&compare.right)?
-                }
-                Expr::InList(list) => float(&list.expr)?,
-                _ => return None,
-            };
-            let criterion = Criterion::of(&compared, outline, aggregates, scope)?;
-            Some(Self { passes: scope.bind(test, &outline.layout()).ok()?, criterion })
-        };
-        let mut thresholds = Vec::new();
-        let mut note = |expr: &Expr| {
-            thresholds.extend(of(expr));
-            Ok(TreeNodeRecursion::Continue)
-        };
         let picking = outline.having.iter().chain(outline.order.iter().map(|by| &by.expr));
-        picking.for_each(|expr| drop(expr.apply(&mut note)));
-        thresholds
+        let of = |(test, compared): (Expr, Expr)| {
+            let criterion = Criterion::of(&compared, outline, aggregates, scope)?;
+            Some(Self { passes: scope.bind(&test, &outline.layout()).ok()?, criterion })
+        };
+        picking.flat_map(|expr| comparisons(expr, scope)).filter_map(of).collect()
     }
+}
+
+/// The comparisons of numbers in `expr`, each with a number on which its outcome depends.
+pub fn comparisons(expr: &Expr, schema: &dyn ExprSchema) -> Vec<(Expr, Expr)> {
+    let float = |side: &Expr| {
+        side.get_type(schema).is_ok_and(|of| of.is_numeric()).then(|| cast(side.clone(), DataType::Float64))
+    };
+    let compared = |test: &Expr| match test {
+        Expr::BinaryExpr(compare) if holds(compare.op, 0.0).is_some() => {
+            Some(float(&compare.left)? - float(&compare.right)?)
+        }
+        Expr::InList(list) => float(&list.expr),
+        _ => None,
+    };
+    let mut found = Vec::new();
+    _ = expr.apply(|test| {
+        found.extend(compared(test).map(|number| (test.clone(), number)));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found
 }
 
 /// The confidence that each of `rows` needs for its intervals to hold as often as `confidence` says.
@@ -166,10 +172,10 @@ pub fn confidences(
 }
 
 /// Some groups' values of a criterion, in order.
-struct Crowd(Vec<f64>);
+pub struct Crowd(Vec<f64>);
 
 impl Crowd {
-    fn new(values: &Float64Array, groups: &[u32], stop: Stop) -> Result<Self> {
+    pub fn new(values: &Float64Array, groups: &[u32], stop: Stop) -> Result<Self> {
         let known = groups.iter().filter(|&&group| values.is_valid(group as usize));
         let mut values: Vec<f64> = known.map(|&group| values.value(group as usize)).collect();
         values.retain(|value| !value.is_nan());
@@ -194,7 +200,7 @@ impl Crowd {
     }
 
     /// How much less often an interval may miss, for one of ours that was picked over `others`.
-    fn odds(&self, others: &Self, value: f64, reach: Option<f64>) -> f64 {
+    pub fn odds(&self, others: &Self, value: f64, reach: Option<f64>) -> f64 {
         (self.near(value, reach).max(1.0) / others.near(value, reach)).min(1.0)
     }
 }

@@ -11,6 +11,8 @@ mod formula;
 mod interest;
 mod luck;
 mod order;
+pub(crate) mod outer;
+mod sampled;
 mod view;
 
 use std::sync::Arc;
@@ -31,6 +33,8 @@ use delta::Cell;
 use formula::Formula;
 pub use interest::{Interest, Largest};
 use luck::{Criterion, Threshold};
+pub(crate) use sampled::MOST_GROUPS;
+pub use sampled::Sampled;
 use view::View;
 
 const MOST_CONTENDERS: usize = 64;
@@ -58,6 +62,14 @@ pub struct Groups {
     pub measures: Vec<ArrayRef>,
 }
 
+impl Groups {
+    /// The measures as floats.
+    fn counted(&self) -> Result<Vec<Float64Array>> {
+        let floats = |totals| Ok(cast(totals, &DataType::Float64)?.as_primitive::<Float64Type>().clone());
+        self.measures.iter().map(|totals| floats(totals.as_ref())).collect()
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Answer {
     /// Estimated columns are `Float64`.
@@ -71,6 +83,8 @@ pub struct Answer {
     /// The groups that may yet prove to be among the largest, by index, each with its worst relative half-width.
     /// Empty if they are too many to tell apart.
     pub contenders: Vec<(u32, Option<Width>)>,
+    /// All the groups, for an outer query to go on from, if the recipe keeps replicates.
+    pub sampled: Option<Arc<Sampled>>,
 }
 
 /// NULL means unbounded.
@@ -87,6 +101,7 @@ impl Answer {
             error: Some(Width::default()),
             groups: rows.num_rows(),
             contenders: Vec::new(),
+            sampled: None,
             rows,
         }
     }
@@ -115,6 +130,13 @@ enum Output {
     Smooth(Scalar, Formula),
     /// Of the aggregates, but in a way that no interval can be carried through.
     Rough(Scalar),
+}
+
+impl Output {
+    fn scalar(&self) -> &Scalar {
+        let (Self::Certain(scalar) | Self::Smooth(scalar, _) | Self::Rough(scalar)) = self;
+        scalar
+    }
 }
 
 impl Finish {
@@ -188,10 +210,11 @@ impl Finish {
                 view.largest(&rows, |group| sizes.as_primitive::<Float64Type>().value(group), usize::MAX)?;
         }
         let rows = self.ordered(&view, rows, self.fetch)?;
-        let columns = self.outputs.iter().zip(self.schema.fields()).map(|(output, field)| {
-            let (Output::Certain(scalar) | Output::Smooth(scalar, _) | Output::Rough(scalar)) = output;
-            widen(&view.evaluate(scalar, &rows)?, field.data_type())
-        });
+        let columns = self
+            .outputs
+            .iter()
+            .zip(self.schema.fields())
+            .map(|(output, field)| widen(&view.evaluate(output.scalar(), &rows)?, field.data_type()));
         Ok(Answer::exact(RecordBatch::try_new(self.schema.clone(), columns.try_collect()?)?))
     }
 
@@ -202,9 +225,7 @@ impl Finish {
         &Asked { confidence, max_rows, largest, ref interest }: &Asked,
         stop: Stop,
     ) -> Result<Answer> {
-        let floats =
-            |totals| cast(totals, &DataType::Float64).map(|it| it.as_primitive::<Float64Type>().clone());
-        let counted: Vec<_> = groups.measures.iter().map(|totals| floats(totals.as_ref())).try_collect()?;
+        let counted = groups.counted()?;
         let view = View { finish: self, groups, estimator: Some(estimator), counted: &counted, stop };
         let passing = self.passing(&view)?;
         let returned = self.returned(&view, estimator, passing.clone())?;
@@ -252,7 +273,7 @@ impl Finish {
         let contenders =
             rivals.map_or_else(Vec::new, |_| rows[shown.len()..].iter().copied().zip(errors).collect());
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
-        Ok(Answer { rows, bounds, error, groups: count, contenders })
+        Ok(Answer { rows, bounds, error, groups: count, contenders, sampled: None })
     }
 
     /// Those of `rows` that OFFSET and LIMIT leave.

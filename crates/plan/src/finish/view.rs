@@ -65,10 +65,10 @@ impl View<'_> {
         rows: &[u32],
         confidences: &[Confidence],
     ) -> Result<Vec<Cell>> {
-        let given = formula.given.iter().map(|scalar| self.floats(scalar, rows)).try_collect()?;
-        let evidence = Evidence { estimator, confidences, counted: self.counted, given };
+        let given: Vec<_> = formula.given.iter().map(|scalar| self.floats(scalar, rows)).try_collect()?;
+        let evidence = Evidence { estimator, counted: self.counted, given: &given, operands: &[] };
         let cell = |(row, &group): (usize, &u32)| {
-            (self.stop)().map(|()| evidence.cell(formula, row, group as usize))
+            (self.stop)().map(|()| evidence.cell(formula, row, group as usize, confidences[row]))
         };
         rows.iter().enumerate().map(cell).collect()
     }

@@ -63,6 +63,7 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
         distributions,
         sizings: Vec::new(),
         partitions: scope.partitions,
+        keeps_replicates: false,
     };
     match &sums.counted_key {
         Some(key) => by_key(recipe, scope.bind(key, &layout)?, sums),

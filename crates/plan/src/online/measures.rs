@@ -193,7 +193,7 @@ fn is_key_or_null(value: &Expr, chain: &Chain, scope: &Scope) -> bool {
 }
 
 /// A key is computed, as a year or a price band is, in order to have few values.
-fn expected_values(key: &Expr, scope: &Scope) -> f64 {
+pub fn expected_values(key: &Expr, scope: &Scope) -> f64 {
     let is_known = scope.stored(scope.uncast(key)).is_some() || Monotone::of(key, scope).is_some();
     distinct(key, scope).min(if is_known { f64::MAX } else { 30.0 })
 }

@@ -17,6 +17,7 @@ mod algebra;
 mod bulks;
 mod chain;
 mod design;
+mod domain;
 mod ends;
 mod explain;
 mod facts;
@@ -36,6 +37,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Error;
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -46,8 +48,9 @@ use crate::sql::Reference;
 use crate::{Expected, Finish, Input, KeyOfAGroup, OnlinePlan, Source};
 use chain::Chain;
 use design::Design;
+pub use domain::Domain;
 use flatten::Query;
-pub use flatten::{Outline, constants};
+pub use flatten::{Outline, SUBQUERY, constants, reason_against, substitute};
 use measures::Sums;
 use projection::Substitution;
 pub use projection::{defined_by, wishes};
@@ -55,6 +58,7 @@ pub use ranges::segments_of;
 pub use scope::Scope;
 
 /// Why a query cannot be estimated, as a clause.
+#[derive(Clone)]
 pub struct Obstacle(pub String);
 
 pub type Planned<T> = Result<T, Obstacle>;
@@ -66,6 +70,12 @@ pub fn obstacle<T>(reason: impl Into<String>) -> Planned<T> {
 impl From<Error> for Obstacle {
     fn from(error: Error) -> Self {
         Self(format!("one of its expressions cannot be sampled ({error})"))
+    }
+}
+
+impl From<ArrowError> for Obstacle {
+    fn from(error: ArrowError) -> Self {
+        Error::from(error).into()
     }
 }
 
@@ -128,6 +138,9 @@ fn laid_out(
             .is_some_and(|(input, _)| !scope.facts(input).optional),
         KeyOfAGroup::Filtered => true,
     });
+    let domains = query.groups.iter().map(|key| Domain::of(key, &scope)).collect();
+    let most_values =
+        query.groups.iter().map(|key| measures::expected_values(key, &scope)).fold(1.0, f64::max);
     let (mut sums, aggregates) = Sums::of(&query.groups, &query.aggregates, &chain, &scope)?;
     let expected = Expected {
         groups: query.groups.iter().map(|key| ranges::distinct(key, &scope)).product(),
@@ -157,6 +170,8 @@ fn laid_out(
         second_pass: None,
         key_of_a_group,
         expected,
+        domains,
+        most_values,
     };
     let cost = projection::cost(&plan, are_keys_long);
     Ok((plan, cost))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use ballpark_catalog::{Selection, Table};
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Column, ExprSchema, plan_datafusion_err};
+use datafusion::common::{Column, DFSchema, ExprSchema, plan_datafusion_err};
 use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
 use itertools::Itertools;
 
@@ -250,6 +250,13 @@ impl Scope {
             }
             _ => None,
         }
+    }
+
+    /// Of these bare columns.
+    pub fn schema_of(&self, columns: &[Expr]) -> Planned<DFSchema> {
+        let fields =
+            columns.iter().filter_map(|column| self.field_from_column(column.try_as_col()?).ok().cloned());
+        Ok(DFSchema::from_unqualified_fields(fields.collect(), HashMap::new())?)
     }
 
     /// `expr` over rows whose columns are `layout`.

@@ -40,6 +40,7 @@ pub struct Library {
     pub analyzer: Analyzer,
     pub all_rules: Optimizer,
     pub online_rules: Optimizer,
+    pub outer_rules: Optimizer,
 }
 
 pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
@@ -71,6 +72,7 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         analyzer: Analyzer::new(),
         all_rules: rules::all(),
         online_rules: rules::online(),
+        outer_rules: rules::outer(),
     }
 });
 

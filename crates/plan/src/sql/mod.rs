@@ -33,8 +33,7 @@ use datafusion::sql::sqlparser::ast::{self, ObjectType};
 use crate::{ExactPlan, Source, Statement};
 pub use definitions::type_name;
 pub use projection::{spelled, wishes};
-pub(crate) use query::Reference;
-use query::Typed;
+pub(crate) use query::{Reference, Typed};
 pub use write::{condition, quoted, stored_type_named};
 
 /// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.

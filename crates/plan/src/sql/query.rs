@@ -21,7 +21,8 @@ use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
 use super::{bulk, correlated, duplicates, errors, grouping, order, unknowns};
-use crate::{ExactPlan, Input, Source, Statement, dialect, online};
+use crate::online::Obstacle;
+use crate::{ExactPlan, Input, OnlinePlan, Source, Statement, dialect, nested, online};
 
 /// One use of a table in a query.
 #[derive(Debug)]
@@ -49,12 +50,12 @@ impl TableSource for Reference {
 
 /// A query whose names and types are settled, ready for either path.
 pub struct Typed<'a> {
-    sql: &'a str,
-    snapshot: &'a Snapshot,
-    logical: LogicalPlan,
+    pub sql: &'a str,
+    pub snapshot: &'a Snapshot,
+    pub logical: LogicalPlan,
     pub inputs: Vec<Input>,
     /// What `now()` is, on both paths.
-    began: DateTime<Utc>,
+    pub began: DateTime<Utc>,
 }
 
 impl<'a> Typed<'a> {
@@ -69,13 +70,24 @@ impl<'a> Typed<'a> {
     }
 
     pub fn plan(&self, avoided: &[Source]) -> Result<Statement> {
+        Ok(match self.online(avoided)? {
+            Ok(plan) => Statement::Online(plan),
+            Err(obstacle) => match nested::plan(self, avoided, obstacle) {
+                Ok(plan) => Statement::Nested(plan),
+                Err(Obstacle(reason)) => Statement::Exact(self.exact(&reason)?),
+            },
+        })
+    }
+
+    /// As one aggregation over a graph of joins, if it is that.
+    pub fn online(&self, avoided: &[Source]) -> Result<online::Planned<OnlinePlan>> {
         let simplified = self.simplified()?;
         match online::plan(&simplified, &self.inputs, result_schema(&self.logical), self.snapshot, avoided) {
             Ok((mut plan, why)) => {
                 plan.second_pass = why.map(|why| self.exact(why)).transpose()?;
-                Ok(Statement::Online(plan))
+                Ok(Ok(plan))
             }
-            Err(online::Obstacle(reason)) => Ok(Statement::Exact(self.exact(&reason)?)),
+            Err(obstacle) => Ok(Err(obstacle)),
         }
     }
 
@@ -92,7 +104,38 @@ impl<'a> Typed<'a> {
             inputs: self.inputs.clone(),
             segments,
             schema: result_schema(&self.logical),
+            given: Vec::new(),
         })
+    }
+
+    pub fn schema(&self) -> SchemaRef {
+        result_schema(&self.logical)
+    }
+
+    /// Another plan over the same inputs.
+    pub fn with(&self, logical: LogicalPlan) -> Self {
+        Self { logical, inputs: self.inputs.clone(), ..*self }
+    }
+
+    /// A part of the query as a query of its own. With it comes the place of each of its inputs among ours.
+    pub fn part(&self, logical: LogicalPlan) -> Result<(Self, Vec<usize>)> {
+        let mut places = Vec::new();
+        let renumbered = logical.transform_down_with_subqueries(|mut node| {
+            let LogicalPlan::TableScan(scan) = &mut node else { return Ok(Transformed::no(node)) };
+            if let Some(Reference { input, table }) = Reference::of(scan) {
+                places.push(*input);
+                scan.source = Arc::new(Reference { input: places.len() - 1, table: table.clone() });
+            }
+            Ok(Transformed::yes(node))
+        });
+        let (logical, inputs) =
+            (renumbered.data()?, places.iter().map(|&at| self.inputs[at].clone()).collect());
+        Ok((Self { logical, inputs, ..*self }, places))
+    }
+
+    /// With its joins and subqueries in the form that an outer query's estimates are made from.
+    pub fn outer(&self) -> Result<LogicalPlan> {
+        self.optimized(&LIBRARY.outer_rules, 2)
     }
 
     fn optimized(&self, rules: &Optimizer, passes: u8) -> Result<LogicalPlan> {

@@ -28,6 +28,13 @@ pub fn online() -> Optimizer {
     optimizer
 }
 
+/// An interval is carried through a whole expression better than through its parts, so those are left whole.
+pub fn outer() -> Optimizer {
+    let mut optimizer = all();
+    optimizer.rules.retain(|rule| rule.name() != "common_sub_expression_eliminate");
+    optimizer
+}
+
 pub fn all() -> Optimizer {
     let guarded = |rule: Arc<dyn OptimizerRule + Send + Sync>| -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         match rule.name() {

@@ -1,0 +1,300 @@
+//! A nested query: its blocks' rounds side by side, and its outer query over what they have found.
+//!
+//! Each block is read like a query of its own, with a seed of its own, so that the blocks' errors are independent. After
+//! each round it reports its groups and waits. Once all have reported or are exact, the outer query is estimated and
+//! published, and the error of that answer goes back to the blocks, which aim their next rounds by it. So a block that is
+//! held up holds up every update, as a partition does in a plain query.
+//!
+//! A resumed query reads its blocks again with the same seeds, and is silent until it is as far as it was.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use arrow::array::RecordBatch;
+use ballpark_error::{Error, Result};
+use ballpark_estimate::Width;
+use ballpark_execute::Contender;
+use ballpark_plan::{Answer, Block, ExactPlan, Found, NestedPlan, Statement};
+use futures::StreamExt;
+use futures::stream::{FuturesUnordered, select_all};
+use itertools::Itertools;
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use super::admission::Admission;
+use super::analysis::Analysis;
+use super::online::{Online, USABLE};
+use super::rounds::BEYOND_DOUBT;
+use super::publisher::{Feed, Publisher};
+use super::route::Route;
+use super::run::{Ending, Run};
+use super::statement::{Query, Reading};
+use super::{QueryRequest, Update};
+use crate::pool::Priority;
+
+/// A block's way to its outer query.
+pub(super) struct Outer {
+    block: usize,
+    reports: mpsc::UnboundedSender<Report>,
+}
+
+struct Report {
+    block: usize,
+    /// Absent if it has only answered a subquery.
+    round: Option<(Found, oneshot::Sender<Option<Width>>)>,
+    progress: Update,
+    is_background: bool,
+}
+
+impl Run {
+    /// In a block, hands a round's groups to the outer query, and takes that one's error for its own. A focus would read
+    /// some groups further than the rest, which a sum over them cannot allow for.
+    pub async fn consult_outer(
+        &mut self,
+        answer: &mut Answer,
+        contenders: &mut Vec<Contender>,
+        fractions: &[f64],
+    ) {
+        let (Some(Outer { block, reports }), Some(sampled)) = (&self.outer, answer.sampled.take()) else {
+            return;
+        };
+        let (mut progress, (verdict, reply)) = (self.publisher.latest().clone(), oneshot::channel());
+        progress.inputs.iter_mut().zip(fractions).for_each(|(input, fraction)| input.1 = *fraction);
+        progress.unreachable.clear();
+        let (round, is_background) =
+            (Some((Found::Sampled(sampled), verdict)), self.publisher.bookmark().is_background);
+        _ = reports.send(Report { block: *block, round, progress, is_background });
+        answer.error = reply.await.ok().flatten();
+        contenders.clear();
+    }
+
+    /// A run that nobody is shown, but for what `converge` takes from its feed.
+    fn for_block(
+        &self,
+        block: usize,
+        reading: Reading,
+        reports: &mpsc::UnboundedSender<Report>,
+    ) -> (Self, Feed) {
+        let request = QueryRequest { max_rows: 0, ..self.request.clone() };
+        // The query as a whole has been admitted.
+        let (bookmark, ticket) =
+            (self.publisher.bookmark().of_block(block), Arc::<Admission>::default().readmit());
+        let query = Query::Reads { reading, analyze: false };
+        let (publisher, feed) =
+            Publisher::new(bookmark, self.coordinator.secret, &query, &request, ticket, Instant::now());
+        let run = Self {
+            coordinator: self.coordinator.clone(),
+            request,
+            snapshot: self.snapshot.clone(),
+            urgent: self.urgent,
+            publisher,
+            interest: Default::default(),
+            layouts: Default::default(),
+            outer: Some(Outer { block, reports: reports.clone() }),
+        };
+        (run, feed)
+    }
+
+    /// Reads a block to its exact rows.
+    async fn read_block(&mut self, block: &Block, analysis: &mut Analysis) -> Result<RecordBatch> {
+        let mut plan = block.plan.clone();
+        if let Some(deferred) = block.deferred.clone() {
+            let mut answers = Vec::new();
+            for subquery in &deferred.subqueries {
+                answers.push(self.exactly(subquery, false).await?);
+                self.report_read(subquery);
+            }
+            let (request, snapshot) = (self.request.clone(), self.snapshot.clone());
+            let planning =
+                move || deferred.plan(answers, (&request.sql, &snapshot), &request.avoided_sources());
+            plan = match self.coordinator.queries.planner.plan(self.urgent, planning).await? {
+                Statement::Online(plan) => Arc::new(plan),
+                Statement::Exact(plan) => return self.exactly(&plan, false).await,
+                _ => return Err(Error::bug("a block is not a query")),
+            };
+        }
+        match Online::new(self, &plan, analysis)?.converge().await? {
+            Ending::Exact(rows) => Ok(rows),
+            Ending::Stopped => Err(Error::bug("a block stopped before its query")),
+        }
+    }
+
+    fn report_read(&self, subquery: &ExactPlan) {
+        let Some(Outer { block, reports }) = &self.outer else { return };
+        let inputs = subquery.inputs.iter().map(|input| (input.alias.clone(), 1.0)).collect();
+        let progress = Update { inputs, ..self.publisher.latest().clone() };
+        _ = reports.send(Report { block: *block, round: None, progress, is_background: false });
+    }
+}
+
+/// How far one block has come.
+#[derive(Default)]
+struct Standing {
+    found: Option<Found>,
+    /// Present while it waits for the others.
+    verdict: Option<oneshot::Sender<Option<Width>>>,
+    /// For each of the block's inputs.
+    fractions: Vec<f64>,
+    unreachable: Vec<u32>,
+    /// Rows read, and bytes moved.
+    counted: (u64, u64),
+    is_background: bool,
+}
+
+impl Standing {
+    fn exact_rows(&self) -> Option<RecordBatch> {
+        if let Some(Found::Exact(rows)) = &self.found { Some(rows.clone()) } else { None }
+    }
+
+    fn is_exact(&self) -> bool {
+        matches!(self.found, Some(Found::Exact(_)))
+    }
+}
+
+pub(super) struct Nested<'a> {
+    run: &'a mut Run,
+    plan: &'a Arc<NestedPlan>,
+    analysis: &'a mut Analysis,
+    blocks: Vec<Standing>,
+    /// The rows of the outer query's small tables, from the first estimate on.
+    tables: Option<Vec<RecordBatch>>,
+}
+
+impl<'a> Nested<'a> {
+    pub fn new(run: &'a mut Run, plan: &'a Arc<NestedPlan>, analysis: &'a mut Analysis) -> Self {
+        let standing =
+            |block: &Block| Standing { fractions: vec![0.0; block.inputs.len()], ..Standing::default() };
+        Self { run, plan, analysis, blocks: plan.blocks.iter().map(standing).collect(), tables: None }
+    }
+
+    pub async fn converge(mut self) -> Result<Ending> {
+        let (plan, (sender, mut reports)) = (self.plan, mpsc::unbounded_channel());
+        let (mut reading, mut feeds) = (FuturesUnordered::new(), Vec::new());
+        for (at, block) in plan.blocks.iter().enumerate() {
+            let (mut run, feed) = self.run.for_block(at, Reading::Online(block.plan.clone()), &sender);
+            feeds.push(feed.into_stream(()).map(move |update| (at, update)));
+            reading.push(async move {
+                let mut analysis = Analysis::default();
+                (at, run.read_block(block, &mut analysis).await, run.publisher.latest().clone(), analysis)
+            });
+        }
+        let mut news = select_all(feeds);
+        loop {
+            tokio::select! {
+                biased;
+                Some((at, update)) = news.next() => self.note(at, &update),
+                Some(Report { block, round, progress, is_background }) = reports.recv() => {
+                    if let Some((found, verdict)) = round {
+                        let standing = &mut self.blocks[block];
+                        (standing.found, standing.verdict, standing.is_background) = (Some(found), Some(verdict), is_background);
+                    }
+                    self.note(block, &progress);
+                }
+                Some((at, rows, last, analysis)) = reading.next() => {
+                    let rows = rows?;
+                    self.note(at, &last);
+                    self.analysis.block(at, analysis);
+                    let standing = &mut self.blocks[at];
+                    (standing.found, standing.unreachable) = (Some(Found::Exact(rows)), Vec::new());
+                    standing.fractions.fill(1.0);
+                }
+            }
+            let unreachable =
+                self.blocks.iter().flat_map(|block| &block.unreachable).copied().sorted().dedup();
+            self.run.publisher.unreachable(unreachable.collect());
+            if let Some(rows) = self.blocks.iter().map(Standing::exact_rows).collect() {
+                return self.run.exactly(&plan.exactly(rows)?, false).await.map(Ending::Exact);
+            } else if !self.blocks.iter().all(|block| block.verdict.is_some() || block.is_exact()) {
+                // An update that has rows shows the fractions that they were made from.
+                if self.blocks.iter().all(|block| block.verdict.is_none()) && self.tables.is_none() {
+                    self.run.publisher.progress(&self.fractions(false));
+                }
+                continue;
+            }
+            let error = self.publish().await?;
+            if self.run.request.until.zip(error).is_some_and(|(until, error)| error.stated <= until) {
+                return Ok(Ending::Stopped);
+            }
+            self.blocks
+                .iter_mut()
+                .filter_map(|block| block.verdict.take())
+                .for_each(|verdict| _ = verdict.send(error));
+        }
+    }
+
+    fn note(&mut self, at: usize, update: &Update) {
+        let standing = &mut self.blocks[at];
+        if standing.is_exact() {
+            return;
+        }
+        for (fraction, (alias, _)) in standing.fractions.iter_mut().zip(&self.plan.blocks[at].inputs) {
+            *fraction =
+                update.inputs.iter().find(|input| input.0 == *alias).map_or(0.0, |it| it.1).max(*fraction);
+        }
+        let (rows, bytes) = standing.counted;
+        standing.counted = (update.rows_read.max(rows), update.bytes_moved.max(bytes));
+        self.run.publisher.count(standing.counted.0 - rows, standing.counted.1 - bytes);
+        standing.unreachable = update.unreachable.clone();
+    }
+
+    /// An input that several blocks read is as far as the last of them. The rest are the outer query's own.
+    fn fractions(&self, has_tables: bool) -> Vec<f64> {
+        let mut fractions = vec![None::<f64>; self.plan.inputs.len()];
+        for (block, standing) in self.plan.blocks.iter().zip(&self.blocks) {
+            for ((_, inputs), &fraction) in block.inputs.iter().zip(&standing.fractions) {
+                inputs.iter().for_each(|&at| {
+                    fractions[at] = Some(fractions[at].map_or(fraction, |it| it.min(fraction)))
+                });
+            }
+        }
+        fractions.into_iter().map(|fraction| fraction.unwrap_or(f64::from(has_tables))).collect()
+    }
+
+    /// Estimates the outer query. Returns the error of its answer, if the client is to see that.
+    async fn publish(&mut self) -> Result<Option<Width>> {
+        let fractions = self.fractions(true);
+        if fractions.iter().zip(&self.run.publisher.bookmark().fractions).any(|(now, then)| now < then) {
+            return Ok(None);
+        }
+        if self.tables.is_none() {
+            let mut tables = Vec::new();
+            for table in &self.plan.tables {
+                tables.push(self.run.exactly(table, false).await?);
+            }
+            self.tables = Some(tables);
+        }
+        let is_background = self.blocks.iter().all(|block| block.is_background || block.is_exact());
+        let priority = if is_background { Priority::Background } else { self.run.urgent };
+        let found = self.blocks.iter().filter_map(|block| block.found.clone()).collect();
+        let (plan, tables, asked) =
+            (self.plan.clone(), self.tables.clone().unwrap_or_default(), self.run.asked());
+        let dropped = CancellationToken::new();
+        let _waiting = dropped.clone().drop_guard();
+        let stop = move || match dropped.is_cancelled() {
+            true => Err(Error::transient("cancelled", "nobody waits for this estimate")),
+            false => Ok(()),
+        };
+        let estimating = move || Ok(plan.estimate(found, tables, &asked, stop));
+        let Some(answer) = self.run.coordinator.queries.dispatcher.pool.run(priority, estimating).await?
+        else {
+            return Ok(None);
+        };
+
+        let error = answer.error;
+        let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
+        let target = self.run.request.until.unwrap_or(USABLE);
+        self.run.publisher.round(0, &Route::even(1), &fractions, answer);
+        self.run.publisher.note_priority(if within(BEYOND_DOUBT * target) {
+            Priority::Background
+        } else {
+            priority
+        });
+        if within(USABLE) {
+            self.run.note_usable(self.analysis);
+        }
+        if !self.run.request.until.is_some_and(within) {
+            self.run.publisher.publish();
+        }
+        Ok(error)
+    }
+}

@@ -1,0 +1,104 @@
+//! The rows of an outer query that are shown, with their intervals.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array};
+use arrow::datatypes::{DataType, Field, Schema};
+use ballpark_estimate::Width;
+use datafusion::logical_expr::LogicalPlan;
+use itertools::Itertools;
+
+use super::Context;
+use super::column::{Doubt, Estimated, floats};
+use super::relation::{Relation, first};
+use crate::finish::delta::Cell;
+use crate::finish::worse;
+use crate::online::{Planned, obstacle};
+use crate::{Answer, Asked, Bounds, widen};
+
+/// A relative half-width that only rounding makes.
+const CERTAIN: f64 = 1e-9;
+
+/// What can be said of a column before anything is read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Outlook {
+    Certain,
+    Interval,
+    NoInterval(Doubt),
+}
+
+impl Context {
+    /// Runs the plan on no rows, which also finds any step that cannot be estimated.
+    pub fn rehearse(self, plan: &LogicalPlan) -> Planned<Vec<Outlook>> {
+        let relation = Rc::new(Self { is_rehearsal: true, ..self }).run(plan)?;
+        let outlook = |(column, field): (&super::column::Column, &Arc<Field>)| match column.estimated() {
+            None => Ok(Outlook::Certain),
+            Some(_) if !field.data_type().is_numeric() => {
+                obstacle(format!("its column {} depends on aggregates but is not a number", field.name()))
+            }
+            Some(estimated) => Ok(estimated.doubt.map_or(Outlook::Interval, Outlook::NoInterval)),
+        };
+        relation.columns.iter().zip(plan.schema().fields()).map(outlook).collect()
+    }
+
+    /// `schema` is that of the exact answer, and `estimated` says which of its columns have bounds.
+    pub fn estimate(
+        self,
+        plan: &LogicalPlan,
+        (schema, estimated): (&Schema, &[bool]),
+        asked: &Asked,
+    ) -> Planned<Answer> {
+        let mut relation = Rc::new(self).run(plan)?.ordered()?;
+        let (groups, shown) = (relation.rows(), relation.rows().min(asked.max_rows));
+        relation.note_shown(0..shown)?;
+        let largest = relation.largest(asked.largest.count())?;
+        let rows = (0..shown).chain(largest.iter().map(|&row| row as usize)).collect_vec();
+        let confidences = rows.iter().map(|&row| confidence(&relation, row)).collect_vec();
+
+        let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::<ArrayRef>::new(), Vec::new());
+        // For each of the largest rows, once it has a cell that counts.
+        let mut errors: Vec<Option<Option<Width>>> = vec![None; largest.len()];
+        for ((column, field), is_estimated) in relation.columns.iter().zip(schema.fields()).zip(estimated) {
+            if !is_estimated {
+                fields.push(field.as_ref().clone());
+                columns.push(widen(&column.take(&first(shown))?.values, field.data_type())?);
+                bounds.push(None);
+                continue;
+            }
+            let (Estimated { quantity, is_rank, .. }, plain) = (column.as_estimate(), floats(&column.values));
+            let cell = |(&row, &confidence): (&usize, &f64)| match quantity(row) {
+                Some(quantity) => quantity.cell(confidence, relation.context.confidence),
+                None => Cell { value: plain.is_valid(row).then(|| plain.value(row)), ..Cell::default() },
+            };
+            let cells = rows.iter().zip(&confidences).map(cell).collect_vec();
+            let (cells, deciding) = cells.split_at(shown);
+            // A NULL beside a value is mostly there to stay, as before the first month.
+            for (error, cell) in errors.iter_mut().zip(deciding).filter(|it| !is_rank && it.1.value.is_some())
+            {
+                *error = Some(worse(error.unwrap_or(Some(Width::default())), cell.relative_half_width()));
+            }
+            let part = |part: fn(&Cell) -> Option<f64>| cells.iter().map(part).collect::<Float64Array>();
+            fields.push(Field::new(field.name(), DataType::Float64, true));
+            columns.push(Arc::new(part(|cell| cell.value)));
+            bounds.push(Some(Bounds { low: part(|cell| cell.low), high: part(|cell| cell.high) }));
+        }
+        // Quantities are NULL once the work is no longer wanted.
+        (relation.context.stop)()?;
+        // However certain the rows are that have been met, the others may be as large.
+        let error =
+            errors.into_iter().flatten().reduce(worse).flatten().filter(|error| error.stated > CERTAIN);
+        let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
+        Ok(Answer { rows, bounds, error, groups, contenders: Vec::new(), sampled: None })
+    }
+}
+
+/// That a row needs for its intervals to hold as often as was asked, however it was picked.
+fn confidence(relation: &Relation, row: usize) -> f64 {
+    let asked = relation.context.confidence;
+    let odds = |(pick, was): &(Rc<super::relation::Pick>, UInt32Array)| match was.is_valid(row) {
+        true => pick.odds(was.value(row) as usize, asked),
+        false => 1.0,
+    };
+    1.0 - ((1.0 - asked) * relation.picks.iter().map(odds).product::<f64>()).max(1e-15)
+}

@@ -1,0 +1,331 @@
+//! A column of an outer query, and expressions over such columns.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, UInt32Array, new_null_array};
+use arrow::compute::{cast, take};
+use arrow::datatypes::{DataType, Float64Type};
+use ballpark_estimate::{Deviation, Ends, Estimator, Width};
+use datafusion::logical_expr::{Expr, Operator};
+use itertools::Itertools;
+
+use super::Context;
+use crate::Scalar;
+use crate::finish::certain::ANYTHING;
+use crate::finish::delta::{Cell, Evidence, Operand, rounded};
+use crate::finish::formula::{Curve, Formula, Node, Test};
+use crate::online::{Outline, Planned, Scope};
+
+/// Why a column has no interval, as a clause.
+pub type Doubt = &'static str;
+
+const NOT_SMOOTH: Doubt = "no interval can be carried through its expression";
+const ON_UNMATCHED: Doubt = "it depends on whether a row has a partner, which may not have been seen yet";
+
+#[derive(Clone)]
+pub struct Column {
+    /// Of its SQL type.
+    pub values: ArrayRef,
+    pub kind: Kind,
+}
+
+#[derive(Clone)]
+pub enum Kind {
+    Certain,
+    /// Zero or NULL in every row, seen or not.
+    Nothing,
+    /// A key that is taken from another row, which may prove to be the wrong one.
+    Provisional,
+    Estimated(Estimated),
+}
+
+#[derive(Clone)]
+pub struct Estimated {
+    /// By row. `None` is NULL.
+    pub quantity: Rc<dyn Fn(usize) -> Option<Quantity>>,
+    /// Present if it is linear in the groups' totals, and so next to nothing in a row that has not been seen.
+    pub total: Option<Total>,
+    pub doubt: Option<Doubt>,
+    /// A rank is never within 1%, and need not be for an answer to be usable.
+    pub is_rank: bool,
+}
+
+#[derive(Clone)]
+pub struct Total {
+    /// How far the rows that have not been seen may be from zero, all together.
+    pub unseen: Deviation,
+    /// Whether a row is missing only if its total is unseen too. A join may drop a large row for want of its partner.
+    pub can_be_summed: bool,
+    /// Whether it is NULL only if nothing has been added to it. `a + b` is NULL though `a` is large.
+    pub null_is_empty: bool,
+}
+
+#[derive(Clone)]
+pub struct Quantity {
+    pub value: f64,
+    pub deviation: Deviation,
+    /// How far it may be off besides. Infinite where the deviation is not to be trusted.
+    pub slack: f64,
+    pub ends: Ends,
+    /// Left to the last, so that an interval is rounded outward and no further.
+    pub rounding: Option<Rounding>,
+}
+
+/// To a multiple of the step.
+type Rounding = (f64, fn(f64) -> f64);
+
+impl Quantity {
+    pub fn new(value: f64, deviation: Deviation, slack: f64, ends: Ends) -> Self {
+        Self { value, deviation, slack, ends, rounding: None }
+    }
+
+    pub fn within(value: f64, ends: Ends) -> Self {
+        Self::new(value, Deviation::default(), (value - ends.0).max(ends.1 - value), ends)
+    }
+
+    /// Its slack was worked out for the confidence that was `asked`. Nothing in it grows faster than `ln(1 / α)`.
+    pub fn cell(&self, confidence: f64, asked: f64) -> Cell {
+        let slack = self.slack * ((1.0 - confidence).ln() / (1.0 - asked).ln()).max(1.0);
+        let rounding = if self.deviation.terms() > 0 { 1e-12 * self.value.abs() } else { 0.0 };
+        let half =
+            self.deviation.half_width(confidence).map(|width| width.map(|half| half + slack + rounding));
+        let cell = Cell::around(self.value, half.filter(|half| half.stated.is_finite()), self.ends);
+        self.rounding.map_or(cell, |(step, round)| cell.rounded(step, round))
+    }
+
+    /// For a step that goes on from it.
+    pub fn rounded(self) -> Self {
+        let Some((step, round)) = self.rounding else { return self };
+        let to_step = |value| rounded(value, step, round);
+        let ends = (to_step(self.ends.0), to_step(self.ends.1));
+        Self::new(to_step(self.value), self.deviation, self.slack + step, ends)
+    }
+}
+
+impl Total {
+    pub fn of(unseen: Deviation) -> Self {
+        Self { unseen, can_be_summed: true, null_is_empty: true }
+    }
+
+    /// Of a column that is this in some rows and that in others.
+    pub fn either(&self, other: &Self) -> Self {
+        Self {
+            unseen: self.unseen.either(&other.unseen),
+            can_be_summed: self.can_be_summed && other.can_be_summed,
+            null_is_empty: self.null_is_empty && other.null_is_empty,
+        }
+    }
+
+    pub fn times(&self, times: f64) -> Self {
+        Self { unseen: self.unseen.times(times), ..*self }
+    }
+}
+
+impl Estimated {
+    /// Several columns may ask for one row in turn, so the last is remembered. Once the work is no longer wanted,
+    /// every row is NULL.
+    pub fn new(context: &Rc<Context>, quantity: impl Fn(usize) -> Option<Quantity> + 'static) -> Self {
+        let (context, last) = (context.clone(), RefCell::new((usize::MAX, None)));
+        let quantity = move |row: usize| {
+            if last.borrow().0 != row {
+                last.replace((row, (context.stop)().ok().and_then(|()| quantity(row))));
+            }
+            last.borrow().1.clone()
+        };
+        Self { quantity: Rc::new(quantity), total: None, doubt: None, is_rank: false }
+    }
+
+    /// Values that owe nothing to a sample, or with a `doubt`, values of which nothing more is known.
+    pub fn given(values: &ArrayRef, doubt: Option<Doubt>) -> Self {
+        let values = floats(values);
+        let quantity = move |row| {
+            let value = values.is_valid(row).then(|| values.value(row))?;
+            Some(Quantity::within(value, if doubt.is_some() { ANYTHING } else { (value, value) }))
+        };
+        Self { quantity: Rc::new(quantity), total: None, doubt, is_rank: false }
+    }
+}
+
+impl Column {
+    pub fn rough(values: ArrayRef, doubt: Doubt) -> Self {
+        Self { kind: Kind::Estimated(Estimated::given(&values, Some(doubt))), values }
+    }
+
+    pub fn is_certain(&self) -> bool {
+        matches!(self.kind, Kind::Certain | Kind::Nothing)
+    }
+
+    pub fn estimated(&self) -> Option<&Estimated> {
+        if let Kind::Estimated(estimated) = &self.kind { Some(estimated) } else { None }
+    }
+
+    /// Whatever its kind.
+    pub fn as_estimate(&self) -> Estimated {
+        match &self.kind {
+            Kind::Estimated(estimated) => estimated.clone(),
+            Kind::Certain => Estimated::given(&self.values, None),
+            Kind::Nothing => Estimated {
+                total: Some(Total::of(Deviation::default())),
+                ..Estimated::given(&self.values, None)
+            },
+            Kind::Provisional => Estimated::given(&self.values, Some(ON_UNMATCHED)),
+        }
+    }
+
+    pub fn take(&self, rows: &UInt32Array) -> Planned<Self> {
+        ballpark_memory::afford(rows.len() * size_of::<i128>())?;
+        let mut kind = self.kind.clone();
+        if let Kind::Estimated(Estimated { quantity, .. }) = &mut kind {
+            let (source, rows) = (quantity.clone(), rows.clone());
+            *quantity = Rc::new(move |row| source(rows.is_valid(row).then(|| rows.value(row))? as usize));
+        }
+        Ok(Self { values: take(&self.values, rows, None)?, kind })
+    }
+
+    /// `expr` over so many rows of the columns that it reads, which `scope` knows by these names.
+    pub fn computed(
+        context: &Rc<Context>,
+        (expr, scope): (&Expr, &Scope),
+        read: Vec<(Expr, Self)>,
+        rows: usize,
+    ) -> Planned<Self> {
+        let (estimated, given): (Vec<_>, Vec<_>) =
+            read.into_iter().partition(|it| it.1.estimated().is_some());
+        let names = |columns: &[(Expr, Self)]| columns.iter().map(|it| it.0.clone()).collect();
+        let outline = Outline { keys: names(&given), aggregates: names(&estimated), ..Outline::default() };
+        let columns = given.iter().chain(&estimated).map(|it| &it.1).collect_vec();
+        let evaluate = |scalar: &Scalar, rows: usize| {
+            let arguments = scalar.columns().iter().map(|&at| columns[at].values.clone()).collect();
+            // A count that is zero so far may be a divisor. Only the exact answer may fail by it.
+            scalar.evaluate(arguments, rows).unwrap_or_else(|_| new_null_array(scalar.data_type(), rows))
+        };
+        let values = evaluate(&scope.bind(expr, &outline.layout())?, rows);
+        let is_provisional = given.iter().any(|it| !it.1.is_certain());
+        if estimated.is_empty() {
+            let is_nothing = |value: &datafusion::common::ScalarValue| {
+                value.is_null() || scope.span(expr) == Some((0.0, 0.0))
+            };
+            let is_cast_of_nothing = matches!((expr, &columns[..]), (Expr::Cast(cast), [Self { kind: Kind::Nothing, .. }]) if cast.expr.try_as_col().is_some());
+            let kind = match expr.as_literal().is_some_and(is_nothing) || is_cast_of_nothing {
+                true => Kind::Nothing,
+                false if is_provisional => Kind::Provisional,
+                false => Kind::Certain,
+            };
+            return Ok(Self { values, kind });
+        }
+        let Some(formula) = Formula::of(expr, &outline, &[], scope).filter(|_| !is_provisional) else {
+            return Ok(Self::rough(values, if is_provisional { ON_UNMATCHED } else { NOT_SMOOTH }));
+        };
+        let operands = estimated.iter().map(|it| it.1.as_estimate()).collect_vec();
+        let constant = |at: usize| {
+            let scalar = Some(&formula.given[at]).filter(|scalar| scalar.columns().is_empty())?;
+            Some(floats(&evaluate(scalar, 1)).iter().next()?.unwrap_or(0.0))
+        };
+        let total = total(&formula.root, &operands, &constant);
+        let doubt = operands.iter().find_map(|operand| operand.doubt);
+        let is_rank = operands.iter().all(|operand| operand.is_rank);
+        let given = formula.given.iter().map(|scalar| floats(&evaluate(scalar, rows))).collect_vec();
+        let (name, confidence) = (context.name(), context.confidence);
+        let quantity = move |row| apply(&formula.root, &operands, &given, (name, row), confidence);
+        Ok(Self {
+            values,
+            kind: Kind::Estimated(Estimated { total, doubt, is_rank, ..Estimated::new(context, quantity) }),
+        })
+    }
+}
+
+/// Anything that is not a number is NULL.
+pub fn floats(values: &ArrayRef) -> Float64Array {
+    let is_number = values.data_type().is_numeric() || *values.data_type() == DataType::Boolean;
+    let floats = is_number.then(|| cast(values, &DataType::Float64).ok()).flatten();
+    floats.map_or_else(|| Float64Array::new_null(values.len()), |it| it.as_primitive::<Float64Type>().clone())
+}
+
+/// The chain rule, for one row.
+fn apply(
+    node: &Node,
+    operands: &[Estimated],
+    given: &[Float64Array],
+    (name, row): (u64, usize),
+    confidence: f64,
+) -> Option<Quantity> {
+    if let Node::Round { value, step, round } = node {
+        let quantity = apply(value, operands, given, (name, row), confidence)?.rounded();
+        return Some(Quantity { rounding: Some((*step, *round)), ..quantity });
+    }
+    let operand = |(at, of): (usize, &Estimated)| match ((of.quantity)(row).map(Quantity::rounded), &of.total)
+    {
+        (Some(Quantity { value, deviation, slack, ends, .. }), _) => {
+            (Operand { value: Some(value), slack, ends }, deviation)
+        }
+        (None, Some(total)) if total.null_is_empty => {
+            (Operand { value: None, slack: 0.0, ends: ANYTHING }, total.unseen.named((name, row, at)))
+        }
+        (None, _) => (Operand { value: None, slack: f64::INFINITY, ends: ANYTHING }, Deviation::default()),
+    };
+    let (operands, deviations): (Vec<_>, _) = operands.iter().enumerate().map(operand).unzip();
+    let deviations = Deviations(deviations);
+    let evidence = Evidence { estimator: &deviations, counted: &[], given, operands: &operands };
+    let (point, ends) = evidence.point(node, row, confidence)?;
+    Some(Quantity::new(point.value, deviations.combined(&point.gradient), point.slack, ends))
+}
+
+/// Those of a formula's operands, which stand where a block's formulas have their measures.
+struct Deviations(Vec<Deviation>);
+
+impl Deviations {
+    fn combined(&self, gradient: &[f64]) -> Deviation {
+        let mut sum = Deviation::default();
+        self.0.iter().zip(gradient).for_each(|(deviation, &slope)| sum.add(deviation, slope));
+        sum
+    }
+}
+
+impl Estimator for Deviations {
+    fn groups(&self) -> usize {
+        1
+    }
+
+    fn total(&self, _: usize, _: usize) -> f64 {
+        unreachable!("an operand comes with its value")
+    }
+
+    fn half_width(&self, _: usize, gradient: &[f64], confidence: f64) -> Option<Width> {
+        self.combined(gradient).half_width(confidence)
+    }
+}
+
+/// Sums, constant multiples and choices by key of totals are totals. A weight that differs by row is not bounded in the
+/// rows that are unseen. `constant` gives zero for a NULL.
+fn total(node: &Node, operands: &[Estimated], constant: &dyn Fn(usize) -> Option<f64>) -> Option<Total> {
+    let of = |node| total(node, operands, constant);
+    match node {
+        Node::Operand(at) => operands[*at].total.clone(),
+        Node::OperandOrZero(at) => operands[*at].total.clone().filter(|total| total.null_is_empty),
+        Node::Given(at) => (constant(*at)? == 0.0).then(|| Total::of(Deviation::default())),
+        Node::Curve(Curve::Negative, value) => Some(of(value)?.times(-1.0)),
+        Node::Binary(op, sides) => match (op, &**sides) {
+            (Operator::Multiply, [value, Node::Given(by)] | [Node::Given(by), value]) => {
+                Some(of(value)?.times(constant(*by)?))
+            }
+            (Operator::Divide, [value, Node::Given(by)]) => Some(of(value)?.times(1.0 / constant(*by)?)),
+            (Operator::Plus | Operator::Minus, [left, right]) => {
+                let (mut sum, right) = (of(left)?, of(right)?);
+                sum.unseen.add(&right.unseen, if *op == Operator::Plus { 1.0 } else { -1.0 });
+                Some(Total {
+                    can_be_summed: sum.can_be_summed && right.can_be_summed,
+                    null_is_empty: false,
+                    ..sum
+                })
+            }
+            _ => None,
+        },
+        Node::Choice { test, then, otherwise: Some(otherwise) }
+            if matches!(**test, Test::Sign(_, Node::Given(_))) =>
+        {
+            Some(of(then)?.either(&of(otherwise)?))
+        }
+        _ => None,
+    }
+}

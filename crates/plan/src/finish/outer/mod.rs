@@ -1,0 +1,115 @@
+//! Estimates of an *outer query*: whatever is computed from the groups of one or more aggregations, its *blocks*.
+//!
+//! The outer query is run on the blocks' estimates, step by step, as on any tables. Beside its values, each estimated
+//! column knows how to work out a row's [`Quantity`]: how that value errs, as a linear function of the errors of the
+//! groups that it came from. That is the delta method again, carried through joins, sums and windows by the chain rule.
+//! It is done only for the rows that are shown.
+//!
+//! ```text
+//! column      values with their quantities; expressions
+//! relation    rows, and what is known of those that the sample lacks; filters, sorts and unions
+//! block       a block's groups as a relation
+//! join        joins
+//! frames      SUM, COUNT, MIN and MAX over sets of rows, for the next two
+//! aggregate   GROUP BY and grouping sets
+//! window      window functions
+//! answer      the rows to show, with their intervals
+//! ```
+//!
+//! What needs care is the groups that the sample has not met. To a sum of totals they are zeros, which the bound allows
+//! for. To a count, a mean or a LAG they matter however small they are. So a relation keeps track of how many rows it
+//! may lack, and a column that cannot have an honest interval says why.
+//!
+//! Nothing here touches the exact answer, for which DataFusion runs the outer query on the blocks' exact rows.
+
+mod aggregate;
+mod answer;
+mod block;
+mod column;
+mod frames;
+mod join;
+mod relation;
+mod window;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use arrow::array::RecordBatch;
+use ballpark_error::Result;
+use datafusion::logical_expr::{FetchType, LogicalPlan, SkipType};
+use itertools::Itertools;
+
+use self::relation::Relation;
+use crate::Found;
+use crate::nested::Part;
+use crate::online::{Planned, obstacle, reason_against};
+pub use answer::Outlook;
+
+/// No step makes more rows than this.
+pub const MOST_ROWS: usize = 2_000_000;
+
+/// What one round's estimates are made from.
+pub struct Context {
+    /// Each with the number of its keys.
+    blocks: Vec<(Found, usize)>,
+    /// The rows of the parts that read only small tables, which are numbered after the blocks.
+    tables: Vec<RecordBatch>,
+    confidence: f64,
+    /// Nothing has been read yet, and the question is which columns can hope for an interval.
+    is_rehearsal: bool,
+    stop: Box<dyn Fn() -> Result<()>>,
+    names: Cell<u64>,
+}
+
+impl Context {
+    pub fn new(
+        blocks: Vec<(Found, usize)>,
+        tables: Vec<RecordBatch>,
+        confidence: f64,
+        stop: impl Fn() -> Result<()> + 'static,
+    ) -> Self {
+        Self { blocks, tables, confidence, is_rehearsal: false, stop: Box::new(stop), names: Cell::new(0) }
+    }
+
+    /// For a set of groups, unlike any other's.
+    fn name(&self) -> u64 {
+        self.names.replace(self.names.get() + 1)
+    }
+
+    fn run(self: &Rc<Self>, plan: &LogicalPlan) -> Planned<Relation> {
+        (self.stop)()?;
+        let input = || self.run(plan.inputs()[0]);
+        let relation = match plan {
+            LogicalPlan::TableScan(scan) if let Some(part) = Part::of(scan) => {
+                let mut relation = match self.blocks.get(part) {
+                    Some((found, keys)) => block::relation(self, found, *keys),
+                    None => Relation::certain(self, &self.tables[part - self.blocks.len()]),
+                };
+                room_for(relation.rows())?;
+                scan.projection.iter().for_each(|columns| relation.keep(columns));
+                relation
+            }
+            LogicalPlan::SubqueryAlias(_) => input()?,
+            LogicalPlan::Projection(projection) => input()?.project(&projection.expr)?,
+            LogicalPlan::Filter(filter) => input()?.filter(&filter.predicate)?,
+            LogicalPlan::Sort(sort) => input()?.sort(&sort.expr)?.limit(0, sort.fetch)?,
+            LogicalPlan::Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
+                (SkipType::Literal(skip), FetchType::Literal(fetch)) => input()?.limit(skip, fetch)?,
+                _ => return obstacle("its LIMIT is not a constant"),
+            },
+            LogicalPlan::Union(union) => {
+                let inputs = union.inputs.iter().map(|input| self.run(input)).try_collect()?;
+                Relation::union(inputs, &union.schema)?
+            }
+            LogicalPlan::Join(join) => join::join(self.run(&join.left)?, self.run(&join.right)?, join)?,
+            LogicalPlan::Aggregate(aggregate) => aggregate::aggregate(&input()?, aggregate)?,
+            LogicalPlan::Window(window) => window::window(input()?, window)?,
+            other => return obstacle(reason_against(other)),
+        };
+        Ok(Relation { schema: plan.schema().clone(), ..relation })
+    }
+}
+
+fn room_for(rows: usize) -> Planned<()> {
+    if rows > MOST_ROWS { obstacle("it makes too many rows from its groups") } else { Ok(()) }
+}

@@ -1,0 +1,76 @@
+//! A block's groups after one round, in a form that outlives the round's totals.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array};
+use ballpark_error::{Error, Result};
+use ballpark_estimate::{Estimator, Sample};
+use itertools::Itertools;
+
+use super::formula::Formula;
+use super::{Groups, Output, Stop, View};
+use crate::online::Domain;
+use crate::{OnlinePlan, widen};
+
+/// An outer query goes over all its groups in every round, on one thread. With more than this, the exact answer is
+/// there sooner.
+pub(crate) const MOST_GROUPS: usize = 300_000;
+
+#[derive(Debug)]
+pub struct Sampled {
+    pub(super) sample: Arc<Sample>,
+    /// The keys, and then the aggregates as they are estimated.
+    pub(super) columns: Vec<ArrayRef>,
+    /// For each aggregate, with the values that its formula is given.
+    pub(super) formulas: Vec<Option<(Formula, Vec<Float64Array>)>>,
+    /// For each measure, each group's total over the rows that have been read.
+    pub(super) counted: Vec<Float64Array>,
+    /// For each key.
+    pub(super) domains: Vec<Option<Domain>>,
+    /// A group is read whole or not at all, and is not scaled up for those that were missed.
+    pub(super) are_whole: bool,
+    /// Some groups may be in the answer that no sample would ever meet.
+    pub(super) may_lack_groups: bool,
+}
+
+impl Sampled {
+    pub fn new(plan: &OnlinePlan, groups: &Groups, sample: Sample, stop: Stop) -> Result<Self> {
+        if sample.groups() > MOST_GROUPS {
+            return Err(Error::user("too_large", "a subquery has too many groups to estimate"));
+        }
+        let (finish, counted) = (&plan.finish, groups.counted()?);
+        let view = View { finish, groups, estimator: Some(&sample), counted: &counted, stop };
+        let all: Vec<u32> = (0..sample.groups() as u32).collect();
+        let (mut columns, mut formulas) = (Vec::new(), Vec::new());
+        for (output, field) in finish.outputs.iter().zip(plan.schema.fields()) {
+            columns.push(widen(&view.evaluate(output.scalar(), &all)?, field.data_type())?);
+            match output {
+                Output::Certain(_) => {}
+                Output::Rough(_) => formulas.push(None),
+                Output::Smooth(_, formula) => {
+                    let given = formula.given.iter().map(|scalar| view.floats(scalar, &all)).try_collect()?;
+                    formulas.push(Some((formula.clone(), given)));
+                }
+            }
+        }
+        Ok(Self {
+            sample: Arc::new(sample),
+            columns,
+            formulas,
+            counted,
+            domains: plan.domains.clone(),
+            are_whole: plan.key_of_a_group.is_some(),
+            may_lack_groups: plan.second_pass.is_some(),
+        })
+    }
+
+    /// Before the first round.
+    pub(crate) fn unread(plan: &OnlinePlan) -> Result<Self> {
+        let (keys, measures) = (plan.recipe.groups.iter(), plan.recipe.measures.iter());
+        let groups = Groups {
+            keys: keys.map(|key| arrow::array::new_empty_array(key.data_type())).collect(),
+            measures: measures.map(|measure| arrow::array::new_empty_array(&measure.data_type())).collect(),
+        };
+        Self::new(plan, &groups, Sample::empty(plan.limits.clone()), &|| Ok(()))
+    }
+}

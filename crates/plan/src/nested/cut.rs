@@ -1,0 +1,236 @@
+//! Finds a query's blocks, from the top down, and puts a scan of each one's rows in its place.
+
+use std::any::Any;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, TableReference};
+use datafusion::logical_expr::{
+    Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, TableSource,
+};
+use itertools::Itertools;
+
+use super::inline::Deferred;
+use super::{Block, split};
+use crate::finish::MOST_GROUPS;
+use crate::online::{Obstacle, Planned, obstacle};
+use crate::sql::{Reference, Typed};
+use crate::{ExactPlan, OnlinePlan, Source};
+
+/// Each has rounds of its own.
+const MOST_BLOCKS: usize = 16;
+/// Of a table that the outer query reads, since the coordinator joins it in every round.
+const MOST_JOINED_ROWS: u64 = 1_000_000;
+
+/// A block or a small part of the outer query, as a table.
+#[derive(Debug)]
+pub struct Part {
+    number: usize,
+    schema: SchemaRef,
+}
+
+impl TableSource for Part {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+}
+
+impl Part {
+    pub fn of(scan: &TableScan) -> Option<usize> {
+        (scan.source.as_ref() as &dyn Any).downcast_ref().map(|part: &Self| part.number)
+    }
+
+    /// The columns are named by their places, since their own names may be alike but for their tables.
+    pub fn schema(of: &Schema) -> SchemaRef {
+        let field =
+            |(at, field): (usize, &Arc<Field>)| Field::new(format!("#{at}"), field.data_type().clone(), true);
+        Arc::new(Schema::new(of.fields().iter().enumerate().map(field).collect_vec()))
+    }
+
+    fn scan(number: usize, of: &DFSchema) -> Result<LogicalPlan> {
+        let source = Arc::new(Self { number, schema: Self::schema(of.as_arrow()) });
+        let scan =
+            LogicalPlanBuilder::scan(TableReference::partial("block", number.to_string()), source, None)?
+                .build()?;
+        named_as(of, columns(&scan), scan)
+    }
+}
+
+pub fn columns(plan: &LogicalPlan) -> Vec<Expr> {
+    plan.schema().columns().into_iter().map(Expr::Column).collect()
+}
+
+/// A projection whose columns have the names of `schema`.
+pub fn named_as(schema: &DFSchema, exprs: Vec<Expr>, input: LogicalPlan) -> Result<LogicalPlan> {
+    let named = exprs
+        .into_iter()
+        .zip(schema.iter())
+        .map(|(expr, (table, field))| expr.alias_qualified(table.cloned(), field.name()));
+    Ok(LogicalPlan::Projection(Projection::try_new(named.collect(), input.into())?))
+}
+
+/// The outer query and its blocks, and why the first aggregation that is no block is not.
+pub fn blocks(query: &Typed, avoided: &[Source]) -> Planned<(LogicalPlan, Vec<Block>, Option<Obstacle>)> {
+    let mut cutter = Cutter { query, avoided, blocks: Vec::new(), obstacle: None };
+    let outer = cutter.cut(query.logical.clone(), Above::default())?;
+    if cutter.blocks.len() > MOST_BLOCKS {
+        return obstacle("it has too many aggregations to read them all at once");
+    }
+    let blocks = cutter.blocks.into_iter().map(|(_, mut block, is_pooled)| {
+        prepare(Arc::make_mut(&mut block.plan), is_pooled);
+        block.deferred.iter_mut().for_each(|deferred| deferred.is_pooled = is_pooled);
+        block
+    });
+    Ok((outer, blocks.collect(), cutter.obstacle))
+}
+
+/// A group that lies within one key is certain once it is met. But a sum over such groups must allow for the others,
+/// so in a block that `is_pooled` they are scaled up like any.
+pub fn prepare(plan: &mut OnlinePlan, is_pooled: bool) {
+    plan.recipe.keeps_replicates = true;
+    if is_pooled {
+        plan.key_of_a_group = None;
+        plan.recipe.sizings.iter_mut().for_each(|sizing| sizing.units.are_groups = false);
+    }
+}
+
+/// What is done with a step's rows.
+#[derive(Clone, Copy, Default)]
+struct Above {
+    /// An aggregate or a window is taken over them.
+    is_pooled: bool,
+    /// An aggregate is taken over them with no join between.
+    is_counted: bool,
+}
+
+struct Cutter<'a> {
+    query: &'a Typed<'a>,
+    avoided: &'a [Source],
+    /// Each with its logical plan, and whether it is pooled.
+    blocks: Vec<(LogicalPlan, Block, bool)>,
+    obstacle: Option<Obstacle>,
+}
+
+impl Cutter<'_> {
+    fn cut(&mut self, plan: LogicalPlan, above: Above) -> Result<LogicalPlan> {
+        let aggregate = match &plan {
+            _ if !plan.all_out_ref_exprs().is_empty() => None,
+            LogicalPlan::Aggregate(it) if above.is_counted || !it.aggr_expr.is_empty() => Some(it.clone()),
+            LogicalPlan::Distinct(Distinct::All(input)) if above.is_counted => {
+                Some(Aggregate::try_new(input.clone(), columns(input), Vec::new())?)
+            }
+            _ => None,
+        };
+        if let Some(aggregate) = aggregate {
+            match self.aggregation(&aggregate, above.is_pooled) {
+                Ok(cut) => return Ok(cut),
+                // The reason of an inner aggregation says more.
+                Err(obstacle) => self.obstacle = Some(obstacle),
+            }
+        }
+        let inner = match plan {
+            LogicalPlan::Aggregate(ref it) => Above { is_pooled: true, is_counted: !it.aggr_expr.is_empty() },
+            LogicalPlan::Window(_) => Above { is_pooled: true, is_counted: false },
+            LogicalPlan::Join(_) => Above { is_counted: false, ..above },
+            _ => above,
+        };
+        plan.map_subqueries(|subquery| self.cut(subquery, Above::default()).map(Transformed::yes))?
+            .transform_data(|plan| plan.map_children(|input| self.cut(input, inner).map(Transformed::yes)))
+            .data()
+    }
+
+    /// As one block, or else as a few with an aggregation over them.
+    fn aggregation(&mut self, aggregate: &Aggregate, is_pooled: bool) -> Planned<LogicalPlan> {
+        let whole = split::with_a_count(aggregate)?;
+        let obstacle = match self.block(&whole) {
+            Ok(block) => {
+                let scan = self.scan(whole, block, is_pooled)?;
+                return Ok(named_as(&aggregate.schema, columns(&scan), scan)?);
+            }
+            Err(obstacle) => obstacle,
+        };
+        let Some(levels) = split::Levels::of(aggregate)? else { return Err(obstacle) };
+        let blocks: Vec<_> = levels.lower.iter().map(|lower| self.block(lower)).try_collect()?;
+        let scans =
+            levels.lower.iter().zip(blocks).map(|(lower, block)| self.scan(lower.clone(), block, true));
+        Ok(levels.upper(scans.try_collect()?)?)
+    }
+
+    fn block(&self, logical: &LogicalPlan) -> Planned<Block> {
+        let (part, places) = self.query.part(logical.clone())?;
+        let (plan, deferred) = match part.online(self.avoided)? {
+            Ok(plan) => (plan, None),
+            Err(obstacle) => {
+                Deferred::of(&part, self.avoided)?.map(|(plan, it)| (plan, Some(it))).ok_or(obstacle)?
+            }
+        };
+        if plan.most_values > 4.0 * MOST_GROUPS as f64 {
+            return obstacle("it goes on from more groups than can be estimated");
+        }
+        let inputs = part.inputs.iter().zip(places).map(|(input, place)| (input.alias.clone(), vec![place]));
+        Ok(Block { plan: plan.into(), inputs: inputs.collect(), deferred })
+    }
+
+    /// Equal blocks are one, so that they are read once and their errors are known to be the same.
+    fn scan(&mut self, logical: LogicalPlan, block: Block, is_pooled: bool) -> Result<LogicalPlan> {
+        let number = self.blocks.iter().position(|known| known.0 == logical).unwrap_or(self.blocks.len());
+        let scan = Part::scan(number, logical.schema());
+        match self.blocks.get_mut(number) {
+            None => self.blocks.push((logical, block, is_pooled)),
+            Some((_, known, was_pooled)) => {
+                known.inputs.iter_mut().zip(block.inputs).for_each(|(known, more)| known.1.extend(more.1));
+                *was_pooled |= is_pooled;
+            }
+        }
+        scan
+    }
+}
+
+/// Optimises the outer query for its estimates, and cuts out the parts that read no block. They are numbered from `first`.
+pub fn tables(query: &Typed, first: usize) -> Planned<(LogicalPlan, Vec<ExactPlan>)> {
+    if largest_table(&query.logical)? > MOST_JOINED_ROWS {
+        return obstacle("it joins its groups to a large table");
+    }
+    let mut parts = Vec::new();
+    let outer = query.outer()?.transform_down_with_subqueries(|node| {
+        let mut reads_block =
+            matches!(node, LogicalPlan::Subquery(_)) || !node.all_out_ref_exprs().is_empty();
+        node.apply_with_subqueries(|step| {
+            reads_block |= matches!(step, LogicalPlan::TableScan(scan) if Part::of(scan).is_some());
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        if reads_block {
+            return Ok(Transformed::no(node));
+        }
+        let scan = TableScan {
+            table_name: TableReference::partial("table", parts.len().to_string()),
+            source: Arc::new(Part { number: first + parts.len(), schema: node.schema().inner().clone() }),
+            projection: None,
+            projected_schema: node.schema().clone(),
+            filters: Vec::new(),
+            fetch: None,
+            statistics_requests: BTreeSet::new(),
+        };
+        // One row too many for any step, so that a join of small tables cannot grow without end.
+        parts.push(
+            LogicalPlanBuilder::from(node).limit(0, Some(crate::finish::outer::MOST_ROWS + 1))?.build()?,
+        );
+        Ok(Transformed::new(LogicalPlan::TableScan(scan), true, TreeNodeRecursion::Jump))
+    });
+    let outer = outer.data()?;
+    let exact = |part: LogicalPlan| query.part(part)?.0.exact("it reads only small tables");
+    Ok((outer, parts.into_iter().map(exact).try_collect()?))
+}
+
+pub fn largest_table(plan: &LogicalPlan) -> Result<u64> {
+    let mut rows = 0;
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node {
+            rows = rows.max(Reference::of(scan).map_or(0, |reference| reference.table.rows()));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(rows)
+}
