@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Projection, ProjectionDefinition, Snapshot};
-use ballpark_plan::OnlinePlan;
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
 use itertools::Itertools;
@@ -80,13 +79,13 @@ impl Demand {
         Self { is_studied, asked, own, others }
     }
 
-    pub fn note(&self, sql: &str, plan: &OnlinePlan, cpu: Duration) {
-        for projection in &plan.projections {
+    pub fn note(&self, sql: &str, read: Vec<Arc<Projection>>, cpu: Duration) {
+        for projection in &read {
             *self.own.lock().reads.entry(projection.name.clone()).or_default() += 1;
         }
         if self.is_studied {
             let mut asked = self.asked.lock();
-            asked.push_front(Asked { sql: sql.into(), cpu, read: plan.projections.clone() });
+            asked.push_front(Asked { sql: sql.into(), cpu, read });
             asked.truncate(MOST_STUDIED);
         }
     }

@@ -35,6 +35,7 @@ impl Analysis {
 
     pub fn block(&mut self, number: usize, block: Self) {
         self.details.push(format!("block {number}:"));
+        self.gathering += block.cpu();
         let costs = block.details.into_iter().take_while(|line| !line.starts_with("with "));
         self.details.extend(costs.map(|line| format!("  {line}")));
     }

@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use ballpark_catalog::{Projection, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_memory::OUT_OF_MEMORY;
-use ballpark_plan::{Asked, ExactPlan, OnlinePlan, Statement};
+use ballpark_plan::{Asked, ExactPlan};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either};
 use tokio::sync::watch;
@@ -138,20 +138,14 @@ impl Run {
         let (coordinator, sql) = (self.coordinator.clone(), self.request.sql.clone());
         // Most queries end by being dropped.
         let mut analysis = scopeguard::guard(Analysis::default(), |analysis| {
-            if let Reading::Online(plan) = reading {
-                coordinator.projections.demand.note(&sql, plan, analysis.cpu());
+            if !matches!(reading, Reading::Exact(_)) {
+                coordinator.projections.demand.note(&sql, reading.projections(), analysis.cpu());
             }
         });
-        let ending = match reading {
-            Reading::Online(plan) => self.converge(plan, &mut analysis).await,
-            Reading::Nested(plan) => Nested::new(self, plan, &mut analysis).converge().await,
-            Reading::Exact(plan) => {
-                analysis.exact_only(plan);
-                Ok(Ending::Exact(self.exactly(plan, true).await?))
+        let ending = match self.converge(reading, &mut analysis).await {
+            Err(error) if outgrew_memory(&error) && !matches!(reading, Reading::Exact(_)) => {
+                Ending::Exact(self.spill().await?)
             }
-        };
-        let ending = match ending {
-            Err(error) if outgrew_memory(&error) => Ending::Exact(self.spill().await?),
             ending => ending?,
         };
         if matches!(ending, Ending::Exact(_)) {
@@ -164,7 +158,7 @@ impl Run {
     }
 
     /// A query that is waiting for a projection which has been given up starts again, from the tables themselves.
-    async fn converge(&mut self, plan: &Arc<OnlinePlan>, analysis: &mut Analysis) -> Result<Ending> {
+    async fn converge(&mut self, reading: &Reading, analysis: &mut Analysis) -> Result<Ending> {
         let (coordinator, is_waiting) = (self.coordinator.clone(), self.publisher.is_waiting());
         let is_gone = |read: &Arc<Projection>| {
             coordinator
@@ -174,18 +168,29 @@ impl Run {
                 .get(&read.name)
                 .is_none_or(|it| it.stored.id != read.stored.id)
         };
+        let read = reading.projections();
         tokio::select! {
-            ending = Online::new(self, plan, analysis)?.converge() => return ending,
-            () = until(|| is_waiting() && plan.projections.iter().any(is_gone)), if !plan.projections.is_empty() => {}
+            ending = self.follow(reading, true, analysis) => return ending,
+            () = until(|| is_waiting() && read.iter().any(is_gone)), if !read.is_empty() => {}
         }
-        let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.without_projections());
+        self.snapshot = self.snapshot.without_projections().into();
+        let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
         let planning = move || ballpark_plan::plan(&sql, &snapshot);
         self.layouts = Layouts::default();
         self.publisher.forget_route();
-        match coordinator.queries.planner.plan(self.urgent, planning).await? {
-            Statement::Online(plan) => Online::new(self, &Arc::new(plan), analysis)?.converge().await,
-            Statement::Exact(plan) => self.exactly(&plan, false).await.map(Ending::Exact),
-            _ => Err(Error::bug("a query was planned as something else")),
+        let reading = Reading::of(coordinator.queries.planner.plan(self.urgent, planning).await?);
+        self.follow(&reading.ok_or_else(|| Error::bug("a query was planned as something else"))?, false, analysis)
+            .await
+    }
+
+    async fn follow(&mut self, reading: &Reading, is_first: bool, analysis: &mut Analysis) -> Result<Ending> {
+        match reading {
+            Reading::Online(plan) => Online::new(self, plan, analysis)?.converge().await,
+            Reading::Nested(plan) => Nested::new(self, plan, analysis).converge().await,
+            Reading::Exact(plan) => {
+                analysis.exact_only(plan);
+                self.exactly(plan, is_first).await.map(Ending::Exact)
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{Change, Definition, is_staging};
+use ballpark_catalog::{Change, Definition, Projection, is_staging};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, NestedPlan, OnlinePlan, Statement, Write};
 
@@ -20,6 +20,26 @@ pub(super) enum Reading {
     Online(Arc<OnlinePlan>),
     Nested(Arc<NestedPlan>),
     Exact(Box<ExactPlan>),
+}
+
+impl Reading {
+    /// `None` if the statement reads no rows.
+    pub fn of(statement: Statement) -> Option<Self> {
+        match statement {
+            Statement::Online(plan) => Some(Self::Online(Arc::new(plan))),
+            Statement::Nested(plan) => Some(Self::Nested(Arc::new(plan))),
+            Statement::Exact(plan) => Some(Self::Exact(Box::new(plan))),
+            _ => None,
+        }
+    }
+
+    pub fn projections(&self) -> Vec<Arc<Projection>> {
+        match self {
+            Self::Online(plan) => plan.projections.clone(),
+            Self::Nested(plan) => plan.blocks.iter().flat_map(|it| &it.plan.projections).cloned().collect(),
+            Self::Exact(_) => Vec::new(),
+        }
+    }
 }
 
 impl Query {

@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, TableReference};
+use datafusion::common::{DFSchema, Result, TableReference, plan_err};
+use datafusion::logical_expr::utils::{conjunction, disjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
-    Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, TableSource,
+    Aggregate, Distinct, Expr, Filter, LogicalPlan, LogicalPlanBuilder, Projection, TableScan, TableSource,
 };
 use itertools::Itertools;
 
 use super::inline::Deferred;
 use super::{Block, split};
+use crate::dialect::arithmetic;
 use crate::finish::MOST_GROUPS;
 use crate::online::{Obstacle, Planned, obstacle};
 use crate::sql::{Reference, Typed};
@@ -77,6 +79,9 @@ pub fn blocks(query: &Typed, avoided: &[Source]) -> Planned<(LogicalPlan, Vec<Bl
     let outer = cutter.cut(query.logical.clone(), Above::default())?;
     if cutter.blocks.len() > MOST_BLOCKS {
         return obstacle("it has too many aggregations to read them all at once");
+    }
+    if !cutter.blocks.is_empty() {
+        cutter.narrow(&query.with(outer.clone()).outer()?)?;
     }
     let blocks = cutter.blocks.into_iter().map(|(_, mut block, is_pooled)| {
         prepare(Arc::make_mut(&mut block.plan), is_pooled);
@@ -173,6 +178,35 @@ impl Cutter<'_> {
         Ok(Block { plan: plan.into(), inputs: inputs.collect(), deferred })
     }
 
+    /// Has each block read only for the groups that some use of it in the `outer` query lets through by their keys.
+    fn narrow(&mut self, outer: &LogicalPlan) -> Result<()> {
+        let (mut wanted, mut filter) = (vec![Vec::new(); self.blocks.len()], None);
+        outer.apply_with_subqueries(|node| {
+            let above = filter.take();
+            match node {
+                LogicalPlan::Filter(it)
+                    if matches!(*it.input, LogicalPlan::TableScan(_)) && !has_subquery(&it.predicate) =>
+                {
+                    filter = Some(it.predicate.clone());
+                }
+                LogicalPlan::TableScan(scan) if let Some(part) = Part::of(scan) => wanted[part].push(above),
+                _ => {}
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        for (at, uses) in wanted.into_iter().enumerate() {
+            let LogicalPlan::Aggregate(mut aggregate) = self.blocks[at].0.clone() else { continue };
+            let keys = aggregate.group_expr.iter().unique().map(|key| key.clone().unalias()).collect_vec();
+            let uses = uses.into_iter().map(|filter| on_keys(filter?, &keys)).collect::<Option<Vec<_>>>();
+            let Some(filter) = uses.and_then(|uses| disjunction(uses.into_iter().unique())) else { continue };
+            aggregate.input = Arc::new(LogicalPlan::Filter(Filter::try_new(filter, aggregate.input)?));
+            if let Ok(Block { plan, deferred, .. }) = self.block(&LogicalPlan::Aggregate(aggregate)) {
+                (self.blocks[at].1.plan, self.blocks[at].1.deferred) = (plan, deferred);
+            }
+        }
+        Ok(())
+    }
+
     /// Equal blocks are one, so that they are read once and their errors are known to be the same.
     fn scan(&mut self, logical: LogicalPlan, block: Block, is_pooled: bool) -> Result<LogicalPlan> {
         let number = self.blocks.iter().position(|known| known.0 == logical).unwrap_or(self.blocks.len());
@@ -188,6 +222,39 @@ impl Cutter<'_> {
     }
 }
 
+fn has_subquery(expr: &Expr) -> bool {
+    let is_one =
+        |node: &Expr| Ok(matches!(node, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_)));
+    expr.contains_outer() || expr.exists(is_one).unwrap_or(true)
+}
+
+/// Those conditions of a filter on a block's rows that read only its keys, as conditions on the rows below.
+fn on_keys(filter: Expr, keys: &[Expr]) -> Option<Expr> {
+    let below = |condition: Expr| {
+        let key = |node| match node {
+            Expr::Column(column) => match (0..keys.len()).find(|at| column.name == format!("#{at}")) {
+                Some(at) => Ok(Transformed::yes(keys[at].clone())),
+                None => plan_err!("it reads an aggregate"),
+            },
+            other => Ok(Transformed::no(other)),
+        };
+        condition.transform_up(key).data().ok().filter(|it| it.any_column_refs() && !it.is_volatile())
+    };
+    // One that follows a test of an aggregate may rely on it as a guard, unless it only compares.
+    let is_plain = |condition: &Expr| {
+        let computes = |node: &Expr| {
+            Ok(matches!(node, Expr::ScalarFunction(_) | Expr::Cast(_)) || arithmetic(node).is_some())
+        };
+        !condition.exists(computes).unwrap_or(true)
+    };
+    let mut is_guarded = false;
+    conjunction(split_conjunction_owned(filter).into_iter().filter_map(|condition| {
+        let moved = (!is_guarded || is_plain(&condition)).then(|| below(condition)).flatten();
+        is_guarded |= moved.is_none();
+        moved
+    }))
+}
+
 /// Optimises the outer query for its estimates, and cuts out the parts that read no block. They are numbered from `first`.
 pub fn tables(query: &Typed, first: usize) -> Planned<(LogicalPlan, Vec<ExactPlan>)> {
     if largest_table(&query.logical)? > MOST_JOINED_ROWS {
@@ -195,13 +262,17 @@ pub fn tables(query: &Typed, first: usize) -> Planned<(LogicalPlan, Vec<ExactPla
     }
     let mut parts = Vec::new();
     let outer = query.outer()?.transform_down_with_subqueries(|node| {
-        let mut reads_block =
-            matches!(node, LogicalPlan::Subquery(_)) || !node.all_out_ref_exprs().is_empty();
+        let mut must_stay = matches!(node, LogicalPlan::Subquery(_)) || !node.all_out_ref_exprs().is_empty();
         node.apply_with_subqueries(|step| {
-            reads_block |= matches!(step, LogicalPlan::TableScan(scan) if Part::of(scan).is_some());
+            must_stay |= match step {
+                LogicalPlan::TableScan(scan) => Part::of(scan).is_some(),
+                // The estimates give up on one that is too large, but the exact path would not.
+                LogicalPlan::Join(join) => join.on.is_empty(),
+                _ => false,
+            };
             Ok(TreeNodeRecursion::Continue)
         })?;
-        if reads_block {
+        if must_stay {
             return Ok(Transformed::no(node));
         }
         let scan = TableScan {
@@ -213,10 +284,7 @@ pub fn tables(query: &Typed, first: usize) -> Planned<(LogicalPlan, Vec<ExactPla
             fetch: None,
             statistics_requests: BTreeSet::new(),
         };
-        // One row too many for any step, so that a join of small tables cannot grow without end.
-        parts.push(
-            LogicalPlanBuilder::from(node).limit(0, Some(crate::finish::outer::MOST_ROWS + 1))?.build()?,
-        );
+        parts.push(node);
         Ok(Transformed::new(LogicalPlan::TableScan(scan), true, TreeNodeRecursion::Jump))
     });
     let outer = outer.data()?;

@@ -70,7 +70,6 @@ impl Deferred {
             {
                 return crate::online::obstacle("its subquery has a value for each of too many keys");
             }
-            let subquery = LogicalPlanBuilder::from(subquery).limit(0, Some(MOST_VALUES + 1))?.build()?;
             exact.push(block.part(subquery)?.0.exact("the rest of the query needs its value")?);
         }
         let (logical, inputs) = (block.logical.clone(), block.inputs.clone());

@@ -3,16 +3,18 @@
 //! Projections and aliases vanish, because each expression is rewritten in terms of the stored columns. So
 //! subqueries and CTEs that only filter, compute and join are the same as a flat query from here on.
 
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
-    BinaryExpr, Distinct, Expr, FetchType, LogicalPlan, Operator, SkipType, SortExpr,
+    BinaryExpr, Distinct, Expr, FetchType, LogicalPlan, Operator, SkipType, SortExpr, cast,
 };
 use itertools::Itertools;
 
+use super::by_key::{ByKey, is_grouped};
 use super::scope::{Inputs, Scope, is_strict};
-use super::{Planned, obstacle};
+use super::{Planned, obstacle, regression};
 use crate::{Input, JoinKind};
 
 #[derive(Clone)]
@@ -21,6 +23,9 @@ pub struct Query {
     pub groups: Vec<Expr>,
     pub aggregates: Vec<AggregateFunction>,
     pub outline: Outline,
+    /// Present if what it aggregates are the groups of another aggregation.
+    pub by_key: Option<ByKey>,
+    pub has_regression: bool,
 }
 
 /// Every combination of rows of `tables`, joined to each of `attached`, where all `predicates` hold.
@@ -92,6 +97,13 @@ impl Block {
 }
 
 impl Query {
+    /// What is computed from the joined rows.
+    pub fn read_from_rows(&self) -> Vec<Expr> {
+        let (groups, calls) =
+            self.by_key.as_ref().map_or((&self.groups, &self.aggregates), |it| (&it.groups, &it.aggregates));
+        groups.iter().cloned().chain(calls.iter().cloned().map(Expr::AggregateFunction)).collect()
+    }
+
     /// In `days LEFT JOIN sales`, the days would be sampled and all the sales read before any estimate. But if
     /// only sales are aggregated, a day with none adds nothing. So the inner join has the same estimates, and its
     /// sales can be sampled. It lacks only the empty groups. Returns whether a join was made inner.
@@ -108,6 +120,7 @@ impl Query {
             };
             let is_aligned = on.iter().filter_map(equality).any(|(a, b)| is_shard_key(a) && is_shard_key(b));
             *kind == JoinKind::Left
+                && self.by_key.is_none()
                 && !is_aligned
                 && block.largest_rows(scope) > WORTH_SAMPLING.max(4.0 * self.block.largest_rows(scope))
                 && self.aggregates.iter().all(is_null_if_unmatched)
@@ -196,26 +209,53 @@ impl Flattener<'_> {
     }
 
     fn aggregate(&mut self, node: &datafusion::logical_expr::Aggregate) -> Planned<Query> {
-        let (block, columns) = self.rows(&node.input)?;
+        let (block, columns, by_key) = if is_grouped(&node.input) {
+            let Query { block, groups, aggregates, outline, by_key: None, has_regression: false } =
+                self.groups(&node.input)?
+            else {
+                return obstacle(NESTED);
+            };
+            (block, outline.outputs.clone(), Some(ByKey { groups, aggregates, outline }))
+        } else {
+            let (block, columns) = self.rows(&node.input)?;
+            (block, columns, None)
+        };
         let rewrite = |expr: &Expr| substitute(expr, node.input.schema(), &columns);
         // A key that is named twice has only one column in the schema.
         let groups = node.group_expr.iter().unique().map(rewrite).collect::<Planned<Vec<_>>>()?;
-        let mut aggregates = Vec::new();
-        for expr in &node.aggr_expr {
+        let (of_keys, of_calls) = node.schema.fields().split_at(groups.len());
+        let key = |(at, field): (usize, &FieldRef)| {
+            self.scope.define(format!("#{at}"), field.data_type().clone(), 0)
+        };
+        let keys = of_keys.iter().enumerate().map(key).collect_vec();
+        let mut outline = Outline { outputs: keys.clone(), keys, ..Outline::default() };
+        let (mut aggregates, mut has_regression) = (Vec::new(), false);
+        for (expr, field) in node.aggr_expr.iter().zip(of_calls) {
             let Expr::AggregateFunction(call) = rewrite(expr)? else { return obstacle(NESTED) };
-            aggregates.push(call);
+            let mut column = |call: AggregateFunction, of: DataType, scope: &mut Scope| {
+                let at = aggregates.iter().position(|known| *known == call).unwrap_or_else(|| {
+                    outline.aggregates.push(scope.define(
+                        format!("#{}", groups.len() + aggregates.len()),
+                        of,
+                        0,
+                    ));
+                    aggregates.push(call);
+                    aggregates.len() - 1
+                });
+                outline.aggregates[at].clone()
+            };
+            let of = field.data_type().clone();
+            let expanded = regression::expand(&call, self.scope, &mut column).map(|it| cast(it, of.clone()));
+            has_regression |= expanded.is_some();
+            let output = expanded.unwrap_or_else(|| column(call, of, self.scope));
+            outline.outputs.push(output);
         }
-        let fields = node.schema.fields().iter().enumerate();
-        let outputs: Vec<_> = fields
-            .map(|(at, field)| self.scope.define(format!("#{at}"), field.data_type().clone(), 0))
-            .collect();
-        let (keys, values) = outputs.split_at(groups.len());
-        let outline = Outline { keys: keys.into(), aggregates: values.into(), outputs, ..Outline::default() };
-        Ok(Query { block, groups, aggregates, outline })
+        Ok(Query { block, groups, aggregates, outline, by_key, has_regression })
     }
 }
 
-const NESTED: &str = "it aggregates inside a subquery, and a sample of sums is not a sample of rows";
+const NESTED: &str =
+    "it joins rows to the groups of a subquery, and a sample of sums is not a sample of rows";
 pub const SUBQUERY: &str = "one of its subqueries cannot be turned into a plain join";
 
 pub fn reason_against(plan: &LogicalPlan) -> &'static str {

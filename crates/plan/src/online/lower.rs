@@ -6,6 +6,7 @@ use datafusion::logical_expr::{Expr, cast, col, lit, when};
 use itertools::Itertools;
 
 use super::algebra::{Factor, Terms};
+use super::by_key::OverKeys;
 use super::chain::{Chain, Link, Shape};
 use super::fold::Fold;
 use super::measures::{self, Sums};
@@ -34,26 +35,7 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
     let read = read.chain(sums.distributions.iter().map(|(value, _)| value));
     let (rows, layout) =
         lowering.chain(chain, &columns_of(read.chain(&sums.groups).chain(&sums.counted_key)))?;
-    let groups = lowering.bind_all(&sums.groups, &layout)?;
-    let mut measures = Vec::new();
-    for measure in &sums.measures {
-        measures.push(match measure {
-            measures::Measure::Sum(terms) | measures::Measure::Keys(terms) => {
-                Measure::Sum(lowering.polynomial(terms, &layout)?)
-            }
-            measures::Measure::Min(value) => {
-                Measure::Min(scope.bind(&comparable(value.clone(), scope), &layout)?)
-            }
-            measures::Measure::Max(value) => {
-                Measure::Max(scope.bind(&comparable(value.clone(), scope), &layout)?)
-            }
-        });
-    }
-    let mut distributions = Vec::new();
-    for (value, count) in &sums.distributions {
-        let Measure::Sum(rows) = measures[*count].clone() else { unreachable!("a count is a sum") };
-        distributions.push(Distribution { value: scope.bind(value, &layout)?, rows });
-    }
+    let (groups, measures, distributions) = lowering.sums(sums, &layout)?;
     let recipe = Recipe {
         inputs: inputs.into(),
         lookups: lowering.lookups,
@@ -66,9 +48,30 @@ pub fn recipe(chain: &Chain, sums: &Sums, inputs: &[Input], scope: &Scope) -> Pl
         keeps_replicates: false,
     };
     match &sums.counted_key {
-        Some(key) => by_key(recipe, scope.bind(key, &layout)?, sums),
-        None => Ok(recipe),
+        Some(key) if sums.measures.iter().any(|it| matches!(it, measures::Measure::Keys(_))) => {
+            by_key(recipe, scope.bind(key, &layout)?, sums)
+        }
+        _ => Ok(recipe),
     }
+}
+
+/// Makes rows of a recipe's groups, each of which lies within one shard key, and sums those.
+pub fn over_keys(inner: Recipe, mut outer: OverKeys, scope: &mut Scope) -> Planned<Recipe> {
+    let layout = outer.read_measures(&inner.measures.iter().map(Measure::data_type).collect_vec(), scope)?;
+    let (groups, measures, distributions) =
+        Lowering { scope, lookups: Vec::new() }.sums(&outer.sums, &layout)?;
+    let sums =
+        inner.measures.into_iter().filter_map(|it| if let Measure::Sum(of) = it { Some(of) } else { None });
+    let mut rows = Step::Fold {
+        input: inner.rows.into(),
+        keys: inner.groups,
+        sums: sums.collect(),
+        reach: Reach::Complete,
+    };
+    for predicate in &outer.having {
+        rows = Step::Filter { input: rows.into(), predicate: scope.bind(predicate, &layout)? };
+    }
+    Ok(Recipe { rows, groups, measures, distributions, ..inner })
 }
 
 /// Sums each key's rows first, so that a key can count once in each group.
@@ -101,6 +104,30 @@ struct Lowering<'a> {
 }
 
 impl Lowering<'_> {
+    fn sums(&self, sums: &Sums, layout: &[Expr]) -> Planned<(Vec<Scalar>, Vec<Measure>, Vec<Distribution>)> {
+        let groups = self.bind_all(&sums.groups, layout)?;
+        let mut measures = Vec::new();
+        for measure in &sums.measures {
+            measures.push(match measure {
+                measures::Measure::Sum(terms) | measures::Measure::Keys(terms) => {
+                    Measure::Sum(self.polynomial(terms, layout)?)
+                }
+                measures::Measure::Min(value) => {
+                    Measure::Min(self.scope.bind(&comparable(value.clone(), self.scope), layout)?)
+                }
+                measures::Measure::Max(value) => {
+                    Measure::Max(self.scope.bind(&comparable(value.clone(), self.scope), layout)?)
+                }
+            });
+        }
+        let mut distributions = Vec::new();
+        for (value, count) in &sums.distributions {
+            let Measure::Sum(rows) = measures[*count].clone() else { unreachable!("a count is a sum") };
+            distributions.push(Distribution { value: self.scope.bind(value, layout)?, rows });
+        }
+        Ok((groups, measures, distributions))
+    }
+
     fn chain(&mut self, chain: &Chain, wanted: &[Expr]) -> Planned<Laid> {
         self.links(chain, &chain.links, wanted)
     }

@@ -26,7 +26,7 @@ const MANY_GROUPS: f64 = 100e3;
 pub struct Sums {
     pub groups: Vec<Expr>,
     pub measures: Vec<Measure>,
-    /// The column whose distinct values are counted, if a measure does that.
+    /// The shard key, if each key's rows are summed together first: to count its values, or for [`super::by_key`].
     pub counted_key: Option<Expr>,
     /// Values whose percentiles are wanted, each with the measure that counts its rows.
     pub distributions: Vec<(Expr, usize)>,
@@ -51,6 +51,17 @@ impl Sums {
         chain: &Chain,
         scope: &Scope,
     ) -> Planned<(Self, Vec<Aggregate>)> {
+        Self::after(Terms::one(), groups, calls, chain, scope)
+    }
+
+    /// `first` counts the joined rows.
+    pub fn after(
+        first: Terms,
+        groups: &[Expr],
+        calls: &[AggregateFunction],
+        chain: &Chain,
+        scope: &Scope,
+    ) -> Planned<(Self, Vec<Aggregate>)> {
         let expander = Expander { scope };
         if let Some(of) =
             groups.iter().map(|key| scope.type_of(key)).find(|of| of.is_nested() || of.is_null())
@@ -59,7 +70,7 @@ impl Sums {
         }
         let mut sums = Self {
             groups: groups.into(),
-            measures: vec![Measure::Sum(Terms::one())],
+            measures: vec![Measure::Sum(first)],
             counted_key: None,
             distributions: Vec::new(),
             summed: BTreeMap::new(),
@@ -214,7 +225,7 @@ fn finite_span(value: &Expr, scope: &Scope) -> Option<(f64, f64)> {
     scope.span(value).filter(|(low, high)| low <= high && (high - low).is_finite())
 }
 
-fn offset(value: &Expr, scope: &Scope) -> f64 {
+pub fn offset(value: &Expr, scope: &Scope) -> f64 {
     finite_span(value, scope).map_or(0.0, |(low, high)| 0f64.clamp(low, high))
 }
 

@@ -1,11 +1,12 @@
 //! Splits a query into sums that can be sampled, and what is made of them afterwards.
 //!
 //! ```text
-//! flatten     the logical plan as tables, predicates and aggregates, with no tree left (with `rows`)
+//! flatten     the logical plan as tables, predicates and aggregates, with no tree left (with `rows`, `regression`)
 //! projection  some of those tables replaced by a projection, where the rest of the plan is then cheaper
 //! ranges      predicates as ranges of stored integers; segments pruned
 //! chain       the driver, the order of the joins, and the shape of each (by `sizes` and `source`)
 //! measures    each aggregate as a function of plain sums (by `algebra`)
+//! by_key      the same where each shard key is aggregated first
 //! design      which rows are read sooner, and how much the others can add (by `ends`)
 //! fold        those sums taken below the joins, where that saves work
 //! lower       names to column numbers: the recipe
@@ -15,6 +16,7 @@
 
 mod algebra;
 mod bulks;
+mod by_key;
 mod chain;
 mod design;
 mod domain;
@@ -28,6 +30,7 @@ mod measures;
 mod monotone;
 mod projection;
 mod ranges;
+mod regression;
 mod rows;
 mod scope;
 mod sizes;
@@ -42,7 +45,7 @@ use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Error;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 
 use crate::sql::Reference;
 use crate::{Expected, Finish, Input, KeyOfAGroup, OnlinePlan, Source};
@@ -101,9 +104,8 @@ pub fn plan(
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
     let leaves_out =
         query.leave_out_unmatched(&scope).then_some("rows with no partner were left out of the sample");
-    let calls = query.aggregates.iter().cloned().map(Expr::AggregateFunction);
-    let above: Vec<_> = query.groups.iter().cloned().chain(calls).collect();
-    let alternatives = projection::alternatives(&query.block, &above, &scope, snapshot);
+    let loses_digits = query.has_regression.then_some("sums of products of floats lose digits");
+    let alternatives = projection::alternatives(&query.block, &query.read_from_rows(), &scope, snapshot);
     let plan_with = |substitutions: &[Substitution]| {
         laid_out(query.clone(), substitutions, inputs.into(), schema.clone(), scope.clone())
     };
@@ -115,7 +117,7 @@ pub fn plan(
         }
     }
     let (plan, _) = best?;
-    let second_pass = plan.finish.needs_second_pass().or(leaves_out);
+    let second_pass = plan.finish.needs_second_pass().or(leaves_out).or(loses_digits);
     Ok((plan, second_pass))
 }
 
@@ -130,7 +132,7 @@ fn laid_out(
     substitutions.iter().for_each(|it| it.apply(&mut query.block, &mut inputs, &mut scope));
     ranges::narrow(&mut query.block, &mut scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
-    let key_of_a_group = chain.key_of_a_group(&query.groups, &scope);
+    let key_of_a_group = chain.key_of_a_group(&query.groups, &scope).filter(|_| query.by_key.is_none());
     // The keys that have no partner are one group, if it is the partner's key that groups them.
     let groups_are_keys = key_of_a_group.is_some_and(|key| match key {
         KeyOfAGroup::Grouped(at) => scope
@@ -141,23 +143,40 @@ fn laid_out(
     let domains = query.groups.iter().map(|key| Domain::of(key, &scope)).collect();
     let most_values =
         query.groups.iter().map(|key| measures::expected_values(key, &scope)).fold(1.0, f64::max);
-    let (mut sums, aggregates) = Sums::of(&query.groups, &query.aggregates, &chain, &scope)?;
+    let (mut sums, over_keys, aggregates) = match query.by_key {
+        None => {
+            Sums::of(&query.groups, &query.aggregates, &chain, &scope).map(|(sums, all)| (sums, None, all))?
+        }
+        Some(by_key) => {
+            let (sums, over_keys, all) =
+                by_key.sums((&query.groups, &query.aggregates), &chain, &mut scope)?;
+            (sums, Some(over_keys), all)
+        }
+    };
     let expected = Expected {
         groups: query.groups.iter().map(|key| ranges::distinct(key, &scope)).product(),
         passing: ranges::expected_rows(chain.driver, &scope)
             / scope.facts(chain.driver).scanned_rows().max(1.0),
     };
-    let design = Design::of(&chain, &sums, &scope);
+    let design = Design::of(&chain, over_keys.as_ref().map_or(&sums, |outer| &outer.sums), &scope);
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
     chain.settle_sources(sums.can_be_shuffled(), &scope);
     fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
     let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
     let mut recipe = lower::recipe(&chain, &sums, &inputs, &scope)?;
+    let by_key =
+        over_keys.is_some().then(|| "sum the rows of each shard key, and aggregate those sums".into());
+    if let Some(outer) = over_keys {
+        recipe = lower::over_keys(recipe, outer, &mut scope)?;
+    }
     design.apply(&mut recipe, groups_are_keys, &scope)?;
     let taken = substitutions.iter().map(|it| it.explain(&inputs));
-    let explanation =
-        taken.chain(explain::explain(&chain, &recipe, &scope)).chain(design.explain(&scope)).collect();
+    let explanation = taken
+        .chain(explain::explain(&chain, &recipe, &scope))
+        .chain(by_key)
+        .chain(design.explain(&scope))
+        .collect();
     let are_keys_long = scope.facts(chain.driver).has_long_keys();
     let plan = OnlinePlan {
         projections: substitutions.iter().map(|it| it.projection.clone()).collect(),

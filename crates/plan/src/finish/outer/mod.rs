@@ -46,7 +46,7 @@ use crate::online::{Planned, obstacle, reason_against};
 pub use answer::Outlook;
 
 /// No step makes more rows than this.
-pub const MOST_ROWS: usize = 2_000_000;
+const MOST_ROWS: usize = 2_000_000;
 
 /// What one round's estimates are made from.
 pub struct Context {

@@ -1,0 +1,185 @@
+//! An aggregate for each shard key, and then one over the keys: the average order's value.
+//!
+//! A slice can hold a key whole, so a worker can finish the inner aggregation by itself. Each key then becomes one row,
+//! and the outer aggregates are sums over those rows like any others.
+//!
+//! What a key can add to one of them is bounded by way of its joined rows. A key's sum is at most its rows' values
+//! added up. Its mean, or a flag, is at most what *one* of its rows could add if it were that row's own.
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Case, Expr, LogicalPlan, Operator, binary_expr, cast, lit, when};
+use itertools::Itertools;
+
+use super::algebra::{Factor, Terms};
+use super::chain::Chain;
+use super::flatten::{Outline, substitute};
+use super::measures::{Measure, Sums};
+use super::scope::Scope;
+use super::{Planned, obstacle};
+use crate::EXACT_SUM;
+use crate::dialect::{Kernel, arithmetic};
+use crate::finish::Aggregate;
+
+/// The inner aggregation. The query's own groups and aggregates read the columns of its outline.
+#[derive(Clone)]
+pub struct ByKey {
+    pub groups: Vec<Expr>,
+    pub aggregates: Vec<AggregateFunction>,
+    pub outline: Outline,
+}
+
+/// The outer aggregation, over rows that each have the inner keys and then the inner measures.
+pub struct OverKeys {
+    pub sums: Sums,
+    pub having: Vec<Expr>,
+    /// The column that has each key's joined rows.
+    rows: Expr,
+    keys: Vec<Expr>,
+    aggregates: Vec<(Expr, Aggregate)>,
+}
+
+/// Whether these rows are the groups of an aggregation, with no join since.
+pub fn is_grouped(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Aggregate(aggregate) => !aggregate.aggr_expr.is_empty(),
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
+            is_grouped(plan.inputs()[0])
+        }
+        _ => false,
+    }
+}
+
+impl ByKey {
+    /// The inner sums and the outer ones. With them come the outer `calls` as functions of the outer sums.
+    pub fn sums(
+        self,
+        (groups, calls): (&[Expr], &[AggregateFunction]),
+        chain: &Chain,
+        scope: &mut Scope,
+    ) -> Planned<(Sums, OverKeys, Vec<Aggregate>)> {
+        // Rows with no key lie in every slice.
+        let key = self.groups.iter().find(|key| chain.is_shard_key(key, scope) && !scope.may_be_null(key));
+        let (mut inner, of_a_key) = Sums::of(&self.groups, &self.aggregates, chain, scope)?;
+        let is_a_sum = |it: &Aggregate| matches!(it, Aggregate::Count(_) | Aggregate::Sum { .. });
+        if key.is_none() || inner.counted_key.is_some() || !of_a_key.iter().all(is_a_sum) {
+            return obstacle("it aggregates groups that no slice can sum by itself");
+        }
+        inner.counted_key = key.cloned();
+
+        let rows = scope.define("rows of a key".into(), EXACT_SUM, 0);
+        let first = Terms::product(vec![Factor::Value(rows.clone())]);
+        let (mut sums, aggregates) = Sums::after(first, groups, calls, chain, scope)?;
+        for summed in sums.summed.values_mut() {
+            let value = if summed.is_squared {
+                self.of_one_row(&summed.value, scope)
+            } else {
+                self.by_row(&summed.value, scope)
+            };
+            (summed.value, summed.count) = (value, 0);
+        }
+        for (at, measure) in sums.measures.iter_mut().enumerate().skip(1) {
+            match measure {
+                Measure::Sum(terms) if self.groups.len() == 1 && !sums.summed.contains_key(&at) => {
+                    *measure = Measure::Keys(std::mem::take(terms));
+                }
+                _ => {}
+            }
+        }
+        let Outline { keys, aggregates: columns, having, .. } = self.outline;
+        let over_keys =
+            OverKeys { sums, having, rows, keys, aggregates: columns.into_iter().zip(of_a_key).collect() };
+        Ok((inner, over_keys, aggregates))
+    }
+
+    /// A value of a joined row that has no meaning, but for its range: `value` of a key lies within the sum of that
+    /// range over the key's rows.
+    fn by_row(&self, value: &Expr, scope: &Scope) -> Expr {
+        let by_row = |value| self.by_row(value, scope);
+        match (value, arithmetic(value)) {
+            (Expr::Column(_), _) if let Some(each) = self.summed_in(value, scope) => or_zero(each),
+            (Expr::Cast(it), _)
+                if scope.uncast(value) != value || *it.field.data_type() == DataType::Float64 =>
+            {
+                cast(by_row(&it.expr), it.field.data_type().clone())
+            }
+            (Expr::Case(case), _) => {
+                let branches = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
+                let branches = branches.map(|then| (lit(true).into(), by_row(then).into()));
+                or_zero(Expr::Case(Case::new(None, branches.collect(), None)))
+            }
+            (_, Some((left, op @ (Operator::Plus | Operator::Minus), right))) => {
+                binary_expr(by_row(left), op, by_row(right))
+            }
+            (_, Some((left, op @ (Operator::Multiply | Operator::Divide), right @ Expr::Literal(..))))
+            | (_, Some((right @ Expr::Literal(..), op @ Operator::Multiply, left))) => {
+                binary_expr(by_row(left), op, right.clone())
+            }
+            _ => self.of_one_row(value, scope),
+        }
+    }
+
+    /// The same for any function of a key's means and keys. Its sums stay, and have no bounds.
+    fn of_one_row(&self, value: &Expr, scope: &Scope) -> Expr {
+        let replaced = value.clone().transform_down(|node| {
+            let by = match Kernel::called_by(&node) {
+                Some((Kernel::Mean, [sum, _])) => {
+                    self.summed_in(sum, scope).map(|each| cast(each, DataType::Float64))
+                }
+                _ => self.outline.keys.iter().position(|key| *key == node).map(|at| self.groups[at].clone()),
+            };
+            Ok(by.map_or(Transformed::no(node), Transformed::yes))
+        });
+        or_zero(replaced.map_or_else(|_| value.clone(), |it| it.data))
+    }
+
+    /// What each row adds to this column, if it is one of the inner aggregates.
+    fn summed_in(&self, column: &Expr, scope: &Scope) -> Option<Expr> {
+        let call =
+            &self.aggregates[self.outline.aggregates.iter().position(|it| it == scope.uncast(column))?];
+        Some(if call.func.name() == "count" { lit(1_i64) } else { call.params.args[0].clone() })
+    }
+}
+
+fn or_zero(value: Expr) -> Expr {
+    Expr::Case(Case::new(None, vec![(lit(true).into(), value.into())], Some(lit(0_i64).into())))
+}
+
+impl OverKeys {
+    /// Has its expressions read the inner measures, which are of these types. Returns the columns of its rows.
+    pub fn read_measures(&mut self, types: &[DataType], scope: &mut Scope) -> Planned<Vec<Expr>> {
+        let others = types.iter().skip(1).map(|of| scope.define("sum of a key".into(), of.clone(), 0));
+        let measures = std::iter::once(self.rows.clone()).chain(others).collect_vec();
+        let mut values = [&self.keys[..], &measures[..1]].concat();
+        for (column, aggregate) in &self.aggregates {
+            let of = scope.type_of(column);
+            values.push(match *aggregate {
+                Aggregate::Sum { sum, count, scale, .. } => {
+                    let unit = lit(ScalarValue::Decimal128(Some(1), scale as u8 + 1, scale as i8));
+                    let sum = if scale > 0 { measures[sum].clone() * unit } else { measures[sum].clone() };
+                    when(measures[count].clone().gt(cast(lit(0), EXACT_SUM)), cast(sum, of)).end()?
+                }
+                Aggregate::Count(count) => cast(measures[count].clone(), of),
+                _ => unreachable!("only sums were let in"),
+            });
+        }
+        let names = self.aggregates.iter().map(|(column, _)| column.clone());
+        let schema =
+            scope.schema_of(&values[..=self.keys.len()].iter().cloned().chain(names).collect_vec())?;
+        let Sums { groups, measures: outer, distributions, .. } = &mut self.sums;
+        let summed = outer.iter_mut().flat_map(|measure| match measure {
+            Measure::Sum(terms) | Measure::Keys(terms) => {
+                terms.0.iter_mut().flat_map(|term| &mut term.1).map(Factor::expr_mut).collect()
+            }
+            Measure::Min(value) | Measure::Max(value) => vec![value],
+        });
+        for expr in
+            summed.chain(groups).chain(distributions.iter_mut().map(|it| &mut it.0)).chain(&mut self.having)
+        {
+            *expr = substitute(expr, &schema, &values)?;
+        }
+        Ok([self.keys.clone(), measures].concat())
+    }
+}
