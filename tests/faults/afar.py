@@ -85,8 +85,8 @@ def _ask_everything(client: Client) -> None:
 def cancel(recorder: Recorder, options: argparse.Namespace) -> None:
     client = Client(Remote(), recorder)
     cancels.prepare(client, Data(options.seed, []))
-    asked = list(cancels.SQL.items()) * (options.queries // len(cancels.SQL))
-    queries = [client.query(plan, ["coordinator-0"], sql) for plan, sql in asked]
+    asked = list(cancels.SQL) * (options.queries // len(cancels.SQL))
+    queries = [cancels.ask(client, plan) for plan in asked]
     with ThreadPoolExecutor(2 * len(queries)) as pool:
         streams = [pool.submit(query.run, patience=2 * options.seconds) for query in queries]
         wait_for(lambda: options.once_silent and _is_silent(options.once_silent), options.seconds)

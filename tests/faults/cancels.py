@@ -8,9 +8,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from client import Client
+from client import Client, Query
 from cluster import Cluster, wait_for
-from data import Data
+from data import NO_ESTIMATES, Data
 from faults import Faults
 from judge.promises import BUSY_CORES, CANCEL_SECONDS
 from scene import Scene
@@ -24,6 +24,7 @@ SQL = {
         WHERE sqrt(abs(a.revenue - b.cost)) > 2 GROUP BY 1""",
     "exact only": f"SELECT a.lane, COUNT(DISTINCT b.lane) FROM events a JOIN events b ON a.quote = b.quote {PAIRS}",
 }
+OPTIONS = {plan: NO_ESTIMATES if plan == "exact only" else {} for plan in SQL}
 NOT_AT_ALL = "not at all"
 CUT_OFF = "with a worker cut off"
 # For each way to cancel: the coordinator that is told, if any, and the fault that keeps the news from workers.
@@ -71,7 +72,7 @@ def aftermath(scene: Scene) -> None:
     prepare(client, Data(scene.seed, []))
     workers = cluster.names("worker")
     for _ in range(4):
-        queries = [client.query(plan, ["coordinator-0"], sql) for plan, sql in SQL.items() for _ in range(50)]
+        queries = [ask(client, plan) for plan in SQL for _ in range(50)]
         with ThreadPoolExecutor(len(queries)) as pool:
             for query in queries:
                 pool.submit(query.run)
@@ -92,15 +93,17 @@ def prepare(client: Client, data: Data) -> None:
     client.load(data.events(1_200_000, quote="floor(200 * u(i, 1))"), ["coordinator-0"])
     client.load(data.quotes(rows=200_000), ["coordinator-0"])
     for plan, sql in SQL.items():
-        client.explain(plan, sql, plan)
+        client.explain(plan, sql, plan, **OPTIONS[plan])
+
+
+def ask(client: Client, plan: str) -> Query:
+    return client.query(plan, ["coordinator-0"], SQL[plan], **OPTIONS[plan])
 
 
 def _trial(client: Client, faults: Faults, way: str, plans: list[str], postponable: bool) -> bool:
     """Says whether the trial was held. It is put off only before anything is cancelled."""
     told, fault = WAYS[way]
-    queries = [
-        client.query(plan, ["coordinator-0"], SQL[plan]) for plan in plans for _ in range(max(2, 4 // len(plans)))
-    ]
+    queries = [ask(client, plan) for plan in plans for _ in range(max(2, 4 // len(plans)))]
     with ThreadPoolExecutor(2 * len(queries)) as pool, ExitStack() as harm:
         streams = [pool.submit(query.run) for query in queries]
         wait_for(lambda: all(query.last for query in queries), 30)

@@ -16,6 +16,7 @@ import pyarrow as pa
 QUOTES = 1_100_000
 LANES = 40
 BY_KEY = "&shard_key=quote"
+NO_ESTIMATES = {"without": ["estimates"]}
 
 
 @dataclass(frozen=True)
@@ -46,7 +47,9 @@ SHAPES = {
     "cached": Shape("cached", "e.lane", "e.revenue - l.toll", "events e JOIN lanes l ON e.lane = l.lane"),
     "gathered": Shape("gathered", "e.lane", MARGIN, "events e JOIN quotes q ON e.route = q.route AND q.carrier = 3"),
     "shuffled": Shape("shuffled ripple", "e.lane", MARGIN, "events e JOIN quotes q ON e.route = q.route"),
-    "exact_only": Shape("exact only", "e.batch", MARGIN, f"{BY_QUOTE} AND q.carrier < 4", "COUNT(DISTINCT e.lane)"),
+    "exact_only": Shape(
+        "exact only", "e.batch", MARGIN, f"{BY_QUOTE} AND q.carrier < 4", "COUNT(DISTINCT e.lane)", NO_ESTIMATES
+    ),
     # One quote in 500 has a tag of its own, so the number of groups seen measures the share really read.
     "ruler": Shape("sample quotes", "q.tag", "q.cost", "quotes q"),
 }

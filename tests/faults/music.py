@@ -13,7 +13,7 @@ from datetime import datetime
 
 import duckdb
 import pyarrow as pa
-from data import Batch, arrow_stream, uniform
+from data import NO_ESTIMATES, Batch, arrow_stream, uniform
 from record import Event, Recorder
 
 PLAYS, SESSIONS, LISTENERS, TRACKS = 1_200_000, 400_000, 400_000, 5000
@@ -138,7 +138,9 @@ QUESTIONS = {
         f"""(SELECT *, RANK() OVER (PARTITION BY listener ORDER BY seconds) AS place FROM plays WHERE track > 999) p
             JOIN {TRACK} WHERE place = 1""",
     ),
-    "full_join": Question("exact only", "device", "SUM(royalty), AVG(fee)", f"plays p FULL JOIN {SESSION}"),
+    "full_join": Question(
+        "exact only", "device", "SUM(royalty), AVG(fee)", f"plays p FULL JOIN {SESSION}", NO_ESTIMATES
+    ),
 }
 
 

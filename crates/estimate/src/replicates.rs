@@ -216,11 +216,9 @@ impl Deviation {
         scaled
     }
 
-    /// Of unseen groups that add to one of two totals, nobody knows which.
+    /// Of unseen groups that add to one of two totals, nobody knows which. Nothing can cancel that, not even where one
+    /// of the two is zero: the share of a total that some groups have is moved most by those that it leaves out.
     pub fn either(&self, other: &Self) -> Self {
-        if self.0.is_empty() || other.0.is_empty() {
-            return Self([&self.0[..], &other.0].concat());
-        }
         let mut both = Self(self.0.iter().chain(&other.0).map(Term::blank).collect()).times(1.0);
         for term in &mut both.0 {
             let bound_in = |of: &Self| {

@@ -27,7 +27,7 @@ pub use nested::{Block, Found, NestedPlan};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
 pub use sql::{
-    check_limits, condition, plan, plan_avoiding, plan_exactly, quoted, relations_read, spelled,
+    Avoided, check_limits, condition, plan, plan_avoiding, plan_exactly, quoted, relations_read, spelled,
     stored_type_named, type_name, wishes,
 };
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};

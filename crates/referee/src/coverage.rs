@@ -129,7 +129,7 @@ fn label(question: &Question, moment: &str, size: &str) -> String {
     format!("{}, {moment}, {size} groups", question.name)
 }
 
-fn covers(Interval { low, high, .. }: Interval, truth: f64) -> bool {
+pub(crate) fn covers(Interval { low, high, .. }: Interval, truth: f64) -> bool {
     (low..=high).contains(&truth) || close(low, truth) || close(high, truth)
 }
 

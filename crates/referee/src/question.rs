@@ -48,8 +48,35 @@ impl Question {
     /// For a query that the oracle can answer only when it is put another way, as `restatement`.
     pub fn restated(oracle: &dyn Oracle, name: &str, sql: &str, restatement: &str) -> Result<Self> {
         let (shape, census) = Shape::of(restatement)?;
+        Self::counted(oracle, name, [sql, restatement], shape, &census)
+    }
+
+    /// For a query that goes on from the groups of others. Its first columns are so many `keys`. The rows with the least
+    /// keys count as the largest, and those that its outermost clauses leave out still have a truth.
+    pub fn nested(oracle: &dyn Oracle, name: &str, sql: &str, keys: usize) -> Result<Self> {
+        let mut query = parse(sql)?;
+        let (ordered, _) = (query.order_by.take().is_some(), query.limit_clause.take());
+        if let SetExpr::Select(select) = &mut *query.body {
+            (select.having, select.qualify) = (None, None);
+            if select.projection.iter().all(|item| matches!(item, SelectItem::Wildcard(_))) {
+                select.selection = None;
+            }
+        }
+        let columns = oracle.answer(sql)?.columns.len();
+        let (keys, measures) = ((0..keys).collect(), (keys..columns).collect());
+        let census = format!("SELECT *, 1 FROM ({query}) ORDER BY ALL NULLS FIRST");
+        Self::counted(oracle, name, [sql; 2], Shape { keys, measures, ordered, selective: true }, &census)
+    }
+
+    fn counted(
+        oracle: &dyn Oracle,
+        name: &str,
+        [sql, restatement]: [&str; 2],
+        shape: Shape,
+        census: &str,
+    ) -> Result<Self> {
         let size = |row: &Row| row.last().and_then(number).unwrap_or(0.0);
-        let mut rows = oracle.answer(&census)?.rows;
+        let mut rows = oracle.answer(census)?.rows;
         rows.sort_by(|a, b| size(b).total_cmp(&size(a)));
         let groups = rows
             .into_iter()

@@ -1,12 +1,14 @@
 //! One line of a query's stream, and what the contract requires of it given the line before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::str::FromStr;
 
 use anyhow::{Error, Result, anyhow, ensure};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use crate::coverage::covers;
+use crate::table::{key_of, number};
 use crate::{Refusal, Table};
 
 /// The widest half-width that is usable, as a share of the estimate.
@@ -97,6 +99,22 @@ impl Update {
     pub fn claims_to_be_usable(&self) -> bool {
         let error = self.extra.get("relative_error").and_then(Value::as_f64);
         self.state == State::Exact || error.is_some_and(|error| error <= USABLE_ERROR)
+    }
+
+    /// The share of its intervals that hold their values in the exact answer, in the column where that is least. Rows meet
+    /// by the columns that are not estimated. `None` if no interval can be judged so.
+    pub fn coverage_of(&self, exact: &Table) -> Option<f64> {
+        let (estimated, keys): (Vec<_>, Vec<_>) =
+            (0..self.table.columns.len()).partition(|&at| self.extra["estimated"][at] == true);
+        let truths: HashMap<_, _> = exact.rows.iter().map(|row| (key_of(row, &keys), row)).collect();
+        let share = |at: usize| {
+            let holds = |row: &Vec<Value>| {
+                Some(covers(Interval::of(&row[at])?, number(&truths.get(&key_of(row, &keys))?[at])?))
+            };
+            let held: Vec<_> = self.table.rows.iter().filter_map(holds).collect();
+            (!held.is_empty()).then(|| held.iter().filter(|&&holds| holds).count() as f64 / held.len() as f64)
+        };
+        estimated.into_iter().filter_map(share).reduce(f64::min).filter(|_| truths.len() == exact.rows.len())
     }
 
     fn cells(&self) -> impl Iterator<Item = &Value> {

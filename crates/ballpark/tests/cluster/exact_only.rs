@@ -1,4 +1,4 @@
-//! Queries that cannot be estimated: they equal DuckDB, and keep the promises while workers fail.
+//! Queries with no estimates: they equal DuckDB, and keep the promises while workers fail.
 
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -13,8 +13,12 @@ pub fn why_exact_only(update: &Update) -> Option<&str> {
     update.extra.get("notice")?.as_str().filter(|notice| notice.to_lowercase().contains("no estimates"))
 }
 
+fn exactly(sql: &str) -> Value {
+    json!({"sql": sql, "without": ["estimates"]})
+}
+
 pub fn must_be_exact_only(harness: &Harness, sql: &str) -> Result<()> {
-    must_finish(harness, harness.client().query(json!({"sql": sql})).with_context(|| sql.to_owned())?, sql)
+    must_finish(harness, harness.client().query(exactly(sql)).with_context(|| sql.to_owned())?, sql)
 }
 
 fn must_finish(harness: &Harness, updates: Updates, sql: &str) -> Result<()> {
@@ -114,12 +118,12 @@ fn under_way(update: &Update) -> bool {
 #[test]
 fn a_query_outlives_a_killed_and_a_paused_worker() -> Result<()> {
     let harness = cluster("--workers 4", 6_000_000)?;
-    let mut updates = harness.client().query(json!({"sql": SLOW}))?;
+    let mut updates = harness.client().query(exactly(SLOW))?;
     wait_for(&mut updates, under_way)?;
     harness.cluster.kill("worker-1")?;
     must_finish(&harness, updates, SLOW)?;
 
-    let mut updates = harness.client().query(json!({"sql": SLOW}))?;
+    let mut updates = harness.client().query(exactly(SLOW))?;
     wait_for(&mut updates, under_way)?;
     harness.cluster.pause("worker-2")?;
     must_finish(&harness, updates, SLOW)?;
@@ -130,7 +134,7 @@ fn a_query_outlives_a_killed_and_a_paused_worker() -> Result<()> {
 #[test]
 fn a_query_ends_though_its_workers_keep_failing() -> Result<()> {
     let harness = cluster("--workers 3", 6_000_000)?;
-    let updates = harness.client().query(json!({"sql": SLOW}))?;
+    let updates = harness.client().query(exactly(SLOW))?;
     thread::scope(|scope| {
         let query = scope.spawn(|| updates.finish());
         for worker in
@@ -149,7 +153,7 @@ fn a_query_ends_though_its_workers_keep_failing() -> Result<()> {
 #[test]
 fn lapsed_leases_never_make_a_partial_answer() -> Result<()> {
     let harness = cluster("--workers 3", 6_000_000)?;
-    let mut updates = harness.client().query(json!({"sql": SLOW}))?;
+    let mut updates = harness.client().query(exactly(SLOW))?;
     wait_for(&mut updates, under_way)?;
     harness.cluster.pause("coordinator-0")?;
     until_idle(&harness)?;
@@ -162,7 +166,7 @@ fn a_query_waits_for_the_only_copy() -> Result<()> {
     let harness = cluster("--workers 3 --copies 1", 300_000)?;
     harness.cluster.kill("worker-0")?;
     let sql = "SELECT DISTINCT k FROM big";
-    let mut updates = harness.client().query(json!({"sql": sql}))?;
+    let mut updates = harness.client().query(exactly(sql))?;
     let waiting = wait_for(&mut updates, |update| update.state == State::Waiting)?;
     assert!(!waiting.unreachable.is_empty() && waiting.inputs["big"] < 1.0, "{waiting:?}");
     harness.cluster.start("worker-0")?;
@@ -194,7 +198,7 @@ fn the_workers_that_are_left_do_not_repeat_what_they_have_done() -> Result<()> {
     // A worker keeps nothing of its first half second, and this takes many seconds on any machine.
     let sql = "SELECT k % 5, COUNT(DISTINCT day), SUM(length(made)) FROM (SELECT big.k, day, \
         regexp_replace(name || (id + small.k), '[0-4]', 'xx', 'g') AS made FROM big, small WHERE small.k < 903) AS t GROUP BY 1";
-    let mut updates = harness.client().query(json!({"sql": sql}))?;
+    let mut updates = harness.client().query(exactly(sql))?;
     wait_for(&mut updates, |update| update.inputs["big"] > 0.6)?;
     harness.cluster.kill("worker-1")?;
     must_finish(&harness, updates, sql)?;
@@ -245,7 +249,7 @@ fn endless_queries_stop_when_cancelled_and_when_their_coordinator_is_paused() ->
         ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS m FROM big) AS t";
     for sql in [gives_nothing, gives_everything, has_huge_frames] {
         for pause in [false, true] {
-            let mut updates = harness.client().query(json!({"sql": sql}))?;
+            let mut updates = harness.client().query(exactly(sql))?;
             let started = wait_for(&mut updates, |update| update.inputs.values().all(|&read| read > 0.0))?;
             if sql == has_huge_frames {
                 // Its work begins only when all the rows are in, and sorted.

@@ -43,11 +43,8 @@ fn cluster() -> Result<Harness> {
     Ok(harness)
 }
 
-/// The window keeps each query from having estimates.
 fn check_all(harness: &Harness, queries: impl IntoIterator<Item = String>) -> Result<()> {
-    let check = |sql: String| {
-        must_be_exact_only(harness, &format!("SELECT *, COUNT(*) OVER () AS n FROM ({sql}) AS q"))
-    };
+    let check = |sql: String| must_be_exact_only(harness, &sql);
     let failures: Vec<_> =
         queries.into_iter().filter_map(|sql| check(sql).err()).map(|it| format!("{it:#}")).collect();
     ensure!(failures.is_empty(), "{}", failures.join("\n"));

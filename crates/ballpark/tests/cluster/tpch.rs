@@ -104,8 +104,7 @@ fn all_22_queries_equal_duckdb_on_both_paths() -> Result<()> {
         let last = harness.client().query(json!({"sql": sql}))?.finish()?;
         let (path, time) = (why_exact_only(&last).unwrap_or("online"), start.elapsed());
         last.table.must_answer(&sql, &harness.duckdb)?;
-        // Nothing estimates a window function.
-        must_be_exact_only(&harness, &format!("SELECT *, COUNT(*) OVER () AS n FROM ({sql}) AS q"))?;
+        must_be_exact_only(&harness, &sql)?;
         Ok(format!("{time:.2?}, {path}"))
     };
     let mut failed = Vec::new();

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use ballpark_catalog::{Access, AccessChange, Change, QUERY_HISTORY, SavedQuery, Snapshot};
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Source, Statement};
+use ballpark_plan::{Avoided, Statement};
 
 pub use self::caller::{Caller, Role};
 pub(crate) use self::statements::lists_projections;
@@ -21,7 +21,7 @@ use crate::Coordinator;
 pub(crate) fn plan(
     caller: &Caller,
     access: &Access,
-    avoided: &[Source],
+    avoided: &Avoided,
     sql: &str,
     snapshot: &Arc<Snapshot>,
 ) -> Result<Statement> {

@@ -215,7 +215,7 @@ impl Coordinator {
         snapshot: Arc<Snapshot>,
         caller: &Caller,
     ) -> impl FnOnce() -> Result<Statement> + use<> {
-        let (avoided, sql, caller) = (request.avoided_sources(), request.sql.clone(), caller.clone());
+        let (avoided, sql, caller) = (request.avoided(), request.sql.clone(), caller.clone());
         let grants = self.catalog.known().access.clone();
         let demand = access::lists_projections(&sql).then(|| self.projections.demand.of_all());
         let snapshot = if request.uses(Technique::Projections) {

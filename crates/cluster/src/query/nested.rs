@@ -106,7 +106,7 @@ impl Run {
             }
             let (request, snapshot) = (self.request.clone(), self.snapshot.clone());
             let planning =
-                move || deferred.plan(answers, (&request.sql, &snapshot), &request.avoided_sources());
+                move || deferred.plan(answers, (&request.sql, &snapshot), &request.avoided().sources);
             plan = match self.coordinator.queries.planner.plan(self.urgent, planning).await? {
                 Statement::Online(plan) => Arc::new(plan),
                 Statement::Exact(plan) => return self.exactly(&plan, false).await,

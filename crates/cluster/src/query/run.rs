@@ -179,8 +179,12 @@ impl Run {
         self.layouts = Layouts::default();
         self.publisher.forget_route();
         let reading = Reading::of(coordinator.queries.planner.plan(self.urgent, planning).await?);
-        self.follow(&reading.ok_or_else(|| Error::bug("a query was planned as something else"))?, false, analysis)
-            .await
+        self.follow(
+            &reading.ok_or_else(|| Error::bug("a query was planned as something else"))?,
+            false,
+            analysis,
+        )
+        .await
     }
 
     async fn follow(&mut self, reading: &Reading, is_first: bool, analysis: &mut Analysis) -> Result<Ending> {

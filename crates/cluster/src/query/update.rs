@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Answer, Interest, Largest, Source};
+use ballpark_plan::{Answer, Avoided, Interest, Largest, Source};
 use serde::{Deserialize, Serialize};
 
 /// Reads from the JSON body of a query request.
@@ -38,6 +38,7 @@ pub struct QueryRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Technique {
+    Estimates,
     Focus,
     Projections,
     KeySummaries,
@@ -77,7 +78,7 @@ impl QueryRequest {
         !self.without.contains(&technique)
     }
 
-    pub(super) fn avoided_sources(&self) -> Vec<Source> {
+    pub(super) fn avoided(&self) -> Avoided {
         let source = |technique: &Technique| match technique {
             Technique::CachedLookups => Some(Source::Cached),
             Technique::SoughtLookups => Some(Source::Sought),
@@ -86,7 +87,8 @@ impl QueryRequest {
             Technique::ShuffledJoins => Some(Source::Shuffled),
             _ => None,
         };
-        self.without.iter().filter_map(source).collect()
+        let sources = self.without.iter().filter_map(source).collect();
+        Avoided { sources, estimates: !self.uses(Technique::Estimates) }
     }
 
     pub(super) fn check(&self) -> Result<()> {

@@ -162,6 +162,7 @@ impl Reckoner<'_> {
             Operator::Plus => hull([a + c, b + d]),
             Operator::Minus => hull([a - d, b - c]),
             Operator::Divide if a >= 0.0 && c >= 0.0 && d.is_infinite() => hull([a * c, d]),
+            Operator::Multiply if left == right && a < 0.0 && b > 0.0 => (0.0, size((a, b)).powi(2)),
             Operator::Multiply | Operator::Divide => hull([a * c, a * d, b * c, b * d]),
             Operator::Modulo => (a.min(0.0).max(-size((c, d))), b.max(0.0).min(size((c, d)))),
             _ => UNBOUNDED,

@@ -225,7 +225,7 @@ fn finite_span(value: &Expr, scope: &Scope) -> Option<(f64, f64)> {
     scope.span(value).filter(|(low, high)| low <= high && (high - low).is_finite())
 }
 
-pub fn offset(value: &Expr, scope: &Scope) -> f64 {
+fn offset(value: &Expr, scope: &Scope) -> f64 {
     finite_span(value, scope).map_or(0.0, |(low, high)| 0f64.clamp(low, high))
 }
 

@@ -11,7 +11,7 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, cast, lit};
 
-use super::measures::offset;
+use super::ends::{Spans, ends_of};
 use super::scope::Scope;
 use crate::dialect::Kernel;
 
@@ -28,8 +28,7 @@ pub fn expand(
     }
     let present = [y, x].into_iter().filter(|it| scope.may_be_null(it)).map(|it| it.clone().is_not_null());
     let filter = conjunction(call.params.filter.as_deref().cloned().into_iter().chain(present)).map(Box::new);
-    // Squares of a large constant would drown its small changes.
-    let offsets = [y, x].map(|value| offset(value, scope));
+    let offsets = [y, x].map(|value| middle(value, scope));
     let centred = [(y, offsets[0]), (x, offsets[1])].map(|(value, offset)| value.clone() - lit(offset));
     let mut total = |function, value: Expr, of: DataType| {
         column(
@@ -64,4 +63,13 @@ pub fn expand(
         }
         _ => return None,
     })
+}
+
+/// Of its ordinary values. The sums are taken about it, since each is bounded by itself, and those about zero would
+/// mostly cancel.
+fn middle(value: &Expr, scope: &Scope) -> f64 {
+    let columns = value.column_refs().into_iter().filter_map(|column| scope.stored(&column.clone().into()));
+    let ordinary = |(input, at)| Some(((input, at), scope.facts(input).bulk(at)?.ordinary));
+    let (low, high) = ends_of(value, &columns.filter_map(ordinary).collect::<Spans>(), scope);
+    Some(low.midpoint(high)).filter(|middle| middle.is_finite()).unwrap_or(0.0)
 }

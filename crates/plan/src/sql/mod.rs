@@ -57,11 +57,18 @@ pub fn relations_read(sql: &str) -> Result<Option<Vec<String>>> {
 }
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
-    plan_avoiding(&[], sql, snapshot)
+    plan_avoiding(&Avoided::default(), sql, snapshot)
 }
 
-/// Takes a join's right side from an `avoided` source only where no other will do, whatever the sizes.
-pub fn plan_avoiding(avoided: &[Source], sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+/// What a plan is to do without.
+#[derive(Clone, Default)]
+pub struct Avoided {
+    /// A join's right side comes from one of these only where no other will do, whatever the sizes.
+    pub sources: Vec<Source>,
+    pub estimates: bool,
+}
+
+pub fn plan_avoiding(avoided: &Avoided, sql: &str, snapshot: &Snapshot) -> Result<Statement> {
     match projection::plan(sql, snapshot) {
         Some(write) => Ok(Statement::Write(write?.into())),
         None => plan_statement(parse::parse(sql)?, sql, snapshot, avoided),
@@ -82,10 +89,13 @@ fn plan_statement(
     statement: ast::Statement,
     sql: &str,
     snapshot: &Snapshot,
-    avoided: &[Source],
+    avoided: &Avoided,
 ) -> Result<Statement> {
     match statement {
-        ast::Statement::Query(query) => Typed::new(query, sql, snapshot)?.plan(avoided),
+        ast::Statement::Query(query) if avoided.estimates => {
+            Typed::new(query, sql, snapshot)?.exact("none were asked for").map(Statement::Exact)
+        }
+        ast::Statement::Query(query) => Typed::new(query, sql, snapshot)?.plan(&avoided.sources),
         ast::Statement::Explain { analyze, statement, .. }
             if matches!(*statement, ast::Statement::Query(_)) =>
         {

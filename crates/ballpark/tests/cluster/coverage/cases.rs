@@ -61,6 +61,8 @@ pub struct Case {
     pub focus: Vec<String>,
     /// Its rounds are as large as the engine makes them.
     pub is_paced: bool,
+    /// If it is nested, how many of its first columns are keys.
+    pub keys: Option<usize>,
     /// The flags of a cluster of its own.
     cluster: Option<String>,
     pub sql: String,
@@ -77,6 +79,7 @@ impl Case {
                 shape: shape.into(),
                 focus: focus.split_whitespace().map(String::from).collect(),
                 is_paced: option == "paced",
+                keys: option.strip_prefix("keys ").map(|keys| keys.parse().expect("a number of keys")),
                 cluster: option.strip_prefix("cluster ").map(String::from),
                 sql: sql.into(),
             }

@@ -1,7 +1,7 @@
 -- Each paragraph is a case: its title, after a colon any words that its EXPLAIN must hold, and its query.
 -- Every aggregate column is judged on its own. After a semicolon may come "focus" with a column and its values, which
 -- are then all that is judged; or "cluster" with flags, for a case that needs a cluster of its own; or "paced", for one
--- whose rounds are left to the engine.
+-- whose rounds are left to the engine; or "keys", with how many of a nested query's first columns name its rows.
 
 -- Ample evidence
 SELECT AVG(bell) AS mean, SUM(bell) AS total, SUM(price) / SUM(bell) AS ratio FROM skewed
@@ -393,6 +393,91 @@ SELECT alike, AVG(bell) AS mean FROM crowd GROUP BY alike HAVING ROUND(AVG(bell)
 
 -- The lowest 5 of 400 equal counts
 SELECT alike, COUNT(*) AS n FROM crowd GROUP BY alike ORDER BY n, alike LIMIT 5
+
+-- Shares of the total; keys 1
+SELECT g, SUM(price) / SUM(SUM(price)) OVER () AS share, SUM(claim) / SUM(SUM(claim)) OVER () AS "Pareto share",
+  SUM(bell) / SUM(SUM(noise)) OVER () AS "of a total near zero" FROM ledger GROUP BY g
+
+-- A share that is nearly all, but for a group that is seldom met; keys 0
+SELECT SUM(CASE WHEN kind = 'common' THEN total ELSE 0 END) / SUM(total) AS share, SUM(total) FILTER (WHERE kind = 'common') / SUM(total) AS filtered,
+  SUM(total) AS total, MAX(mean) AS "greatest mean", COUNT(*) AS kinds FROM (SELECT kind, SUM(fee) AS total, AVG(fee) AS mean FROM ledger GROUP BY kind) t
+
+-- This month against last; keys 1
+SELECT month, total - LAG(total) OVER w AS change, total / LAG(total, 12) OVER w AS "year on year", SUM(total) OVER w AS running,
+  AVG(total) OVER (ORDER BY month ROWS 2 PRECEDING) AS moving
+FROM (SELECT date_trunc('month', day)::DATE AS month, SUM(price) AS total FROM ledger GROUP BY 1) t WINDOW w AS (ORDER BY month)
+
+-- Windows over groups of which many are unseen; keys 1
+SELECT customer, LAG(n) OVER w AS "row before", SUM(n) OVER w AS running, SUM(n) OVER (ORDER BY customer DESC) AS "from the far end", AVG(n) OVER () AS mean
+FROM (SELECT customer, COUNT(*) AS n FROM ledger GROUP BY 1) t WINDOW w AS (ORDER BY customer)
+
+-- Ranks of unequal groups; keys 1
+SELECT g, RANK() OVER (ORDER BY SUM(price) DESC) AS rank, SUM(price) AS total FROM ledger GROUP BY g
+
+-- The top 3 ranks of 400 equal groups; keys 1
+SELECT * FROM (SELECT alike, RANK() OVER (ORDER BY AVG(bell) DESC) AS rank, AVG(bell) AS mean FROM ledger GROUP BY alike) t WHERE rank <= 3
+
+-- The best of 40 equal groups in each of 10 partitions; keys 1
+SELECT alike, SUM(bell) AS total FROM ledger GROUP BY alike QUALIFY ROW_NUMBER() OVER (PARTITION BY alike % 10 ORDER BY SUM(bell) DESC) = 1
+
+-- Groups above the mean of 400 equal ones; keys 1
+SELECT alike, SUM(bell) AS total FROM ledger GROUP BY alike HAVING SUM(bell) > (SELECT 1.07 * SUM(bell) / 400 FROM ledger)
+
+-- Aggregates of 400 equal groups; keys 0
+SELECT MAX(total) AS greatest, MIN(mean) AS "least mean", AVG(total) AS mean, SUM(seldom) AS "total of some that are NULL",
+  COUNT(seldom) AS "how many are not" FROM (SELECT alike, SUM(bell) AS total, AVG(bell) AS mean, SUM(seldom) AS seldom FROM ledger GROUP BY alike) t
+
+-- A total of the groups that pass a HAVING; keys 1
+SELECT g, total, SUM(total) OVER () AS "of all that pass" FROM (SELECT g, SUM(price) AS total FROM ledger GROUP BY g HAVING COUNT(*) > 4000) t
+
+-- ROLLUP with NULL keys; keys 3
+SELECT mode, g, GROUPING(mode, g) AS level, SUM(claim) AS "Pareto total", AVG(price) AS mean, COUNT(*) AS count FROM ledger GROUP BY ROLLUP (mode, g)
+
+-- A CTE joined to itself; keys 1
+WITH t AS (SELECT g, year(day) AS y, SUM(price) AS total, AVG(noise) AS noise FROM ledger GROUP BY 1, 2)
+SELECT a.g, a.total / b.total AS growth, a.total - b.total AS change, a.noise / b.noise AS "ratio of means near zero"
+FROM t a JOIN t b ON a.g = b.g AND a.y = 2026 AND b.y = 2025
+
+-- A join of two tables' groups; keys 1
+SELECT a.g, a.total / b.total AS ratio, a.total - COALESCE(b.total, 0) AS difference
+FROM (SELECT g, SUM(price) AS total FROM ledger GROUP BY g) a LEFT JOIN (SELECT g, SUM(price) AS total FROM skewed WHERE u < 0.01 GROUP BY g) b ON a.g = b.g
+
+-- Groups joined to a small table, and summed again; keys 1
+SELECT t.zone, SUM(s.total) AS total, SUM(s.total) / SUM(s.n) AS mean, SUM(s.total * t.fee) AS weighted
+FROM (SELECT tariff, SUM(price) AS total, COUNT(*) AS n FROM skewed GROUP BY tariff) s JOIN tariffs t ON t.tariff = s.tariff GROUP BY t.zone
+
+-- UNION ALL of two tables; keys 1
+SELECT g, SUM(price) AS total, AVG(price) AS mean FROM (SELECT g, price FROM ledger UNION ALL SELECT g, pareto15 FROM skewed ) t GROUP BY g
+
+-- FULL JOIN; keys 1
+SELECT o.g, COUNT(*) AS count, SUM(COALESCE(i.amount, 0) - COALESCE(o.cost, 0)) AS total FROM items i FULL JOIN orders o ON o.id = i.id GROUP BY o.g
+
+-- Shares of a shuffled join: shuffled; keys 1
+SELECT t.g, SUM(t.amount * b.cost) / SUM(SUM(t.amount * b.cost)) OVER () AS share FROM trips t JOIN bids b ON b.lane = t.lane AND b.region = t.region GROUP BY t.g
+
+-- COUNT(DISTINCT) of other columns; keys 1
+SELECT g, COUNT(DISTINCT customer) AS "Zipf values", SUM(price) AS total FROM ledger GROUP BY g
+
+-- COUNT(DISTINCT) of a column with few values; keys 1
+SELECT g, COUNT(DISTINCT alike) AS "even values" FROM ledger GROUP BY g
+
+-- An aggregate for each key, and then over the keys: each shard key; keys 1
+SELECT g, AVG(total) AS "mean total", AVG(mean) AS "mean of means", COUNT(*) FILTER (WHERE total > 10) AS large, AVG(n) AS "mean rows"
+FROM (SELECT id, g, SUM(amount) AS total, AVG(amount) AS mean, COUNT(*) AS n FROM baskets GROUP BY id, g) t GROUP BY g
+
+-- Keys that pass a HAVING, by their number of rows: each shard key; keys 1
+SELECT LEAST(n, 12) AS n, COUNT(*) AS keys, SUM(total) AS total
+FROM (SELECT id, COUNT(*) AS n, SUM(amount) AS total FROM baskets GROUP BY id HAVING SUM(amount) > 3) t GROUP BY 1
+
+-- Rows above the mean; keys 1
+SELECT g, COUNT(*) AS count, SUM(claim) AS total FROM ledger WHERE claim > (SELECT AVG(claim) FROM ledger) GROUP BY g
+
+-- Rows above their own group's mean; keys 1
+SELECT g, COUNT(*) AS count, AVG(price) AS mean FROM ledger a WHERE price > (SELECT AVG(price) FROM ledger b WHERE b.alike = a.alike) GROUP BY g
+
+-- Correlations and regressions
+SELECT g, CORR(follower, bell) AS correlation, CORR(noise, bell) AS "of none", COVAR_POP(claim, bell) AS "Pareto covariance", REGR_SLOPE(follower, bell) AS slope,
+  REGR_INTERCEPT(follower, bell) AS intercept FROM ledger GROUP BY g
 
 -- Paced, and usable after a small first round; paced
 SELECT AVG(amount) AS mean, SUM(amount) AS total FROM plenty

@@ -292,3 +292,14 @@ SELECT i AS id, pick(i, 1, 400) AS alike, alike % 2 AS region, 100 * pick(i, 2, 
 SELECT IF(uniform(i, 0) < 0.02, zipf(i, 1, 30), i // 3) AS k, zipf(i, 2, 40) AS g,
   IF(uniform(i, 3) < 0.00001, 50000, round(40 * pareto(i // 3, 4, 3) + 20 * uniform(i, 5)))::INTEGER AS amount
 FROM range(20000000) r(i)
+
+-- ledger --shard-key id --time-column day
+SELECT i AS id, zipf(i, 0, 40) AS g, DATE '2025-01-01' + pick(i, 1, 730) AS day, pick(i, 2, 400) AS alike, zipf(i, 3, 50000) AS customer,
+  exp(normal(i, 4)) AS price, pareto(i, 5, 1.5) AS claim, normal(i, 6) + 0.002 AS noise, 100 + 20 * normal(i, 7) AS bell,
+  bell / 10 + normal(i, 8) AS follower, IF(uniform(i, 9) < 0.00003, 'rare', 'common') AS kind, IF(kind = 'rare', 1000, 1 + uniform(i, 10)) AS fee,
+  IF(uniform(i, 11) < 0.5, NULL, pick(i, 12, 3)) AS mode, IF(alike < 200 AND uniform(i, 13) > 0.001, NULL, price) AS seldom
+FROM range(400000) r(i)
+
+-- baskets --shard-key id
+SELECT id, zipf(id, 1, 40) AS g, exp(normal(i, 2) / 2 + normal(id, 3) / 2) AS amount
+FROM (SELECT i, IF(uniform(i, 0) < 0.05, zipf(i, 4, 200), pick(i, 5, 120000)) AS id FROM range(400000) r(i))

@@ -42,7 +42,11 @@ impl Trial {
             "partitioned" => &OTHER_SHAPES[..],
             _ => &[],
         };
-        let (client, question) = (harness.client(), harness.question(title, sql)?);
+        let question = match case.keys {
+            Some(keys) => Question::nested(&harness.duckdb, title, sql, keys)?,
+            None => harness.question(title, sql)?,
+        };
+        let client = harness.client();
         let explain = json!({"sql": format!("EXPLAIN {sql}"), "without": without});
         let plan = serde_json::to_string(&client.query(explain)?.finish()?.table.rows)?;
         ensure!(plan.contains(shape) && !plan.contains("exact only"), "it is not {shape}: {plan}");

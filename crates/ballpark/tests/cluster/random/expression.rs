@@ -9,7 +9,7 @@ pub struct Scope<'a> {
 }
 
 impl Scope<'_> {
-    fn column(&self, names: &[&str]) -> String {
+    pub fn column(&self, names: &[&str]) -> String {
         format!("{}.{}", self.dice.pick(self.aliases), self.dice.pick(names))
     }
 
@@ -18,7 +18,7 @@ impl Scope<'_> {
     }
 
     /// An integer or a decimal.
-    fn exact(&self) -> String {
+    pub fn exact(&self) -> String {
         let term = || self.column(&["n", "price", "price", "j"]);
         match self.dice.below(12) {
             0 => format!("({} {} {})", term(), self.dice.pick(&["+", "-"]), term()),

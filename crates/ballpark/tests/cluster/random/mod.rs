@@ -1,18 +1,19 @@
 //! Random queries on random data in random layouts, each compared with DuckDB.
 //!
-//! A *world* is a cluster, three tables and 200 queries, all fixed by one seed. `WORLDS=100..600` runs
+//! A *world* is a cluster, three tables and 260 queries, all fixed by one seed. `WORLDS=100..600` runs
 //! other worlds than the usual few, and `SQL='SELECT ...'` asks that instead, to narrow down a failure.
 
 mod data;
 mod expression;
+mod nested;
 mod query;
 
 use std::cell::RefCell;
 use std::env;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use ballpark_referee::{DuckDbError, Oracle};
+use anyhow::{Context, Result, bail, ensure};
+use ballpark_referee::{DuckDbError, Oracle, Table, Update};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -20,12 +21,18 @@ use serde_json::json;
 use crate::harness::Harness;
 use crate::partitioned::OTHER_SHAPES;
 
-const QUERIES_IN_A_WORLD: usize = 200;
+const FLAT_QUERIES: usize = 200;
+const NESTED_QUERIES: usize = 60;
 /// Skewed keys can join to billions of rows, which DuckDB would list one by one.
 const MOST_JOINED_ROWS: u64 = 1_000_000;
 
 /// A query that costs the cluster more than this is shown, since it may have been planned badly.
 const COSTLY: Duration = Duration::from_secs(3);
+
+/// A query is asked with more seeds if its intervals hold less than this share of their truths.
+const SUSPECT: f64 = 0.8;
+const LEAST_SEEDS: u32 = 5;
+const MOST_SEEDS: u32 = 60;
 
 /// A seeded source of choices that can be used twice in one expression.
 struct Dice(RefCell<StdRng>);
@@ -77,7 +84,9 @@ fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
     let queries = match env::var("SQL") {
         Ok(sql) => sql.split(';').map(String::from).collect(),
         Err(_) => {
-            (0..QUERIES_IN_A_WORLD).map(|_| affordable_query(&harness, &dice)).collect::<Result<Vec<_>>>()?
+            let flat = (0..FLAT_QUERIES).map(|_| affordable_query(&harness, || query::draw(&dice)));
+            let nested = (0..NESTED_QUERIES).map(|_| affordable_query(&harness, || nested::draw(&dice)));
+            flat.chain(nested).collect::<Result<Vec<_>>>()?
         }
     };
     for sql in queries {
@@ -116,9 +125,9 @@ fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
     Ok(())
 }
 
-fn affordable_query(harness: &Harness, dice: &Dice) -> Result<String> {
+fn affordable_query(harness: &Harness, draw: impl Fn() -> query::Query) -> Result<String> {
     'drawing: loop {
-        let query = query::draw(dice);
+        let query = draw();
         for joined in &query.joins {
             let count = format!("SELECT COUNT(*) FROM (SELECT 1 FROM {joined} LIMIT {MOST_JOINED_ROWS})");
             match harness.duckdb.answer(&count) {
@@ -140,9 +149,34 @@ fn explain(harness: &Harness, sql: &str) -> String {
 
 /// Returns whether the query showed an estimate before its exact answer.
 fn compare(harness: &Harness, sql: &str, request: serde_json::Value) -> Result<bool> {
-    let updates =
-        harness.client().within(Duration::from_secs(60)).query(request)?.collect::<Result<Vec<_>>>()?;
+    let updates = harness
+        .client()
+        .within(Duration::from_secs(60))
+        .query(request.clone())?
+        .collect::<Result<Vec<_>>>()?;
     let (last, earlier) = updates.split_last().context("no update")?;
     last.table.must_answer(sql, &harness.duckdb)?;
+    if coverage(earlier, &last.table) < SUSPECT {
+        must_cover(harness, request, &last.table)?;
+    }
     Ok(earlier.iter().any(|update| !update.table.rows.is_empty()))
+}
+
+/// Asks with more seeds until the intervals have mostly held. Those that cover 95% fail that 1 time in 100,000. The
+/// coverage table judges more finely.
+fn must_cover(harness: &Harness, mut request: serde_json::Value, truth: &Table) -> Result<()> {
+    let mut covered = 0.0;
+    for runs in 1..=MOST_SEEDS {
+        request["seed"] = runs.into();
+        covered += coverage(&harness.client().query(request.clone())?.collect::<Result<Vec<_>>>()?, truth);
+        if runs >= LEAST_SEEDS && covered >= SUSPECT * f64::from(runs) {
+            return Ok(());
+        }
+    }
+    bail!("its intervals cover {:.0}%", 100.0 * covered / f64::from(MOST_SEEDS))
+}
+
+fn coverage(updates: &[Update], truth: &Table) -> f64 {
+    let shares: Vec<_> = updates.iter().filter_map(|update| update.coverage_of(truth)).collect();
+    if shares.is_empty() { 1.0 } else { shares.iter().sum::<f64>() / shares.len() as f64 }
 }

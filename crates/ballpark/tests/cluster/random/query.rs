@@ -14,23 +14,18 @@ pub struct Query {
 }
 
 #[derive(Default)]
-struct Sources {
-    with: Vec<String>,
-    from: String,
-    conditions: Vec<String>,
+pub struct Sources {
+    pub with: Vec<String>,
+    pub from: String,
+    pub conditions: Vec<String>,
     /// The tables whose columns can be used.
-    aliases: Vec<String>,
+    pub aliases: Vec<String>,
     unfiltered: String,
-    joins: Vec<String>,
+    pub joins: Vec<String>,
 }
 
 pub fn draw(dice: &Dice) -> Query {
-    let mut sources = Sources::new(dice);
-    let commas = dice.one_in(6);
-    for alias in ["b", "c", "d"].into_iter().take(dice.pick(&[0, 1, 1, 1, 1, 2, 2, 3])) {
-        sources.join(dice, alias, commas);
-    }
-    let Sources { with, from, mut conditions, aliases, joins, .. } = sources;
+    let Sources { with, from, mut conditions, aliases, joins, .. } = Sources::draw(dice, 3);
     let scope = Scope { dice, aliases: &aliases };
     conditions.extend((0..dice.below(3)).map(|_| scope.test()));
     let keys: Vec<_> = (0..dice.pick(&[0, 1, 1, 1, 2])).map(|_| scope.group_key()).collect();
@@ -64,11 +59,20 @@ pub fn draw(dice: &Dice) -> Query {
     Query { sql: format!("{with} SELECT {} FROM {from}{filter}{tail}", columns.join(", ")), joins }
 }
 
-fn clause(keyword: &str, items: &[String], between: &str) -> String {
+pub fn clause(keyword: &str, items: &[String], between: &str) -> String {
     if items.is_empty() { String::new() } else { format!("{keyword}{}", items.join(between)) }
 }
 
 impl Sources {
+    pub fn draw(dice: &Dice, most_joins: usize) -> Self {
+        let mut sources = Self::new(dice);
+        let commas = dice.one_in(6);
+        for alias in ["b", "c", "d"].into_iter().take(dice.pick(&[0, 1, 1, 1, 1, 2, 2, 3]).min(most_joins)) {
+            sources.join(dice, alias, commas);
+        }
+        sources
+    }
+
     fn new(dice: &Dice) -> Self {
         let table = dice.pick(&["big", "big", "big", "mid", "mid", "tiny"]);
         let mut sources =
@@ -137,7 +141,7 @@ impl Sources {
     }
 }
 
-fn equal_keys(dice: &Dice, a: &str, b: &str) -> String {
+pub fn equal_keys(dice: &Dice, a: &str, b: &str) -> String {
     match dice.below(18) {
         0..3 => format!("{a}.k = {b}.id"),
         3..7 => format!("{a}.k = {b}.k"),

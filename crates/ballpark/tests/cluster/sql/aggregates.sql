@@ -47,10 +47,10 @@ SELECT mode, COUNT(DISTINCT product_id), SUM(DISTINCT quantity), AVG(DISTINCT qu
 -- exact: which groups
 SELECT mode FROM lines GROUP BY 1;
 
--- exact: window
+-- nested
 SELECT mode, SUM(price) / SUM(SUM(price)) OVER (), AVG(COUNT(*)) OVER (ORDER BY mode) FROM lines GROUP BY 1;
 
--- exact: ROLLUP
+-- nested
 SELECT mode, returned, SUM(quantity) FROM lines GROUP BY ROLLUP (mode, returned);
 SELECT mode, returned, SUM(quantity) FROM lines GROUP BY ROLLUP (1, 2);
 SELECT quantity % 3 AS k, returned, COUNT(*), GROUPING(k), GROUPING_ID(k, returned) FROM lines GROUP BY CUBE (k, 2);
@@ -69,7 +69,7 @@ SELECT mode, COUNT(*) FROM lines WHERE quantity % 2 = 5 GROUP BY ROLLUP (1);
 -- exact: not a number
 SELECT mode, CASE WHEN SUM(price) > 1e6 THEN 'many' ELSE 'few' END FROM lines GROUP BY 1;
 
--- exact: value of a subquery
+-- nested
 SELECT COUNT(*) FROM lines WHERE price > (SELECT AVG(price) FROM lines);
 
 -- error: no such column

@@ -13,7 +13,7 @@ SELECT order_id, percentile_cont(0.9) WITHIN GROUP (ORDER BY price::DECIMAL(20, 
 -- online: sample visits v
 SELECT COUNT(*) FROM lines l LEFT JOIN orders o ON o.id = l.order_id JOIN visits v ON v.line_id = o.id;
 
--- exact
+-- nested
 SELECT COUNT(DISTINCT mode), AVG(CASE WHEN price > weight THEN price ELSE 0 END) FROM lines;
 
 -- A hot key met all its partners before anything was folded.
@@ -36,7 +36,7 @@ SELECT COUNT(*) FROM lines WHERE id > 9000 AND NOT returned IS DISTINCT FROM (pr
 SELECT COUNT(*) FROM lines WHERE returned IS DISTINCT FROM (price > 0 AND id > 9) AND NOT (quantity, mode) = (1, 'air');
 
 -- NULLs matched each other in every join, if they did in the last.
--- exact
+-- nested
 SELECT COUNT(*), COUNT(DISTINCT a.name) FROM products a JOIN products b ON a.cost = b.cost JOIN products c ON a.kind IS NOT DISTINCT FROM c.kind;
 SELECT COUNT(*), COUNT(DISTINCT a.name) FROM products a JOIN products c ON a.kind IS NOT DISTINCT FROM c.kind JOIN products b ON a.cost = b.cost;
 

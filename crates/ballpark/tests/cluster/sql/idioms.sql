@@ -40,7 +40,7 @@ SELECT p.kind, COUNT(*), SUM(v.seconds) FROM products p LEFT JOIN visits v ON v.
 -- exact: only some of their columns
 SELECT COUNT(*) FROM lines l JOIN (SELECT DISTINCT customer, mode FROM orders) o ON o.customer = l.product_id;
 
--- exact: DISTINCT
+-- nested
 SELECT DISTINCT COUNT(*) FROM lines GROUP BY product_id;
 
 -- error: no pattern

@@ -46,7 +46,9 @@ SELECT COUNT(*) FROM products p WHERE (SELECT COUNT(*) FROM lines WHERE product_
 -- The median of sums may be a fraction, and a NaN of either sign joins with the other.
 SELECT MEDIAN(total) FROM (SELECT SUM(id) AS total FROM products GROUP BY id);
 SELECT MAX(middle) FROM (SELECT MEDIAN(id::HUGEINT) OVER () AS middle FROM products);
+-- nested
 SELECT COUNT(*) FROM (SELECT odd FROM readings WHERE sensor < 9) a FULL JOIN (SELECT -odd AS odd FROM readings WHERE sensor < 9) b ON a.odd = b.odd;
+-- exact
 SELECT COUNT(*), MAX(a.odd::VARCHAR) IS NULL FROM (SELECT odd FROM readings WHERE sensor < 9) a JOIN (SELECT -odd AS odd FROM readings WHERE sensor < 9) b USING (odd);
 SELECT COUNT(*) FROM readings WHERE odd NOT IN (SELECT -odd FROM readings WHERE sensor < 9 AND odd IS NOT NULL);
 
@@ -55,6 +57,7 @@ SELECT MIN(gap), SUM(ABS(gap)) FROM (SELECT ROW_NUMBER() OVER (ORDER BY id) - RA
 SELECT id, NTILE(4) OVER (ORDER BY id) - 3 FROM products QUALIFY DENSE_RANK() OVER (PARTITION BY kind ORDER BY id) = 2;
 
 -- What is refused below is not where the merged column goes unnamed.
+-- nested
 SELECT COUNT(*), COUNT(a.id), COUNT(b.id) FROM products a FULL JOIN orders b USING (id);
 
 -- error: ALL is not supported
@@ -117,8 +120,10 @@ SELECT SUM(id) FROM (SELECT id FROM orders ORDER BY fee, id LIMIT 70 OFFSET 3000
 WITH late AS (SELECT id, product_id FROM lines ORDER BY price, id OFFSET 299000) SELECT SUM(late.id) FROM late JOIN products p ON p.id = product_id;
 SELECT id FROM orders ORDER BY score, id OFFSET 39990;
 SELECT * FROM (SELECT name, id FROM products) z JOIN (SELECT id, fee FROM orders) a USING (id) WHERE z.id < 9 ORDER BY id;
+-- nested
 SELECT mode, returned, quantity, COUNT(*) FROM lines GROUP BY GROUPING SETS (mode, returned, quantity), (mode, returned), (mode);
 SELECT mode, returned, COUNT(*) FROM lines GROUP BY ROLLUP (mode, returned), mode;
+-- exact
 SELECT 'all' FROM products GROUP BY ();
 SELECT 'all' FROM nothing GROUP BY ();
 
@@ -147,8 +152,9 @@ SELECT * FROM products NATURAL JOIN orders;
 -- error: takes no ORDER BY
 SELECT ANY_VALUE(name ORDER BY cost DESC) FROM products;
 
--- exact
+-- nested
 SELECT COALESCE((SELECT COUNT(*) FROM products WHERE id < 0 GROUP BY kind), -1);
+-- exact
 SELECT (SELECT COUNT(*) FROM products HAVING COUNT(*) < 0) IS NULL;
 SELECT COUNT(*) FROM products WHERE id <> COALESCE((SELECT 1 FROM orders WHERE fee < -1000), 3);
 SELECT COALESCE(n, -1) FROM (SELECT (SELECT 1 FROM products WHERE id < 0) AS n);

@@ -44,13 +44,13 @@ SELECT l.mode, SUM(l.price) FROM lines l WHERE EXISTS (SELECT 1 FROM orders o WH
 -- exact: NOT IN
 SELECT COUNT(*) FROM orders WHERE id NOT IN (SELECT order_id FROM lines);
 
--- exact: FULL JOIN
+-- nested
 SELECT COUNT(*), SUM(o.fee) FROM payments p FULL JOIN orders o ON o.id = p.order_id;
 
 -- exact: optional side
 SELECT SUM(o.one), COUNT(*) FROM lines l LEFT JOIN (SELECT id, 1 AS one FROM orders WHERE id < 9) o ON o.id > l.order_id;
 
--- exact: inside a subquery
+-- nested
 SELECT AVG(n) FROM (SELECT product_id, COUNT(*) AS n FROM lines GROUP BY 1);
 
 -- exact: subqueries

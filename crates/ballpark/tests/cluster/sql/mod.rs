@@ -1,14 +1,15 @@
 //! SQL cases as data files, one statement a line.
 //!
-//! A comment says what is expected of the statements below it. After `-- online` or `-- exact`, each must take
-//! that path and give DuckDB's answer. After `-- error`, each must be refused as the user's mistake. Words after
-//! a colon must appear in the statement's EXPLAIN, or in its error.
+//! A comment says what is expected of the statements below it. After `-- online`, `-- nested` or `-- exact`, each must
+//! take that path and give DuckDB's answer, as a nested one must with no estimates too. After `-- error`, each must be
+//! refused as the user's mistake. Words after a colon must appear in the statement's EXPLAIN, or in its error.
 
 mod intervals;
 
 use anyhow::{Context, Result, bail, ensure};
 use ballpark_referee::Oracle;
 
+use crate::exact_only::must_be_exact_only;
 use crate::harness::Harness;
 
 const FILES: [&str; 12] = [
@@ -45,7 +46,15 @@ fn check(harness: &Harness, sql: &str, expected: &str, words: &str) -> Result<()
         harness.check(sql)?;
         let plan = harness.client().answer(&format!("EXPLAIN {sql}"))?;
         let plan = plan.rows.iter().filter_map(|row| row[0].as_str()).collect::<Vec<_>>().join("\n");
-        ensure!(plan.starts_with("exact only") == (expected == "exact"), "it is not {expected}: {plan}");
+        let path = match plan.split(' ').next() {
+            Some("exact") => "exact",
+            Some("block") => "nested",
+            _ => "online",
+        };
+        ensure!(path == expected, "it is not {expected}: {plan}");
+        if path == "nested" {
+            must_be_exact_only(harness, sql)?;
+        }
         plan
     };
     ensure!(said.contains(words) && !said.contains("internal"), "wanted \"{words}\", got: {said}");
@@ -74,7 +83,7 @@ fn every_case_does_what_its_comment_says() -> Result<()> {
     let (mut expected, mut words, mut failures) = ("", "", Vec::new());
     for line in FILES.iter().flat_map(|file| file.lines()).filter(|line| !line.is_empty()) {
         match line.strip_prefix("-- ").map(|comment| comment.split_once(": ").unwrap_or((comment, ""))) {
-            Some(heading @ ("online" | "exact" | "error", _)) => (expected, words) = heading,
+            Some(heading @ ("online" | "nested" | "exact" | "error", _)) => (expected, words) = heading,
             Some(_) => {}
             None => {
                 let checked = check(&harness, line.trim_end_matches(';'), expected, words);

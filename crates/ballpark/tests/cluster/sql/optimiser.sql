@@ -1,27 +1,34 @@
 -- What DataFusion's optimiser, left to itself, gets wrong.
 
 -- A filter that names no column, over a grand total.
--- exact
+-- nested
 SELECT * FROM (SELECT 'orders' AS kind, COUNT(*) FROM orders UNION ALL SELECT 'products', COUNT(*) FROM products) WHERE kind = 'orders';
 SELECT kind, COUNT(*) FROM products GROUP BY ROLLUP (kind) HAVING (SELECT MAX(id) FROM products) < 0;
 
 -- A subquery's key is no key after a join.
+-- exact
 SELECT DISTINCT k.kind FROM (SELECT kind FROM products GROUP BY kind) k JOIN products p ON p.kind >= k.kind GROUP BY k.kind, p.id % 3;
 SELECT k.kind, p.id, COUNT(*) FROM (SELECT kind FROM products GROUP BY kind) k JOIN products p ON p.kind >= k.kind GROUP BY k.kind, p.id ORDER BY 1, 2 DESC LIMIT 5;
 SELECT kind, COUNT(*) FROM (SELECT k.kind, p.id FROM (SELECT kind FROM products GROUP BY kind) k JOIN products p ON p.kind >= k.kind GROUP BY k.kind, p.id) GROUP BY kind;
 SELECT kind, COUNT(*) FROM (SELECT k.kind, p.id FROM (SELECT kind FROM products GROUP BY kind) k JOIN products p ON p.kind >= k.kind GROUP BY k.kind, p.id) GROUP BY kind, id;
 
 -- A rank is not unique, and a constant is not constant beside NULLs.
+-- nested
 SELECT RANK() OVER (ORDER BY COUNT(*)), id FROM products GROUP BY id ORDER BY 1, 2 DESC LIMIT 5;
+-- exact
 SELECT o.id, d.flag FROM orders o LEFT JOIN (SELECT id, 1 AS flag FROM products) d ON o.customer = d.id WHERE o.id < 50 ORDER BY 2, 1;
+-- nested
 SELECT flag, kind, COUNT(*) FROM (SELECT 1 AS flag, kind FROM products) GROUP BY CUBE (flag, kind) ORDER BY 1 NULLS FIRST, 3, 2 LIMIT 4;
 SELECT * FROM (SELECT id, COUNT(cost) AS n FROM products GROUP BY id ORDER BY n LIMIT 900) ORDER BY n, id DESC;
 
 -- A LIMIT that would be pushed too far.
+-- exact
 SELECT id, SUM(v) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND 2 FOLLOWING) FROM (SELECT id, SUM(id) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING) AS v FROM products) ORDER BY id LIMIT 3;
+-- nested
 SELECT DISTINCT MAX(customer // 100) AS m FROM orders GROUP BY id ORDER BY m DESC LIMIT 3;
 
 -- A window on several workers.
+-- exact
 SELECT id, SUM(price) FILTER (WHERE returned) OVER (PARTITION BY order_id), COUNT(*) FILTER (WHERE quantity > 4) OVER (PARTITION BY mode ORDER BY id) FROM lines WHERE id % 1000 < 3 QUALIFY RANK() OVER (PARTITION BY quantity ORDER BY id) > 1;
 
 -- Columns of one name.

@@ -1,8 +1,9 @@
 -- Where a value changes its type.
 
 -- A UNION or a CASE has the type of all its branches, not of the first.
--- exact
+-- nested
 SELECT SUM(v), SUM(v + 1), SUM(v // 2) FROM (SELECT id AS v FROM products UNION ALL SELECT cost FROM products);
+-- exact
 SELECT SUM(v) FROM (SELECT NULL AS v UNION ALL SELECT fee FROM orders UNION ALL SELECT discount FROM orders);
 SELECT MIN(v) * 1e25 FROM (SELECT cost AS v FROM products WHERE cost > 0 UNION ALL SELECT 1e-25);
 -- online
