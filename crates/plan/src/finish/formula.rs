@@ -172,6 +172,7 @@ impl Reader<'_> {
                 let other = self.read(b)?;
                 self.either(&b.clone().is_null().or(wins), *value, other)?
             }
+            ("nullif", Some(_)) if args[1].as_literal().is_some_and(ScalarValue::is_null) => *value,
             ("nullif", Some(_)) => {
                 let test = Test::Sign(Operator::NotEq, self.binary(&args[0], Operator::Minus, &args[1])?);
                 Node::Choice { test: Box::new(test), then: value, otherwise: None }
