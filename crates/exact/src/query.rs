@@ -107,11 +107,14 @@ async fn run_into(
     let query = Query { cluster, snapshot, progress, shared, lane, members_lost: Semaphore::new(0) };
 
     let alone = async {
-        let _lost = query.members_lost.acquire_many(LOSSES_BEFORE_ALONE).await;
-        match query.attempts(Tactics::new(0)).await {
-            Ok(rows) => rows,
-            // One node may run out of memory where many do not.
-            Err(_) => std::future::pending().await,
+        loop {
+            if let Ok(lost) = query.members_lost.acquire_many(LOSSES_BEFORE_ALONE).await {
+                lost.forget();
+            }
+            // One node may run out of memory where many do not, but it may have been short only for the moment.
+            if let Ok(rows) = query.attempts(Tactics::new(0)).await {
+                return rows;
+            }
         }
     };
     tokio::select! {

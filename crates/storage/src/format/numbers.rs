@@ -55,12 +55,7 @@ impl Numbers {
             nulls => (nulls == values.len()).then_some(None),
         };
         if let Some(line) = line {
-            return Self {
-                values: Values::Line(line),
-                len: values.len() as u32,
-                step: 1,
-                pinned: None,
-            };
+            return Self { values: Values::Line(line), len: values.len() as u32, step: 1, pinned: None };
         }
         let step = match nulls {
             Some(nulls) => common_step(nulls.valid_indices().map(|index| values[index])),

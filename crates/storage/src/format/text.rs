@@ -36,7 +36,11 @@ impl Text {
     pub fn read(&self, file: &Contents, at: &Selection, out: &mut Strings) -> Result<()> {
         if !(self.lengths.is_resident(file) && self.bytes.is_resident(file)) {
             let bytes = Need { file, pages: &self.bytes, pinned: None, at: Cow::Borrowed(at) };
-            fetch(&Vec::from_iter(self.lengths.cursor_need(file, at).into_iter().chain([bytes])), false, NO_STOP)?;
+            fetch(
+                &Vec::from_iter(self.lengths.cursor_need(file, at).into_iter().chain([bytes])),
+                false,
+                NO_STOP,
+            )?;
         }
         let mut lengths = self.lengths.cursor(file);
         let mut long_strings: Vec<u8> = Vec::new();

@@ -428,7 +428,7 @@ SELECT MAX(total) AS greatest, MIN(mean) AS "least mean", AVG(total) AS mean, SU
   COUNT(seldom) AS "how many are not" FROM (SELECT alike, SUM(bell) AS total, AVG(bell) AS mean, SUM(seldom) AS seldom FROM ledger GROUP BY alike) t
 
 -- A total of the groups that pass a HAVING; keys 1
-SELECT g, total, SUM(total) OVER () AS "of all that pass" FROM (SELECT g, SUM(price) AS total FROM ledger GROUP BY g HAVING COUNT(*) > 4000) t
+SELECT g, SUM(price) AS total, SUM(SUM(price)) OVER () AS "of all that pass" FROM ledger GROUP BY g HAVING COUNT(*) > 4000
 
 -- ROLLUP with NULL keys; keys 3
 SELECT mode, g, GROUPING(mode, g) AS level, SUM(claim) AS "Pareto total", AVG(price) AS mean, COUNT(*) AS count FROM ledger GROUP BY ROLLUP (mode, g)
