@@ -1,0 +1,21 @@
+# Estimating queries that go on from their groups
+
+**Problem.** Estimates stopped at one level of aggregation. At 8cd8b4f and scale 10, 10 queries of TPC-H and 11 of TPC-DS stated an
+interval. An aggregate inside a subquery stopped 31 of TPC-DS, UNION 12 and windows 11.
+
+| Option | |
+|---|---|
+| A covariance for each pair of groups | Exact, but quadratic in the groups, and every task would send it. Not built. |
+| Run the outer query once for each of 32 resampled answers | It needs no derivatives. But it costs 32 outer queries a round, a rank or a filter flips between them, and nothing in it allows for the rows that a sample lacks. Not built. |
+| **Keep 32 replicates of each group's totals, and carry them through the outer query's tangent** | Built. The shuffled join already kept them. The rule's bound goes beside them, and only the rows that are shown are worked out. |
+
+A subquery that decides which rows count could have been estimated too. But each round would then sum other rows, and the last round would
+not be the exact answer. So it is answered first.
+
+## What broke
+
+| Found by | What was wrong |
+|---|---|
+| Reading | In `SUM(CASE WHEN key .. THEN total ELSE 0 END) / SUM(total)`, the two bounds cancelled. A share of 99% then allowed a hundredth of what an unseen row outside it could do. |
+| TPC-DS 9 | A counting subquery had no interval, and a CASE over it showed the wrong branch. |
+| The coverage table | Regressions were 10 to 28 times too wide. Summed about the middle of each column's ordinary values, they are 2 to 13 times. |
