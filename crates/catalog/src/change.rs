@@ -86,6 +86,10 @@ pub enum Change {
     Remove {
         worker: String,
     },
+    /// Cuts every partition into equal parts, so that there are so many. No segment changes.
+    Grow {
+        partitions: u32,
+    },
     /// A coordinator has started, and other nodes reach it at `address`.
     Coordinator {
         name: String,
@@ -173,6 +177,10 @@ impl Snapshot {
                 if let Some(worker) = Arc::make_mut(&mut self.workers).get_mut(worker) {
                     worker.retiring = true;
                 }
+                self.place();
+            }
+            Change::Grow { partitions } => {
+                self.partitions = *partitions;
                 self.place();
             }
             Change::Remove { worker } => drop(Arc::make_mut(&mut self.workers).remove(worker)),

@@ -94,7 +94,8 @@ impl Pairs {
 }
 
 impl<'a> Deal<'a> {
-    /// Keeps as much of `before` as is still allowed.
+    /// Keeps as much of `before` as is still allowed. If that had fewer partitions, the first part of each keeps its
+    /// homes, and so its segments stay where they are until they are split.
     fn new(before: &[Vec<String>], partitions: usize, workers: &'a BTreeMap<String, Worker>) -> Self {
         let workers: Vec<_> = workers.values().filter(|worker| !worker.retiring).collect();
         let mut hosts = HashMap::new();
@@ -110,7 +111,7 @@ impl<'a> Deal<'a> {
             shared: Pairs::new(workers.len()),
             workers,
         };
-        for (partition, names) in before.iter().enumerate() {
+        for (partition, names) in (0..).step_by((partitions / before.len().max(1)).max(1)).zip(before) {
             for name in names {
                 match deal.workers.binary_search_by_key(&name, |worker| &worker.name) {
                     Ok(w) if deal.fits(partition, w, None) => deal.add(partition, w),

@@ -9,6 +9,9 @@ use ballpark_storage::SegmentId;
 use crate::history::History;
 use crate::{Change, Definition, HolderChange, Placed, Snapshot, Worker};
 
+/// Growth cannot be undone, and every round visits every partition. This is enough for 2,000 workers.
+const MOST_PARTITIONS: u32 = 4096;
+
 pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
     let now = history.latest().as_ref();
     match change {
@@ -48,6 +51,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::Projection(change) => change.check(now),
         Change::Access(change) => now.access.check(change),
         Change::Retire { worker } => can_retire(now, named(now, worker)?),
+        Change::Grow { partitions } => can_grow(now, *partitions),
         Change::Remove { worker } => can_remove(now, named(now, worker)?),
         Change::Found { .. }
         | Change::DropView { .. }
@@ -96,6 +100,11 @@ pub(crate) fn not_swept(now: &Snapshot, begun: u64) -> Result<()> {
 pub(crate) fn durable(now: &Snapshot, segments: &[Placed]) -> Result<()> {
     let needed = now.hosts_needed();
     for Placed { info, copies } in segments {
+        // Only if the catalog has been rolled back to before it grew.
+        if info.partition.is_some_and(|partition| partition.of > now.partitions) {
+            let message = format!("segment {} is for more partitions than there are; load it again", info.id);
+            return Err(Error::user("table_changed", message));
+        }
         let hosts = count_hosts(now.standing(copies));
         if hosts < needed {
             let message =
@@ -140,6 +149,15 @@ fn can_retire(now: &Snapshot, worker: &Worker) -> Result<()> {
     if count_hosts(staying) < now.hosts_needed() {
         let message = format!("without {} too few hosts would be left; add a worker first", worker.name);
         return Err(Error::user("too_few_hosts", message));
+    }
+    Ok(())
+}
+
+fn can_grow(now: &Snapshot, partitions: u32) -> Result<()> {
+    let (least, most) = (now.partitions, MOST_PARTITIONS.max(now.partitions));
+    if !partitions.is_power_of_two() || !(least..=most).contains(&partitions) {
+        let message = format!("there are {least} partitions, which can grow to a power of two up to {most}");
+        return Err(Error::user("bad_settings", message));
     }
     Ok(())
 }

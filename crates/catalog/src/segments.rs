@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ballpark_storage::SegmentId;
+use ballpark_storage::{PartitionId, SegmentId};
 use imbl::{HashMap, OrdMap};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -15,10 +15,10 @@ use crate::partition::Range;
 use crate::selection::summary;
 use crate::{Partition, Selected, Selection, Stored, Summary};
 
-/// In order of partition, with those that have none first. Within a partition, the oldest comes first.
+/// In order of partition, with those that have none first, and then the widest. Within a partition, the oldest comes first.
 #[derive(Clone, Debug, Default)]
 pub struct Segments {
-    partitions: OrdMap<Option<u32>, Arc<Partition>>,
+    partitions: OrdMap<Option<PartitionId>, Arc<Partition>>,
     by_id: HashMap<SegmentId, Arc<Stored>>,
     rows: u64,
     bytes: u64,
@@ -46,8 +46,14 @@ impl Segments {
         self.partitions.values().flat_map(|partition| partition.segments())
     }
 
-    pub fn of_partition(&self, partition: Option<u32>) -> &[Arc<Stored>] {
+    pub fn of_partition(&self, partition: Option<PartitionId>) -> &[Arc<Stored>] {
         self.partitions.get(&partition).map_or(&[], |partition| partition.segments())
+    }
+
+    /// Those that were built for fewer partitions than these.
+    pub fn wider_than(&self, partitions: u32) -> impl Iterator<Item = &Arc<Stored>> {
+        let wider = Some(PartitionId::new(0, 1))..Some(PartitionId::new(0, partitions));
+        self.partitions.range(wider).flat_map(|(_, partition)| partition.segments())
     }
 
     pub fn get(&self, id: SegmentId) -> Option<&Arc<Stored>> {
@@ -90,7 +96,7 @@ impl Segments {
         self.by_id.insert(id, new);
     }
 
-    fn edit(&mut self, partition: Option<u32>) -> &mut Vec<Arc<Stored>> {
+    fn edit(&mut self, partition: Option<PartitionId>) -> &mut Vec<Arc<Stored>> {
         Partition::edit(self.partitions.entry(partition).or_default())
     }
 }

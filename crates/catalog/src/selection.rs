@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ballpark_storage::SegmentInfo;
+use ballpark_storage::{PartitionId, SegmentInfo};
 
 use crate::{Partition, Stored};
 
@@ -20,7 +20,7 @@ pub struct Selection(pub(crate) Vec<Selected>);
 /// Never empty.
 #[derive(Clone, Debug)]
 pub struct Selected {
-    pub partition: Option<u32>,
+    pub partition: Option<PartitionId>,
     pub kept: Arc<Partition>,
     pub(crate) whole: Arc<Partition>,
 }
@@ -46,7 +46,8 @@ impl Selection {
         self.0.iter().map(|selected| selected.kept.rows()).sum()
     }
 
-    pub fn rows_of(&self, partition: u32) -> u64 {
+    /// In the segments that lie just there.
+    pub fn rows_of(&self, partition: PartitionId) -> u64 {
         let at = self.0.binary_search_by_key(&Some(partition), |selected| selected.partition);
         at.map_or(0, |at| self.0[at].kept.rows())
     }

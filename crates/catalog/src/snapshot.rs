@@ -16,7 +16,7 @@ use crate::{Access, Definition, Holder, Projection, Provenance, Segments};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Snapshot {
     pub version: u64,
-    /// A power of two, fixed for the life of the cluster.
+    /// A power of two, which can grow. Segments from before that span several, until compaction has split them.
     pub partitions: u32,
     /// How many copies of each segment to aim for.
     pub copies: u32,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Edition, Lookup, Recipe, Scalar, Source, Step, Stop};
-use ballpark_storage::{Position, positions_of_partition};
+use ballpark_storage::{PartitionId, Position, positions_of_partition};
 use bytes::Bytes;
 use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3;
@@ -221,8 +221,8 @@ impl Program {
                 let all = step.aligned_inputs().into_iter().flat_map(|input| &segments[input]);
                 let rows: u64 = all
                     .map(|segment| segment.info())
-                    .filter(|info| info.partition == Some(partition))
-                    .map(|info| info.rows)
+                    .filter(|info| info.overlaps(PartitionId::new(partition, partitions)))
+                    .map(|info| info.rows * u64::from(info.partition.map_or(1, |own| own.of)) / u64::from(partitions))
                     .sum();
                 let pieces = (rows / GATHER_ROWS).next_power_of_two() as u32;
                 for piece in 0..pieces {

@@ -17,6 +17,8 @@ pub struct Status {
     pub snapshot: u64,
     pub catalog_answers: bool,
     pub partitions: u32,
+    /// The segments from before that number grew, which compaction has yet to split.
+    pub segments_to_split: usize,
     /// How many copies each segment should have, given the hosts that there are.
     pub copies: usize,
     pub coordinators: Vec<NodeStatus>,
@@ -98,6 +100,7 @@ impl Status {
             snapshot: snapshot.version,
             catalog_answers: latest.is_some(),
             partitions: snapshot.partitions,
+            segments_to_split: snapshot.stored_tables().flat_map(|it| it.segments.wider_than(snapshot.partitions)).count(),
             copies,
             coordinators: snapshot.coordinators.iter().map(|(name, address)| node(name, address)).collect(),
             tables: snapshot.tables.values().map(|table| TableStatus::new(table, &up, copies)).collect(),

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::DistinctSketch;
+use crate::{DistinctSketch, PartitionId};
 
 /// Drawn at random, so that any node can name a segment without asking another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,7 +58,7 @@ impl FromStr for SegmentId {
 pub struct SegmentInfo {
     pub id: SegmentId,
     /// `None` for a small load, whose one file holds rows of every partition.
-    pub partition: Option<u32>,
+    pub partition: Option<PartitionId>,
     pub rows: u64,
     pub bytes: u64,
     pub columns: Vec<ColumnStats>,
@@ -69,6 +69,16 @@ impl SegmentInfo {
     pub fn lies_between(&self, column: usize, low: i64, high: i64) -> bool {
         let stats = self.columns.get(column).filter(|stats| stats.nulls == 0);
         stats.and_then(|stats| stats.range).is_some_and(|(least, greatest)| low <= least && greatest <= high)
+    }
+
+    /// Whether it may have rows of this partition.
+    pub fn overlaps(&self, partition: PartitionId) -> bool {
+        self.partition.is_none_or(|own| own.overlaps(partition))
+    }
+
+    /// Whether it was built for one of fewer partitions than these, and has yet to be split.
+    pub fn is_wider_than(&self, partitions: u32) -> bool {
+        self.partition.is_some_and(|own| own.of < partitions)
     }
 }
 

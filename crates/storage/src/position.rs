@@ -1,14 +1,49 @@
 //! The one hash of the shard key. It is part of the on-disk format: equal keys must land at equal positions
 //! in every table, on every machine and in every later version, or aligned joins silently lose matches.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::*;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The top half of a key's hash. Its own top bits are the partition.
 pub type Position = u32;
+
+/// One of so many equal ranges of positions. A cluster's number of partitions only ever doubles, so those that it once
+/// had hold whole ones of today: 1 of 4 is 4 to 7 of 16. The widest come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PartitionId {
+    /// A power of two.
+    pub of: u32,
+    pub number: u32,
+}
+
+impl PartitionId {
+    pub fn new(number: u32, of: u32) -> Self {
+        Self { of, number }
+    }
+
+    pub fn positions(self) -> RangeInclusive<Position> {
+        positions_of_partition(self.number, self.of)
+    }
+
+    /// Which of so many partitions share positions with it.
+    pub fn among(self, partitions: u32) -> Range<u32> {
+        let (first, last) = self.positions().into_inner();
+        partition_of(first, partitions)..partition_of(last, partitions) + 1
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.among(other.of).contains(&other.number)
+    }
+
+    /// Itself, and every wider one that it is a part of.
+    pub fn and_wider(self) -> impl Iterator<Item = Self> {
+        (0..=self.of.ilog2()).map(move |halvings| Self::new(self.number >> halvings, self.of >> halvings))
+    }
+}
 
 /// The position of each row, given a key of a stored type. A row with a NULL key, or with no key at all,
 /// joins nothing by position, so it is dealt at random by `salt` and its index.

@@ -180,6 +180,10 @@ impl Client {
         self.ask_any(Method::DELETE, &["workers", worker]).await.map(drop)
     }
 
+    pub(super) async fn grow(&self, partitions: u32) -> Result<()> {
+        self.ask_any(Method::PUT, &["partitions", &partitions.to_string()]).await.map(drop)
+    }
+
     /// The nodes, the tables and their copies, and the running queries that this token may see.
     pub(super) async fn status(&self) -> Result<ballpark_server::Status> {
         self.ask_any(Method::GET, &["status"]).await?.json().await.map_err(Error::bug)

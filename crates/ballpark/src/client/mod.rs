@@ -59,6 +59,9 @@ pub enum Command {
     /// Move a worker's copies elsewhere. It can be stopped once `status` no longer lists it.
     /// A coordinator that has been stopped for good is forgotten at once
     Retire { worker: String },
+    /// Raise the number of partitions, to a power of two that is about twice the workers. It cannot be lowered again.
+    /// Queries and loads carry on while the stored rows are split
+    Grow { partitions: u32 },
     /// Copy every table, as of one snapshot, to a folder. Doing it again fetches only what is new
     Backup { dir: PathBuf },
     /// Load the tables of a backup: those named, or all
@@ -113,6 +116,7 @@ impl Command {
             }
             Self::Cancel { query_id } => Client::from_env()?.cancel(&query_id).await,
             Self::Retire { worker } => Client::from_env()?.retire(&worker).await,
+            Self::Grow { partitions } => Client::from_env()?.grow(partitions).await,
             Self::Backup { dir } => backup::back_up(&Client::from_env()?, &dir).await,
             Self::Restore { dir, tables } => backup::restore(&Client::from_env()?, &dir, &tables).await,
             Self::Token { name, role, group, file } => {

@@ -11,6 +11,7 @@ mod files;
 mod focus;
 mod full_disk;
 mod greedy;
+mod growing;
 mod harness;
 mod loading;
 mod node_protocol;

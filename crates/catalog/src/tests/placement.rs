@@ -100,3 +100,16 @@ fn a_thousand_workers_on_fifty_hosts_are_even_and_apart() {
         assert_eq!(homes.iter().map(|worker| &worker.host).collect::<BTreeSet<_>>().len(), 3);
     }
 }
+
+#[test]
+fn four_workers_become_four_hundred_and_no_copy_moves_for_the_growth_itself() {
+    let mut snapshot = cluster(4, 4, 32, 2, 0);
+    let before = copies(&snapshot, |_| true);
+    snapshot.apply(&Change::Grow { partitions: 1024 });
+    let after = copies(&snapshot, |_| true);
+    assert!(before.into_iter().all(|(worker, partition)| after.contains(&(worker, 32 * partition))));
+
+    snapshot.apply(&Change::Join((4..400).map(|number| worker(number, number)).collect()));
+    let all = copies(&snapshot, |_| true);
+    assert!(all.len() == 2048 && gap(all.iter().map(|(worker, _)| worker), 400) <= 1);
+}

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ballpark_storage::{ColumnStats, SegmentInfo};
+use ballpark_storage::{ColumnStats, PartitionId, SegmentInfo};
 
 use super::commits::segment;
 use crate::{Segments, Stored, Summary};
@@ -29,6 +29,7 @@ impl Summary for Rows {
 
 fn stored(partition: Option<u32>, day: i64) -> Arc<Stored> {
     let columns = vec![ColumnStats { range: Some((day, day + 1)), ..ColumnStats::default() }];
+    let partition = partition.map(|number| PartitionId::new(number, 16));
     Arc::new(Stored { info: SegmentInfo { partition, columns, ..segment(1, &[]).info }, holders: Vec::new() })
 }
 
@@ -45,7 +46,7 @@ fn a_summary_looks_again_only_at_partitions_that_have_changed() {
     let mut after = before.clone();
     after.extend([stored(None, 0)]);
     assert_eq!(rows_and_looks(&after), (1001, 1));
-    after.remove(before.of_partition(Some(3))[0].info.id);
+    after.remove(before.of_partition(Some(PartitionId::new(3, 16)))[0].info.id);
     assert_eq!(rows_and_looks(&after), (1000, 99));
     assert_eq!(rows_and_looks(&before), (1000, 0));
 }

@@ -11,7 +11,7 @@ use arrow::datatypes::SchemaRef;
 use ballpark_catalog::Holder;
 use ballpark_error::{Error, Result};
 use ballpark_plan::Rewrite;
-use ballpark_storage::{Layout, Rows, Segment, SegmentInfo, build_segments, positions_of_partition};
+use ballpark_storage::{Layout, Rows, Segment, SegmentInfo, build_segments};
 use ballpark_transport::{Request, Router};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -184,12 +184,10 @@ impl WorkerNode {
     ) -> Result<Vec<RecordBatch>> {
         let ids: Vec<_> = segments.iter().map(|located| located.id).collect();
         let segments = self.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await?;
-        let positions =
-            layout.partition.map_or(0..=u32::MAX, |p| positions_of_partition(p, layout.partitions));
         let columns: Vec<_> = (0..schema.fields().len()).collect();
         let read = move |segment: &Arc<Segment>| {
             let mut rows = Rows::new();
-            rows.push(segment, segment.rows_at(positions.clone())?);
+            rows.push(segment, segment.rows_at(layout.positions())?);
             rows.batch(&schema, &columns)
         };
         let batches = blocking(move || segments.iter().map(read).collect()).await;

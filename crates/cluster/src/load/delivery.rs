@@ -22,7 +22,7 @@ use ballpark_catalog::{
     Change, Correction, Definition, Holder, Placed, Projection, Refresh, Snapshot, Stored, Worker,
 };
 use ballpark_error::{Error, Result};
-use ballpark_storage::{Layout, NO_ROOM, SegmentId, SegmentInfo};
+use ballpark_storage::{Layout, NO_ROOM, PartitionId, SegmentId, SegmentInfo};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -53,7 +53,7 @@ impl Uncommitted {
 
 #[derive(Clone)]
 struct Parcel {
-    partition: Option<u32>,
+    partition: Option<PartitionId>,
     segments: Vec<SegmentInfo>,
     holders: Vec<Holder>,
     /// The segments that it was built from, if any.
@@ -88,9 +88,12 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     }
 
     /// The order to build these rows. `replacing` are segments that the new ones will take the place of.
-    pub fn order(&self, partition: Option<u32>, source: Source, replacing: &[SegmentId]) -> Build {
+    ///
+    /// Wider segments are not among the earlier ones, or each part's builder would fetch all that is still to be split.
+    /// Until it has been, queries count those keys themselves, as they do after loads that ran at once.
+    pub fn order(&self, partition: Option<PartitionId>, source: Source, replacing: &[SegmentId]) -> Build {
         let snapshot = self.fleet.catalog().known();
-        let may_share_keys = |other: Option<u32>| other.is_none() || other == partition;
+        let may_share_keys = |other: Option<PartitionId>| other.is_none() || other == partition;
         let table = snapshot.stored_table(&self.table.name).into_iter();
         let sharing = [None, partition].into_iter().dedup();
         let stored = table.cartesian_product(sharing).flat_map(|(table, of)| table.segments.of_partition(of));
@@ -105,7 +108,8 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         let flags = projection.map_or((0, 0), |Projection { definition: of, .. }| {
             (of.matched_column(0), of.matched_column(of.joins.len()))
         });
-        let layout = Layout { shard_key, time_column, flags, partition, partitions: snapshot.partitions };
+        let (partition, partitions) = (partition.map(|it| it.number), partition.map_or(1, |it| it.of));
+        let layout = Layout { shard_key, time_column, flags, partition, partitions };
         Build {
             source,
             schema: self.table.schema.clone(),
@@ -159,7 +163,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     async fn build_and_spread(&self, build: &Build) -> Result<Parcel> {
         let snapshot = self.fleet.catalog().known();
-        let partition = build.layout.partition;
+        let partition = build.layout.partition_id();
         let mut failures = Failures::default();
         loop {
             let homes = self.homes(&snapshot, partition, &failures);
@@ -239,7 +243,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
     fn homes<'s>(
         &self,
         snapshot: &'s Snapshot,
-        partition: Option<u32>,
+        partition: Option<PartitionId>,
         failures: &Failures,
     ) -> Vec<&'s Worker> {
         let partition = home_partition(&self.table.name, partition, snapshot.partitions);

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use ballpark_catalog::{Definition, Worker};
 use ballpark_error::{Error, Result};
+use ballpark_storage::PartitionId;
 use ballpark_transport::{Request, Router};
 use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
@@ -28,7 +29,7 @@ use crate::copies::{Fleet, with};
 const LEASE: Duration = Duration::from_secs(60);
 
 /// Each partition's part of some spools.
-pub(super) type Shares = Vec<(Option<u32>, SpooledRows)>;
+pub(super) type Shares = Vec<(Option<PartitionId>, SpooledRows)>;
 
 /// Renews a lease, or ends it.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take};
 use ballpark_catalog::Definition;
 use ballpark_error::{Error, Result};
-use ballpark_storage::{conform, partition_of, positions};
+use ballpark_storage::{PartitionId, conform, partition_of, positions};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use tokio::sync::mpsc;
@@ -187,7 +187,7 @@ pub(super) fn deal(
     for (partition, share) in (0..).zip(shares).filter(|(_, share)| !share.is_empty()) {
         let share = UInt32Array::from(share);
         let columns = rows.columns().iter().map(|column| take(column, &share, None));
-        append(Some(partition), columns.collect::<Result<_, _>>()?)?;
+        append(Some(PartitionId::new(partition, partitions)), columns.collect::<Result<_, _>>()?)?;
     }
     Ok(())
 }

@@ -15,6 +15,7 @@ use arrow::ipc::CompressionType;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use ballpark_error::{Error, Result};
+use ballpark_storage::PartitionId;
 use ballpark_transport::{Peers, Request, Router};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -34,14 +35,14 @@ const READS_AT_ONCE: usize = 8;
 
 /// Some rows of one partition, encoded.
 pub(super) struct Piece {
-    partition: Option<u32>,
+    partition: Option<PartitionId>,
     rows: u64,
     decoded_bytes: u64,
     bytes: Vec<u8>,
 }
 
 impl Piece {
-    pub fn encode(partition: Option<u32>, batch: &RecordBatch, decoded_bytes: usize) -> Result<Self> {
+    pub fn encode(partition: Option<PartitionId>, batch: &RecordBatch, decoded_bytes: usize) -> Result<Self> {
         let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::LZ4_FRAME))?;
         let mut writer = StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?;
         writer.write(batch)?;
@@ -72,7 +73,7 @@ pub(super) struct Spool {
 #[derive(Default)]
 struct Contents {
     length: u64,
-    shares: BTreeMap<Option<u32>, Vec<Extent>>,
+    shares: BTreeMap<Option<PartitionId>, Vec<Extent>>,
 }
 
 impl Spool {
@@ -147,7 +148,7 @@ impl Spools {
 }
 
 impl Offered {
-    pub fn partitions(&self) -> impl Iterator<Item = (Option<u32>, SpooledRows)> {
+    pub fn partitions(&self) -> impl Iterator<Item = (Option<PartitionId>, SpooledRows)> {
         let shares = self.spool.contents.lock().shares.clone();
         shares.into_iter().map(|(partition, extents)| {
             let mut reads: Vec<Read> = Vec::new();

@@ -9,11 +9,12 @@
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
+use std::ops::Range;
 use std::sync::Arc;
 
 use ballpark_catalog::{Selected, Snapshot, Stored};
 use ballpark_plan::{OnlinePlan, Source};
-use ballpark_storage::SegmentId;
+use ballpark_storage::{PartitionId, SegmentId};
 use itertools::{Itertools, chain};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
@@ -41,8 +42,8 @@ pub struct Layout {
     lookups: Arc<[Lot]>,
     /// Stands for those, if they are many.
     digest: Option<u128>,
-    /// The segments that span all partitions.
-    spanning: Arc<[Lot]>,
+    /// The segments that span several partitions: those of small loads, and those that have yet to be split.
+    spanning: Vec<(Range<u32>, Arc<Lot>)>,
     /// Partitions with no rows are left out.
     shares: BTreeMap<u32, Arc<Share>>,
 }
@@ -51,7 +52,7 @@ pub struct Layout {
 #[derive(Clone, Hash, Serialize, Deserialize)]
 pub struct Lot {
     pub input: usize,
-    partition: Option<u32>,
+    partition: Option<PartitionId>,
     /// It is of a partitioned lookup, and so is read where it lies.
     is_remote: bool,
     pub segments: Arc<[SegmentId]>,
@@ -100,13 +101,15 @@ fn complete<T: Send + Sync + 'static>(
 struct Share {
     lots: Vec<Lot>,
     rows: u64,
-    /// Each worker that has any of those rows, and how many.
+    /// Each worker that has any of those rows, and how many it need not fetch.
     holders: Vec<(Address, u64)>,
 }
 
 impl Share {
     fn count(&mut self, lot: &Lot, rows: u64) {
         self.rows += rows;
+        // Segments are fetched whole. A small load's are soon everywhere, but one that has yet to be split is large.
+        let rows = if lot.partition.is_some() { lot.rows } else { rows };
         for address in &lot.holders {
             match self.holders.iter_mut().find(|(holder, _)| **holder == **address) {
                 Some((_, held)) => *held += rows,
@@ -130,13 +133,13 @@ impl Layout {
             .collect();
         let digest = (lookups.len() > FEW_LOTS).then(|| digest(&lookups));
         let read = job.inputs(&plan.recipe).into_iter().flat_map(|input| lots(plan, input, newest));
-        Self { digest, lookups, spanning: Arc::default(), shares: BTreeMap::new() }
-            .reading(read, newest.partitions)
+        Self { digest, lookups, spanning: Vec::new(), shares: BTreeMap::new() }
+            .reading(read, plan.recipe.partitions)
     }
 
     /// With no partitions.
     pub fn of_lookups(&self) -> Self {
-        Self { spanning: Arc::default(), ..self.narrowed([]) }
+        self.narrowed([])
     }
 
     /// That of a stage which reads these inputs of a partitioned lookup.
@@ -148,20 +151,21 @@ impl Layout {
     fn reading(&self, lots: impl Iterator<Item = Lot>, partitions: u32) -> Self {
         let (mut spanning, mut shares) = (Vec::new(), BTreeMap::<u32, Share>::new());
         for lot in lots {
-            if let Some(partition) = lot.partition {
-                let share = shares.entry(partition).or_default();
+            if let Some(partition) = lot.partition.filter(|partition| partition.of == partitions) {
+                let share = shares.entry(partition.number).or_default();
                 share.count(&lot, lot.rows);
                 share.lots.push(lot);
             } else {
-                let rows = lot.rows.div_ceil(partitions.into());
-                (0..partitions).for_each(|p| shares.entry(p).or_default().count(&lot, rows));
-                spanning.push(lot);
+                let spanned = lot.partition.map_or(0..partitions, |wider| wider.among(partitions));
+                let rows = lot.rows.div_ceil(spanned.len() as u64);
+                spanned.clone().for_each(|p| shares.entry(p).or_default().count(&lot, rows));
+                spanning.push((spanned, Arc::new(lot)));
             }
         }
         Self {
             lookups: self.lookups.clone(),
             digest: self.digest,
-            spanning: spanning.into(),
+            spanning,
             shares: shares.into_iter().map(|(partition, share)| (partition, Arc::new(share))).collect(),
         }
     }
@@ -188,12 +192,9 @@ impl Layout {
 
     pub fn narrowed(&self, partitions: impl IntoIterator<Item = u32>) -> Self {
         let share = |partition| (partition, self.shares[&partition].clone());
-        Self {
-            lookups: self.lookups.clone(),
-            digest: self.digest,
-            spanning: self.spanning.clone(),
-            shares: partitions.into_iter().map(share).collect(),
-        }
+        let shares: BTreeMap<_, _> = partitions.into_iter().map(share).collect();
+        let spanning = self.spanning.iter().filter(|(spanned, _)| shares.range(spanned.clone()).next().is_some());
+        Self { lookups: self.lookups.clone(), digest: self.digest, spanning: spanning.cloned().collect(), shares }
     }
 
     /// Only these partitions, each with a worker that failed at it and is now the last to be turned to.
@@ -218,7 +219,8 @@ impl Layout {
     /// Those that a task opens.
     pub fn lots(&self) -> impl Iterator<Item = &Lot> {
         let lookups = self.lookups.iter().filter(|lot| !lot.is_remote);
-        chain!(lookups, &*self.spanning, self.shares.values().flat_map(|share| &share.lots))
+        let spanning = self.spanning.iter().map(|(_, lot)| &**lot);
+        chain!(lookups, spanning, self.shares.values().flat_map(|share| &share.lots))
     }
 
     /// Those of an input of a partitioned lookup.
@@ -235,8 +237,11 @@ impl Layout {
     /// asked for such a partition, and may have a cached copy, but more likely it waits in vain to fetch one.
     pub fn cut_off(&self, reachable: impl Fn(&str) -> bool) -> Vec<u32> {
         let is_lost = |lot: &Lot| !lot.holders.iter().any(|holder| reachable(holder));
-        let all = chain(&*self.lookups, &*self.spanning).any(is_lost);
-        let shares = self.shares.iter().filter(|(_, share)| all || share.lots.iter().any(is_lost));
+        let all = self.lookups.iter().any(is_lost);
+        let spanned = self.spanning.iter().filter(|(_, lot)| is_lost(lot)).map(|(spanned, _)| spanned).collect_vec();
+        let shares = self.shares.iter().filter(|(partition, share)| {
+            all || spanned.iter().any(|spanned| spanned.contains(partition)) || share.lots.iter().any(is_lost)
+        });
         shares.map(|(&partition, _)| partition).collect()
     }
 
@@ -312,7 +317,7 @@ mod tests {
         let stored = |_| {
             let info = SegmentInfo {
                 id: SegmentId::random(),
-                partition: Some(0),
+                partition: Some(PartitionId::new(0, 1)),
                 rows: 1,
                 bytes: 1,
                 columns: Vec::new(),

@@ -6,6 +6,7 @@
 //!   taken while the largest is no more than twice the rest together. A row's segment then grows by half
 //!   each time it is rewritten, which keeps both the rewrites and the number of segments logarithmic.
 //! - Once the unpartitioned rows are more than a small load, they are *folded* into the partitions.
+//! - Once the number of partitions has grown, the segments from before are *split* in the same way, a few at a time.
 //! - A table with no time column may be looked up, and every worker then opens all its segments. So a partition's
 //!   *crumbs* are merged at once, without waiting for a tier. Such a table folds 4,096 rows or more into each
 //!   partition at a time, which bounds the rewrites.
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use ballpark_catalog::{Snapshot, Stored, Table, Worker};
 use ballpark_error::Result;
-use ballpark_storage::NO_ROOM;
+use ballpark_storage::{NO_ROOM, PartitionId};
 
 use super::Steward;
 use super::repair::View;
@@ -40,7 +41,7 @@ const MOST_MERGED_BYTES: u64 = 128 << 20;
 /// Segments to replace, and the partitions to build from their rows.
 struct Merge {
     inputs: Vec<Arc<Stored>>,
-    into: Vec<Option<u32>>,
+    into: Vec<Option<PartitionId>>,
 }
 
 impl<F: Fleet> Steward<'_, F> {
@@ -73,15 +74,24 @@ impl<F: Fleet> Steward<'_, F> {
         let mut candidates: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for stored in table.segments.iter() {
             let is_small = stored.info.partition.is_none() || stored.info.rows < small;
-            if is_small && view.is_reachable(stored) && !snapshot.is_pending(stored.info.id) {
+            let is_due = is_small || stored.info.is_wider_than(snapshot.partitions);
+            if is_due && view.is_reachable(stored) && !snapshot.is_pending(stored.info.id) {
                 candidates.entry(stored.info.partition).or_default().push(stored.clone());
             }
         }
+        let parts_of = |whole: PartitionId| {
+            whole.among(snapshot.partitions).map(|number| Some(PartitionId::new(number, snapshot.partitions))).collect()
+        };
         let merges = candidates.into_iter().filter_map(|(partition, segments)| {
-            let mut inputs = smallest(segments);
+            if let Some(wider) = partition.filter(|partition| partition.of < snapshot.partitions) {
+                // Neighbours in time go together, so that the new bands are as narrow as the old.
+                let time = |stored: &Arc<Stored>| table.time_column.map(|at| stored.info.columns[at].range);
+                return Some(Merge { inputs: first_by(segments, time), into: parts_of(wider) });
+            }
+            let mut inputs = first_by(segments, |stored| stored.info.rows);
             if partition.is_none() && rows(&inputs) > small_load_rows(table.time_column, snapshot.partitions)
             {
-                return Some(Merge { inputs, into: (0..snapshot.partitions).map(Some).collect() });
+                return Some(Merge { inputs, into: parts_of(PartitionId::new(0, 1)) });
             }
             inputs.retain(|stored| !unmergeable.contains(&stored.info.id));
             let sizes: Vec<_> = inputs.iter().map(|stored| stored.info.rows).collect();
@@ -97,7 +107,7 @@ impl<F: Fleet> Steward<'_, F> {
         let (mut survey, mut claims) = (self.survey.lock(), Claims::default());
         let answers =
             |worker: &Worker| survey.workers.get(&worker.name).is_some_and(|seen| !seen.is_silent());
-        let homes = |&partition: &Option<u32>| {
+        let homes = |&partition: &Option<PartitionId>| {
             snapshot.homes_among(home_partition(&table.name, partition, snapshot.partitions), answers)
         };
         let fitting = merges.into_iter().filter(|Merge { inputs, into }| {
@@ -142,15 +152,15 @@ fn rows(segments: &[Arc<Stored>]) -> u64 {
     segments.iter().map(|stored| stored.info.rows).sum()
 }
 
-/// As many as one build may take, smallest first.
-fn smallest(mut segments: Vec<Arc<Stored>>) -> Vec<Arc<Stored>> {
-    segments.sort_by_key(|stored| stored.info.rows);
+/// As many as one build may take, in some order, and at least one.
+fn first_by<K: Ord>(mut segments: Vec<Arc<Stored>>, key: impl Fn(&Arc<Stored>) -> K) -> Vec<Arc<Stored>> {
+    segments.sort_by_key(key);
     let mut bytes = 0;
-    segments.truncate(MOST_MERGED);
-    segments.retain(|stored| {
+    let fitting = segments.iter().take(MOST_MERGED).take_while(|stored| {
         bytes += stored.info.bytes;
         bytes <= MOST_MERGED_BYTES
     });
+    segments.truncate(fitting.count().max(1));
     segments
 }
 

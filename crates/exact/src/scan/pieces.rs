@@ -82,18 +82,20 @@ impl Pieces {
         peers: &Peers,
         is_suspect: impl Fn(&String) -> bool,
     ) -> Self {
-        let current: HashMap<_, _> =
-            latest.segments().map(|stored| (stored.info.id, stored.as_ref())).collect();
+        // While some segments have yet to be split, the partitions are still theirs.
+        let selected = plan.segments.iter().flat_map(|segments| segments.iter());
+        let partitions = selected.filter_map(|stored| Some(stored.info.partition?.of)).min();
+        let partitions = partitions.unwrap_or(latest.partitions);
         let mut by_input = vec![Vec::new(); plan.segments.len()];
         for (number, (input, stored, rows)) in (0..).zip(cut(plan)) {
-            let names = current.get(&stored.info.id).unwrap_or(&stored).holders.iter();
+            let names = latest.segment(stored.info.id).map_or(stored, Arc::as_ref).holders.iter();
             let mut holders =
                 names.filter_map(|name| Some(latest.workers.get(name)?.address.clone())).collect_vec();
             let mut spares = holders.extract_if(.., |holder| peers.is_silent(holder)).collect_vec();
             if !holders.iter().all(&is_suspect) {
                 spares.extend(holders.extract_if(.., |holder| is_suspect(holder)));
             }
-            let (segment, partition) = (stored.info.id, stored.info.partition);
+            let (segment, partition) = (stored.info.id, stored.info.partition.map(|own| own.among(partitions).start));
             by_input[input].push(Piece {
                 number,
                 input,
@@ -105,7 +107,7 @@ impl Pieces {
                 only: None,
             });
         }
-        Self { by_input, partitions: latest.partitions }
+        Self { by_input, partitions }
     }
 
     fn all(&self) -> impl Iterator<Item = &Piece> {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use ballpark_error::Result;
 use ballpark_estimate::{Class, Sampling};
 use ballpark_plan::{Step, Stop, Units};
-use ballpark_storage::{LargeKeys, Position, Rows, Segment, positions_of_partition};
+use ballpark_storage::{LargeKeys, PartitionId, Position, Rows, Segment};
 use itertools::{Itertools, izip};
 
 use super::batch::Partners;
@@ -85,10 +85,11 @@ impl Strata {
         sampling: Sampling,
         partition: u32,
     ) -> Result<Self> {
-        let positions = positions_of_partition(partition, sampling.partitions);
+        let partition = PartitionId::new(partition, sampling.partitions);
+        let positions = partition.positions();
         let here = |input: usize| {
             let here =
-                segments[input].iter().filter(|it| it.info().partition.is_none_or(|at| at == partition));
+                segments[input].iter().filter(|it| it.info().overlaps(partition));
             here.map(|it| Ok((it.clone(), it.rows_of_slice(&positions)?))).collect::<Result<Vec<_>>>()
         };
         let (input, aligned) = (step.driver(), &step.aligned_inputs()[1..]);
@@ -275,11 +276,12 @@ impl Designer<'_> {
 
 /// The hot and warm keys of a table, and the most rows that any other has.
 pub fn large_keys(segments: &[Arc<Segment>], partitions: u32, stop: Stop) -> Result<(Vec<Position>, u64)> {
-    let mut by_partition = segments.iter().into_group_map_by(|segment| segment.info().partition);
-    let (small, mut keys, mut most) = (by_partition.remove(&None).unwrap_or_default(), Vec::new(), 1);
-    for partition in 0..partitions {
-        let here = [by_partition.remove(&Some(partition)).unwrap_or_default(), small.clone()].concat();
-        let large = LargeKeys::of(&here, &positions_of_partition(partition, partitions), stop)?;
+    let by_partition = segments.iter().into_group_map_by(|segment| segment.info().partition);
+    let (mut keys, mut most) = (Vec::new(), 1);
+    for partition in (0..partitions).map(|number| PartitionId::new(number, partitions)) {
+        let holding = partition.and_wider().map(Some).chain([None]);
+        let here = holding.filter_map(|it| by_partition.get(&it)).flatten().copied().collect_vec();
+        let large = LargeKeys::of(&here, &partition.positions(), stop)?;
         keys.extend(&large.hot | &large.warm);
         most = most.max(large.rows_left);
     }

@@ -47,6 +47,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/export", post(export::export))
         .route("/v1/tables/{name}/schema", get(table))
         .route("/v1/workers/{name}", delete(retire))
+        .route("/v1/partitions/{count}", put(grow))
         .route("/v1/backup", get(backup))
         .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
         .route("/v1/access", put(restore_access))
@@ -153,6 +154,19 @@ async fn retire(
     };
     gateway.audit(&caller, "retire", &name).of(retiring).await?;
     Ok(Json(json!({ "retiring": name })))
+}
+
+async fn grow(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(partitions): Path<u32>,
+) -> Result<Json<Value>, Refusal> {
+    let growing = async {
+        caller.require(Role::Admin, "change the number of partitions")?;
+        gateway.coordinator.grow(partitions).await
+    };
+    gateway.audit(&caller, "grow", &partitions.to_string()).of(growing).await?;
+    Ok(Json(json!({ "partitions": partitions })))
 }
 
 async fn backup(

@@ -14,7 +14,7 @@ use super::load::Load;
 use super::order::Band;
 use crate::keys::{Counted, MOST_WARM, Roll, ShardKey, add_up, hot_rows, median};
 use crate::position::position_in;
-use crate::{Position, Segment, SegmentId};
+use crate::{PartitionId, Position, Segment, SegmentId};
 
 /// The median is taken over about this many keys from each segment.
 const SAMPLED_KEYS: u64 = 1024;
@@ -89,10 +89,9 @@ fn add_to(counts: &mut [(u64, u64)], more: &[(u64, u64)]) {
 fn sample_window(layout: Layout, new_keys: usize, earlier: &[Arc<Segment>]) -> RangeInclusive<Position> {
     let (first, last) = layout.positions().into_inner();
     let width = u64::from(last - first);
-    let partitions_in = |partition: Option<u32>| partition.map_or(u64::from(layout.partitions), |_| 1);
+    let one_of = |partition: Option<PartitionId>| partition.map_or(1, |partition| u64::from(partition.of));
     let runs = earlier.iter().map(|segment| {
-        u64::from(segment.runs().len()) * partitions_in(layout.partition)
-            / partitions_in(segment.info().partition)
+        u64::from(segment.runs().len()) * one_of(segment.info().partition) / one_of(layout.partition_id())
     });
     let most = runs.fold(new_keys as u64, u64::max).max(SAMPLED_KEYS);
     first..=first + (width * SAMPLED_KEYS / most) as Position

@@ -24,7 +24,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::format::{Column, Encoding, Footer, Outliers, Runs, Writer};
-use crate::{Position, Segment, SegmentInfo, positions_of_partition};
+use crate::{PartitionId, Position, Segment, SegmentInfo};
 use fan_out::FanOut;
 use load::Load;
 use order::Band;
@@ -45,9 +45,12 @@ pub struct Layout {
 }
 
 impl Layout {
-    fn positions(&self) -> RangeInclusive<Position> {
-        self.partition
-            .map_or(0..=Position::MAX, |partition| positions_of_partition(partition, self.partitions))
+    pub fn partition_id(&self) -> Option<PartitionId> {
+        self.partition.map(|number| PartitionId::new(number, self.partitions))
+    }
+
+    pub fn positions(&self) -> RangeInclusive<Position> {
+        self.partition_id().map_or(0..=Position::MAX, PartitionId::positions)
     }
 }
 
@@ -108,7 +111,7 @@ fn build_segment(rows: &Load, band: Band, layout: Layout, fan_out: &FanOut) -> R
 
     let info = SegmentInfo {
         id: band.id,
-        partition: layout.partition,
+        partition: layout.partition_id(),
         rows: len as u64,
         bytes: 0,
         columns: all_stats,

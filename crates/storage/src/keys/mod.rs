@@ -115,7 +115,7 @@ impl Roll {
 
 fn rows_at(segment: &Segment, positions: &RangeInclusive<Position>) -> Result<u64> {
     match segment.info() {
-        info if info.partition.is_some() => Ok(info.rows),
+        info if info.partition.is_some_and(|partition| partition.positions() == *positions) => Ok(info.rows),
         _ => Ok(segment.rows_of_slice(positions)?.len() as u64),
     }
 }

@@ -9,6 +9,8 @@
 //! Then the faults stop. Every load must be in the table exactly once, and upkeep must bring the files on the
 //! disks to just those that belong there.
 //!
+//! The same must hold if the number of partitions grows meanwhile, and every segment must then have been split.
+//!
 //! `SCHEDULES=100000` runs more than the default share, and `SEED=n` runs one.
 
 mod fleet;
@@ -22,6 +24,7 @@ use std::time::Duration;
 use arrow::datatypes::Schema;
 use ballpark_catalog::{Change, Definition};
 use ballpark_error::Result;
+use ballpark_storage::PartitionId;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use parking_lot::Mutex;
@@ -43,16 +46,25 @@ const MOST_CALM_STEPS: u64 = 5000;
 
 #[test]
 fn loads_count_once_and_no_listed_copy_is_removed() {
+    run_all(PARTITIONS);
+}
+
+#[test]
+fn nor_while_the_number_of_partitions_grows() {
+    run_all(1);
+}
+
+fn run_all(partitions: u32) {
     let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
     let seeds = setting("SEED").map_or(0..setting("SCHEDULES").unwrap_or(2000), |seed| seed..seed + 1);
-    let failed = seeds.into_par_iter().find_any(|&seed| std::panic::catch_unwind(|| run(seed)).is_err());
+    let failed = seeds.into_par_iter().find_any(|&seed| std::panic::catch_unwind(|| run(seed, partitions)).is_err());
     assert_eq!(failed, None, "this seed broke a promise");
 }
 
 #[test]
 fn a_seed_decides_everything() {
-    assert!((0..20).all(|seed| run(seed) == run(seed)));
-    assert_ne!(run(1), run(2));
+    assert!((0..20).all(|seed| run(seed, PARTITIONS) == run(seed, PARTITIONS)));
+    assert_ne!(run(1, PARTITIONS), run(2, PARTITIONS));
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,9 +90,9 @@ impl<'a> Actor<'a> {
     }
 }
 
-/// Returns a fingerprint of how the schedule went.
-fn run(seed: u64) -> u64 {
-    let world = Mutex::new(World::new(seed));
+/// On a cluster that is founded with so many partitions. Returns a fingerprint of how the schedule went.
+fn run(seed: u64, partitions: u32) -> u64 {
+    let world = Mutex::new(World::new(seed, partitions));
     let clients = (0..LOADS).chain([0, 1]).map(|load| Role::Client { load });
     let start = |role| {
         let delay = world.lock().random.random_range(0..STORMY_STEPS / 4);
@@ -88,7 +100,11 @@ fn run(seed: u64) -> u64 {
     };
     let mut actors: Vec<_> = clients.chain([Role::Leader; 2]).map(start).collect();
 
-    for _ in 0..STORMY_STEPS {
+    for step in 0..STORMY_STEPS {
+        if partitions < PARTITIONS && step == seed % STORMY_STEPS {
+            let world = world.lock();
+            world.commit(&world.catalog, Change::Grow { partitions: PARTITIONS }).expect("no rule forbids it");
+        }
         trouble_a_coordinator(&world, &mut actors);
         trouble_a_worker(&mut world.lock());
         advance(&world, &mut actors);
@@ -192,7 +208,7 @@ fn is_tidy(world: &World) -> bool {
             continue;
         }
         let homes = snapshot.homes_among(home_partition(TABLE, stored.info.partition, PARTITIONS), |_| true);
-        if homes.len() != stored.holders.len()
+        if stored.info.is_wider_than(PARTITIONS) || homes.len() != stored.holders.len()
             || !homes.iter().all(|home| stored.holders.contains(&home.name))
         {
             return false;
@@ -222,7 +238,8 @@ async fn insist(world: &Mutex<World>, load: usize) {
 }
 
 async fn attempt(fleet: &Simulated<'_>, world: &Mutex<World>, load: usize) -> Result<Loaded> {
-    let table_id = fleet.latest().await?.tables.get(TABLE).map(|table| table.id);
+    let snapshot = fleet.latest().await?;
+    let table_id = snapshot.tables.get(TABLE).map(|table| table.id);
     let table = Definition {
         name: TABLE.into(),
         schema: Arc::new(Schema::empty()),
@@ -237,7 +254,10 @@ async fn attempt(fleet: &Simulated<'_>, world: &Mutex<World>, load: usize) -> Re
                 |partition, lots: &[Lot]| delivery.order(partition, world.lock().spool(lots.into()), &[]);
             let builds = match load % 2 {
                 0 => vec![order(None, spool)],
-                _ => spool.iter().map(|lot| order(Some(lot.partition), &[*lot])).collect(),
+                _ => (0..)
+                    .zip(spool.chunks((PARTITIONS / snapshot.partitions) as usize))
+                    .map(|(number, lots)| order(Some(PartitionId::new(number, snapshot.partitions)), lots))
+                    .collect(),
             };
             delivery.build_all(builds).await?;
         }

@@ -82,7 +82,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, partitions: u32) -> Self {
         let (mut random, log) = (SmallRng::seed_from_u64(seed), SharedLog::default());
         let copies = random.random_range(2..=3);
         let mut world = Self {
@@ -95,7 +95,7 @@ impl World {
             late: Vec::new(),
             lots: BTreeMap::new(),
         };
-        world.must_commit(Change::Found { cluster: 1, secret: [0; 32], partitions: PARTITIONS, copies });
+        world.must_commit(Change::Found { cluster: 1, secret: [0; 32], partitions, copies });
         let hosts = world.random.random_range(2..=4);
         for index in 0..hosts + world.random.random_range(0..2) {
             world.add_machine(index % hosts);
@@ -170,9 +170,9 @@ impl World {
         let holder = self.reach(name)?.worker.holder();
         let Source::Segments { segments, .. } = &build.source else { unreachable!("see `spool`") };
         segments.iter().try_for_each(|located| self.fetch(name, located))?;
-        let partition = build.layout.partition;
+        let partition = build.layout.partition_id();
         let lots = segments.iter().flat_map(|located| &self.lots[&located.id]);
-        let lots: Vec<_> = lots.filter(|lot| partition.is_none_or(|p| p == lot.partition)).copied().collect();
+        let lots: Vec<_> = lots.filter(|lot| partition.is_none_or(|it| it.among(PARTITIONS).contains(&lot.partition))).copied().collect();
         let rows = ROWS_IN_A_LOT * lots.len() as u64;
         let id = self.name_segment(lots);
         self.machine(name).custody.promise(id);
