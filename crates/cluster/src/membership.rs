@@ -100,8 +100,7 @@ impl Coordinator {
 
     /// Raises the number of partitions. Loads and queries use it at once, and compaction splits the older segments.
     pub async fn grow(&self, partitions: u32) -> Result<()> {
-        let grown = self.catalog.commit(Change::Grow { partitions }).await?;
-        self.witness(grown.version).await
+        self.catalog.commit(Change::Grow { partitions }).await.map(drop)
     }
 }
 

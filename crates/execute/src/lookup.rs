@@ -222,7 +222,9 @@ impl Program {
                 let rows: u64 = all
                     .map(|segment| segment.info())
                     .filter(|info| info.overlaps(PartitionId::new(partition, partitions)))
-                    .map(|info| info.rows * u64::from(info.partition.map_or(1, |own| own.of)) / u64::from(partitions))
+                    .map(|info| {
+                        info.rows * u64::from(info.partition.map_or(1, |own| own.of)) / u64::from(partitions)
+                    })
                     .sum();
                 let pieces = (rows / GATHER_ROWS).next_power_of_two() as u32;
                 for piece in 0..pieces {

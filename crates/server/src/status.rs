@@ -100,7 +100,10 @@ impl Status {
             snapshot: snapshot.version,
             catalog_answers: latest.is_some(),
             partitions: snapshot.partitions,
-            segments_to_split: snapshot.stored_tables().flat_map(|it| it.segments.wider_than(snapshot.partitions)).count(),
+            segments_to_split: snapshot
+                .stored_tables()
+                .flat_map(|it| it.segments.wider_than(snapshot.partitions))
+                .count(),
             copies,
             coordinators: snapshot.coordinators.iter().map(|(name, address)| node(name, address)).collect(),
             tables: snapshot.tables.values().map(|table| TableStatus::new(table, &up, copies)).collect(),

@@ -82,10 +82,14 @@ fn summary(status: &Status) -> Vec<String> {
     }
     lines.push(repair(status));
     if status.segments_to_split > 0 {
-        lines.push(format!("{} segments have yet to be split among those partitions.", status.segments_to_split));
+        lines.push(format!(
+            "{} segments have yet to be split among those partitions.",
+            status.segments_to_split
+        ));
     } else if *partitions as usize * copies < workers.len() {
         let enough = (2 * workers.len()).next_power_of_two();
-        lines.push(format!("Some workers have no partition. `ballpark grow {enough}` would give each a few."));
+        lines
+            .push(format!("Some workers have no partition. `ballpark grow {enough}` would give each a few."));
     }
     lines
 }

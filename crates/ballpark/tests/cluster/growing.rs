@@ -37,7 +37,8 @@ fn check_all(harness: &Harness) -> Result<()> {
 
 #[test]
 fn two_workers_become_six_with_sixteen_times_the_partitions() -> Result<()> {
-    let flags = "--workers 2 --copies 2 --partitions 2 --coordinators 2 --coordinator-flag=--history-seconds=20";
+    let flags =
+        "--workers 2 --copies 2 --partitions 2 --coordinators 2 --coordinator-flag=--history-seconds=20";
     let harness = Harness::start(flags)?;
     let Harness { cluster, .. } = &harness;
     harness.load("t", &rows(0..400_000), LAYOUT)?;

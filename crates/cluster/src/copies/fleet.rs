@@ -78,5 +78,6 @@ impl Fleet for Coordinator {
 /// The partition whose homes should keep a segment. A table's unpartitioned segments all go to one, so that
 /// the worker that builds the next has the others at hand. One that has yet to be split goes to its first part.
 pub(crate) fn home_partition(table: &str, partition: Option<PartitionId>, partitions: u32) -> u32 {
-    partition.map_or_else(|| crc32fast::hash(table.as_bytes()) % partitions, |own| own.among(partitions).start)
+    partition
+        .map_or_else(|| crc32fast::hash(table.as_bytes()) % partitions, |own| own.among(partitions).start)
 }

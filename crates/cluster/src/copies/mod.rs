@@ -93,6 +93,8 @@ pub(crate) struct Inventory {
     pub quarantined: Vec<SegmentId>,
     /// What it has only fetched to read.
     pub cached: Vec<SegmentId>,
+    /// The tables that it has lately read whole, as lookups.
+    pub looked_up: Vec<String>,
     /// The free bytes beyond the disk's reserve.
     pub room: u64,
 }
@@ -112,6 +114,15 @@ pub(crate) struct Remove {
 
 impl Request for Remove {
     const METHOD: &'static str = "remove";
+    type Reply = ();
+}
+
+/// Have these segments at hand, since queries will soon look them up.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Prefetch(pub Vec<Located>);
+
+impl Request for Prefetch {
+    const METHOD: &'static str = "prefetch";
     type Reply = ();
 }
 
@@ -173,6 +184,9 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
         .call(with(node, |node, request: Keep| async move { node.keep_all(request).await }))
         .call(with(node, |node, TakeInventory| async move { node.take_inventory().await }))
         .call(with(node, |node, request: Remove| async move { node.remove(request).await }))
+        .call(with(node, |node, Prefetch(segments)| async move {
+            node.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await.map(drop)
+        }))
         .call(with(node, |node, Evict(segments)| async move { node.evict(segments).await }))
 }
 
@@ -256,7 +270,8 @@ impl WorkerNode {
             let ids = |files: Vec<Kept>| files.iter().map(|file| file.id).collect();
             let (segments, quarantined) = (ids(node.store.list()?), ids(node.store.list_quarantined()?));
             let (cached, room) = (node.cache.list(), node.store.room()?);
-            Ok(Inventory { holder: node.holder(), taken, segments, quarantined, cached, room })
+            let looked_up = node.tasks.looked_up();
+            Ok(Inventory { holder: node.holder(), taken, segments, quarantined, cached, looked_up, room })
         })
         .await
     }

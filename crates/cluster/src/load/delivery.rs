@@ -161,6 +161,10 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         self.parcels.lock().iter().map(|parcel| parcel.segments.len()).sum()
     }
 
+    pub fn located(&self, snapshot: &Snapshot) -> Vec<Located> {
+        self.parcels.lock().iter().flat_map(|parcel| parcel.located(snapshot)).collect()
+    }
+
     async fn build_and_spread(&self, build: &Build) -> Result<Parcel> {
         let snapshot = self.fleet.catalog().known();
         let partition = build.layout.partition_id();

@@ -324,7 +324,8 @@ impl<'a> Online<'a> {
     pub fn note_gathered(&mut self, job: &Job, partitions: &[u32]) {
         if matches!(job, Job::Gather { lookup, .. } if !self.plan.recipe.lookups[*lookup].is_of_outliers) {
             for input in job.inputs(&self.plan.recipe) {
-                let partitions = partitions.iter().map(|&at| PartitionId::new(at, self.plan.recipe.partitions));
+                let partitions =
+                    partitions.iter().map(|&at| PartitionId::new(at, self.plan.recipe.partitions));
                 let rows = partitions.map(|partition| self.plan.segments[input].rows_of(partition));
                 self.set_read(input, self.read[input] + rows.sum::<u64>());
             }

@@ -193,8 +193,14 @@ impl Layout {
     pub fn narrowed(&self, partitions: impl IntoIterator<Item = u32>) -> Self {
         let share = |partition| (partition, self.shares[&partition].clone());
         let shares: BTreeMap<_, _> = partitions.into_iter().map(share).collect();
-        let spanning = self.spanning.iter().filter(|(spanned, _)| shares.range(spanned.clone()).next().is_some());
-        Self { lookups: self.lookups.clone(), digest: self.digest, spanning: spanning.cloned().collect(), shares }
+        let spanning =
+            self.spanning.iter().filter(|(spanned, _)| shares.range(spanned.clone()).next().is_some());
+        Self {
+            lookups: self.lookups.clone(),
+            digest: self.digest,
+            spanning: spanning.cloned().collect(),
+            shares,
+        }
     }
 
     /// Only these partitions, each with a worker that failed at it and is now the last to be turned to.
@@ -238,7 +244,8 @@ impl Layout {
     pub fn cut_off(&self, reachable: impl Fn(&str) -> bool) -> Vec<u32> {
         let is_lost = |lot: &Lot| !lot.holders.iter().any(|holder| reachable(holder));
         let all = self.lookups.iter().any(is_lost);
-        let spanned = self.spanning.iter().filter(|(_, lot)| is_lost(lot)).map(|(spanned, _)| spanned).collect_vec();
+        let spanned =
+            self.spanning.iter().filter(|(_, lot)| is_lost(lot)).map(|(spanned, _)| spanned).collect_vec();
         let shares = self.shares.iter().filter(|(partition, share)| {
             all || spanned.iter().any(|spanned| spanned.contains(partition)) || share.lots.iter().any(is_lost)
         });

@@ -30,6 +30,8 @@ use crate::scatter::Crew;
 
 /// Nobody tells a worker that a query has ended. It forgets one that has sent no task for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(15);
+/// For so long after a table was last looked up here, its compactions are worth fetching ahead.
+const LOOKED_UP_FOR: Duration = Duration::from_secs(3600);
 /// Far more often, because the cache frees what it evicts only some calls later.
 const TIDY_EVERY: Duration = Duration::from_secs(2);
 
@@ -46,6 +48,7 @@ pub struct Tasks {
     sizes: Remembered,
     pub(super) room: Arc<Room>,
     runs: Cache<Uuid, Arc<Run>>,
+    looked_up: Cache<String, ()>,
 }
 
 #[derive(Default)]
@@ -57,7 +60,16 @@ pub(super) struct Run {
 
 impl Run {
     fn program(&self, stage: &Stage, tasks: &Tasks) -> Arc<Program> {
-        self.program.get_or_init(|| Arc::new(Program::new(stage.recipe.clone(), tasks.sizes.clone()))).clone()
+        let compile = || {
+            let recipe = &stage.recipe;
+            let kept =
+                recipe.lookups.iter().filter(|of| matches!(of.source, Source::Cached | Source::Sought));
+            for input in kept.flat_map(|of| of.rows.aligned_inputs()) {
+                tasks.looked_up.insert(recipe.inputs[input].table.clone(), ());
+            }
+            Arc::new(Program::new(recipe.clone(), tasks.sizes.clone()))
+        };
+        self.program.get_or_init(compile).clone()
     }
 }
 
@@ -80,6 +92,7 @@ impl Tasks {
             ranges: Ranges::new(pool.twin(), dispatcher.memory.limit()),
             builders: Mutex::default(),
             runs: runs.build(),
+            looked_up: Cache::builder().time_to_live(LOOKED_UP_FOR).build(),
             layouts: Digests::default(),
             pool,
             dispatcher,
@@ -95,6 +108,11 @@ impl Tasks {
             self.ranges.tidy();
             self.sizes.tidy();
         }
+    }
+
+    /// The tables of which queries have lately needed every segment here.
+    pub fn looked_up(&self) -> Vec<String> {
+        self.looked_up.iter().map(|(table, ())| table.as_ref().clone()).collect()
     }
 
     /// Frees at once what an ended query's shuffled join holds.

@@ -13,20 +13,24 @@
 //!
 //! A merge is a build whose rows come from segments, delivered like a load. The catalog swaps new for old in
 //! one change, and the old files stay for as long as a snapshot that names them can be read. Until then the
-//! rows take their space twice, so a round makes only the merges that there is `room` for.
+//! rows take their space twice, so a round makes only the merges that there is `room` for. Workers that look the
+//! table up fetch the new segments before the swap, so that no query waits while they all do.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ballpark_catalog::{Snapshot, Stored, Table, Worker};
 use ballpark_error::Result;
 use ballpark_storage::{NO_ROOM, PartitionId};
+use futures::future::{join_all, select};
 
 use super::Steward;
 use super::repair::View;
 use super::room::Claims;
 use crate::Located;
-use crate::copies::{Fleet, home_partition};
+use crate::copies::{Fleet, Prefetch, home_partition};
 use crate::load::{Delivery, Source, small_load_rows};
 
 const LEAST_MERGED: usize = 4;
@@ -37,6 +41,8 @@ const SMALL_WITHOUT_TIME: u64 = 1 << 20;
 const CRUMB_ROWS: u64 = 128 << 10;
 const MOST_MERGED: usize = 512;
 const MOST_MERGED_BYTES: u64 = 128 << 20;
+/// A worker that takes longer than this fetches the rest when a query wants it.
+const LONGEST_PREFETCH: Duration = Duration::from_secs(30);
 
 /// Segments to replace, and the partitions to build from their rows.
 struct Merge {
@@ -80,7 +86,10 @@ impl<F: Fleet> Steward<'_, F> {
             }
         }
         let parts_of = |whole: PartitionId| {
-            whole.among(snapshot.partitions).map(|number| Some(PartitionId::new(number, snapshot.partitions))).collect()
+            whole
+                .among(snapshot.partitions)
+                .map(|number| Some(PartitionId::new(number, snapshot.partitions)))
+                .collect()
         };
         let merges = candidates.into_iter().filter_map(|(partition, segments)| {
             if let Some(wider) = partition.filter(|partition| partition.of < snapshot.partitions) {
@@ -144,7 +153,25 @@ impl<F: Fleet> Steward<'_, F> {
             return Ok(());
         }
         tracing::info!(table = table.name, from = removed.len(), into = delivery.segments(), "compacting");
+        self.prefetch(delivery, table, snapshot).await;
         delivery.commit_replacing(table.id, removed).await
+    }
+
+    /// It only saves queries time, so a failure is of no account.
+    async fn prefetch(&self, delivery: &Delivery<'_, F>, table: &Table, snapshot: &Snapshot) {
+        let is_reader = |worker: &&Worker| {
+            let survey = self.survey.lock();
+            survey
+                .workers
+                .get(&worker.name)
+                .is_some_and(|it| !it.is_silent() && it.looked_up.contains(&table.name))
+        };
+        let readers: Vec<_> = snapshot.workers.values().filter(is_reader).collect();
+        if !readers.is_empty() {
+            let prefetch = Prefetch(delivery.located(snapshot));
+            let fetching = join_all(readers.into_iter().map(|reader| self.fleet.call(reader, &prefetch)));
+            select(pin!(fetching), pin!(self.fleet.sleep(LONGEST_PREFETCH))).await;
+        }
     }
 }
 

@@ -57,6 +57,7 @@ pub(super) struct Sighting {
     quarantined: BTreeSet<SegmentId>,
     /// What its cache held, until a sweep has looked at that.
     pub cached: Vec<SegmentId>,
+    pub looked_up: Vec<String>,
 }
 
 #[derive(Clone, Copy)]
@@ -91,7 +92,8 @@ impl Sighting {
         found.extend(self.quarantined.difference(&self.missing));
         self.unlisted = found.into_iter().map(|id| (id, *self.unlisted.get(&id).unwrap_or(&seen))).collect();
         (self.taken, self.listed) = (Some(inventory.taken), listed.len());
-        (self.room, self.cached) = (Some(inventory.room), inventory.cached);
+        (self.room, self.cached, self.looked_up) =
+            (Some(inventory.room), inventory.cached, inventory.looked_up);
     }
 }
 

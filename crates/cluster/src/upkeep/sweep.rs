@@ -86,8 +86,10 @@ impl<F: Fleet> Steward<'_, F> {
         if caches.iter().all(|(_, cached)| cached.is_empty()) {
             return;
         }
+        let prefetched: HashSet<_> = self.uncommitted.list().into_iter().collect();
         let (snapshot, referenced) = (self.fleet.catalog().known(), self.fleet.catalog().referenced());
-        caches.iter_mut().for_each(|(_, cached)| cached.retain(|id| !referenced.contains(id)));
+        let is_stale = |id: &SegmentId| !referenced.contains(id) && !prefetched.contains(id);
+        caches.iter_mut().for_each(|(_, cached)| cached.retain(is_stale));
         let stale = caches.into_iter().filter(|(_, cached)| !cached.is_empty());
         let orders: Vec<_> =
             stale.filter_map(|(name, ids)| Some((snapshot.workers.get(&name)?, Evict(ids)))).collect();

@@ -95,7 +95,8 @@ impl Pieces {
             if !holders.iter().all(&is_suspect) {
                 spares.extend(holders.extract_if(.., |holder| is_suspect(holder)));
             }
-            let (segment, partition) = (stored.info.id, stored.info.partition.map(|own| own.among(partitions).start));
+            let (segment, partition) =
+                (stored.info.id, stored.info.partition.map(|own| own.among(partitions).start));
             by_input[input].push(Piece {
                 number,
                 input,

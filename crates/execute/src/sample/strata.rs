@@ -88,8 +88,7 @@ impl Strata {
         let partition = PartitionId::new(partition, sampling.partitions);
         let positions = partition.positions();
         let here = |input: usize| {
-            let here =
-                segments[input].iter().filter(|it| it.info().overlaps(partition));
+            let here = segments[input].iter().filter(|it| it.info().overlaps(partition));
             here.map(|it| Ok((it.clone(), it.rows_of_slice(&positions)?))).collect::<Result<Vec<_>>>()
         };
         let (input, aligned) = (step.driver(), &step.aligned_inputs()[1..]);

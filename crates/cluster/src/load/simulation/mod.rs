@@ -57,7 +57,8 @@ fn nor_while_the_number_of_partitions_grows() {
 fn run_all(partitions: u32) {
     let setting = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().expect("a number"));
     let seeds = setting("SEED").map_or(0..setting("SCHEDULES").unwrap_or(2000), |seed| seed..seed + 1);
-    let failed = seeds.into_par_iter().find_any(|&seed| std::panic::catch_unwind(|| run(seed, partitions)).is_err());
+    let failed =
+        seeds.into_par_iter().find_any(|&seed| std::panic::catch_unwind(|| run(seed, partitions)).is_err());
     assert_eq!(failed, None, "this seed broke a promise");
 }
 
@@ -103,7 +104,9 @@ fn run(seed: u64, partitions: u32) -> u64 {
     for step in 0..STORMY_STEPS {
         if partitions < PARTITIONS && step == seed % STORMY_STEPS {
             let world = world.lock();
-            world.commit(&world.catalog, Change::Grow { partitions: PARTITIONS }).expect("no rule forbids it");
+            world
+                .commit(&world.catalog, Change::Grow { partitions: PARTITIONS })
+                .expect("no rule forbids it");
         }
         trouble_a_coordinator(&world, &mut actors);
         trouble_a_worker(&mut world.lock());
@@ -208,7 +211,8 @@ fn is_tidy(world: &World) -> bool {
             continue;
         }
         let homes = snapshot.homes_among(home_partition(TABLE, stored.info.partition, PARTITIONS), |_| true);
-        if stored.info.is_wider_than(PARTITIONS) || homes.len() != stored.holders.len()
+        if stored.info.is_wider_than(PARTITIONS)
+            || homes.len() != stored.holders.len()
             || !homes.iter().all(|home| stored.holders.contains(&home.name))
         {
             return false;

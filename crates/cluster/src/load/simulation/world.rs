@@ -172,7 +172,10 @@ impl World {
         segments.iter().try_for_each(|located| self.fetch(name, located))?;
         let partition = build.layout.partition_id();
         let lots = segments.iter().flat_map(|located| &self.lots[&located.id]);
-        let lots: Vec<_> = lots.filter(|lot| partition.is_none_or(|it| it.among(PARTITIONS).contains(&lot.partition))).copied().collect();
+        let lots: Vec<_> = lots
+            .filter(|lot| partition.is_none_or(|it| it.among(PARTITIONS).contains(&lot.partition)))
+            .copied()
+            .collect();
         let rows = ROWS_IN_A_LOT * lots.len() as u64;
         let id = self.name_segment(lots);
         self.machine(name).custody.promise(id);
@@ -201,6 +204,7 @@ impl World {
             holder: worker.holder(),
             taken: custody.now(),
             cached: Vec::new(),
+            looked_up: Vec::new(),
             segments: files.iter().copied().collect(),
             quarantined: Vec::new(),
             room: if *is_full { 0 } else { u64::MAX },
