@@ -1,132 +1,138 @@
-//! Some segments of one partition, and what has been worked out from them.
+//! The segments of one partition, and what has been worked out from them.
 //!
-//! Snapshots share a partition for as long as it does not change, so what one query works out serves the next. That
-//! goes for pruning too. A range rules out the segments that end before it and those that begin after it, so two
-//! ranges that rule out as many of each keep the same ones. Counting them takes two binary searches, whatever the literals.
+//! Snapshots share a list of segments for as long as it does not change, so what one query works out serves the next.
+//! Loads and compaction change nearly every partition at once, but only its newest segments. So those are a list of
+//! their own, and the long list before them lasts.
+//!
+//! Pruning makes no new list. It says which stretches of one are kept, going by an array of each column's ranges.
 
 use std::any::{Any, TypeId};
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, OnceLock};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
-use ballpark_storage::SegmentInfo;
 use parking_lot::Mutex;
 
-use crate::Stored;
+use crate::{Stored, Summary};
 
 /// Stored integers from the first to the second, inclusive.
-pub(crate) type Range = (i64, i64);
+pub(crate) type Bounds = (i64, i64);
 
-/// Enough for a window that begins in any month of three years.
-const PRUNINGS_KEPT: usize = 40;
+/// Beyond so many recent segments, all but half as many are settled.
+const MOST_RECENT: usize = 32;
 
-type Memo = Arc<dyn Any + Send + Sync>;
-
-/// For each column that rules any segment out, how many end before its range, and how many begin no later than it ends.
-type Pruning = Vec<(usize, usize, usize)>;
-
-#[derive(Debug, Default)]
-pub struct Partition {
-    segments: Vec<Arc<Stored>>,
-    rows: OnceLock<u64>,
-    /// By type and column.
-    memo: Mutex<BTreeMap<(TypeId, usize), Memo>>,
-    /// The last to be used comes first.
-    pruned: Mutex<VecDeque<(Pruning, Arc<Partition>)>>,
+/// The oldest segments come first. Where the two lists meet depends on its history, and must decide nothing.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Partition {
+    settled: Arc<SegmentList>,
+    recent: Arc<SegmentList>,
 }
 
-/// The ends of one column's ranges, each sorted.
-struct Ends {
-    lows: Vec<i64>,
-    highs: Vec<i64>,
+#[derive(Debug, Default)]
+pub struct SegmentList {
+    segments: Vec<Arc<Stored>>,
+    memo: Memo,
+}
+
+/// By type and column.
+#[derive(Debug, Default)]
+pub(crate) struct Memo(Mutex<BTreeMap<(TypeId, usize), Arc<dyn Any + Send + Sync>>>);
+
+/// The rows before each segment of a list, and then all.
+struct RowsBefore(Vec<u64>);
+
+impl Memo {
+    /// Queries that want the same thing at once may each make it, so that none waits for another.
+    pub fn get_or<T: Any + Send + Sync>(&self, column: usize, make: impl FnOnce() -> T) -> Arc<T> {
+        let key = (TypeId::of::<T>(), column);
+        let known = self.0.lock().get(&key).cloned();
+        known.and_then(|known| known.downcast().ok()).unwrap_or_else(|| {
+            let made = Arc::new(make());
+            self.0.lock().insert(key, made.clone());
+            made
+        })
+    }
 }
 
 impl Partition {
-    fn of(segments: Vec<Arc<Stored>>) -> Self {
-        Self { segments, ..Self::default() }
+    pub fn lists(&self) -> impl Iterator<Item = &Arc<SegmentList>> {
+        [&self.settled, &self.recent].into_iter().filter(|list| !list.segments.is_empty())
     }
 
-    /// The oldest first.
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<Stored>> {
+        self.lists().flat_map(|list| &list.segments)
+    }
+
+    pub fn summary<S: Summary>(&self, column: usize) -> S {
+        let of = |list: &Arc<SegmentList>| {
+            let each = list.segments.iter().map(|stored| S::of(&stored.info, column));
+            S::clone(&list.remembered(column, || each.fold(S::default(), S::and)))
+        };
+        self.lists().map(of).fold(S::default(), S::and)
+    }
+
+    pub fn push(&mut self, stored: Arc<Stored>) {
+        let recent = SegmentList::edit(&mut self.recent);
+        recent.push(stored);
+        if recent.len() > MOST_RECENT {
+            SegmentList::edit(&mut self.settled).extend(recent.drain(..MOST_RECENT / 2));
+        }
+    }
+
+    /// Puts `new` in the place of `old`, or else nothing.
+    pub fn replace(&mut self, old: &Arc<Stored>, new: Option<Arc<Stored>>) {
+        for list in [&mut self.recent, &mut self.settled] {
+            if let Some(at) = list.segments.iter().position(|stored| Arc::ptr_eq(stored, old)) {
+                return drop(SegmentList::edit(list).splice(at..=at, new));
+            }
+        }
+    }
+}
+
+impl SegmentList {
     pub fn segments(&self) -> &[Arc<Stored>] {
         &self.segments
     }
 
-    pub(crate) fn infos(&self) -> impl Iterator<Item = &SegmentInfo> {
-        self.segments.iter().map(|stored| &stored.info)
-    }
-
-    pub fn rows(&self) -> u64 {
-        *self.rows.get_or_init(|| self.infos().map(|info| info.rows).sum())
-    }
-
-    /// `make` must depend on nothing but these segments and the column. Queries that want the same thing at once may
-    /// each make it, so that none waits for another.
+    /// `make` must depend on nothing but these segments and the column.
     pub fn remembered<T: Any + Send + Sync>(&self, column: usize, make: impl FnOnce() -> T) -> Arc<T> {
-        let key = (TypeId::of::<T>(), column);
-        let known = self.memo.lock().get(&key).cloned();
-        known.and_then(|known| known.downcast().ok()).unwrap_or_else(|| {
-            let made = Arc::new(make());
-            self.memo.lock().insert(key, made.clone());
-            made
-        })
+        self.memo.get_or(column, make)
     }
 
-    /// Those that may have a row in which each of these columns lies in its range.
-    pub(crate) fn within(self: &Arc<Self>, ranges: &BTreeMap<usize, Range>) -> Arc<Self> {
-        if ranges.values().any(|(low, high)| low > high) {
-            return Arc::default();
+    /// Of these stretches of it.
+    pub fn rows(&self, stretches: &[Range<usize>]) -> u64 {
+        let before = self.remembered(0, || {
+            let mut before = vec![0];
+            self.segments.iter().for_each(|stored| before.push(before[before.len() - 1] + stored.info.rows));
+            RowsBefore(before)
+        });
+        stretches.iter().map(|stretch| before.0[stretch.end] - before.0[stretch.start]).sum()
+    }
+
+    /// The stretches of those that may have a row in which each of these columns lies within its bounds.
+    pub(crate) fn within(&self, wanted: &BTreeMap<usize, Bounds>) -> Vec<Range<usize>> {
+        let mut kept = Vec::from_iter(Some(0..self.segments.len()));
+        for (&column, &(low, high)) in wanted {
+            let each = self.segments.iter().map(|stored| stored.info.columns[column].range);
+            let held = self.remembered(column, || each.collect::<Vec<_>>());
+            let meets = |&at: &usize| held[at].is_some_and(|(start, end)| start.max(low) <= end.min(high));
+            for at in std::mem::take(&mut kept).into_iter().flatten().filter(meets) {
+                match kept.last_mut() {
+                    Some(last) if last.end == at => last.end += 1,
+                    _ => kept.push(at..at + 1),
+                }
+            }
         }
-        let pruning = self.pruning(ranges);
-        if pruning.is_empty() {
-            return self.clone();
-        }
-        let known = {
-            let mut pruned = self.pruned.lock();
-            pruned.iter().position(|(known, _)| *known == pruning).and_then(|at| pruned.remove(at))
-        };
-        let kept = known.map_or_else(|| Arc::new(self.filtered(ranges)), |(_, kept)| kept);
-        let mut pruned = self.pruned.lock();
-        pruned.push_front((pruning, kept.clone()));
-        pruned.truncate(PRUNINGS_KEPT);
         kept
     }
 
-    fn pruning(&self, ranges: &BTreeMap<usize, Range>) -> Pruning {
-        let count = |(&column, &(low, high)): (&usize, &Range)| {
-            let Ends { lows, highs } = &*self.remembered(column, || self.ends(column));
-            (column, highs.partition_point(|&end| end < low), lows.partition_point(|&start| start <= high))
-        };
-        ranges
-            .iter()
-            .map(count)
-            .filter(|&(_, before, begun)| (before, begun) != (0, self.segments.len()))
-            .collect()
-    }
-
-    fn ends(&self, column: usize) -> Ends {
-        let (mut lows, mut highs): (Vec<_>, Vec<_>) =
-            self.infos().filter_map(|info| info.columns[column].range).unzip();
-        lows.sort_unstable();
-        highs.sort_unstable();
-        Ends { lows, highs }
-    }
-
-    fn filtered(&self, ranges: &BTreeMap<usize, Range>) -> Self {
-        let meets = |stored: &&Arc<Stored>| {
-            ranges.iter().all(|(&column, &(low, high))| {
-                stored.info.columns[column].range.is_some_and(|(start, end)| start <= high && low <= end)
-            })
-        };
-        Self::of(self.segments.iter().filter(meets).cloned().collect())
-    }
-
-    /// Leaves older snapshots their own. They keep its summaries, but not its prunings, which may be large.
-    pub(crate) fn edit(this: &mut Arc<Self>) -> &mut Vec<Arc<Stored>> {
-        this.pruned.lock().clear();
-        let segments = match Arc::get_mut(this) {
-            Some(unshared) => std::mem::take(&mut unshared.segments),
-            None => this.segments.clone(),
-        };
-        *this = Arc::new(Self::of(segments));
-        &mut Arc::get_mut(this).expect("it was just made").segments
+    /// Leaves older snapshots their own.
+    fn edit(this: &mut Arc<Self>) -> &mut Vec<Arc<Stored>> {
+        if Arc::get_mut(this).is_none() {
+            *this = Arc::new(Self { segments: this.segments.clone(), memo: Memo::default() });
+        }
+        let list = Arc::get_mut(this).expect("nobody else has it");
+        list.memo.0.get_mut().clear();
+        &mut list.segments
     }
 }

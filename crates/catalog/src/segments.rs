@@ -1,7 +1,7 @@
 //! A table's segments, as a persistent collection.
 //!
 //! A large table has hundreds of thousands, every change makes a new snapshot, and every query is planned from their
-//! statistics. So a copy shares everything with its original, and a change remakes only the partitions that it
+//! statistics. So a copy shares everything with its original, and a change remakes only the lists that it
 //! touches.
 
 use std::collections::BTreeMap;
@@ -11,14 +11,15 @@ use ballpark_storage::{PartitionId, SegmentId};
 use imbl::{HashMap, OrdMap};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::partition::Range;
-use crate::selection::summary;
-use crate::{Partition, Selected, Selection, Stored, Summary};
+use crate::partition::{Bounds, Memo, Partition};
+use crate::{SegmentList, Selected, Selection, Stored, Summary};
 
 /// In order of partition, with those that have none first, and then the widest. Within a partition, the oldest comes first.
 #[derive(Clone, Debug, Default)]
 pub struct Segments {
-    partitions: OrdMap<Option<PartitionId>, Arc<Partition>>,
+    partitions: OrdMap<Option<PartitionId>, Partition>,
+    /// Of the segments that have a partition, which no small load changes.
+    summaries: Arc<Memo>,
     by_id: HashMap<SegmentId, Arc<Stored>>,
     rows: u64,
     bytes: u64,
@@ -46,8 +47,8 @@ impl Segments {
         self.partitions.values().flat_map(|partition| partition.segments())
     }
 
-    pub fn of_partition(&self, partition: Option<PartitionId>) -> &[Arc<Stored>] {
-        self.partitions.get(&partition).map_or(&[], |partition| partition.segments())
+    pub fn of_partition(&self, partition: Option<PartitionId>) -> impl Iterator<Item = &Arc<Stored>> {
+        self.partitions.get(&partition).into_iter().flat_map(Partition::segments)
     }
 
     /// Those that were built for fewer partitions than these.
@@ -60,44 +61,56 @@ impl Segments {
         self.by_id.get(&id)
     }
 
-    /// Of all the segments. Only partitions that have changed since it was last asked for are gone through.
+    /// Of all the segments. Only lists that have changed since it was last asked for are gone through.
     pub fn summary<S: Summary>(&self, column: usize) -> S {
-        summary(self.partitions.values(), column)
+        let each = self.partitions.iter().filter(|(partition, _)| partition.is_some());
+        let of_all = || each.map(|(_, partition)| partition.summary(column)).fold(S::default(), S::and);
+        let of_small_loads = self.partitions.get(&None).map_or_else(S::default, |it| it.summary(column));
+        of_small_loads.and(S::clone(&self.summaries.get_or(column, of_all)))
     }
 
-    /// Those that may have a row in which each of these columns lies in its range.
-    pub fn within(&self, ranges: &BTreeMap<usize, Range>) -> Selection {
-        let select = |(&partition, whole): (_, &Arc<Partition>)| Selected {
-            partition,
-            kept: whole.within(ranges),
-            whole: whole.clone(),
+    /// Those that may have a row in which each of these columns lies within its bounds.
+    pub fn within(&self, wanted: &BTreeMap<usize, Bounds>) -> Selection {
+        let lists = self.partitions.iter().flat_map(|(&id, its)| its.lists().map(move |list| (id, list)));
+        let select = |(partition, list): (_, &Arc<SegmentList>)| {
+            let kept = list.within(wanted);
+            (!kept.is_empty()).then(|| Selected {
+                partition,
+                rows: list.rows(&kept),
+                list: list.clone(),
+                kept,
+            })
         };
-        Selection(self.partitions.iter().map(select).filter(|it| !it.kept.segments().is_empty()).collect())
+        Selection(lists.filter_map(select).collect())
     }
 
-    /// Whether nothing has happened to a partition since some of it was selected, so that its holders are the same.
+    /// Whether nothing has happened to a list since some of it was selected, so that its holders are the same.
     pub fn still_has(&self, selected: &Selected) -> bool {
-        self.partitions.get(&selected.partition).is_some_and(|now| Arc::ptr_eq(now, &selected.whole))
+        let mut lists = self.partitions.get(&selected.partition).into_iter().flat_map(Partition::lists);
+        lists.any(|list| Arc::ptr_eq(list, &selected.list))
     }
 
     pub(crate) fn remove(&mut self, id: SegmentId) {
         if let Some(gone) = self.by_id.remove(&id) {
             self.rows -= gone.info.rows;
             self.bytes -= gone.info.bytes;
-            self.edit(gone.info.partition).retain(|stored| !Arc::ptr_eq(stored, &gone));
+            self.edit(gone.info.partition).replace(&gone, None);
         }
     }
 
     pub(crate) fn set_holders(&mut self, id: SegmentId, holders: Vec<String>) {
         let Some(old) = self.get(id).cloned() else { return };
         let new = Arc::new(Stored { info: old.info.clone(), holders });
-        let places = self.edit(old.info.partition).iter_mut().filter(|stored| Arc::ptr_eq(stored, &old));
-        places.for_each(|stored| *stored = new.clone());
+        // No summary depends on holders.
+        self.partitions.entry(old.info.partition).or_default().replace(&old, Some(new.clone()));
         self.by_id.insert(id, new);
     }
 
-    fn edit(&mut self, partition: Option<PartitionId>) -> &mut Vec<Arc<Stored>> {
-        Partition::edit(self.partitions.entry(partition).or_default())
+    fn edit(&mut self, partition: Option<PartitionId>) -> &mut Partition {
+        if partition.is_some() {
+            self.summaries = Arc::default();
+        }
+        self.partitions.entry(partition).or_default()
     }
 }
 

@@ -1,10 +1,11 @@
-//! The segments of one table that a query reads. It costs as much as there are partitions, and no more for their size.
+//! The segments of one table that a query reads. It costs as much as there are partitions, and hardly more for their size.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use ballpark_storage::{PartitionId, SegmentInfo};
 
-use crate::{Partition, Stored};
+use crate::{SegmentList, Stored};
 
 /// What some segments' statistics say of one column. The default is that of none.
 pub trait Summary: Clone + Default + Send + Sync + 'static {
@@ -13,29 +14,51 @@ pub trait Summary: Clone + Default + Send + Sync + 'static {
     fn and(self, other: Self) -> Self;
 }
 
+/// In bytes.
+#[derive(Clone, Default)]
+pub struct LongestText(pub u32);
+
+impl Summary for LongestText {
+    fn of(segment: &SegmentInfo, column: usize) -> Self {
+        Self(segment.columns[column].longest_text)
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self(self.0.max(other.0))
+    }
+}
+
 /// In the order of their table.
 #[derive(Clone, Debug, Default)]
 pub struct Selection(pub(crate) Vec<Selected>);
 
-/// Never empty.
+/// Some of one list. Never empty.
 #[derive(Clone, Debug)]
 pub struct Selected {
     pub partition: Option<PartitionId>,
-    pub kept: Arc<Partition>,
-    pub(crate) whole: Arc<Partition>,
+    pub list: Arc<SegmentList>,
+    /// Ascending stretches of the list.
+    pub kept: Vec<Range<usize>>,
+    pub(crate) rows: u64,
+}
+
+impl Selected {
+    pub fn stretches(&self) -> impl Iterator<Item = &[Arc<Stored>]> {
+        self.kept.iter().map(|stretch| &self.list.segments()[stretch.clone()])
+    }
 }
 
 impl Selection {
-    pub fn partitions(&self) -> &[Selected] {
+    pub fn lists(&self) -> &[Selected] {
         &self.0
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Stored>> {
-        self.0.iter().flat_map(|selected| selected.kept.segments())
+        self.0.iter().flat_map(Selected::stretches).flatten()
     }
 
     pub fn len(&self) -> usize {
-        self.0.iter().map(|selected| selected.kept.segments().len()).sum()
+        self.0.iter().flat_map(|selected| &selected.kept).map(Range::len).sum()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -43,38 +66,29 @@ impl Selection {
     }
 
     pub fn rows(&self) -> u64 {
-        self.0.iter().map(|selected| selected.kept.rows()).sum()
+        rows(&self.0)
     }
 
     /// In the segments that lie just there.
     pub fn rows_of(&self, partition: PartitionId) -> u64 {
-        let at = self.0.binary_search_by_key(&Some(partition), |selected| selected.partition);
-        at.map_or(0, |at| self.0[at].kept.rows())
-    }
-
-    pub fn summary<S: Summary>(&self, column: usize) -> S {
-        summary(self.0.iter().map(|selected| &selected.kept), column)
+        let from = &self.0[self.0.partition_point(|selected| selected.partition < Some(partition))..];
+        rows(&from[..from.partition_point(|selected| selected.partition == Some(partition))])
     }
 
     /// The sum of something that is proportional to rows. Beyond `most` segments it is estimated, from a few
     /// partitions: each is a random part of the table.
     pub fn estimated_sum(&self, most: usize, of: impl Fn(&SegmentInfo) -> f64) -> f64 {
-        let sum = |selected: &Selected| selected.kept.infos().map(&of).sum::<f64>();
+        let sum = |lists: &[Selected]| {
+            lists.iter().flat_map(Selected::stretches).flatten().map(|stored| of(&stored.info)).sum::<f64>()
+        };
         let (spanning, partitioned) = self.0.split_at(self.0.partition_point(|it| it.partition.is_none()));
-        let rows = |selected: &Selected| selected.kept.rows() as f64;
-        let sample = || partitioned.iter().step_by(self.len().div_ceil(most).max(1));
-        let scale = partitioned.iter().map(rows).sum::<f64>() / sample().map(rows).sum::<f64>().max(1.0);
-        spanning.iter().map(sum).sum::<f64>() + scale * sample().map(sum).sum::<f64>()
+        let step = self.len().div_ceil(most).max(1);
+        let sample = || partitioned.chunk_by(|a, b| a.partition == b.partition).step_by(step);
+        let scale = rows(partitioned) as f64 / sample().map(rows).sum::<u64>().max(1) as f64;
+        sum(spanning) + scale * sample().map(sum).sum::<f64>()
     }
 }
 
-pub(crate) fn summary<'a, S: Summary>(
-    partitions: impl Iterator<Item = &'a Arc<Partition>>,
-    column: usize,
-) -> S {
-    let of = |partition: &Arc<Partition>| {
-        let make = || partition.infos().map(|info| S::of(info, column)).fold(S::default(), S::and);
-        S::clone(&partition.remembered(column, make))
-    };
-    partitions.map(of).fold(S::default(), S::and)
+fn rows(lists: &[Selected]) -> u64 {
+    lists.iter().map(|selected| selected.rows).sum()
 }

@@ -227,10 +227,13 @@ async fn a_load_needs_two_hosts_with_the_disks_that_it_wrote_to() {
     let under_way = load(&catalog, None, &segment(1, &[0, 2]));
     let wiped =
         catalog.commit(Change::Join(vec![Worker { disk: "new".into(), ..worker(2, 2) }])).await.unwrap();
-    assert_eq!(wiped.tables["t"].segments.of_partition(None)[0].holders, ["worker-0"]);
+    assert_eq!(wiped.tables["t"].segments.of_partition(None).next().unwrap().holders, ["worker-0"]);
     assert_eq!(refusal(&catalog, under_way).await, "too_few_copies");
     let three = catalog.commit(load(&catalog, None, &segment(1, &[0, 2, 3]))).await.unwrap();
-    assert_eq!(three.tables["t"].segments.of_partition(None)[1].holders, ["worker-0", "worker-3"]);
+    assert_eq!(
+        three.tables["t"].segments.of_partition(None).nth(1).unwrap().holders,
+        ["worker-0", "worker-3"]
+    );
 }
 
 #[tokio::test]
@@ -280,7 +283,10 @@ async fn a_worker_leaves_only_once_its_copies_have_moved() {
     assert_eq!(refusal(&catalog, move_to(1)).await, "conflict");
     catalog.commit(move_to(3)).await.unwrap();
     let after = catalog.commit(Change::Remove { worker: "worker-2".into() }).await.unwrap();
-    assert_eq!(after.tables["t"].segments.of_partition(None)[0].holders, ["worker-0", "worker-3"]);
+    assert_eq!(
+        after.tables["t"].segments.of_partition(None).next().unwrap().holders,
+        ["worker-0", "worker-3"]
+    );
     assert_eq!(after.homes_among(0, |_| true).len(), 2);
 }
 

@@ -39,15 +39,18 @@ fn table() -> Segments {
 }
 
 #[test]
-fn a_summary_looks_again_only_at_partitions_that_have_changed() {
+fn a_summary_looks_again_only_at_lists_that_have_changed() {
     let rows_and_looks = |segments: &Segments| (segments.summary::<Rows>(0).0, LOOKED_AT.take());
     let before = table();
     assert_eq!(rows_and_looks(&before), (1000, 1000));
     let mut after = before.clone();
     after.extend([stored(None, 0)]);
     assert_eq!(rows_and_looks(&after), (1001, 1));
-    after.remove(before.of_partition(Some(PartitionId::new(3, 16)))[0].info.id);
-    assert_eq!(rows_and_looks(&after), (1000, 99));
+    let id = |at| before.of_partition(Some(PartitionId::new(3, 16))).nth(at).unwrap().info.id;
+    after.remove(id(99));
+    assert_eq!(rows_and_looks(&after), (1000, 19));
+    after.remove(id(0));
+    assert_eq!(rows_and_looks(&after), (999, 79));
     assert_eq!(rows_and_looks(&before), (1000, 0));
 }
 
@@ -64,15 +67,7 @@ fn pruning_follows_changes() {
 }
 
 #[test]
-fn other_literals_that_keep_the_same_segments_share_them() {
-    let segments: Segments = (0..100).map(|month| stored(Some(0), 30 * month)).collect();
-    let kept =
-        |since| segments.within(&BTreeMap::from([(0, (since, i64::MAX))])).partitions()[0].kept.clone();
-    assert!(Arc::ptr_eq(&kept(40), &kept(50)) && !Arc::ptr_eq(&kept(40), &kept(70)));
-}
-
-#[test]
-fn remembered_prunings_keep_just_what_a_fresh_look_would() {
+fn pruning_keeps_just_what_a_fresh_look_would() {
     let random_range = || {
         let start = rand::random_range(-2..12);
         (start, start + rand::random_range(-1..5))
@@ -87,7 +82,7 @@ fn remembered_prunings_keep_just_what_a_fresh_look_would() {
         })
     };
     for _ in 0..200 {
-        let segments: Segments = (0..6).map(segment).collect();
+        let segments: Segments = (0..rand::random_range(0..60)).map(segment).collect();
         for _ in 0..100 {
             let ranges = BTreeMap::from_iter((0..rand::random_range(0..3)).map(|at| (at, random_range())));
             let meets = |stored: &&Arc<Stored>| {
@@ -99,6 +94,7 @@ fn remembered_prunings_keep_just_what_a_fresh_look_would() {
             };
             let ids = |stored: &Arc<Stored>| stored.info.id;
             assert!(segments.within(&ranges).iter().map(ids).eq(segments.iter().filter(meets).map(ids)));
+            assert_eq!(segments.within(&ranges).rows(), segments.iter().filter(meets).count() as u64);
         }
     }
 }

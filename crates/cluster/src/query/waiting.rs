@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::Selection;
+use ballpark_catalog::{Selected, Selection};
 use ballpark_error::Result;
 use itertools::Itertools;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -81,8 +81,8 @@ impl Online<'_> {
                     layout = choose(self.layout(&stage, LOOK_EVERY).await?);
                     fanout.relocate(layout.clone());
                     self.report(&layout, &due, &stranded);
-                    let selected = self.plan.segments.iter().flat_map(Selection::partitions);
-                    let segments = selected.map(|selected| selected.kept.segments()).collect_vec();
+                    let selected = self.plan.segments.iter().flat_map(Selection::lists);
+                    let segments = selected.flat_map(Selected::stretches).collect_vec();
                     coordinator.require_files(self.run.snapshot.version, &segments).await?;
                 }
             }

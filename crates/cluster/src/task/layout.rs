@@ -4,11 +4,11 @@
 //! state known, so that a long query follows repairs and restarted workers.
 //!
 //! A large table has hundreds of thousands of segments, and a layout is made for every query and sent for every round.
-//! So holders are named once for each *lot* of segments, and a partition remembers its lots from one query to the next.
+//! So holders are named once for each *lot* of segments, and a list of segments remembers its lots from one query to the next.
 //! A long lot, and a lookup's many lots, are sent as a digest, and whole only to a worker that does not know it.
 
 use std::collections::BTreeMap;
-use std::hash::Hash;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -49,17 +49,33 @@ pub struct Layout {
 }
 
 /// Segments of one input that follow each other and have the same holders.
-#[derive(Clone, Hash, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Lot {
     pub input: usize,
     partition: Option<PartitionId>,
     /// It is of a partitioned lookup, and so is read where it lies.
     is_remote: bool,
-    pub segments: Arc<[SegmentId]>,
+    /// Those that the query rules out too, so that it is the same list whatever the literals.
+    ids: Arc<[SegmentId]>,
     /// Stands for those, if they are many.
     digest: Option<u128>,
+    /// The stretches of them that are read.
+    kept: Vec<Range<usize>>,
     pub holders: Vec<String>,
     rows: u64,
+}
+
+impl Lot {
+    pub fn segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.kept.iter().flat_map(|stretch| &self.ids[stretch.clone()]).copied()
+    }
+}
+
+impl Hash for Lot {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let Self { input, partition, is_remote, ids, digest, kept, holders, rows } = self;
+        (input, partition, is_remote, digest.ok_or(ids), kept, holders, rows).hash(hasher);
+    }
 }
 
 /// What a worker has been told, by digest.
@@ -174,14 +190,14 @@ impl Layout {
     pub fn abridged(&self) -> Self {
         let lookups = if self.digest.is_some() { Arc::default() } else { self.lookups.clone() };
         let mut abridged = Self { lookups, ..self.clone() };
-        abridged.long_lots().for_each(|lot| lot.segments = Arc::default());
+        abridged.long_lots().for_each(|lot| lot.ids = Arc::default());
         abridged
     }
 
     /// Undoes [`Self::abridged`], or else remembers what the digests stand for. False if one is not known.
     pub fn complete(&mut self, known: &Digests) -> bool {
         complete(&mut self.lookups, self.digest, &known.lookups)
-            && self.long_lots().all(|lot| complete(&mut lot.segments, lot.digest, &known.lots))
+            && self.long_lots().all(|lot| complete(&mut lot.ids, lot.digest, &known.lots))
     }
 
     fn long_lots(&mut self) -> impl Iterator<Item = &mut Lot> {
@@ -265,46 +281,55 @@ impl Layout {
 /// An input's.
 fn lots<'a>(plan: &'a OnlinePlan, input: usize, newest: &'a Snapshot) -> impl Iterator<Item = Lot> + 'a {
     let table = newest.stored_table(&plan.recipe.inputs[input].table).map(|table| &table.segments);
-    let of_partition = move |selected: &'a Selected| {
-        let segments = selected.kept.segments().iter();
-        if table.is_some_and(|table| table.still_has(selected)) {
-            return selected.kept.remembered(0, || lots_by_name(segments.collect()));
-        }
-        // A segment that has been compacted or dropped since the snapshot is looked for where it was then.
-        let current = |old: &'a Arc<Stored>| table.and_then(|table| table.get(old.info.id)).unwrap_or(old);
-        Arc::new(lots_by_name(segments.map(current).collect()))
-    };
-    let locate = move |lot: &Lot| {
-        let workers = lot.holders.iter().filter_map(|name| newest.workers.get(name));
-        let holders = workers.map(|worker| worker.address.clone()).collect();
-        Lot { input, segments: lot.segments.clone(), holders, ..*lot }
-    };
-    plan.segments[input].partitions().iter().flat_map(move |selected| {
-        of_partition(selected)
-            .iter()
-            .map(|lot| Lot { partition: selected.partition, ..locate(lot) })
-            .collect_vec()
+    plan.segments[input].lists().iter().flat_map(move |selected| {
+        let Selected { partition, list, kept, .. } = selected;
+        let held = if table.is_some_and(|table| table.still_has(selected)) {
+            list.remembered(0, || by_holders(list.segments().iter().collect()))
+        } else {
+            // A segment that has been compacted or dropped since the snapshot is looked for where it was then.
+            let current =
+                |old: &'a Arc<Stored>| table.and_then(|table| table.get(old.info.id)).unwrap_or(old);
+            Arc::new(by_holders(list.segments().iter().map(current).collect()))
+        };
+        let lot = |Held { places, ids, digest, names }: &Held| {
+            let clipped = kept.iter().map(|it| it.start.max(places.start)..it.end.min(places.end));
+            let kept = clipped.filter(|it| !it.is_empty()).collect_vec();
+            let workers = names.iter().filter_map(|name| newest.workers.get(name));
+            (!kept.is_empty()).then(|| Lot {
+                input,
+                partition: *partition,
+                is_remote: false,
+                ids: ids.clone(),
+                digest: *digest,
+                holders: workers.map(|worker| worker.address.clone()).collect(),
+                rows: list.rows(&kept),
+                kept: kept.into_iter().map(|it| it.start - places.start..it.end - places.start).collect(),
+            })
+        };
+        held.iter().filter_map(lot).collect_vec()
     })
 }
 
-/// Of no input yet, and with their holders' names in place of addresses.
-fn lots_by_name(segments: Vec<&Arc<Stored>>) -> Vec<Lot> {
-    let lot = |alike: &[&Arc<Stored>]| {
-        let segments: Arc<[_]> = alike.iter().map(|stored| stored.info.id).collect();
-        Lot {
-            input: 0,
-            partition: None,
-            is_remote: false,
-            digest: (segments.len() > FEW_SEGMENTS).then(|| digest(&segments)),
-            segments,
-            holders: alike[0].holders.clone(),
-            rows: alike.iter().map(|stored| stored.info.rows).sum(),
-        }
+/// What a list of segments remembers of one of its lots, for any query.
+struct Held {
+    places: Range<usize>,
+    ids: Arc<[SegmentId]>,
+    digest: Option<u128>,
+    names: Vec<String>,
+}
+
+fn by_holders(segments: Vec<&Arc<Stored>>) -> Vec<Held> {
+    let mut end = 0;
+    let held = |alike: &[&Arc<Stored>]| {
+        let ids: Arc<[_]> = alike.iter().map(|stored| stored.info.id).collect();
+        end += ids.len();
+        let digest = (ids.len() > FEW_SEGMENTS).then(|| digest(&ids));
+        Held { places: end - ids.len()..end, ids, digest, names: alike[0].holders.clone() }
     };
     let have_same_holders = |a: &&Arc<Stored>, b: &&Arc<Stored>| {
         a.holders.len() == b.holders.len() && a.holders.iter().all(|holder| b.holders.contains(holder))
     };
-    segments.chunk_by(have_same_holders).map(lot).collect()
+    segments.chunk_by(have_same_holders).map(held).collect()
 }
 
 fn digest(list: &[impl Hash]) -> u128 {
@@ -315,24 +340,25 @@ fn digest(list: &[impl Hash]) -> u128 {
 
 #[cfg(test)]
 mod tests {
-    use ballpark_storage::SegmentInfo;
-
     use super::*;
     use crate::task::size;
 
+    /// It reads all but the first of so many segments.
     fn layout(segments: usize) -> Layout {
-        let stored = |_| {
-            let info = SegmentInfo {
-                id: SegmentId::random(),
-                partition: Some(PartitionId::new(0, 1)),
-                rows: 1,
-                bytes: 1,
-                columns: Vec::new(),
-            };
-            Arc::new(Stored { info, holders: vec!["worker".into()] })
+        let ids: Arc<[_]> = (0..segments).map(|_| SegmentId::random()).collect();
+        let (digest, kept) =
+            ((segments > FEW_SEGMENTS).then(|| digest(&ids)), Vec::from_iter(Some(1..segments)));
+        let lot = Lot {
+            input: 0,
+            partition: None,
+            is_remote: false,
+            ids,
+            digest,
+            kept,
+            holders: Vec::new(),
+            rows: 0,
         };
-        let segments = (0..segments).map(stored).collect_vec();
-        let share = Share { lots: lots_by_name(segments.iter().collect()), ..Share::default() };
+        let share = Share { lots: vec![lot], ..Share::default() };
         let (lookups, spanning) = Default::default();
         Layout { lookups, digest: None, spanning, shares: [(0, Arc::new(share))].into() }
     }
@@ -344,7 +370,7 @@ mod tests {
         assert!(!long.abridged().complete(&known) && long.clone().complete(&known));
         let mut again = long.abridged();
         assert!(again.complete(&known));
-        assert!(again.lots().map(|lot| &lot.segments).eq(long.lots().map(|lot| &lot.segments)));
+        assert!(again.lots().flat_map(Lot::segments).eq(long.lots().flat_map(Lot::segments)));
         assert!(
             !layout(1000).abridged().complete(&known) && layout(FEW_SEGMENTS).abridged().complete(&known)
         );

@@ -176,7 +176,7 @@ async fn answer(node: Arc<WorkerNode>, mut task: Task, lease: Lease) -> Result<R
         && error.code == "corrupt"
     {
         tracing::warn!(%error, "a task met a bad copy");
-        let suspects: Vec<_> = task.layout.lots().flat_map(|lot| &*lot.segments).copied().collect();
+        let suspects: Vec<_> = task.layout.lots().flat_map(|lot| lot.segments()).collect();
         node.distrust(&suspects).await;
     }
     done.map(Reply::Done)
@@ -233,12 +233,12 @@ async fn compute(
 }
 
 async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {
-    let wanted = task.layout.lots().flat_map(|lot| lot.segments.iter().map(|&id| (id, &lot.holders[..])));
+    let wanted = task.layout.lots().flat_map(|lot| lot.segments().map(|id| (id, &lot.holders[..])));
     let mut opened = node.segments(wanted.collect()).await?.into_iter();
     let mut segments = vec![Vec::new(); task.stage.recipe.inputs.len()];
     for lot in task.layout.lots() {
         let input = segments.get_mut(lot.input).ok_or_else(|| Error::bug("a task reads an unknown input"))?;
-        input.extend(opened.by_ref().take(lot.segments.len()));
+        input.extend(opened.by_ref().take(lot.segments().count()));
     }
     Ok(segments)
 }

@@ -11,6 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::kernels::length::length;
 use arrow::compute::{cast, concat, max};
 use arrow::datatypes::{DataType, FieldRef, Int64Type};
+use ballpark_catalog::LongestText;
 use ballpark_error::Error;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
@@ -99,8 +100,9 @@ pub fn row_bytes(plan: &LogicalPlan) -> Result<usize> {
 fn longest_stored(scan: &TableScan) -> usize {
     let Some(Reference { table, .. }) = Reference::of(scan) else { return 0 };
     let is_read = |at: &usize| scan.projection.as_ref().is_none_or(|columns| columns.contains(at));
-    let stats = table.segments.iter().flat_map(|stored| stored.info.columns.iter().enumerate());
-    stats.filter(|(at, _)| is_read(at)).map(|(_, stats)| stats.longest_text as usize).max().unwrap_or(0)
+    let read = (0..table.schema.fields().len()).filter(is_read);
+    let texts = read.filter(|&at| table.schema.field(at).data_type().is_string());
+    texts.map(|at| table.segments.summary::<LongestText>(at).0 as usize).max().unwrap_or(0)
 }
 
 /// Makes short what STRING_AGG gives to anything that may copy it. In the answer itself it may be long.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::f64::consts::PI;
 
 use arrow::datatypes::{DataType, TimeUnit};
+use ballpark_catalog::LongestText;
 use ballpark_estimate::Ends;
 use ballpark_storage::Span;
 use datafusion::logical_expr::{Cast, Expr, Operator, TryCast};
@@ -269,7 +270,7 @@ impl Reckoner<'_> {
             Expr::ScalarFunction(call) if NO_LONGER.contains(&call.name()) => self.longest(&call.args[0]),
             _ => {
                 let (input, at) = self.scope.stored(text)?;
-                self.scope.facts(input).segments().iter().map(|it| it.info.columns[at].longest_text).max()
+                Some(self.scope.facts(input).table.segments.summary::<LongestText>(at).0)
             }
         }
     }
