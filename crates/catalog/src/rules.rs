@@ -9,9 +9,6 @@ use ballpark_storage::SegmentId;
 use crate::history::History;
 use crate::{Change, Definition, HolderChange, Placed, Snapshot, Worker};
 
-/// Growth cannot be undone, and every round visits every partition. This is enough for 2,000 workers.
-const MOST_PARTITIONS: u32 = 4096;
-
 pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
     let now = history.latest().as_ref();
     match change {
@@ -154,7 +151,7 @@ fn can_retire(now: &Snapshot, worker: &Worker) -> Result<()> {
 }
 
 fn can_grow(now: &Snapshot, partitions: u32) -> Result<()> {
-    let (least, most) = (now.partitions, MOST_PARTITIONS.max(now.partitions));
+    let (least, most) = (now.partitions, Snapshot::MOST_PARTITIONS.max(now.partitions));
     if !partitions.is_power_of_two() || !(least..=most).contains(&partitions) {
         let message = format!("there are {least} partitions, which can grow to a power of two up to {most}");
         return Err(Error::user("bad_settings", message));

@@ -73,6 +73,9 @@ pub struct Worker {
 }
 
 impl Snapshot {
+    /// Growth cannot be undone, and every round visits every partition. This is enough for 2,000 workers.
+    pub const MOST_PARTITIONS: u32 = 4096;
+
     pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
         self.tables.get(name).ok_or_else(|| {
             let likeness = |known: &str| strsim::jaro_winkler(&known.to_lowercase(), &name.to_lowercase());

@@ -59,8 +59,8 @@ pub enum Command {
     /// Move a worker's copies elsewhere. It can be stopped once `status` no longer lists it.
     /// A coordinator that has been stopped for good is forgotten at once
     Retire { worker: String },
-    /// Raise the number of partitions, to a power of two that is about twice the workers. It cannot be lowered again.
-    /// Queries and loads carry on while the stored rows are split
+    /// Raise the number of partitions to a power of two, so that more workers share the load. It cannot be lowered
+    /// again. Queries and loads carry on while the stored rows are split
     Grow { partitions: u32 },
     /// Copy every table, as of one snapshot, to a folder. Doing it again fetches only what is new
     Backup { dir: PathBuf },

@@ -87,9 +87,7 @@ fn summary(status: &Status) -> Vec<String> {
             status.segments_to_split
         ));
     } else if *partitions as usize * copies < workers.len() {
-        let enough = (2 * workers.len()).next_power_of_two();
-        lines
-            .push(format!("Some workers have no partition. `ballpark grow {enough}` would give each a few."));
+        lines.push("There are too few partitions for every worker to have one: see `ballpark grow`.".into());
     }
     lines
 }

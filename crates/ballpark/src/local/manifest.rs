@@ -26,7 +26,6 @@ pub struct Manifest {
     pub token: String,
     pub tokens: FirstTokens,
     pub copies: u32,
-    pub partitions: u32,
     pub nodes: Vec<Node>,
     #[serde(skip)]
     pub dir: PathBuf,
@@ -164,7 +163,6 @@ impl Manifest {
             }
             Role::Coordinator => flags.extend([
                 ("clients", node.client_address()),
-                ("partitions", self.partitions.to_string()),
                 ("copies", self.copies.to_string()),
                 match list(Role::Catalog, Node::address) {
                     members if members.is_empty() => {

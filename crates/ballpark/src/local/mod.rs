@@ -97,7 +97,7 @@ pub struct Up {
     /// Whether the cluster builds projections for the queries that it sees
     #[arg(long, env = "BALLPARK_LAYOUT", default_value = "auto")]
     layout: Layout,
-    /// A power of two [default: twice the workers, from 32 to 256]
+    /// A power of two [default: 32 at first, and more as the data grows]
     #[arg(long)]
     partitions: Option<u32>,
     /// One more flag for every coordinator, such as --history-seconds=60. May be repeated
@@ -176,22 +176,21 @@ impl Up {
 
     fn describe(&self) -> Result<Manifest> {
         let workers = self.workers;
-        let partitions = self.partitions.unwrap_or((2 * workers).next_power_of_two().clamp(32, 256));
-        if !partitions.is_power_of_two() {
+        if self.partitions.is_some_and(|partitions| !partitions.is_power_of_two()) {
             return Err(Error::user("bad_settings", "--partitions must be a power of two"));
         }
         let dir = std::path::absolute(&self.folder.dir)?;
         let tokens =
             CredentialsCommand { dir: dir.join("credentials"), catalog_hosts: Vec::new() }.generate()?;
         let token = tokens.admin.clone();
-        let mut cluster =
-            Manifest { urls: vec![], token, tokens, copies: self.copies, partitions, nodes: vec![], dir };
+        let mut cluster = Manifest { urls: vec![], token, tokens, copies: self.copies, nodes: vec![], dir };
         for _ in 0..if self.catalog == CatalogKind::Etcd { 3 } else { 0 } {
             cluster.add(Role::Catalog, None);
         }
         for _ in 0..self.coordinators {
             let added = cluster.add(Role::Coordinator, None);
             cluster.nodes[added].flags.clone_from(&self.coordinator_flag);
+            cluster.nodes[added].flags.extend(self.partitions.map(|count| format!("--partitions={count}")));
             let layout = if self.layout == Layout::Auto { "auto" } else { "fixed" };
             cluster.nodes[added].flags.push(format!("--layout={layout}"));
             if workers == 1 || self.hosts == Some(1) {

@@ -19,6 +19,10 @@ use super::{
     start_logging, until_stopped,
 };
 
+const FIRST_PARTITIONS: u32 = 32;
+/// One thread reads so many to exact in a third of a second, and a sample of them costs more than its visits do.
+const PARTITION_ROWS: u64 = 16_000_000;
+
 #[derive(clap::Args)]
 pub struct CoordinatorCommand {
     #[command(flatten)]
@@ -45,9 +49,13 @@ pub struct CoordinatorCommand {
     /// The embedded catalog, for one machine [default without --etcd: in the data folder]
     #[arg(long, env = "BALLPARK_CATALOG_DIR")]
     catalog_dir: Option<PathBuf>,
-    /// A power of two, about twice the workers that you expect. Only a new cluster reads it
-    #[arg(long, env = "BALLPARK_PARTITIONS", default_value_t = 64)]
-    partitions: u32,
+    /// A power of two, for a new cluster [default: 32 at first, and more as the data grows]
+    #[arg(long, env = "BALLPARK_PARTITIONS")]
+    partitions: Option<u32>,
+    /// Split the partitions once a table has more rows than this in each, until they are twice the workers
+    /// [default: 16 million, or never if --partitions is given]
+    #[arg(long, env = "BALLPARK_PARTITION_ROWS", value_parser = clap::value_parser!(u64).range(1..))]
+    partition_rows: Option<u64>,
     /// How many hosts keep each segment. Only a new cluster reads it
     #[arg(long, env = "BALLPARK_COPIES", default_value_t = 3)]
     copies: u32,
@@ -149,7 +157,10 @@ impl CoordinatorCommand {
             address,
             dir: self.node.data_dir.clone(),
             backend,
-            settings: Settings { partitions: self.partitions, copies: self.copies },
+            settings: Settings {
+                partitions: self.partitions.unwrap_or(FIRST_PARTITIONS),
+                copies: self.copies,
+            },
             history: Duration::from_secs(self.history_seconds.unsigned_abs()),
             allow_one_host: self.allow_one_host || self.etcd.is_empty(),
             trust_catalog: self.trust_catalog,
@@ -164,6 +175,7 @@ impl CoordinatorCommand {
                 unused_after: Duration::from_secs(self.unused_seconds),
             },
             upkeep: UpkeepOptions {
+                partition_rows: self.partition_rows.or(self.partitions.is_none().then_some(PARTITION_ROWS)),
                 away_after: Duration::from_secs(self.away_seconds.into()),
                 bytes_per_second: self.repair_rate.unsigned_abs() << 20,
             },

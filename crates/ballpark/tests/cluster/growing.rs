@@ -1,5 +1,7 @@
 //! The number of partitions grows under queries, loads and faults, and every answer stays right.
 
+use std::fs;
+
 use anyhow::{Context, Result, ensure};
 use ballpark_referee::Oracle;
 use serde_json::{Value, json};
@@ -88,5 +90,39 @@ fn two_workers_become_six_with_sixteen_times_the_partitions() -> Result<()> {
     for refused in ["16", "48", "65536"] {
         assert!(cluster.run(&["grow", refused]).unwrap_err().to_string().contains("there are 32 partitions"));
     }
+    Ok(())
+}
+
+#[test]
+fn partitions_are_split_when_a_table_outgrows_them_and_its_readers_fetch_ahead() -> Result<()> {
+    let harness =
+        Harness::start("--workers 2 --copies 1 --partitions 2 --coordinator-flag=--partition-rows=160000")?;
+    let sql = "SELECT COUNT(*), SUM(u.w) FROM t JOIN u ON u.k = t.i";
+    harness.load("t", &rows(0..310_000), LAYOUT)?;
+    harness.load("u", &partners("300000"), "--shard-key k")?;
+    harness.check(sql)?;
+    assert_eq!(status(&harness)?["partitions"], 2);
+
+    // A survey tells upkeep who looks a table up. That there has been one since shows in its missing these files.
+    let files = [files_of(&harness, "worker-0")?.remove(0), files_of(&harness, "worker-1")?.remove(0)];
+    let sound = files.iter().map(fs::read).collect::<Result<Vec<_>, _>>()?;
+    let are_short = |segments: u64| Ok(status(&harness)?["upkeep"]["short_segments"] == segments);
+    files.iter().try_for_each(fs::remove_file)?;
+    eventually("both are missed", || are_short(2))?;
+    files.iter().zip(sound).try_for_each(|(file, sound)| fs::write(file, sound))?;
+    eventually("both are found", || are_short(0))?;
+
+    let cached = || -> Result<usize> {
+        let folder = |worker| harness.cluster.dir().join(format!("data/worker-{worker}/cache"));
+        (0..2).map(|worker| Ok(fs::read_dir(folder(worker))?.count())).sum()
+    };
+    harness.load("larger", &rows(0..1_000_000), "")?;
+    eventually("there are twice as many as workers", || {
+        let status = status(&harness)?;
+        Ok(status["partitions"] == 4 && status["segments_to_split"] == 0)
+    })?;
+    let before = cached()?;
+    harness.check(sql)?;
+    assert_eq!(cached()?, before, "the query had to fetch");
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! - `survey`: what each worker really has, and who has stayed away.
 //! - `repair`: copying segments to where they belong, after a loss, a new worker or a retirement.
 //! - `compact`: merging the small segments that small loads leave.
+//! - `grow`: raising the number of partitions as the data outgrows them.
 //! - `room`: putting off compaction and rebalancing while a disk is nearly full.
 //! - `sweep`: removing the files that nothing refers to.
 //! - `backup`: handing out a snapshot's files, when an operator asks.
@@ -14,6 +15,7 @@
 
 mod backup;
 mod compact;
+mod grow;
 mod repair;
 mod room;
 mod survey;
@@ -46,6 +48,8 @@ pub struct UpkeepOptions {
     pub away_after: Duration,
     /// The most that repair sends to one worker.
     pub bytes_per_second: u64,
+    /// Partitions are split once a table has more rows than this in each. With `None`, only when an admin says so.
+    pub partition_rows: Option<u64>,
 }
 
 /// What the leader last saw.
@@ -194,6 +198,7 @@ impl Coordinator {
             repeat("mirroring", TICK, mirror),
             repeat("repair", TICK, repair),
             repeat("compaction", TICK, || steward.compact()),
+            repeat("growth", TICK, || steward.grow()),
             self.lay_out(|projection, snapshot| steward.is_lost(projection, snapshot)),
             repeat("retention", 5 * TICK, || self.expire()),
             repeat("sweeping", (grace / 4).max(TICK), sweep),

@@ -276,7 +276,8 @@ async fn attempt(fleet: &Simulated<'_>, world: &Mutex<World>, load: usize) -> Re
 
 async fn lead(world: &Mutex<World>) {
     let (fleet, uncommitted) = (Simulated::new(world), Uncommitted::default());
-    let options = UpkeepOptions { away_after: Duration::from_secs(3), bytes_per_second: 2 << 20 };
+    let options =
+        UpkeepOptions { away_after: Duration::from_secs(3), bytes_per_second: 2 << 20, partition_rows: None };
     let steward = Steward::new(&fleet, &uncommitted, options);
     let repair = async || {
         fleet.latest().await?;
