@@ -24,7 +24,7 @@ UNTIL = {"regions": 0.02, "aligned": 0.05}
 
 def run(scene: Scene, contracts: int) -> None:
     """With one contract, every copy of the heavy rows is slow. With several, most have a fast copy."""
-    cluster = scene.start(f"--workers {MACHINES}")
+    cluster = scene.start(f"--workers {MACHINES} --partitions 128")
     client, data = Client(cluster, scene.record), Data(scene.seed, [*UNTIL, "squares"])
     client.load(data.quotes(ROWS), ["coordinator-0"])
     light = data.events(ROWS, quote=f"floor({ROWS} * u(i, 1))", lane=f"4 + floor({LANES - 4} * pow(u(i, 2), 1.5))")

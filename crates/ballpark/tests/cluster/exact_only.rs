@@ -175,7 +175,7 @@ fn a_query_waits_for_the_only_copy() -> Result<()> {
 
 #[test]
 fn a_large_query_takes_every_worker_and_a_small_one_reads_from_those_that_it_leaves_out() -> Result<()> {
-    let harness = cluster("--workers 20 --copies 1", 1_000_000)?;
+    let harness = cluster("--workers 20 --partitions 64 --copies 1", 1_000_000)?;
     let sql = "SELECT name, COUNT(DISTINCT v), COUNT(*) FROM big JOIN other USING (id) GROUP BY name";
     must_be_exact_only(&harness, sql)?;
     must_be_exact_only(&harness, &sql.replace("GROUP", "WHERE day < DATE '2026-01-20' GROUP"))?;

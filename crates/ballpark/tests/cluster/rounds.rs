@@ -263,7 +263,7 @@ fn explain_analyze_counts_what_was_read() -> Result<()> {
 
 #[test]
 fn a_merge_tree_survives_the_loss_of_any_node() -> Result<()> {
-    let harness = start("--workers 40")?;
+    let harness = start("--workers 40 --partitions 128")?;
     let request = json!({"sql": SQL, "seed": 5, "max_step": 0.1, "until": 0.005});
     let calm = harness.client().query(request.clone())?.finish()?;
     let first_tries = metric(&harness, "tasks_total")?

@@ -244,7 +244,7 @@ fn builds_worth(pieces: impl Iterator<Item = (u64, u64)>) -> f64 {
 #[derive(Clone, Serialize, Deserialize)]
 struct ReadSpool {
     spool: u128,
-    partition: Option<u32>,
+    partition: Option<PartitionId>,
     pieces: Range<usize>,
 }
 
