@@ -17,7 +17,7 @@ FUZZ_SECONDS ?= 3600
 
 .PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-faults
 .PHONY: test-superset test-monitoring bare-machine bare-wheel
-.PHONY: faults coverage demo bench bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
+.PHONY: faults coverage demo bench bench-arrivals bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
@@ -89,6 +89,9 @@ bench: build tools
 # Needs root. For other runs: make bench-cold COLD="--events 3e6 --wide"
 bench-cold: build tools
 	.tools/venv/bin/python tests/bench_cold.py $(COLD)
+
+bench-arrivals: build tools
+	.tools/venv/bin/python tests/bench_arrivals.py 400e6 $(or $(LAYOUT),auto)
 
 bench-fairness: build tools
 	.tools/venv/bin/python tests/bench_fairness.py

@@ -10,12 +10,11 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, Int64Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::cast;
-use arrow::datatypes::{
-    ArrowNativeType, ArrowPrimitiveType, DataType, Decimal64Type, Decimal128Type, Float64Type, Int64Type,
-};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal64Type, Decimal128Type, Float64Type, Int64Type};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{EXACT_SUM, Polynomial, Scalar};
 use itertools::izip;
+use multiversion::multiversion;
 
 /// One number for each row. Decimals are unscaled, and NULL is zero.
 #[derive(Clone, Debug)]
@@ -66,6 +65,9 @@ impl Numbers {
         rows: usize,
         mut factor: impl FnMut(&Scalar) -> Result<ArrayRef>,
     ) -> Result<Self> {
+        if polynomial.is_one() {
+            return Ok(Self::Narrow(vec![1; rows].into()));
+        }
         let mut terms = Vec::with_capacity(polynomial.terms.len());
         for term in &polynomial.terms {
             let arrays = term.factors.iter().map(&mut factor).collect::<Result<Vec<_>>>()?;
@@ -127,7 +129,7 @@ impl Numbers {
     /// No value is larger in magnitude. Infinite unless the numbers are narrow.
     fn largest(&self) -> f64 {
         match self {
-            Self::Narrow(values) => values.iter().fold(0, |bits, &v| bits | (v ^ (v >> 63))) as f64 + 1.0,
+            Self::Narrow(values) => magnitude_bits(values) as f64 + 1.0,
             _ => f64::INFINITY,
         }
     }
@@ -164,7 +166,13 @@ impl Product {
     }
 }
 
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn magnitude_bits(values: &[i64]) -> i64 {
+    values.iter().fold(0, |bits, &value| bits | (value ^ (value >> 63)))
+}
+
 /// In blocks, so that a product never leaves the nearest cache.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn add_narrow(terms: &[Product], rows: usize) -> Vec<i64> {
     const BLOCK: usize = 512;
     let (mut sum, mut product) = (vec![0; rows], [0; BLOCK]);
@@ -180,13 +188,17 @@ fn add_narrow(terms: &[Product], rows: usize) -> Vec<i64> {
                 continue;
             };
             if let Some(second) = factors.next() {
-                izip!(&mut product, values, second).for_each(|(product, a, b)| *product = a.wrapping_mul(*b));
-                factors.for_each(|more| {
-                    izip!(&mut product, more).for_each(|(product, by)| *product = product.wrapping_mul(*by))
-                });
+                for (product, a, b) in izip!(&mut product, values, second) {
+                    *product = a.wrapping_mul(*b);
+                }
+                for more in factors {
+                    izip!(&mut product, more).for_each(|(product, by)| *product = product.wrapping_mul(*by));
+                }
                 values = &product;
             }
-            sum.iter_mut().zip(values).for_each(|(sum, value)| *sum += coefficient * value);
+            for (sum, value) in sum.iter_mut().zip(values) {
+                *sum += coefficient * value;
+            }
         }
     }
     sum
@@ -220,47 +232,50 @@ fn add_floats(terms: &[Product], rows: usize) -> Vec<f64> {
     sum
 }
 
-/// A running sum for each group.
+/// A running sum for each group. Exact ones are narrow until one overflows, since more of those fit in a cache.
 #[derive(Clone, Debug)]
 pub enum Sums {
-    Exact(Vec<i128>),
+    Narrow(Vec<i64>),
+    Wide(Vec<i128>),
     Float(Vec<f64>),
 }
 
 impl Sums {
     pub fn new(of: &Polynomial) -> Self {
-        if of.is_exact() { Self::Exact(Vec::new()) } else { Self::Float(Vec::new()) }
+        if of.is_exact() { Self::Narrow(Vec::new()) } else { Self::Float(Vec::new()) }
     }
 
     pub fn grow(&mut self, groups: usize) {
         match self {
-            Self::Exact(sums) => sums.resize(groups, 0),
+            Self::Narrow(sums) => sums.resize(groups, 0),
+            Self::Wide(sums) => sums.resize(groups, 0),
             Self::Float(sums) => sums.resize(groups, 0.0),
         }
     }
 
     /// Adds row `i` to the group `groups[i]`.
     pub fn add(&mut self, numbers: &Numbers, groups: &[u32]) -> Result<()> {
-        fn exact<T: ArrowNativeType + Into<i128>>(
-            sums: &mut [i128],
-            values: &[T],
-            groups: &[u32],
-        ) -> Result<()> {
-            for (&value, &group) in values.iter().zip(groups) {
-                let sum = &mut sums[group as usize];
-                *sum = sum.checked_add(value.into()).ok_or_else(overflow)?;
-            }
-            Ok(())
-        }
-        match (self, numbers) {
-            (Self::Exact(sums), Numbers::Narrow(values)) => exact(sums, values, groups),
-            (Self::Exact(sums), Numbers::Wide(values)) => exact(sums, values, groups),
-            (Self::Exact(_), Numbers::Float(_)) => Err(Error::bug("a float was added to an exact sum")),
+        let added = match (&mut *self, numbers) {
             (Self::Float(sums), numbers) => {
                 numbers.floats().iter().zip(groups).for_each(|(value, &group)| sums[group as usize] += value);
-                Ok(())
+                return Ok(());
             }
+            (_, Numbers::Float(_)) => return Err(Error::bug("a float was added to an exact sum")),
+            (Self::Narrow(sums), Numbers::Narrow(values)) => {
+                match add_until_overflow(sums, values, groups, i64::checked_add) {
+                    Some(row) => row,
+                    None => return Ok(()),
+                }
+            }
+            _ => 0,
+        };
+        if let Self::Narrow(sums) = self {
+            *self = Self::Wide(sums.iter().map(|&sum| sum.into()).collect());
         }
+        let Self::Wide(sums) = self else { unreachable!("they have been widened") };
+        let overflowed =
+            add_until_overflow(sums, &numbers.wide()[added..], &groups[added..], i128::checked_add);
+        overflowed.map_or(Ok(()), |_| Err(overflow()))
     }
 
     /// Leaves no groups.
@@ -272,18 +287,32 @@ impl Sums {
 
     /// The sums in their declared type.
     pub fn declared(&self) -> ArrayRef {
-        match self {
-            Self::Exact(sums) => Numbers::Wide(sums.clone().into()).into_array(),
-            Self::Float(_) => self.numbers().into_array(),
+        match self.numbers() {
+            floats @ Numbers::Float(_) => floats.into_array(),
+            exact => Numbers::Wide(exact.wide().into_owned().into()).into_array(),
         }
     }
 
     pub fn numbers(&self) -> Numbers {
         match self {
-            Self::Exact(sums) => Numbers::narrowest(sums.clone().into()),
+            Self::Narrow(sums) => Numbers::Narrow(sums.clone().into()),
+            Self::Wide(sums) => Numbers::narrowest(sums.clone().into()),
             Self::Float(sums) => Numbers::Float(sums.clone().into()),
         }
     }
+}
+
+/// Returns the first row that could not be added.
+fn add_until_overflow<T: Copy>(
+    sums: &mut [T],
+    values: &[T],
+    groups: &[u32],
+    add: impl Fn(T, T) -> Option<T>,
+) -> Option<usize> {
+    values.iter().zip(groups).position(|(&value, &group)| {
+        let sum = &mut sums[group as usize];
+        add(*sum, value).map(|more| *sum = more).is_none()
+    })
 }
 
 #[cfg(test)]
@@ -306,6 +335,14 @@ mod tests {
         let huge = vec![Some(1 << 60)];
         assert_eq!(product_of(&[huge.clone(), huge.clone()]).unwrap(), [-3 << 120]);
         assert_eq!(product_of(&[huge.clone(), huge.clone(), huge]).unwrap_err().code, "overflow");
+    }
+
+    #[test]
+    fn a_sum_widens_in_mid_frame_and_loses_no_row() {
+        let mut sums = Sums::Narrow(vec![0; 2]);
+        sums.add(&Numbers::Narrow(vec![i64::MAX, 5, 2, 7].into()), &[0, 1, 0, 1]).unwrap();
+        assert_eq!(*sums.numbers().wide(), [i128::from(i64::MAX) + 2, 12]);
+        assert_eq!(sums.add(&Numbers::Wide(vec![i128::MAX].into()), &[1]).unwrap_err().code, "overflow");
     }
 
     #[test]

@@ -18,7 +18,7 @@ use crate::sieve::{KeyTest, Sieve};
 use crate::steps::Sink;
 
 /// Rows are read about this many at a time, so that a few columns of them fit in a core's own cache.
-const SCANNED_ROWS: usize = 16 << 10;
+const SCANNED_ROWS: usize = 8 << 10;
 
 pub struct Scan<'a> {
     /// Of the table's columns.
@@ -132,11 +132,9 @@ impl Scan<'_> {
         let key_columns: Vec<usize> =
             keys.iter().flat_map(Scalar::columns).map(|&at| self.columns[at]).collect();
         let runs = rows.key_runs(&key_columns)?;
-        let sum = |sum: &Polynomial| match &sum.terms[..] {
-            [term] if term.coefficient == 1 && term.factors.is_empty() => {
-                Ok(fold::lengths(&runs.starts, rows.len()))
-            }
-            _ => {
+        let sum = |sum: &Polynomial| match sum.is_one() {
+            true => Ok(fold::lengths(&runs.starts, rows.len())),
+            false => {
                 let numbers = Numbers::evaluate(sum, rows.len(), |factor| self.evaluate(rows, factor))?;
                 Ok(numbers.sum_runs(&runs.starts)?.into_array())
             }

@@ -1,18 +1,22 @@
 //! Adds one task's joined rows into totals, keeping each slice's own sums just long enough to learn how much the
 //! slices of a pair differ.
 
+use std::hint::select_unpredictable;
+
 use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use ballpark_error::Result;
 use ballpark_estimate::{Draw, Mark};
 use ballpark_plan::{Measure, Recipe};
 use hashbrown::HashMap;
+use itertools::izip;
 
 use crate::Totals;
 use crate::frame::Frame;
 use crate::numbers::Sums;
 
 const NO_PAIR: u32 = u32::MAX;
+const UNKNOWN: u32 = u32::MAX;
 
 /// Each group has a *slot* for each pair in which the current batch has rows of it.
 pub struct Tally<'a> {
@@ -20,9 +24,11 @@ pub struct Tally<'a> {
     totals: &'a mut Totals,
     /// The group of each slot, and a draw of its pair.
     slots: Vec<(u32, Draw)>,
-    /// For each group, the first pair that it met and that slot. Most groups meet no other.
-    firsts: Vec<(u32, u32)>,
-    /// The other slots, by group and pair.
+    /// For each group, the pair that it met last and that slot. Its next row is most likely of the same.
+    latest: Vec<(u32, u32)>,
+    /// For each group, whether it has met a second pair. Most do not.
+    has_others: Vec<bool>,
+    /// All the slots of those that have, by group and pair.
     others: HashMap<u64, u32>,
     /// For each measure that is a sum, two for each slot: one for either slice.
     sums: Vec<Option<Sums>>,
@@ -34,12 +40,13 @@ impl<'a> Tally<'a> {
     pub fn new(recipe: &'a Recipe, totals: &'a mut Totals) -> Self {
         let sums =
             |measure: &Measure| if let Measure::Sum(of) = measure { Some(Sums::new(of)) } else { None };
-        let (slots, firsts, others) = Default::default();
+        let (slots, latest, has_others, others) = Default::default();
         Self {
             recipe,
             totals,
             slots,
-            firsts,
+            latest,
+            has_others,
             others,
             sums: recipe.measures.iter().map(sums).collect(),
             partition: 0,
@@ -49,10 +56,9 @@ impl<'a> Tally<'a> {
     pub fn add(&mut self, frame: &Frame, partition: u32) -> Result<()> {
         self.partition = partition;
         let ids = self.totals.intern(&frame.keys(&self.recipe.groups)?, frame.rows())?;
-        self.firsts.resize(self.totals.groups(), (NO_PAIR, 0));
-        let slice =
-            |(&group, &draw): (&u32, &u32)| 2 * self.slot(group, Draw(draw)) + Draw(draw).slice_of_pair();
-        let slices: Vec<u32> = ids.iter().zip(&frame.draws).map(slice).collect();
+        self.latest.resize(self.totals.groups(), (NO_PAIR, 0));
+        self.has_others.resize(self.totals.groups(), false);
+        let slices = self.slices(&ids, &frame.draws);
         for (at, measure) in self.recipe.measures.iter().enumerate() {
             match (measure, &mut self.sums[at]) {
                 (Measure::Sum(polynomial), Some(sums)) => {
@@ -66,7 +72,7 @@ impl<'a> Tally<'a> {
         for (of, histograms) in self.recipe.distributions.iter().zip(&mut self.totals.distributions) {
             let (values, rows) = (frame.evaluate(&of.value)?, frame.numbers(&of.rows)?);
             let (values, rows) = (values.as_primitive::<Float64Type>(), rows.floats());
-            for (&group, value, &rows, &draw) in itertools::izip!(&ids, values, rows.iter(), &frame.draws) {
+            for (&group, value, &rows, &draw) in izip!(&ids, values, rows.iter(), &frame.draws) {
                 if let Some(value) = value.filter(|_| rows > 0.0) {
                     histograms.add(group, value, rows as f32, partition, Draw(draw));
                 }
@@ -75,16 +81,35 @@ impl<'a> Tally<'a> {
         Ok(())
     }
 
+    /// Where in `sums` each row goes.
+    fn slices(&mut self, groups: &[u32], draws: &[u32]) -> Vec<u32> {
+        // No branch waits for a group's entry, so the cache misses of this pass overlap.
+        let known = |(&group, &draw): (&u32, &u32)| {
+            let ((pair, slot), draw) = (self.latest[group as usize], Draw(draw));
+            select_unpredictable(pair == draw.pair(), 2 * slot + draw.slice_of_pair(), UNKNOWN)
+        };
+        let mut slices: Vec<u32> = groups.iter().zip(draws).map(known).collect();
+        for (slice, &group, &draw) in izip!(&mut slices, groups, draws).filter(|it| *it.0 == UNKNOWN) {
+            *slice = 2 * self.slot(group, Draw(draw)) + Draw(draw).slice_of_pair();
+        }
+        slices
+    }
+
     #[inline]
     fn slot(&mut self, group: u32, draw: Draw) -> u32 {
-        let (first, new) = (&mut self.firsts[group as usize], self.slots.len() as u32);
-        if first.0 == NO_PAIR {
-            *first = (draw.pair(), new);
-        }
-        let slot = match *first {
+        let (latest, new) = (&mut self.latest[group as usize], self.slots.len() as u32);
+        let key = |pair: u32| u64::from(group) << 32 | u64::from(pair);
+        let slot = match *latest {
+            (NO_PAIR, _) => new,
             (pair, slot) if pair == draw.pair() => slot,
-            _ => *self.others.entry(u64::from(group) << 32 | u64::from(draw.pair())).or_insert(new),
+            (pair, slot) => {
+                if !std::mem::replace(&mut self.has_others[group as usize], true) {
+                    self.others.insert(key(pair), slot);
+                }
+                *self.others.entry(key(draw.pair())).or_insert(new)
+            }
         };
+        *latest = (draw.pair(), slot);
         if slot == new {
             self.slots.push((group, draw));
         }
@@ -119,7 +144,7 @@ impl<'a> Tally<'a> {
         let moments = self.totals.moments()?;
         for ((group, draw), pair) in self.slots.drain(..).zip(slices.chunks_exact(2 * measures)) {
             moments.add_pair(group as usize, draw, &pair[..measures], &pair[measures..]);
-            self.firsts[group as usize].0 = NO_PAIR;
+            (self.latest[group as usize].0, self.has_others[group as usize]) = (NO_PAIR, false);
         }
         self.others.clear();
         Ok(())

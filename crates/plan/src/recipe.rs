@@ -64,6 +64,8 @@ pub struct Units {
     pub block_rows: u64,
     /// Each group lies within one key, and most keys are small. They are kept whole, and so are certain once read.
     pub are_groups: bool,
+    /// The table has no shard key, so its rows were dealt one by one, however many loads brought them.
+    pub are_rows: bool,
 }
 
 /// A lookup that knows which of its keys outweigh the rest.
@@ -407,6 +409,11 @@ impl Measure {
 }
 
 impl Polynomial {
+    /// Then its sum is a count of rows.
+    pub fn is_one(&self) -> bool {
+        matches!(&self.terms[..], [term] if term.coefficient == 1 && term.factors.is_empty())
+    }
+
     pub fn is_exact(&self) -> bool {
         !self.terms.iter().flat_map(|term| &term.factors).any(|factor| factor.data_type().is_floating())
     }

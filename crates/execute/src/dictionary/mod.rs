@@ -68,8 +68,16 @@ impl Dictionary {
                 vec![0; rows]
             }
             ([words], None) => in_blocks(rows, |block, ids| {
-                self.table.warm([&words[block.clone()]]);
-                ids.extend(words[block].iter().map(|&word| self.intern_one(word)));
+                let (words, first) = (&words[block], ids.len());
+                // Most keys are known. Looking all up before any is added lets their cache misses overlap.
+                ids.extend(
+                    words.iter().map(|&word| self.direct.get(word as usize).copied().unwrap_or(ABSENT)),
+                );
+                if ids[first..].iter().fold(false, |any, &id| any | (id == ABSENT)) {
+                    self.table.warm([words]);
+                    let unknown = ids[first..].iter_mut().zip(words).filter(|(id, _)| **id == ABSENT);
+                    unknown.for_each(|(id, &word)| *id = self.intern_one(word));
+                }
             }),
             ([a, b], None) => in_blocks(rows, |block, ids| {
                 let (a, b) = (&a[block.clone()], &b[block]);
@@ -167,10 +175,15 @@ fn packed(keys: &[ArrayRef], words: &[ScalarBuffer<u64>]) -> Vec<ScalarBuffer<u6
     let (narrow, wide): (Vec<_>, Vec<_>) =
         keys.iter().zip(words).partition(|(key, _)| is_narrow(key.data_type()));
     let shared = narrow.chunks(2).map(|columns| match columns {
-        [(_, low), (_, high)] => low.iter().zip(*high).map(|(low, high)| high << 32 | low).collect(),
+        [(_, a), (_, b)] => a.iter().zip(*b).map(|(&a, &b)| interleaved(a, b)).collect(),
         _ => columns[0].1.clone(),
     });
     shared.chain(wide.into_iter().map(|(_, words)| words.clone())).collect()
+}
+
+/// Two words of 32 bits as one, which is small if both are.
+fn interleaved(a: u64, b: u64) -> u64 {
+    (b >> 8) << 40 | (a >> 8) << 16 | (b & 0xff) << 8 | a & 0xff
 }
 
 fn next(len: &mut u32) -> u32 {
@@ -282,6 +295,12 @@ mod tests {
                 prop_assert_eq!(id, wanted.map_or(ABSENT, |id| id as u32));
             }
         }
+    }
+
+    #[test]
+    fn two_narrow_keys_differ_in_every_bit() {
+        let bits = (0..32).flat_map(|bit| [interleaved(1 << bit, 0), interleaved(0, 1 << bit)]);
+        assert_eq!(bits.fold(0, |all, bit| all ^ bit), u64::MAX);
     }
 
     #[test]

@@ -168,8 +168,11 @@ impl Designer<'_> {
 
     fn design(&self) -> Result<(Design, usize)> {
         let ((input, segments), mut counts) = (&self.driver, self.no_counts());
-        let LargeKeys { mut hot, mut warm, rows_left } = self.large_keys(&self.driver)?;
-        let Units { most_key_rows, block_rows, are_groups } = self.units;
+        let Units { most_key_rows, block_rows, are_groups, are_rows } = self.units;
+        let LargeKeys { mut hot, mut warm, rows_left } =
+            if are_rows { LargeKeys::default() } else { self.large_keys(&self.driver)? };
+        // Then a key's size is that of its row, and it need not be sought in the other segments.
+        let keys_are_rows = rows_left <= 1 && hot.is_empty() && warm.is_empty();
         let keeps_keys = self.never_splits || are_groups || rows_left.max(1) <= most_key_rows;
         let usual_rows = if keeps_keys { rows_left.max(1) } else { block_rows };
         // A group that is one whole key is certain, so only the blocks of hot keys are ever feared.
@@ -199,7 +202,7 @@ impl Designer<'_> {
             warm.append(&mut hot);
         }
         let mut heavy = BTreeMap::new();
-        if keeps_keys {
+        if keeps_keys && !keys_are_rows {
             heavy = self.heavy_keys(&self.driver, &sizes, warm, usual_rows)?;
             heavy.retain(|key, _| !hot.contains(key));
         }
@@ -207,7 +210,9 @@ impl Designer<'_> {
         for ((segment, rows), sizes) in segments.iter().zip(&sizes) {
             let mut cutter =
                 Cutter { segment, sizes, takes_all_outliers: self.takes_all_outliers, cut: Cut::default() };
-            if keeps_keys {
+            if keeps_keys && keys_are_rows {
+                cutter.take_large_rows();
+            } else if keeps_keys {
                 let keys = heavy.keys().copied().collect_vec();
                 izip!(segment.rows_of_each(&keys)?, &heavy)
                     .for_each(|(rows, (&key, &size))| cutter.keep(rows, key, size));
@@ -301,20 +306,26 @@ impl Cutter<'_> {
         self.add(rows, size, Unit::Key, mix(key.into()));
     }
 
+    fn take_large_rows(&mut self) {
+        for (rows, size) in self.sizes {
+            let unit = if rows.len() == 1 { Unit::Key } else { Unit::Row };
+            self.add(rows.clone(), *size, unit, self.salt(rows, *size));
+        }
+    }
+
+    fn salt(&self, rows: &Range<u32>, size: f32) -> u64 {
+        mix(self.segment.info().id.as_u128() as u64
+            ^ (u64::from(size.to_bits()) << 32 | u64::from(rows.start)))
+    }
+
     /// Makes one ordinary stretch of these rows, and others of those among them that are large.
     fn split(&mut self, rows: Range<u32>, unit: Unit) {
-        let salt = |rows: &Range<u32>, size: f32| {
-            mix(self.segment.info().id.as_u128() as u64
-                ^ (u64::from(size.to_bits()) << 32 | u64::from(rows.start)))
-        };
         let large = &self.sizes[self.sizes.partition_point(|(large, _)| large.end <= rows.start)..];
         let large = large.iter().take_while(|(large, _)| large.start < rows.end);
         let large = large.map(|(large, size)| (large.start.max(rows.start)..large.end.min(rows.end), *size));
-        let all = large
-            .chain([(rows.clone(), 1.0)])
-            .map(|(rows, size)| (salt(&rows, size), rows, size))
-            .collect_vec();
-        all.into_iter().for_each(|(salt, rows, size)| self.add(rows, size, unit, salt));
+        for (rows, size) in large.chain([(rows.clone(), 1.0)]) {
+            self.add(rows.clone(), size, unit, self.salt(&rows, size));
+        }
     }
 
     fn split_all(&mut self, rows: &Range<u32>) {

@@ -155,6 +155,7 @@ fn units(facts: &Facts, step: &Step, groups_are_keys: bool, partitions: u32) -> 
         most_key_rows: key_rows.clamp(*KEY_ROWS.start(), *KEY_ROWS.end()),
         block_rows: (rows / ROWS_PER_BLOCK_ROW).clamp(*BLOCK_ROWS.start(), *BLOCK_ROWS.end()),
         are_groups: groups_are_keys && facts.table.shard_key.is_some_and(is_small),
+        are_rows: facts.table.shard_key.is_none(),
     }
 }
 

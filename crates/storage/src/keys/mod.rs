@@ -47,6 +47,7 @@ pub(crate) struct Roll {
 }
 
 /// The keys of one partition that are far larger than usual, in some segments of a table taken together.
+#[derive(Default)]
 pub struct LargeKeys {
     pub hot: BTreeSet<Position>,
     /// The largest of the others.
