@@ -79,6 +79,12 @@ impl Cells {
         &mut self.sums[(link - 1) * self.width..][..self.width]
     }
 
+    /// Every cell that has been touched, after its group. This is far quicker than asking for each group in turn.
+    pub fn all(&self) -> impl Iterator<Item = (usize, usize, &[f64])> {
+        let entries = self.names.iter().zip(self.sums.chunks_exact(self.width));
+        entries.map(|(&[group, cell], sums)| (group as usize, cell as usize, sums))
+    }
+
     /// The cells of a group that have been touched, and their sums.
     pub fn of(&self, group: usize) -> impl Iterator<Item = (usize, &[f64])> {
         let entry = |link: u32| (link as usize).checked_sub(1);

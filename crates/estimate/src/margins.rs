@@ -116,10 +116,28 @@ impl TwoSided<'_> {
 
     /// Each cell's place among those of its two classes, the chances of their units, and its sums.
     fn cells(&self, group: usize) -> impl Iterator<Item = (usize, [f64; 2], &[f64])> {
-        self.margins.0.of(group).map(move |(cell, sums)| {
-            let classes = [cell / CELLS / Class::COUNT, cell / CELLS].map(Class::numbered);
-            (cell % CELLS, [0, 1].map(|side| classes[side].chance(self.fractions[group][side])), sums)
-        })
+        self.margins.0.of(group).map(move |(cell, sums)| (cell % CELLS, self.chances(group, cell), sums))
+    }
+
+    fn chances(&self, group: usize, cell: usize) -> [f64; 2] {
+        let classes = [cell / CELLS / Class::COUNT, cell / CELLS].map(Class::numbered);
+        [0, 1].map(|side| classes[side].chance(self.fractions[group][side]))
+    }
+
+    /// For each group in turn, the total of each measure. With them come its bundles that have rows, as bits by side.
+    pub(crate) fn survey(&self) -> (Vec<f64>, Vec<[u32; 2]>) {
+        let measures = self.limits.addends.len();
+        let (mut totals, mut met) = (vec![0.0; self.groups() * measures], vec![[0; 2]; self.groups()]);
+        for (group, cell, sums) in self.margins.0.all() {
+            let (chances, place) = (self.chances(group, cell), cell % CELLS);
+            if place == TOTAL {
+                let totals = totals[group * measures..][..measures].iter_mut();
+                totals.zip(sums).for_each(|(total, sum)| *total += sum / (chances[0] * chances[1]));
+            } else if chances[place / BUNDLES] < 1.0 && sums[measures] > 0.0 {
+                met[group][place / BUNDLES] |= 1 << (place % BUNDLES);
+            }
+        }
+        (totals, met)
     }
 
     /// Each bundle's difference, weighted so that the squares add up to the variance, and its joined rows.

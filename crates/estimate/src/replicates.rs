@@ -22,14 +22,17 @@ use crate::{Estimator, Histograms, Limits, Margins, Percentile, TwoSided, UnitSh
 /// All that has been learnt of one aggregation's groups. If only one table is sampled, the right side is whole.
 #[derive(Debug)]
 pub struct Sample {
-    pub margins: Margins,
-    pub distributions: Vec<Histograms>,
+    margins: Margins,
+    distributions: Vec<Histograms>,
     /// For each side, the chance that an ordinary unit has been read.
-    pub fraction: [f64; 2],
+    fraction: [f64; 2],
     /// The same for each group. It differs only for those that are known to be whole.
-    pub fractions: Vec<[f64; 2]>,
-    pub limits: Limits,
-    pub units: [UnitShape; 2],
+    fractions: Vec<[f64; 2]>,
+    limits: Limits,
+    units: [UnitShape; 2],
+    /// As [`TwoSided::survey`] gives them.
+    totals: Vec<f64>,
+    bundles_met: Vec<[u32; 2]>,
 }
 
 /// For each side and bundle.
@@ -67,16 +70,29 @@ enum Cover {
 pub struct Pool(Vec<(Arc<Sample>, Replicates)>);
 
 impl Sample {
-    /// Of no rows.
-    pub fn empty(limits: Limits) -> Self {
+    pub fn new(of: &TwoSided, fraction: [f64; 2], distributions: Vec<Histograms>) -> Self {
+        let (margins, limits, (totals, bundles_met)) = (of.margins.clone(), of.limits.clone(), of.survey());
         Self {
-            margins: Margins::new(limits.addends.len()),
-            distributions: Vec::new(),
-            fraction: [1.0; 2],
-            fractions: Vec::new(),
+            margins,
+            distributions,
+            fraction,
+            fractions: of.fractions.into(),
             limits,
-            units: [UnitShape { rows: 1.0, partners: 1.0 }; 2],
+            units: of.units,
+            totals,
+            bundles_met,
         }
+    }
+
+    /// Of no rows.
+    pub fn empty(limits: &Limits) -> Self {
+        let (margins, units) =
+            (&Margins::new(limits.addends.len()), [UnitShape { rows: 1.0, partners: 1.0 }; 2]);
+        Self::new(
+            &TwoSided { margins, fractions: &[], limits, units, blame: Default::default() },
+            [1.0; 2],
+            Vec::new(),
+        )
     }
 
     fn estimator(&self) -> TwoSided<'_> {
@@ -90,8 +106,7 @@ impl Sample {
 
     /// Whether the group would have been missed but for one bundle. Those that were nearly missed tell how many were.
     pub fn is_barely_seen(&self, group: usize) -> bool {
-        let bundles = |side| self.estimator().bundles(group, &self.of_rows(), side).1;
-        (0..2).any(|side| bundles(side).iter().filter(|&&rows| rows > 0.0).count() == 1)
+        self.bundles_met[group].iter().any(|bundles| bundles.count_ones() == 1)
     }
 
     /// How many unseen groups one unit may stand for: as many as it has joined rows, scaled up.
@@ -114,7 +129,7 @@ impl Estimator for Sample {
     }
 
     fn total(&self, group: usize, measure: usize) -> f64 {
-        self.estimator().total(group, measure)
+        self.totals[group * self.limits.addends.len() + measure]
     }
 
     fn half_width(&self, group: usize, gradient: &[f64], confidence: f64) -> Option<Width> {
@@ -324,13 +339,14 @@ mod tests {
     /// Two groups that only count rows, a quarter read.
     fn sample() -> Arc<Sample> {
         let limits = Limits { addends: vec![Addend::Count], sizes: vec![1.0] };
-        let mut sample =
-            Sample { fraction: [0.25, 1.0], fractions: vec![[0.25, 1.0]; 2], ..Sample::empty(limits) };
+        let (mut margins, units) = (Margins::new(1), [UnitShape { rows: 1.0, partners: 1.0 }; 2]);
         let mark = |partition, slice| Mark::new(0, partition, Draw::new(Class::ORDINARY, 0, slice, false)).0;
-        sample.margins.grow(2);
+        margins.grow(2);
         let marks = [mark(0, 0), mark(1, 1), mark(0, 0), mark(1, 1)];
-        sample.margins.add(0, &[0, 0, 1, 1], &marks, &[vec![3.0, 1.0, 2.0, 2.0]]);
-        Arc::new(sample)
+        margins.add(0, &[0, 0, 1, 1], &marks, &[vec![3.0, 1.0, 2.0, 2.0]]);
+        let (margins, fractions, limits) = (&margins, &[[0.25, 1.0]; 2], &limits);
+        let read = TwoSided { margins, fractions, limits, units, blame: Default::default() };
+        Arc::new(Sample::new(&read, fractions[0], Vec::new()))
     }
 
     fn left(deviation: &Deviation) -> (f64, f64) {

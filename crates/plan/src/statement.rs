@@ -8,7 +8,7 @@ use ballpark_catalog::{AccessChange, Projection, Selection, Stored, Table};
 use ballpark_estimate::Limits;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
-use crate::nested::Part;
+use crate::nested::{Part, TOO_MANY_GROUPS};
 use crate::online::Domain;
 use crate::sql::Reference;
 use crate::{Finish, Input, NestedPlan, Recipe};
@@ -92,6 +92,8 @@ pub struct OnlinePlan {
     pub(crate) domains: Vec<Option<Domain>>,
     /// About how many values the key with the most has.
     pub(crate) most_values: f64,
+    /// About how many rows its filters leave, if no join multiplies them.
+    pub(crate) joined_rows: f64,
     /// What is read and how each join is made, in lines of words.
     pub explanation: Vec<String>,
 }
@@ -130,6 +132,11 @@ pub struct ExactPlan {
 }
 
 impl ExactPlan {
+    /// Whether it might have estimates, were each of its inner groups' rows stored together.
+    pub fn wants_a_projection(&self) -> bool {
+        self.reason == TOO_MANY_GROUPS
+    }
+
     /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads, and its table, if it reads a stored one.
     pub fn input_of(scan: &TableScan) -> Option<(usize, &Arc<Table>)> {
         Reference::of(scan).map(|reference| (reference.input, &reference.table))

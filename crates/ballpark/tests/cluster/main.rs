@@ -14,6 +14,7 @@ mod greedy;
 mod growing;
 mod harness;
 mod loading;
+mod nested;
 mod node_protocol;
 mod operating;
 mod partitioned;

@@ -13,7 +13,7 @@ use crate::harness::Harness;
 const SQL: &str = "SELECT d.colour, SUM(f.v * d.weight) AS total FROM facts f JOIN dims d ON d.id = f.dim \
                    GROUP BY d.colour ORDER BY d.colour";
 
-fn start(flags: &str) -> Result<Harness> {
+pub fn start(flags: &str) -> Result<Harness> {
     let harness = Harness::start(flags)?;
     let facts = "SELECT i AS k, i % 97 AS dim, (hash(i) % 1000)::INTEGER AS v FROM range(3000000) r(i)";
     harness.load("facts", facts, "--shard-key k")?;
@@ -82,9 +82,9 @@ fn small_rounds_that_are_read_together_give_the_same_updates() -> Result<()> {
 }
 
 /// Stops a query in its middle by pausing all workers but one, and then lets it finish.
-fn sit_out_an_outage(harness: &Harness, workers: usize) -> Result<()> {
+pub fn sit_out_an_outage(harness: &Harness, workers: usize, sql: &str) -> Result<()> {
     let away: Vec<String> = (1..workers).map(|n| format!("worker-{n}")).collect();
-    let mut updates = harness.client().query(json!({"sql": SQL, "max_step": 0.002}))?;
+    let mut updates = harness.client().query(json!({"sql": sql, "max_step": 0.002}))?;
     read_until(&mut updates, Update::states_an_interval)?;
     away.iter().try_for_each(|worker| harness.cluster.pause(worker))?;
 
@@ -103,12 +103,14 @@ fn sit_out_an_outage(harness: &Harness, workers: usize) -> Result<()> {
         assert_eq!((&update.inputs, &update.table.rows), (&held.inputs, &held.table.rows));
     }
     away.iter().try_for_each(|worker| harness.cluster.resume(worker))?;
-    harness.question("totals", SQL)?.must_be_exact(&updates.finish()?)
+    let last = updates.finish()?;
+    assert_eq!(last.state, State::Exact);
+    last.table.must_answer(sql, &harness.duckdb)
 }
 
 #[test]
 fn an_outage_holds_the_last_answer_until_it_ends() -> Result<()> {
-    sit_out_an_outage(&start("--workers 4 --copies 2")?, 4)
+    sit_out_an_outage(&start("--workers 4 --copies 2")?, 4, SQL)
 }
 
 #[test]
@@ -118,7 +120,7 @@ fn an_outage_is_reported_while_the_last_worker_tries_to_fetch_what_it_lacks() ->
     for _ in 0..8 {
         harness.load("facts", "SELECT i AS k, 1::BIGINT AS dim, 7 AS v FROM range(1000) r(i)", "")?;
     }
-    sit_out_an_outage(&harness, 4)
+    sit_out_an_outage(&harness, 4, SQL)
 }
 
 #[test]
@@ -282,7 +284,7 @@ fn a_merge_tree_survives_the_loss_of_any_node() -> Result<()> {
         assert_same_estimates(&harness.client().query(request.clone())?.finish()?, &calm);
         if n % 4 == 0 { harness.cluster.start(&worker)? } else { harness.cluster.resume(&worker)? }
     }
-    sit_out_an_outage(&harness, 40)
+    sit_out_an_outage(&harness, 40, SQL)
 }
 
 #[test]

@@ -33,9 +33,13 @@ impl Analysis {
         }
     }
 
+    /// Its blocks have taken so much in all.
+    pub fn blocks_took(&mut self, cpu: Duration) {
+        self.effort.cpu = cpu;
+    }
+
     pub fn block(&mut self, number: usize, block: Self) {
         self.details.push(format!("block {number}:"));
-        self.gathering += block.cpu();
         let costs = block.details.into_iter().take_while(|line| !line.starts_with("with "));
         self.details.extend(costs.map(|line| format!("  {line}")));
     }

@@ -8,7 +8,7 @@
 //! A resumed query reads its blocks again with the same seeds, and is silent until it is as far as it was.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use ballpark_error::{Error, Result};
@@ -44,6 +44,7 @@ struct Report {
     round: Option<(Found, oneshot::Sender<Option<Width>>)>,
     progress: Update,
     is_background: bool,
+    cpu: Duration,
 }
 
 impl Run {
@@ -53,7 +54,7 @@ impl Run {
         &mut self,
         answer: &mut Answer,
         contenders: &mut Vec<Contender>,
-        fractions: &[f64],
+        (fractions, cpu): (&[f64], Duration),
     ) {
         let (Some(Outer { block, reports }), Some(sampled)) = (&self.outer, answer.sampled.take()) else {
             return;
@@ -63,7 +64,7 @@ impl Run {
         progress.unreachable.clear();
         let (round, is_background) =
             (Some((Found::Sampled(sampled), verdict)), self.publisher.bookmark().is_background);
-        _ = reports.send(Report { block: *block, round, progress, is_background });
+        _ = reports.send(Report { block: *block, round, progress, is_background, cpu });
         answer.error = reply.await.ok().flatten();
         contenders.clear();
     }
@@ -123,7 +124,13 @@ impl Run {
         let Some(Outer { block, reports }) = &self.outer else { return };
         let inputs = subquery.inputs.iter().map(|input| (input.alias.clone(), 1.0)).collect();
         let progress = Update { inputs, ..self.publisher.latest().clone() };
-        _ = reports.send(Report { block: *block, round: None, progress, is_background: false });
+        _ = reports.send(Report {
+            block: *block,
+            round: None,
+            progress,
+            is_background: false,
+            cpu: Duration::ZERO,
+        });
     }
 }
 
@@ -138,6 +145,7 @@ struct Standing {
     unreachable: Vec<u32>,
     /// Rows read, and bytes moved.
     counted: (u64, u64),
+    cpu: Duration,
     is_background: bool,
 }
 
@@ -183,7 +191,8 @@ impl<'a> Nested<'a> {
             tokio::select! {
                 biased;
                 Some((at, update)) = news.next() => self.note(at, &update),
-                Some(Report { block, round, progress, is_background }) = reports.recv() => {
+                Some(Report { block, round, progress, is_background, cpu }) = reports.recv() => {
+                    self.blocks[block].cpu = cpu;
                     if let Some((found, verdict)) = round {
                         let standing = &mut self.blocks[block];
                         (standing.found, standing.verdict, standing.is_background) = (Some(found), Some(verdict), is_background);
@@ -193,12 +202,14 @@ impl<'a> Nested<'a> {
                 Some((at, rows, last, analysis)) = reading.next() => {
                     let rows = rows?;
                     self.note(at, &last);
+                    self.blocks[at].cpu = analysis.cpu();
                     self.analysis.block(at, analysis);
                     let standing = &mut self.blocks[at];
                     (standing.found, standing.unreachable) = (Some(Found::Exact(rows)), Vec::new());
                     standing.fractions.fill(1.0);
                 }
             }
+            self.analysis.blocks_took(self.blocks.iter().map(|block| block.cpu).sum());
             let unreachable =
                 self.blocks.iter().flat_map(|block| &block.unreachable).copied().sorted().dedup();
             self.run.publisher.unreachable(unreachable.collect());

@@ -137,7 +137,7 @@ impl<'a> Online<'a> {
     /// update is left for the query's ending to publish.
     async fn estimate(&mut self) -> Result<bool> {
         let (mut answer, mut contenders) = self.answer(self.rounds.done.clone()).await?;
-        self.run.consult_outer(&mut answer, &mut contenders, &self.fractions()).await;
+        self.run.consult_outer(&mut answer, &mut contenders, (&self.fractions(), self.analysis.cpu())).await;
         let (error, fractions) = (answer.error, self.fractions());
         tracing::debug!(done = ?self.rounds.done, ?error, "estimated");
         self.analysis.estimated(error, fractions[self.plan.recipe.rows.driver()]);

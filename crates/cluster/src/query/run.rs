@@ -138,7 +138,7 @@ impl Run {
         let (coordinator, sql) = (self.coordinator.clone(), self.request.sql.clone());
         // Most queries end by being dropped.
         let mut analysis = scopeguard::guard(Analysis::default(), |analysis| {
-            if !matches!(reading, Reading::Exact(_)) {
+            if !matches!(reading, Reading::Exact(plan) if !plan.wants_a_projection()) {
                 coordinator.projections.demand.note(&sql, reading.projections(), analysis.cpu());
             }
         });

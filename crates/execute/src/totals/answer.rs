@@ -93,15 +93,12 @@ impl Totals {
             // However certain such groups are, those that have not been met may be as large.
             answer.error = answer.error.filter(|error| error.stated > CERTAIN || !extent.ahead.is_empty());
         }
-        if let Some(margins) = self.replicates.as_deref().cloned() {
-            let sample = Sample {
-                margins,
-                distributions: self.distributions.clone(),
-                fraction: [f64::from(extent.pairs) / f64::from(sampling.pairs()), 1.0],
-                fractions: sample.fractions.iter().map(|&left| [left, 1.0]).collect(),
-                limits: plan.limits.clone(),
-                units: [sample.unit; 2],
-            };
+        if let Some(margins) = self.replicates.as_deref() {
+            let fractions = &sample.fractions.iter().map(|&left| [left, 1.0]).collect::<Vec<_>>();
+            let (limits, units) = (&plan.limits, [sample.unit; 2]);
+            let read = TwoSided { margins, fractions, limits, units, blame: Default::default() };
+            let fraction = [f64::from(extent.pairs) / f64::from(sampling.pairs()), 1.0];
+            let sample = Sample::new(&read, fraction, self.distributions.clone());
             answer.sampled = Some(Sampled::new(plan, &groups, sample, stop)?.into());
         }
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
@@ -147,14 +144,7 @@ impl Totals {
         };
         let mut answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
         if plan.recipe.keeps_replicates {
-            let sample = Sample {
-                margins: margins.clone(),
-                distributions: Vec::new(),
-                fraction: fractions(None),
-                fractions: sample.fractions.to_vec(),
-                limits: plan.limits.clone(),
-                units: sample.units,
-            };
+            let sample = Sample::new(&sample, fractions(None), Vec::new());
             answer.sampled = Some(Sampled::new(plan, &groups, sample, stop)?.into());
         }
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();

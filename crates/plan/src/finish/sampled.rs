@@ -71,6 +71,6 @@ impl Sampled {
             keys: keys.map(|key| arrow::array::new_empty_array(key.data_type())).collect(),
             measures: measures.map(|measure| arrow::array::new_empty_array(&measure.data_type())).collect(),
         };
-        Self::new(plan, &groups, Sample::empty(plan.limits.clone()), &|| Ok(()))
+        Self::new(plan, &groups, Sample::empty(&plan.limits), &|| Ok(()))
     }
 }

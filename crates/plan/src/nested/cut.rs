@@ -21,6 +21,8 @@ use crate::online::{Obstacle, Planned, obstacle};
 use crate::sql::{Reference, Typed};
 use crate::{ExactPlan, OnlinePlan, Source};
 
+pub const TOO_MANY_GROUPS: &str = "it goes on from more groups than can be estimated";
+
 /// Each has rounds of its own.
 const MOST_BLOCKS: usize = 16;
 /// Of a table that the outer query reads, since the coordinator joins it in every round.
@@ -171,8 +173,8 @@ impl Cutter<'_> {
                 Deferred::of(&part, self.avoided)?.map(|(plan, it)| (plan, Some(it))).ok_or(obstacle)?
             }
         };
-        if plan.most_values > 4.0 * MOST_GROUPS as f64 {
-            return obstacle("it goes on from more groups than can be estimated");
+        if plan.most_values.min(plan.joined_rows) > 4.0 * MOST_GROUPS as f64 {
+            return obstacle(TOO_MANY_GROUPS);
         }
         let inputs = part.inputs.iter().zip(places).map(|(input, place)| (input.alias.clone(), vec![place]));
         Ok(Block { plan: plan.into(), inputs: inputs.collect(), deferred })

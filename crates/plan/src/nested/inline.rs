@@ -20,15 +20,14 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::expr::InSubquery;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
-    Aggregate, Case, Expr, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
-    ident, lit,
+    Aggregate, Case, Expr, Filter, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, lit,
 };
 use itertools::Itertools;
 
 use super::cut::{columns, largest_table, named_as, prepare};
-use crate::online::{Planned, constants};
+use crate::online::{Decorrelated, Planned, constants, is_float};
 use crate::sql::Typed;
 use crate::{ExactPlan, Input, OnlinePlan, Source, Statement};
 
@@ -137,8 +136,8 @@ fn value_of(expr: &Expr, is_join: bool, answers: Answers) -> Result<Option<Expr>
                 _ => return exec_err!("the exact plan reports that"),
             }
         }
-        Expr::ScalarSubquery(it) => match by_key(&it.subquery) {
-            Some((key, grouped, over_nothing)) => {
+        Expr::ScalarSubquery(it) => match Decorrelated::of(&it.subquery) {
+            Some(Decorrelated { key, grouped, over_nothing }) => {
                 Some(case(&key, &answers(grouped)?, (0, 1), Some(over_nothing))?)
             }
             None => None,
@@ -185,65 +184,6 @@ fn case(
         pairs if pairs.is_empty() => otherwise,
         pairs => Expr::Case(Case::new(Some(key.clone().into()), pairs, Some(otherwise.into()))),
     })
-}
-
-/// Of `SELECT f(aggregates) FROM .. WHERE inner = outer AND ..`: the outer key, a plan that gives every inner key with
-/// its value, and the value for a key with no rows.
-fn by_key(subquery: &LogicalPlan) -> Option<(Expr, LogicalPlan, Expr)> {
-    let LogicalPlan::Projection(Projection { expr: values, input, .. }) = subquery else { return None };
-    let LogicalPlan::Aggregate(aggregate) = &**input else { return None };
-    let LogicalPlan::Filter(filter) = &*aggregate.input else { return None };
-    let (correlated, own): (Vec<_>, _) =
-        split_conjunction_owned(filter.predicate.clone()).into_iter().partition(Expr::contains_outer);
-    let ([Expr::BinaryExpr(equal)], [value], []) = (&correlated[..], &values[..], &aggregate.group_expr[..])
-    else {
-        return None;
-    };
-    let (inner, outer) =
-        if equal.left.contains_outer() { (&equal.right, &equal.left) } else { (&equal.left, &equal.right) };
-    if equal.op != Operator::Eq
-        || inner.contains_outer()
-        || outer.any_column_refs()
-        || is_float(inner, &filter.input)
-    {
-        return None;
-    }
-    let rows =
-        LogicalPlanBuilder::from(filter.input.clone()).filter(conjunction(own).unwrap_or(lit(true))).ok()?;
-    let groups = Aggregate::try_new(
-        rows.build().ok()?.into(),
-        vec![inner.clone().alias("#key")],
-        aggregate.aggr_expr.clone(),
-    );
-    let grouped =
-        Projection::try_new(vec![ident("#key"), value.clone()], LogicalPlan::Aggregate(groups.ok()?).into());
-    let grouped =
-        Some(LogicalPlan::Projection(grouped.ok()?)).filter(|it| it.all_out_ref_exprs().is_empty())?;
-
-    let over_nothing = value.clone().unalias_nested().data.transform_up(|node| {
-        let Expr::Column(column) = &node else { return Ok(Transformed::no(node)) };
-        let at = aggregate.schema.index_of_column(column)?;
-        let is_count = |call: &Expr| {
-            Ok(matches!(call, Expr::AggregateFunction(it) if it.func.name().ends_with("count")))
-        };
-        let of = aggregate.schema.field(at).data_type();
-        let value = if aggregate.aggr_expr[at].exists(is_count)? {
-            ScalarValue::new_zero(of)
-        } else {
-            ScalarValue::try_from(of)
-        };
-        value.map(|value| Transformed::yes(lit(value)))
-    });
-    let key = outer.clone().transform_up(|node| match node {
-        Expr::OuterReferenceColumn(_, column) => Ok(Transformed::yes(Expr::Column(column))),
-        other => Ok(Transformed::no(other)),
-    });
-    Some((key.ok()?.data, grouped, over_nothing.ok()?.data))
-}
-
-/// A CASE and a join may differ on NaN and on negative zero.
-fn is_float(key: &Expr, of: &LogicalPlan) -> bool {
-    datafusion::logical_expr::ExprSchemable::get_type(key, of.schema()).is_ok_and(|of| of.is_floating())
 }
 
 /// The aggregation that these rows are some of the groups of.

@@ -23,7 +23,7 @@ use ballpark_error::Result;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 
-pub(crate) use self::cut::Part;
+pub(crate) use self::cut::{Part, TOO_MANY_GROUPS};
 use self::inline::Deferred;
 use crate::finish::outer::{Context, Outlook};
 use crate::online::{Obstacle, Planned, obstacle};

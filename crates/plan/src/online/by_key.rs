@@ -24,7 +24,7 @@ use crate::dialect::{Kernel, arithmetic};
 use crate::finish::Aggregate;
 
 /// The inner aggregation. The query's own groups and aggregates read the columns of its outline.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct ByKey {
     pub groups: Vec<Expr>,
     pub aggregates: Vec<AggregateFunction>,
@@ -43,16 +43,27 @@ pub struct OverKeys {
 
 /// Whether these rows are the groups of an aggregation, with no join since.
 pub fn is_grouped(plan: &LogicalPlan) -> bool {
+    grouping_of(plan).is_some()
+}
+
+pub fn grouping_of(plan: &LogicalPlan) -> Option<&datafusion::logical_expr::Aggregate> {
     match plan {
-        LogicalPlan::Aggregate(aggregate) => !aggregate.aggr_expr.is_empty(),
+        LogicalPlan::Aggregate(aggregate) => Some(aggregate).filter(|it| !it.aggr_expr.is_empty()),
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
-            is_grouped(plan.inputs()[0])
+            grouping_of(plan.inputs()[0])
         }
-        _ => false,
+        _ => None,
     }
 }
 
 impl ByKey {
+    /// What it computes from the rows that it aggregates.
+    pub fn reads(&self) -> impl Iterator<Item = &Expr> {
+        let calls = self.aggregates.iter().map(|call| &call.params);
+        let read = calls.flat_map(|call| call.args.iter().chain(call.filter.as_deref()));
+        self.groups.iter().chain(read)
+    }
+
     /// The inner sums and the outer ones. With them come the outer `calls` as functions of the outer sums.
     pub fn sums(
         self,
@@ -63,23 +74,18 @@ impl ByKey {
         // Rows with no key lie in every slice.
         let key = self.groups.iter().find(|key| chain.is_shard_key(key, scope) && !scope.may_be_null(key));
         let (mut inner, of_a_key) = Sums::of(&self.groups, &self.aggregates, chain, scope)?;
-        let is_a_sum = |it: &Aggregate| matches!(it, Aggregate::Count(_) | Aggregate::Sum { .. });
-        if key.is_none() || inner.counted_key.is_some() || !of_a_key.iter().all(is_a_sum) {
+        if key.is_none()
+            || chain.has_summary()
+            || inner.counted_key.is_some()
+            || !of_a_key.iter().all(is_a_sum)
+        {
             return obstacle("it aggregates groups that no slice can sum by itself");
         }
         inner.counted_key = key.cloned();
 
         let rows = scope.define("rows of a key".into(), EXACT_SUM, 0);
         let first = Terms::product(vec![Factor::Value(rows.clone())]);
-        let (mut sums, aggregates) = Sums::after(first, groups, calls, chain, scope)?;
-        for summed in sums.summed.values_mut() {
-            let value = if summed.is_squared {
-                self.of_one_row(&summed.value, scope)
-            } else {
-                self.by_row(&summed.value, scope)
-            };
-            (summed.value, summed.count) = (value, 0);
-        }
+        let (mut sums, aggregates) = self.bounded_by_rows(first, (groups, calls), chain, scope)?;
         for (at, measure) in sums.measures.iter_mut().enumerate().skip(1) {
             match measure {
                 Measure::Sum(terms) if self.groups.len() == 1 && !sums.summed.contains_key(&at) => {
@@ -92,6 +98,26 @@ impl ByKey {
         let over_keys =
             OverKeys { sums, having, rows, keys, aggregates: columns.into_iter().zip(of_a_key).collect() };
         Ok((inner, over_keys, aggregates))
+    }
+
+    /// The outer sums, where `rows` counts those behind each key.
+    pub fn bounded_by_rows(
+        &self,
+        rows: Terms,
+        (groups, calls): (&[Expr], &[AggregateFunction]),
+        chain: &Chain,
+        scope: &Scope,
+    ) -> Planned<(Sums, Vec<Aggregate>)> {
+        let (mut sums, aggregates) = Sums::after(rows, groups, calls, chain, scope)?;
+        for summed in sums.summed.values_mut() {
+            let value = if summed.is_squared {
+                self.of_one_row(&summed.value, scope)
+            } else {
+                self.by_row(&summed.value, scope)
+            };
+            (summed.value, summed.count) = (value, 0);
+        }
+        Ok((sums, aggregates))
     }
 
     /// A value of a joined row that has no meaning, but for its range: `value` of a key lies within the sum of that
@@ -143,6 +169,23 @@ impl ByKey {
     }
 }
 
+pub fn is_a_sum(aggregate: &Aggregate) -> bool {
+    matches!(aggregate, Aggregate::Count(_) | Aggregate::Sum { .. })
+}
+
+/// The value of one that [is a sum](is_a_sum), from the columns that hold a key's measures.
+pub fn from_sums(aggregate: &Aggregate, measures: &[Expr], of: DataType) -> Planned<Expr> {
+    Ok(match *aggregate {
+        Aggregate::Sum { sum, count, scale, .. } => {
+            let unit = lit(ScalarValue::Decimal128(Some(1), scale as u8 + 1, scale as i8));
+            let sum = if scale > 0 { measures[sum].clone() * unit } else { measures[sum].clone() };
+            when(measures[count].clone().gt(cast(lit(0), EXACT_SUM)), cast(sum, of)).end()?
+        }
+        Aggregate::Count(count) => cast(measures[count].clone(), of),
+        _ => unreachable!("only sums were let in"),
+    })
+}
+
 fn or_zero(value: Expr) -> Expr {
     Expr::Case(Case::new(None, vec![(lit(true).into(), value.into())], Some(lit(0_i64).into())))
 }
@@ -154,16 +197,7 @@ impl OverKeys {
         let measures = std::iter::once(self.rows.clone()).chain(others).collect_vec();
         let mut values = [&self.keys[..], &measures[..1]].concat();
         for (column, aggregate) in &self.aggregates {
-            let of = scope.type_of(column);
-            values.push(match *aggregate {
-                Aggregate::Sum { sum, count, scale, .. } => {
-                    let unit = lit(ScalarValue::Decimal128(Some(1), scale as u8 + 1, scale as i8));
-                    let sum = if scale > 0 { measures[sum].clone() * unit } else { measures[sum].clone() };
-                    when(measures[count].clone().gt(cast(lit(0), EXACT_SUM)), cast(sum, of)).end()?
-                }
-                Aggregate::Count(count) => cast(measures[count].clone(), of),
-                _ => unreachable!("only sums were let in"),
-            });
+            values.push(from_sums(aggregate, &measures, scope.type_of(column))?);
         }
         let names = self.aggregates.iter().map(|(column, _)| column.clone());
         let schema =

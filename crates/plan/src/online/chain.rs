@@ -8,12 +8,13 @@ use arrow::datatypes::DataType;
 use ballpark_storage::positions_agree;
 use datafusion::logical_expr::{Expr, cast};
 
-use super::flatten::{Block, equality};
+use super::flatten::{Attached, Block, NESTED, equality};
 use super::fold::Fold;
 use super::ranges::expected_rows;
 use super::scope::{Inputs, Scope};
 use super::sizes::{as_key, keys_of, largest, partners, sieve_of};
 use super::source::{CACHED_ROWS, GATHERED_ROWS};
+use super::summary::Summary;
 use super::{Planned, obstacle};
 use crate::{JoinKind, KeyOfAGroup, Source};
 
@@ -33,6 +34,8 @@ pub struct Link {
     /// Of the rows that come to it.
     pub left_fold: Option<Fold>,
     pub right: Chain,
+    /// Of the rows that its right side gives.
+    pub summary: Option<Summary>,
     pub shape: Shape,
     /// Left, then right.
     pub keys: Vec<(Expr, Expr)>,
@@ -77,8 +80,10 @@ impl Chain {
                 tables.iter().map(|&input| (chain.cost(input, joined, &predicates, scope), input));
             let best = candidates.min_by(|a, b| a.0.total_cmp(&b.0));
             // An attached block leaves about as many rows as it finds, so it waits for links that leave fewer.
-            let (kind, right, on) = match (best, ready) {
-                (Some((cost, input)), _) if ready.is_none() || cost < 1.5 => {
+            // But a summary must be aligned, and so come before any lookup that is partitioned.
+            let is_due = ready.is_some_and(|at| attached[at].summary.is_some());
+            let Attached { kind, block: right, mut on, summary } = match (best, ready) {
+                (Some((cost, input)), _) if ready.is_none() || cost < 1.5 && !is_due => {
                     let sieve = sieve_of(input, joined, &tables, &predicates, scope);
                     let mut right =
                         Block { tables: [input].into_iter().chain(sieve).collect(), ..Block::default() };
@@ -88,17 +93,21 @@ impl Chain {
                     let (own, on) =
                         on.partition(|it| sieve.is_some_and(|sieve| scope.inputs_of(it) >> sieve & 1 == 1));
                     right.predicates = own;
-                    (JoinKind::Inner, right, on)
+                    Attached { kind: JoinKind::Inner, block: right, on, summary: None }
                 }
-                (_, Some(at)) => {
-                    let next = attached.remove(at);
-                    (next.kind, next.block, next.on)
-                }
+                (_, Some(at)) => attached.remove(at),
                 _ if attached.is_empty() && predicates.is_empty() => return Ok(chain),
                 _ => return obstacle("its joins cannot be put in a line"),
             };
             joined |= right.inputs();
+            if summary.is_some() && kind == JoinKind::Inner {
+                on.extend(predicates.extract_if(.., |it| scope.inputs_of(it) & !joined == 0));
+            }
             let mut link = chain.link(kind, right, on, scope)?;
+            if link.right.has_summary() || summary.is_some() && link.shape != Shape::Aligned {
+                return obstacle(NESTED);
+            }
+            link.summary = summary.map(|of| Summary::new(of, &link.right, scope)).transpose()?;
             link.filters.extend(predicates.extract_if(.., |it| scope.inputs_of(it) & !joined == 0));
             chain.links.push(link);
         }
@@ -131,6 +140,7 @@ impl Chain {
             kind,
             left_fold: None,
             right,
+            summary: None,
             shape: Shape::Aligned,
             keys,
             conditions,
@@ -164,6 +174,10 @@ impl Chain {
 
     pub fn inputs(&self) -> Inputs {
         self.links.iter().fold(1 << self.driver, |inputs, link| inputs | link.right.inputs())
+    }
+
+    pub fn has_summary(&self) -> bool {
+        self.links.iter().any(|link| link.summary.is_some())
     }
 
     pub fn is_shard_key(&self, expr: &Expr, scope: &Scope) -> bool {

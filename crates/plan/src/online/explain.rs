@@ -6,6 +6,7 @@ use itertools::Itertools;
 use super::chain::{Chain, Link, Shape};
 use super::fold::Fold;
 use super::scope::Scope;
+use super::summary::Summary;
 use crate::{JoinKind, Recipe, Source};
 
 pub fn explain(chain: &Chain, recipe: &Recipe, scope: &Scope) -> Vec<String> {
@@ -37,7 +38,12 @@ fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<St
         lines.push(heading(link, lookup, recipe));
         let is_local = |at: usize| matches!(recipe.lookups[at].source, Source::Cached | Source::Sought);
         let advice = lookup.filter(|&at| !is_local(at)).and_then(|_| advice(chain, link, scope));
-        let inside = describe(&link.right, verb, recipe, scope).into_iter().chain(advice);
+        let summary = link.summary.iter().flat_map(|Summary { of, .. }| {
+            let (aggregates, keys) = (of.outline.aggregates.iter().join(", "), of.groups.iter().join(", "));
+            let kept = of.outline.having.iter().map(|it| format!("keep {}", it.human_display()));
+            std::iter::once(format!("take {aggregates} for each ({keys})")).chain(kept)
+        });
+        let inside = describe(&link.right, verb, recipe, scope).into_iter().chain(summary).chain(advice);
         lines.extend(inside.map(|line| format!("  {line}")));
         lines.extend(link.filters.iter().map(|filter| format!("keep {}", filter.human_display())));
     }

@@ -36,12 +36,13 @@ pub struct Block {
     pub predicates: Vec<Expr>,
 }
 
-/// The right side of a left, semi or anti join.
+/// The right side of a left, semi or anti join, or of any join if it is aggregated first.
 #[derive(Clone)]
 pub struct Attached {
     pub kind: JoinKind,
     pub block: Block,
     pub on: Vec<Expr>,
+    pub summary: Option<ByKey>,
 }
 
 /// What is done with the groups. Its expressions read `keys` and `aggregates`.
@@ -85,6 +86,9 @@ impl Block {
     }
 
     fn make_inner(&mut self, at: usize) {
+        if self.attached[at].summary.is_some() {
+            return self.attached[at].kind = JoinKind::Inner;
+        }
         let Attached { block, on, .. } = self.attached.remove(at);
         self.tables.extend(block.tables);
         self.attached.splice(at..at, block.attached);
@@ -99,9 +103,11 @@ impl Block {
 impl Query {
     /// What is computed from the joined rows.
     pub fn read_from_rows(&self) -> Vec<Expr> {
-        let (groups, calls) =
-            self.by_key.as_ref().map_or((&self.groups, &self.aggregates), |it| (&it.groups, &it.aggregates));
-        groups.iter().cloned().chain(calls.iter().cloned().map(Expr::AggregateFunction)).collect()
+        let calls = self.aggregates.iter().cloned().map(Expr::AggregateFunction);
+        match &self.by_key {
+            Some(by_key) => by_key.reads().cloned().collect(),
+            None => self.groups.iter().cloned().chain(calls).collect(),
+        }
     }
 
     /// In `days LEFT JOIN sales`, the days would be sampled and all the sales read before any estimate. But if
@@ -111,7 +117,7 @@ impl Query {
         const WORTH_SAMPLING: f64 = 300e3;
         let is_shard_key =
             |key: &Expr| scope.inputs.values().any(|it| it.shard_key() == Some(scope.uncast(key)));
-        let should = |Attached { kind, block, on }: &Attached| {
+        let should = |Attached { kind, block, on, summary }: &Attached| {
             let is_null_if_unmatched = |call: &AggregateFunction| {
                 call.params
                     .args
@@ -121,6 +127,7 @@ impl Query {
             let is_aligned = on.iter().filter_map(equality).any(|(a, b)| is_shard_key(a) && is_shard_key(b));
             *kind == JoinKind::Left
                 && self.by_key.is_none()
+                && summary.is_none()
                 && !is_aligned
                 && block.largest_rows(scope) > WORTH_SAMPLING.max(4.0 * self.block.largest_rows(scope))
                 && self.aggregates.iter().all(is_null_if_unmatched)
@@ -158,7 +165,7 @@ pub struct Flattener<'a> {
 
 impl Flattener<'_> {
     /// The part of the plan from the aggregation up.
-    fn groups(&mut self, plan: &LogicalPlan) -> Planned<Query> {
+    pub fn groups(&mut self, plan: &LogicalPlan) -> Planned<Query> {
         use LogicalPlan::{Filter, Limit, Projection, Sort, SubqueryAlias};
         let input = match plan {
             LogicalPlan::Aggregate(aggregate) => return self.aggregate(aggregate),
@@ -254,7 +261,7 @@ impl Flattener<'_> {
     }
 }
 
-const NESTED: &str =
+pub const NESTED: &str =
     "it joins rows to the groups of a subquery, and a sample of sums is not a sample of rows";
 pub const SUBQUERY: &str = "one of its subqueries cannot be turned into a plain join";
 

@@ -58,8 +58,8 @@ pub fn driver(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<
 /// Folds each table that would bring several partners to a row.
 pub fn partners(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<()> {
     for at in 0..chain.links.len() {
-        let Link { kind, right, fans_out, .. } = &chain.links[at];
-        if !fans_out || *kind == JoinKind::Left || !right.links.is_empty() {
+        let Link { kind, right, fans_out, summary, .. } = &chain.links[at];
+        if !fans_out || summary.is_some() || *kind == JoinKind::Left || !right.links.is_empty() {
             continue;
         }
         let (mut trial, mut rewritten) = (chain.clone(), sums.clone());
@@ -68,8 +68,12 @@ pub fn partners(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planne
         let fold = Fold::of(1 << right.driver, Reach::Hashed, &mut trial.links[at..], weighed, scope)?;
         if fold.merges_rows_of(right.driver, scope) {
             let link = &mut trial.links[at];
-            link.right_rows =
-                link.right_rows.min(fold.keys.iter().map(|(_, key)| distinct(key, scope)).product());
+            // One segment may have only some of a column's values.
+            let in_all = |key: &Expr| {
+                scope.stored(key).map_or(0.0, |(of, at)| scope.facts(of).table.distinct[at].count())
+            };
+            let values = fold.keys.iter().map(|(_, key)| distinct(key, scope).max(in_all(key) / 2.0));
+            link.right_rows = link.right_rows.min(values.product());
             link.right.fold = Some(fold);
             (*chain, *sums) = (trial, rewritten);
         } else {
@@ -98,6 +102,11 @@ pub fn before_shuffle(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> 
 }
 
 impl Fold {
+    /// One that the query itself asks for.
+    pub fn given(keys: Vec<(Expr, Expr)>, sums: Vec<(Expr, Terms)>, reach: Reach) -> Self {
+        Self { side: 0, keys, sums, reach }
+    }
+
     /// Rewrites the links and sums above the fold to read its columns in place of those of `side`.
     fn of(
         side: Inputs,

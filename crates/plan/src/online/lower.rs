@@ -13,6 +13,7 @@ use super::measures::{self, Sums};
 use super::ranges::expected_rows;
 use super::scope::Scope;
 use super::source::is_worth_seeking;
+use super::summary::Summary;
 use super::{Planned, obstacle};
 use crate::dialect::comparable;
 use crate::{
@@ -150,7 +151,10 @@ impl Lowering<'_> {
             }
             None => self.links(chain, earlier, &read(&left_keys))?,
         };
-        let (rows, right_layout) = self.chain(&link.right, &read(&right_keys))?;
+        let (rows, right_layout) = match &link.summary {
+            Some(summary) => self.summary(&link.right, summary)?,
+            None => self.chain(&link.right, &read(&right_keys))?,
+        };
 
         let keys = self.bind_all(&right_keys, &right_layout)?;
         let right = match link.shape {
@@ -186,6 +190,19 @@ impl Lowering<'_> {
             Step::Join(Box::new(Join { kind: link.kind, left, left_keys, right, condition, columns }));
         if let Some(predicate) = conjunction(link.filters.clone()) {
             step = Step::Filter { input: Box::new(step), predicate: self.scope.bind(&predicate, &layout)? };
+        }
+        Ok((step, layout))
+    }
+
+    fn summary(&mut self, rows: &Chain, Summary { of, sums, values }: &Summary) -> Planned<Laid> {
+        let keys = of.groups.iter().unique().map(|key| (key.clone(), key.clone())).collect_vec();
+        let summing = Fold::given(keys.clone(), sums.clone(), Reach::Complete);
+        let rows = self.chain(rows, &read_by(&summing))?;
+        // A fold that merges nothing only computes its keys.
+        let computing = Fold::given([keys, values.clone()].concat(), Vec::new(), Reach::Neighbours);
+        let (mut step, layout) = self.fold(&computing, self.fold(&summing, rows)?)?;
+        for predicate in &of.outline.having {
+            step = Step::Filter { input: step.into(), predicate: self.scope.bind(predicate, &layout)? };
         }
         Ok((step, layout))
     }

@@ -81,7 +81,7 @@ impl Sums {
         if sums.counted_key.is_some() && (has_extreme || !sums.distributions.is_empty()) {
             return obstacle("it has COUNT(DISTINCT) beside MIN, MAX or a percentile");
         }
-        if !sums.distributions.is_empty() && sums.expected_groups > MANY_GROUPS {
+        if !sums.distributions.is_empty() && sums.has_many_groups() {
             return obstacle("it wants percentiles of too many groups to keep a histogram of each");
         }
         Ok((sums, aggregates))
@@ -89,7 +89,11 @@ impl Sums {
 
     /// A shuffle keeps no key's rows together, weighs no single row, and takes kilobytes for each group.
     pub fn can_be_shuffled(&self) -> bool {
-        self.counted_key.is_none() && self.distributions.is_empty() && self.expected_groups <= MANY_GROUPS
+        self.counted_key.is_none() && self.distributions.is_empty() && !self.has_many_groups()
+    }
+
+    pub fn has_many_groups(&self) -> bool {
+        self.expected_groups > MANY_GROUPS
     }
 
     fn sum(&mut self, terms: Option<Terms>) -> Planned<usize> {

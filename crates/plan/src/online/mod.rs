@@ -7,6 +7,7 @@
 //! chain       the driver, the order of the joins, and the shape of each (by `sizes` and `source`)
 //! measures    each aggregate as a function of plain sums (by `algebra`)
 //! by_key      the same where each shard key is aggregated first
+//! summary     the same where a join's right side is
 //! design      which rows are read sooner, and how much the others can add (by `ends`)
 //! fold        those sums taken below the joins, where that saves work
 //! lower       names to column numbers: the recipe
@@ -35,6 +36,7 @@ mod rows;
 mod scope;
 mod sizes;
 mod source;
+mod summary;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -54,11 +56,11 @@ use design::Design;
 pub use domain::Domain;
 use flatten::Query;
 pub use flatten::{Outline, SUBQUERY, constants, reason_against, substitute};
-use measures::Sums;
 use projection::Substitution;
 pub use projection::{defined_by, wishes};
 pub use ranges::segments_of;
 pub use scope::Scope;
+pub use summary::{Decorrelated, is_float};
 
 /// Why a query cannot be estimated, as a clause.
 #[derive(Clone)]
@@ -131,6 +133,7 @@ fn laid_out(
 ) -> Planned<(OnlinePlan, f64)> {
     substitutions.iter().for_each(|it| it.apply(&mut query.block, &mut inputs, &mut scope));
     ranges::narrow(&mut query.block, &mut scope);
+    let joined_rows = sizes::joined_rows(&query.block, &scope);
     let mut chain = Chain::of(query.block, &mut scope)?;
     let key_of_a_group = chain.key_of_a_group(&query.groups, &scope).filter(|_| query.by_key.is_none());
     // The keys that have no partner are one group, if it is the partner's key that groups them.
@@ -144,9 +147,8 @@ fn laid_out(
     let most_values =
         query.groups.iter().map(|key| measures::expected_values(key, &scope)).fold(1.0, f64::max);
     let (mut sums, over_keys, aggregates) = match query.by_key {
-        None => {
-            Sums::of(&query.groups, &query.aggregates, &chain, &scope).map(|(sums, all)| (sums, None, all))?
-        }
+        None => summary::sums((&query.groups, &query.aggregates), &chain, &scope)
+            .map(|(sums, all)| (sums, None, all))?,
         Some(by_key) => {
             let (sums, over_keys, all) =
                 by_key.sums((&query.groups, &query.aggregates), &chain, &mut scope)?;
@@ -161,7 +163,12 @@ fn laid_out(
     let design = Design::of(&chain, over_keys.as_ref().map_or(&sums, |outer| &outer.sums), &scope);
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
-    chain.settle_sources(sums.can_be_shuffled(), &scope);
+    chain.settle_sources(sums.can_be_shuffled() && !chain.has_summary(), &scope);
+    if sums.has_many_groups() && chain.is_dear_to_begin(&scope) {
+        return obstacle(
+            "its groups are many, and indexing one of its tables would take longer than the exact answer",
+        );
+    }
     fold::before_shuffle(&mut chain, &mut sums, &mut scope)?;
     let finish = Finish::new(&query.outline, aggregates, &scope, schema.clone())?;
     let mut recipe = lower::recipe(&chain, &sums, &inputs, &scope)?;
@@ -191,6 +198,7 @@ fn laid_out(
         expected,
         domains,
         most_values,
+        joined_rows,
     };
     let cost = projection::cost(&plan, are_keys_long);
     Ok((plan, cost))

@@ -1,14 +1,17 @@
 //! Flattens the part of a plan below its aggregation: scans, filters and joins.
 
 use datafusion::common::NullEquality;
-use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::utils::{split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     BinaryExpr, Distinct, Expr, Join, JoinType, LogicalPlan, Operator, try_cast, when,
 };
 use itertools::Itertools;
 
-use super::flatten::{Attached, Block, Flattener, SUBQUERY, constants, equality, reason_against, substitute};
-use super::scope::is_strict;
+use super::by_key::is_grouped;
+use super::flatten::{
+    Attached, Block, Flattener, NESTED, SUBQUERY, constants, equality, reason_against, substitute,
+};
+use super::scope::{Inputs, is_strict};
 use super::{Planned, obstacle};
 use crate::JoinKind;
 use crate::sql::{Reference, null_keys};
@@ -41,8 +44,13 @@ impl Flattener<'_> {
             LogicalPlan::Projection(projection) => self.computed(&projection.expr, &projection.input, as_set),
             LogicalPlan::Filter(filter) => {
                 let (mut block, columns) = self.rows_of(&filter.input, as_set)?;
-                let predicate = substitute(&filter.predicate, filter.input.schema(), &columns)?;
-                block.predicates.extend(self.conditions(predicate));
+                let flatten = |expr: &Expr| substitute(expr, filter.input.schema(), &columns);
+                for condition in split_conjunction(&filter.predicate) {
+                    match self.compared(condition, &flatten) {
+                        Some(attached) => block.attached.push(attached?),
+                        None => block.predicates.extend(self.conditions(flatten(condition)?)),
+                    }
+                }
                 Ok((block, columns))
             }
             LogicalPlan::Join(join) => self.join(join),
@@ -80,7 +88,61 @@ impl Flattener<'_> {
         }
     }
 
+    /// A join to the groups of a subquery, which are on this side.
+    fn join_to_groups(&mut self, join: &Join, is_left: bool) -> Planned<Rows> {
+        let kind = match (join.join_type, is_left) {
+            _ if join.null_aware || join.null_equality == NullEquality::NullEqualsNull => {
+                return obstacle(NESTED);
+            }
+            (JoinType::Inner, _) => JoinKind::Inner,
+            (JoinType::Left, false) => JoinKind::Left,
+            (JoinType::LeftSemi, false) => JoinKind::Semi,
+            (JoinType::LeftAnti, false) => JoinKind::Anti,
+            _ => return obstacle(NESTED),
+        };
+        let (rows, groups) = if is_left { (&join.right, &join.left) } else { (&join.left, &join.right) };
+        let ((mut block, kept), (inner, summary, filled)) = (self.rows(rows)?, self.summarised(groups)?);
+        let both = if is_left { [&filled[..], &kept] } else { [&kept[..], &filled] }.concat();
+        let schema = join.left.schema().join(join.right.schema())?;
+        let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
+        let mut on = Vec::new();
+        for condition in keys.chain(join.filter.clone()) {
+            on.extend(self.conditions(substitute(&condition, &schema, &both)?));
+        }
+        let inside = inner.inputs();
+        let columns = match kind {
+            JoinKind::Inner => both,
+            JoinKind::Left => {
+                let keys = self.keys_of(&on, inside);
+                let filled = filled.into_iter().map(|it| null_if_unmatched(it, &keys));
+                kept.into_iter().map(Ok).chain(filled).try_collect()?
+            }
+            JoinKind::Semi | JoinKind::Anti => kept,
+        };
+        self.note_optional(kind, inside);
+        block.attached.push(Attached { kind, block: inner, on, summary: Some(summary) });
+        Ok((block, columns))
+    }
+
+    /// Those outside these inputs, and those inside.
+    fn keys_of<'a>(&self, on: &'a [Expr], inside: Inputs) -> Vec<(&'a Expr, &'a Expr)> {
+        let keys = on.iter().filter_map(equality).flat_map(|(a, b)| [(a, b), (b, a)]);
+        let keys = keys.filter(|(outer, inner)| {
+            self.scope.inputs_of(outer) & inside == 0 && self.scope.inputs_of(inner) & !inside == 0
+        });
+        keys.collect()
+    }
+
+    fn note_optional(&mut self, kind: JoinKind, inside: Inputs) {
+        for (input, facts) in &mut self.scope.inputs {
+            facts.optional |= kind == JoinKind::Left && inside >> input & 1 == 1;
+        }
+    }
+
     fn join(&mut self, join: &Join) -> Planned<Rows> {
+        if is_grouped(&join.left) || is_grouped(&join.right) {
+            return self.join_to_groups(join, !is_grouped(&join.right));
+        }
         let lists_keys = join.join_type == JoinType::Inner && is_distinct(&join.right);
         let as_set = lists_keys || matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti);
         let (left, right) = (self.side(join, &join.left, false)?, self.side(join, &join.right, as_set)?);
@@ -120,12 +182,7 @@ impl Flattener<'_> {
             block.predicates.extend(other.predicates.into_iter().chain(on));
             return Ok((block, both));
         }
-        let inside = other.inputs();
-        let keys = on.iter().filter_map(equality).flat_map(|(a, b)| [(a, b), (b, a)]);
-        let keys = keys.filter(|(outer, inner)| {
-            self.scope.inputs_of(outer) & inside == 0 && self.scope.inputs_of(inner) & !inside == 0
-        });
-        let filled = match (kind, keys.collect_vec()) {
+        let filled = match (kind, self.keys_of(&on, other.inputs())) {
             (JoinKind::Left, keys) => {
                 filled.into_iter().map(|it| null_if_unmatched(it, &keys)).try_collect()?
             }
@@ -143,12 +200,10 @@ impl Flattener<'_> {
 
     fn attached(&mut self, kind: JoinKind, mut block: Block, on: Vec<Expr>) -> Attached {
         let inside = block.inputs();
-        for (input, facts) in &mut self.scope.inputs {
-            facts.optional |= kind == JoinKind::Left && inside >> input & 1 == 1;
-        }
+        self.note_optional(kind, inside);
         let (own, on): (Vec<_>, _) = on.into_iter().partition(|it| self.scope.inputs_of(it) & !inside == 0);
         block.predicates.extend(own);
-        Attached { kind, block, on }
+        Attached { kind, block, on, summary: None }
     }
 
     /// A row that meets a list of distinct keys has at most one partner, whose columns equal its own keys.

@@ -60,6 +60,13 @@ pub fn sieve_of(
     tables.iter().copied().filter(|&other| other != input).find(is_sieve)
 }
 
+/// The largest table's rows, thinned by the filters of all.
+pub fn joined_rows(block: &Block, scope: &Scope) -> f64 {
+    let rows = |&input: &usize| scope.facts(input).table_rows().max(1.0);
+    let passing = block.tables.iter().map(|input| expected_rows(*input, scope) / rows(input));
+    block.tables.iter().map(rows).fold(0.0, f64::max) * passing.product::<f64>()
+}
+
 /// The first of them, if several are as large.
 pub fn largest(block: &Block, scope: &Scope) -> usize {
     let by_rows =

@@ -28,6 +28,8 @@ pub const GATHERED_ROWS: f64 = 300e3;
 /// is partitioned, if no more than the second.
 const GATHERED_SHARE: f64 = 0.02;
 const PARTITIONED_SHARE: f64 = 0.25;
+/// A side with several rows for each key is dear to index for one query, if it has so many and this share of the driver's.
+const DEAR_ROWS: (f64, f64) = (2e6, 1.0 / 16.0);
 /// The most rows that a worker is asked to index. A shuffle can spill them.
 const OWNED_ROWS: f64 = 64e6;
 
@@ -45,6 +47,14 @@ impl Chain {
         if let Some(link) = candidates.max_by_key(|link| link.right_rows as u64) {
             link.shape = Shape::Lookup(Source::Shuffled);
         }
+    }
+
+    /// Whether most of the work comes before its first round. The exact-only path would index only the rows that have partners.
+    pub fn is_dear_to_begin(&self, scope: &Scope) -> bool {
+        let dear = DEAR_ROWS.0.max(DEAR_ROWS.1 * scope.facts(self.driver).scanned_rows());
+        self.links.iter().any(|link| {
+            link.shape == Shape::Lookup(Source::Partitioned) && link.fans_out && link.right_rows > dear
+        })
     }
 }
 

@@ -469,6 +469,20 @@ FROM (SELECT id, g, SUM(amount) AS total, AVG(amount) AS mean, COUNT(*) AS n FRO
 SELECT LEAST(n, 12) AS n, COUNT(*) AS keys, SUM(total) AS total
 FROM (SELECT id, COUNT(*) AS n, SUM(amount) AS total FROM baskets GROUP BY id HAVING SUM(amount) > 3) t GROUP BY 1
 
+-- Percentiles of the keys' totals: each shard key; keys 1
+SELECT g, MEDIAN(total) AS median, QUANTILE_CONT(total, 0.9) AS "90th" FROM (SELECT id, g, SUM(amount) AS total FROM baskets GROUP BY id, g) t GROUP BY g
+
+-- Rows joined to their keys' totals, of which some are hot: for each (
+SELECT o.g, AVG(t.total) AS "mean total", SUM(COALESCE(t.total, 0) - o.cost) AS margin, AVG(t.mean) AS "mean of means", COUNT(*) AS count
+FROM orders o LEFT JOIN (SELECT id, SUM(amount) AS total, AVG(amount) AS mean FROM items GROUP BY id) t ON t.id = o.id GROUP BY o.g
+
+-- Rows above their own key's mean: for each (
+SELECT g, COUNT(*) AS count, SUM(amount) AS total FROM baskets a WHERE amount > (SELECT AVG(amount) FROM baskets b WHERE b.id = a.id) GROUP BY g
+
+-- A left join to groups that may pass a HAVING; keys 1
+SELECT a.alike, a.total, a.total - COALESCE(b.total, 0) AS difference FROM (SELECT alike, SUM(bell) AS total FROM ledger WHERE alike < 40 GROUP BY 1) a
+LEFT JOIN (SELECT alike, SUM(bell) AS total FROM skewed GROUP BY 1 HAVING COUNT(*) > 750) b ON a.alike = b.alike
+
 -- Rows above the mean; keys 1
 SELECT g, COUNT(*) AS count, SUM(claim) AS total FROM ledger WHERE claim > (SELECT AVG(claim) FROM ledger) GROUP BY g
 

@@ -10,10 +10,11 @@ use super::query::{Query, Sources, clause, equal_keys};
 
 pub fn draw(dice: &Dice) -> Query {
     let maker = Maker { dice, joins: RefCell::default() };
-    let sql = match dice.below(12) {
+    let sql = match dice.below(14) {
         0..2 => maker.over_rows(),
         2 => maker.by_key(),
         3 => maker.compared(),
+        4 | 5 => maker.beside_keys(),
         _ => maker.over_groups(),
     };
     Query { sql, joins: maker.joins.into_inner() }
@@ -203,6 +204,47 @@ impl Maker<'_> {
         });
         let key = self.dice.pick(&["q", "q", "LEAST(c, 5)"]);
         format!("SELECT {key}, {}, {} FROM ({keys}) g GROUP BY 1", self.aggregate(), self.aggregate())
+    }
+
+    /// Rows beside the sums of their own keys.
+    fn beside_keys(&self) -> String {
+        let (dice, aliases) = (self.dice, ["a".to_owned(), "b".to_owned()]);
+        let (a, b) = (Scope { dice, aliases: &aliases[..1] }, Scope { dice, aliases: &aliases[1..] });
+        let (ours, theirs) = (a.column(&["k", "id"]), b.column(&["k", "id"]));
+        let (table, inner) =
+            (dice.pick(&["big", "mid"]), format!("{} b WHERE {}", dice.pick(&["big", "mid"]), b.test()));
+        let (q, by) = if dice.one_in(3) { ("b.j", "1, 2") } else { ("1", "1") };
+        let having = format!("HAVING {} {} 3", b.exact_aggregate(), b.comparison());
+        let groups = format!(
+            "SELECT {theirs} AS p, {q} AS q, COUNT(*) AS c, SUM({}) AS s, {} AS t FROM {inner} GROUP BY {by} {}",
+            b.exact(),
+            b.exact_aggregate(),
+            dice.pick(&["", &having]),
+        );
+        let (key, plain) = (a.group_key(), a.aggregate());
+        let test = match dice.below(8) {
+            0 => format!("{ours} IN (SELECT {theirs} FROM {inner} GROUP BY 1 {having})"),
+            1 => format!("NOT EXISTS (SELECT 1 FROM ({groups}) g WHERE p = {ours} AND s > a.n)"),
+            2 => {
+                let value = dice.pick(&["AVG(b.n)", "SUM(b.price) - 9", "COUNT(*)"]);
+                format!("a.n {} (SELECT {value} FROM {inner} AND {theirs} = {ours})", a.comparison())
+            }
+            _ => {
+                let on = format!(
+                    "p = {ours}{}",
+                    dice.pick(&["", "", " AND c > 1", " AND s > a.n", " AND q = a.j"])
+                );
+                let from = dice.pick(&[
+                    format!("{table} a JOIN ({groups}) g ON {on}"),
+                    format!("{table} a LEFT JOIN ({groups}) g ON {on}"),
+                    format!("{table} a LEFT JOIN ({groups}) g ON {on} WHERE q = 1"),
+                    format!("({groups}) g, {table} a WHERE {on}"),
+                ]);
+                self.joins.borrow_mut().push(from.clone());
+                return format!("SELECT {key}, {plain}, {} FROM {from} GROUP BY 1", self.aggregate());
+            }
+        };
+        format!("SELECT {key}, {plain} FROM {table} a WHERE {test} GROUP BY 1")
     }
 
     fn compared(&self) -> String {

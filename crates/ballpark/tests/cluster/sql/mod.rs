@@ -12,7 +12,7 @@ use ballpark_referee::Oracle;
 use crate::exact_only::must_be_exact_only;
 use crate::harness::Harness;
 
-const FILES: [&str; 12] = [
+const FILES: [&str; 13] = [
     include_str!("aggregates.sql"),
     include_str!("floats.sql"),
     include_str!("found.sql"),
@@ -20,6 +20,7 @@ const FILES: [&str; 12] = [
     include_str!("inherited.sql"),
     include_str!("joins.sql"),
     include_str!("mistakes.sql"),
+    include_str!("nested.sql"),
     include_str!("numbers.sql"),
     include_str!("optimiser.sql"),
     include_str!("percentiles.sql"),

@@ -86,8 +86,9 @@ impl Context {
         // Quantities are NULL once the work is no longer wanted.
         (relation.context.stop)()?;
         // However certain the rows are that have been met, the others may be as large.
-        let error =
-            errors.into_iter().flatten().reduce(worse).flatten().filter(|error| error.stated > CERTAIN);
+        let has_all_rows = relation.is_complete() && !relation.is_picked;
+        let error = errors.into_iter().flatten().reduce(worse).flatten();
+        let error = error.filter(|error| has_all_rows || error.stated > CERTAIN);
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
         Ok(Answer { rows, bounds, error, groups, contenders: Vec::new(), sampled: None })
     }

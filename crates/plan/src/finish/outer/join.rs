@@ -10,10 +10,12 @@ use datafusion::logical_expr::{Join, JoinType};
 use itertools::Itertools;
 
 use super::aggregate::number_rows;
-use super::column::{Estimated, Kind};
+use super::column::{Column, Doubt, Estimated, Kind};
 use super::relation::{Key, Relation, Unseen};
 use super::room_for;
 use crate::online::{Planned, SUBQUERY, obstacle};
+
+const PICKED_PARTNER: Doubt = "estimates decide whether its row has a partner";
 
 /// What a join does with one of its inputs.
 struct Side<'a> {
@@ -98,6 +100,12 @@ pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
     both.picks.extend(picks.into_iter().map(|(pick, _)| (pick, pair_of.clone())));
     both.is_picked |= is_picked;
     let columns = [0..left.columns.len(), left.columns.len()..both.columns.len()];
+    // A row's partner may yet come or go, however large it is.
+    for side in (0..2).filter(|&side| is_kept[1 - side] && (is_picked || sides[side].relation.is_picked)) {
+        for column in both.columns[columns[side].clone()].iter_mut().filter(|it| it.estimated().is_some()) {
+            *column = Column::rough(column.values.clone(), PICKED_PARTNER);
+        }
+    }
     only.into_iter().for_each(|side| both.keep(&columns[side].clone().collect_vec()));
     Ok(both)
 }

@@ -4,6 +4,7 @@ use datafusion::logical_expr::Expr;
 use itertools::Itertools;
 
 use crate::JoinKind;
+use crate::online::by_key::ByKey;
 use crate::online::flatten::{Block, equality};
 use crate::online::scope::Scope;
 
@@ -51,7 +52,10 @@ pub fn edges(block: &Block, parent: usize, scope: &Scope) -> Vec<Edge> {
     let inner = block.tables.iter().filter(|&&child| child != parent);
     let left = block.attached.iter().filter_map(|attached| match &attached.block {
         Block { tables, attached: further, predicates }
-            if attached.kind == JoinKind::Left && further.is_empty() && predicates.is_empty() =>
+            if attached.kind == JoinKind::Left
+                && attached.summary.is_none()
+                && further.is_empty()
+                && predicates.is_empty() =>
         {
             edge(tables.iter().copied().exactly_one().ok()?, false, &attached.on)
         }
@@ -83,7 +87,8 @@ impl<'a> Needs<'a> {
         let conditions = blocks(block)
             .into_iter()
             .flat_map(|it| it.attached.iter().flat_map(|it| &it.on).chain(&it.predicates));
-        Self { expressions: conditions.chain(above).collect(), scope }
+        let summaries = blocks(block).into_iter().flat_map(|it| &it.attached).flat_map(|it| &it.summary);
+        Self { expressions: conditions.chain(summaries.flat_map(ByKey::reads)).chain(above).collect(), scope }
     }
 
     /// The names of an input's columns that are still read once these joins have been made.

@@ -13,8 +13,10 @@ use itertools::Itertools;
 
 use super::edges::{Edge, Needs, blocks, edges};
 use crate::Input;
+use crate::online::by_key::grouping_of;
 use crate::online::flatten::{Block, Flattener, equality, substitute};
 use crate::online::scope::{Inputs, Scope};
+use crate::online::summary::LEAST_KEYS;
 use crate::online::{Planned, obstacle, ranges};
 
 /// A smaller table is soon read, however it is laid out.
@@ -33,16 +35,31 @@ pub type Repeats<'a> = &'a dyn Fn(&str, &[&String]) -> bool;
 
 /// For each aggregate over a join of tables.
 pub fn wishes(plan: &LogicalPlan, inputs: &[Input], repeats: Repeats) -> Vec<ProjectionDefinition> {
-    let mut wishes = Vec::new();
+    let (mut wishes, mut inner) = (Vec::new(), Vec::new());
     _ = plan.apply_with_subqueries(|node| {
-        if let LogicalPlan::Aggregate(aggregate) = node
-            && let Ok((block, above, scope)) = flattened(&aggregate.input, &node.expressions(), inputs)
-        {
-            wishes.extend(of_block(&block, &above, &scope, repeats));
+        let LogicalPlan::Aggregate(aggregate) = node else { return Ok(TreeNodeRecursion::Continue) };
+        inner.extend(grouping_of(&aggregate.input).cloned());
+        if let Ok((block, above, scope)) = flattened(&aggregate.input, &node.expressions(), inputs) {
+            let together = kept_together(&above, inner.contains(aggregate), &scope);
+            wishes.extend(of_block(&block, (&above, together), &scope, repeats));
         }
         Ok(TreeNodeRecursion::Continue)
     });
     wishes
+}
+
+/// A column whose values are counted, or whose groups are aggregated again. A slice can do either for a shard key.
+fn kept_together<'a>(above: &'a [Expr], is_inner: bool, scope: &Scope) -> Option<&'a Expr> {
+    let wanted = |expr: &'a Expr| match expr {
+        Expr::AggregateFunction(call) if call.params.distinct && call.func.name() == "count" => {
+            call.params.args.first()
+        }
+        _ => is_inner.then_some(expr),
+    };
+    let values =
+        |key: &Expr| scope.stored(key).map_or(0.0, |(of, at)| scope.facts(of).table.distinct[at].count());
+    let keys = above.iter().filter_map(wanted).map(|key| scope.uncast(key));
+    keys.filter(|key| values(key) >= LEAST_KEYS).max_by(|a, b| values(a).total_cmp(&values(b)))
 }
 
 /// The projection that a SELECT of plain columns and left joins describes, with its columns in the order given.
@@ -74,7 +91,12 @@ fn flattened(rows: &LogicalPlan, above: &[Expr], inputs: &[Input]) -> Planned<(B
     Ok((block, above, scope))
 }
 
-fn of_block(whole: &Block, above: &[Expr], scope: &Scope, repeats: Repeats) -> Vec<ProjectionDefinition> {
+fn of_block(
+    whole: &Block,
+    (above, together): (&[Expr], Option<&Expr>),
+    scope: &Scope,
+    repeats: Repeats,
+) -> Vec<ProjectionDefinition> {
     let rows = |input: usize| scope.facts(input).table.rows();
     let is_prejoined = |edge: &Edge| {
         let (table, keys) = (&scope.facts(edge.child).table, edge.keys.iter().map(|key| &key.columns.1));
@@ -94,7 +116,10 @@ fn of_block(whole: &Block, above: &[Expr], scope: &Scope, repeats: Repeats) -> V
     }
     let (needs, mut filtered) = (Needs::of(whole, above, scope), scope.clone());
     ranges::narrow(&mut whole.clone(), &mut filtered);
-    let shard_keys = shard_keys(&trees, &needs);
+    let mut shard_keys = shard_keys(&trees, &needs);
+    if let (Some(first), Some(key)) = (trees.first(), together) {
+        shard_keys[0] = first.column(key, scope).or(shard_keys[0].take());
+    }
     let wish = |(tree, shard_key): (&Tree, Option<SourceColumn>)| {
         let columns = tree.inputs.iter().enumerate().flat_map(|(source, &input)| {
             let names = needs.columns(input, tree.joins.iter().map(|(_, edge)| edge));
