@@ -17,5 +17,6 @@ not be the exact answer. So it is answered first.
 | Found by | What was wrong |
 |---|---|
 | Reading | In `SUM(CASE WHEN key .. THEN total ELSE 0 END) / SUM(total)`, the two bounds cancelled. A share of 99% then allowed a hundredth of what an unseen row outside it could do. |
+| Reading | After a left join to groups that pass a `HAVING`, `COALESCE(total, 0)` took a group that had failed by luck for one with no rows. Such columns now have no interval. |
 | TPC-DS 9 | A counting subquery had no interval, and a CASE over it showed the wrong branch. |
 | The coverage table | Regressions were 10 to 28 times too wide. Summed about the middle of each column's ordinary values, they are 2 to 13 times. |
