@@ -186,6 +186,7 @@ impl Snapshot {
     pub(crate) fn publish(&mut self, publication: &Publication) {
         if let Some(staged) = self.tables.remove(&publication.staging) {
             self.append(&publication.table, staged.segments.iter().cloned().collect(), &staged.provenance);
+            self.restart_projections_of(&publication.staging);
         }
     }
 

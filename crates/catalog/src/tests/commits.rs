@@ -17,7 +17,10 @@ use tokio::sync::{Mutex, mpsc};
 use super::worker;
 use crate::log::embedded::Embedded;
 use crate::log::{Log, Tail};
-use crate::{Backend, Catalog, Change, Definition, HolderChange, Placed, Settings, Worker};
+use crate::{
+    Backend, Catalog, Change, Definition, HolderChange, Placed, ProjectionChange, ProjectionDefinition,
+    Publication, Settings, Worker, staging_name,
+};
 
 /// Workers 0 and 1 share a host. Workers 2 and 3 have their own.
 pub(super) async fn cluster() -> (TempDir, Catalog) {
@@ -67,6 +70,28 @@ pub(super) async fn refusal(catalog: &Catalog, change: Change) -> String {
 
 pub(super) async fn rows(catalog: &Catalog) -> u64 {
     catalog.latest().await.unwrap().tables["t"].rows()
+}
+
+/// Whoever lays the tables out takes every projection's sources to be there.
+#[tokio::test]
+async fn a_projection_of_a_staging_table_goes_with_it() {
+    let (_dir, catalog) = cluster().await;
+    let (table, staging) = (table(DataType::Int64), staging_name("t", "long"));
+    catalog.commit(Change::CreateTable(Definition { name: staging.clone(), ..table.clone() })).await.unwrap();
+    let definition = ProjectionDefinition {
+        table: staging.clone(),
+        joins: Vec::new(),
+        columns: vec![(0, "k".into())],
+        shard_key: None,
+        cluster_by: None,
+    };
+    let create = ProjectionChange::Create { name: "p".into(), definition, reason: None };
+    catalog.commit(Change::Projection(create)).await.unwrap();
+    let (load_id, new_files_only) = ("long".into(), false);
+    let publication =
+        Publication { staging, digest: 0, identity: 0, table, table_id: None, load_id, new_files_only };
+    catalog.commit(Change::Publish(publication)).await.unwrap();
+    assert!(catalog.known().projections.is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]
