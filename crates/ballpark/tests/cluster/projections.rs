@@ -74,6 +74,10 @@ fn until_current(harness: &Harness) -> Result<()> {
     eventually("it was built", || Ok(states(harness)? == ["current"]))
 }
 
+pub fn until_built(harness: &Harness) -> Result<()> {
+    eventually("all were built", || Ok(states(harness)?.iter().all(|state| state == "current")))
+}
+
 fn is_served(harness: &Harness, sql: &str) -> Result<bool> {
     Ok(Value::from(run(harness, &format!("EXPLAIN {sql}"))?.concat()).to_string().contains("from projection"))
 }

@@ -9,11 +9,13 @@ use std::time::Instant;
 use std::{env, fs, iter, thread};
 
 use anyhow::{Context, Result};
+use ballpark_referee::Oracle;
 use parking_lot::Mutex;
 
 use super::report::Report;
 use super::trial::Trial;
 use crate::harness::Harness;
+use crate::projections::until_built;
 
 const TABLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/coverage.md");
 const CASES: &str = include_str!("cases.sql");
@@ -152,12 +154,17 @@ fn load(harness: &Harness, heading: &str, rows: &str) -> Result<()> {
     let (heading, loads) = heading.split_once(", ").unwrap_or((heading, "loads: 1"));
     let (table, flags) = heading.split_once(' ').unwrap_or((heading, ""));
     let (manner, count) = loads.split_once(": ").context("a number of loads")?;
+    let (rows, projection) = rows.split_once(";\n").map_or((rows, None), |(rows, sql)| (rows, Some(sql)));
     let export = |load: u32| harness.export("rows.parquet", &rows.replace("$load", &load.to_string()));
     let files = (0..count.parse()?).map(export).collect::<Result<Vec<_>>>()?;
     let load = |at: usize| harness.load_files(table, &files[at..=at], flags);
     if manner == "loads at once" {
-        on_threads(files.len(), load)
-    } else {
-        (0..files.len()).try_for_each(load)
+        return on_threads(files.len(), load);
     }
+    load(0)?;
+    if let Some(sql) = projection {
+        harness.client().answer(sql)?;
+    }
+    (1..files.len()).try_for_each(load)?;
+    until_built(harness)
 }

@@ -493,6 +493,16 @@ SELECT g, COUNT(*) AS count, AVG(price) AS mean FROM ledger a WHERE price > (SEL
 SELECT g, CORR(follower, bell) AS correlation, CORR(noise, bell) AS "of none", COVAR_POP(claim, bell) AS "Pareto covariance", REGR_SLOPE(follower, bell) AS slope,
   REGR_INTERCEPT(follower, bell) AS intercept FROM ledger GROUP BY g
 
+-- A projection of sorted rows, with outliers in hot partners: from projection
+SELECT g, AVG(paid - excess) AS margin, SUM(paid * cover) AS product, COUNT(*) AS count
+FROM claims c JOIN policies p ON p.id = c.policy WHERE day >= DATE '2026-01-20' GROUP BY g
+
+-- A projection's rows that have no partner: from projection
+SELECT SUM(CASE WHEN cover IS NULL THEN paid ELSE 0 END) AS uncovered, AVG(excess) AS mean FROM claims c LEFT JOIN policies p ON p.id = c.policy
+
+-- A projection that follows a trickle of unalike loads: from projection
+SELECT SUM(premium) AS total, AVG(premium + excess) AS mean, COUNT(*) AS count FROM renewals r JOIN policies p ON p.id = r.policy
+
 -- Paced, and usable after a small first round; paced
 SELECT AVG(amount) AS mean, SUM(amount) AS total FROM plenty
 

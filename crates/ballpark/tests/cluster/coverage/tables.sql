@@ -1,5 +1,6 @@
 -- After the macros, each paragraph is a table: its name, the flags of its load and how many loads it takes, in turn or
 -- at once, then a DuckDB query for the rows of load number $load. Nothing here depends on DuckDB's random().
+-- After a semicolon may come a projection, which is created after the first load.
 
 -- Macros
 CREATE MACRO uniform(i, salt) AS ((hash(hash(i * 101 + salt)) >> 11) + 0.5) / 9007199254740992.0::DOUBLE;
@@ -287,6 +288,21 @@ SELECT i AS id, i * 7 + 1 AS ref FROM range(480000) r(i)
 
 -- crowd --shard-key id
 SELECT i AS id, pick(i, 1, 400) AS alike, alike % 2 AS region, 100 * pick(i, 2, 2) AS bell FROM range(2000000) r(i)
+
+-- policies --shard-key id
+SELECT i AS id, zipf(i, 0, 40) AS g, pareto(i, 1, 1.5) AS cover, IF(uniform(i, 2) < 0.0002, 1e5, 10 + normal(i, 3)) AS excess
+FROM range(50000) r(i)
+
+-- claims --shard-key id --time-column day
+SELECT i AS id, DATE '2026-01-01' + (i // 4000)::INTEGER AS day, zipf(i, 4, 60000) - 1 AS policy, i / 4000 + exp(normal(i, 5)) AS paid
+FROM range(400000) r(i);
+CREATE PROJECTION covered WITH (cluster_by = day) AS
+SELECT c.day, c.paid, p.g, p.cover, p.excess FROM claims c LEFT JOIN policies p ON p.id = c.policy
+
+-- renewals --shard-key id, loads: 40
+SELECT 9000 * $load + i AS id, 1200 * $load + pick(id, 1, 1200) AS policy, pareto($load, 2, 1.5) * (1 + uniform(id, 3) / 10) AS premium
+FROM range(IF($load % 2 = 0, 8192, 32)) r(i);
+CREATE PROJECTION renewed AS SELECT r.premium, p.g, p.excess FROM renewals r LEFT JOIN policies p ON p.id = r.policy
 
 -- plenty --shard-key k
 SELECT IF(uniform(i, 0) < 0.02, zipf(i, 1, 30), i // 3) AS k, zipf(i, 2, 40) AS g,

@@ -2,10 +2,12 @@
 //!
 //! A *world* is a cluster, three tables and 260 queries, all fixed by one seed. `WORLDS=100..600` runs
 //! other worlds than the usual few, and `SQL='SELECT ...'` asks that instead, to narrow down a failure.
+//! In a *projected* world the tables have projections, most joins are ones that those have made, and the rows change.
 
 mod data;
 mod expression;
 mod nested;
+mod projections;
 mod query;
 
 use std::cell::RefCell;
@@ -23,6 +25,7 @@ use crate::partitioned::OTHER_SHAPES;
 
 const FLAT_QUERIES: usize = 200;
 const NESTED_QUERIES: usize = 60;
+const QUERIES_BETWEEN_CHANGES: usize = 25;
 /// Skewed keys can join to billions of rows, which DuckDB would list one by one.
 const MOST_JOINED_ROWS: u64 = 1_000_000;
 
@@ -35,11 +38,15 @@ const LEAST_SEEDS: u32 = 5;
 const MOST_SEEDS: u32 = 60;
 
 /// A seeded source of choices that can be used twice in one expression.
-struct Dice(RefCell<StdRng>);
+struct Dice {
+    random: RefCell<StdRng>,
+    /// Most joins are then of a row to its one partner.
+    is_projected: bool,
+}
 
 impl Dice {
     fn below(&self, n: usize) -> usize {
-        self.0.borrow_mut().random_range(0..n)
+        self.random.borrow_mut().random_range(0..n)
     }
 
     fn one_in(&self, n: usize) -> bool {
@@ -56,6 +63,8 @@ struct Tally {
     equal: usize,
     /// Of the equal ones, those that showed an estimate on the way.
     estimated: usize,
+    /// And those that read a projection.
+    projected: usize,
     failed: usize,
     /// Those that DuckDB itself could not answer.
     unjudged: usize,
@@ -63,24 +72,38 @@ struct Tally {
 
 #[test]
 fn random_queries_equal_duckdb() -> Result<()> {
-    let worlds = env::var("WORLDS").unwrap_or("0..4".into());
-    let (first, end) = worlds.split_once("..").context("write WORLDS as FIRST..END")?;
-    let mut tally = Tally::default();
-    for seed in first.parse()?..end.parse()? {
-        explore(seed, &mut tally).with_context(|| format!("in world {seed}"))?;
-        println!("after world {seed}: {tally:?}");
-    }
-    ensure!(tally.failed == 0 && tally.unjudged <= tally.equal / 1000, "{tally:?}");
+    explore_all("0..4", false).map(drop)
+}
+
+#[test]
+fn random_queries_of_projections_equal_duckdb() -> Result<()> {
+    let tally = explore_all("0..1", true)?;
+    ensure!(env::var("SQL").is_ok() || tally.projected > tally.equal / 4, "{tally:?}");
     Ok(())
 }
 
-fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
-    let dice = Dice(StdRng::seed_from_u64(seed).into());
+fn explore_all(usual_worlds: &str, is_projected: bool) -> Result<Tally> {
+    let worlds = env::var("WORLDS").unwrap_or(usual_worlds.into());
+    let (first, end) = worlds.split_once("..").context("write WORLDS as FIRST..END")?;
+    let mut tally = Tally::default();
+    for seed in first.parse()?..end.parse()? {
+        explore(seed, is_projected, &mut tally).with_context(|| format!("in world {seed}"))?;
+        println!("after world {seed}: {tally:?}");
+    }
+    ensure!(tally.failed == 0 && tally.unjudged <= tally.equal / 1000, "{tally:?}");
+    Ok(tally)
+}
+
+fn explore(seed: u64, is_projected: bool, tally: &mut Tally) -> Result<()> {
+    let dice = Dice { random: StdRng::seed_from_u64(seed).into(), is_projected };
     let (workers, partitions) = (dice.pick(&[2, 3, 4]), dice.pick(&[8, 32]));
     let harness = Harness::start(&format!("--workers {workers} --copies 2 --partitions {partitions}"))?;
     // With this optimiser DuckDB 2.0.1 is itself wrong about once in 20,000 of these queries.
     harness.duckdb.execute("SET threads = 1; SET disabled_optimizers = 'statistics_propagation'")?;
     data::load(&harness, &dice)?;
+    if is_projected {
+        projections::create(&harness, &dice)?;
+    }
     let queries = match env::var("SQL") {
         Ok(sql) => sql.split(';').map(String::from).collect(),
         Err(_) => {
@@ -89,7 +112,10 @@ fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
             flat.chain(nested).collect::<Result<Vec<_>>>()?
         }
     };
-    for sql in queries {
+    for (number, sql) in (1..).zip(queries) {
+        if is_projected && number % QUERIES_BETWEEN_CHANGES == 0 {
+            projections::change(&harness, &dice)?;
+        }
         let seed = dice.below(1 << 30);
         // Tables as small as these would seldom be partitioned.
         let without = if seed.is_multiple_of(3) { &OTHER_SHAPES[..] } else { &[] };
@@ -107,6 +133,8 @@ fn explore(seed: u64, tally: &mut Tally) -> Result<()> {
             Ok(estimated) => {
                 tally.equal += 1;
                 tally.estimated += usize::from(estimated);
+                tally.projected +=
+                    usize::from(is_projected && explain(&harness, &sql).contains("from projection"));
             }
             Err(error) if error.is::<DuckDbError>() => {
                 tally.unjudged += 1;

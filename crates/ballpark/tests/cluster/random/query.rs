@@ -6,6 +6,7 @@ use std::slice;
 use super::Dice;
 use super::data::TABLES;
 use super::expression::Scope;
+use super::projections::REFERENCES;
 
 pub struct Query {
     pub sql: String,
@@ -101,7 +102,10 @@ impl Sources {
 
     fn join(&mut self, dice: &Dice, alias: &str, commas: bool) {
         let (table, partner, new) = (dice.pick(&TABLES), dice.pick(&self.aliases), alias.to_owned());
-        let keys = equal_keys(dice, &partner, alias);
+        let (table, keys) = match (dice.is_projected && !dice.one_in(4)).then(|| dice.pick(&REFERENCES)) {
+            Some((key, table)) => (table, format!("{partner}.{key} = {alias}.id")),
+            None => (table, equal_keys(dice, &partner, alias)),
+        };
         let joined = format!("{} LEFT JOIN {table} {alias} ON {keys}", self.unfiltered);
         self.joins.push(joined.clone());
         let source = self.reference(dice, table, alias);
