@@ -7,7 +7,8 @@ replayed into DuckDB, in the order of their snapshots, and it is asked what the 
 
 import random
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime
 
@@ -20,8 +21,12 @@ PLAYS, SESSIONS, LISTENERS, TRACKS = 1_200_000, 400_000, 400_000, 5000
 
 
 def _partner(count: int) -> str:
-    """The first load has four keys in five. Later loads draw any, and so fill gaps and make duplicates."""
-    return f"CASE WHEN $opening THEN i + i // 4 ELSE floor({count} * pow(u(i, 0), 2)) END"
+    """The first load has four keys in five. Later loads draw any, and so fill gaps and make duplicates.
+
+    If keys must be unique, they fill the gaps in turn.
+    """
+    later = f"WHEN $unique THEN 5 * ($filled + i) + 4 ELSE floor({count} * pow(u(i, 0), 2))"
+    return f"CASE WHEN $opening THEN i + i // 4 {later} END"
 
 
 # A robot's one session has an eighth of the plays, and one postcode is common among both plays and listeners.
@@ -145,10 +150,9 @@ QUESTIONS = {
 
 
 class Music:
-    questions = QUESTIONS
-
-    def __init__(self, seed: int, record: Recorder) -> None:
-        self._seed, self._record = seed, record
+    def __init__(self, seed: int, record: Recorder, shapes: Iterable[str] = QUESTIONS, unique: bool = False) -> None:
+        self.questions = {shape: QUESTIONS[shape] for shape in shapes}
+        self._seed, self._record, self._unique, self._filled = seed, record, unique, Counter()
         self._duckdb = duckdb.connect(config={"threads": 4})
         self._lock = threading.Lock()
         self._batches: list[Batch] = []
@@ -203,6 +207,8 @@ class Music:
             (stamp,) = run(f"SELECT md5('music/{self._seed}/{number}')").fetchone()
             run(uniform(self._seed, number))
             columns = COLUMNS[table].replace("$stamp", f"'{stamp}'").replace("$opening", str(opening))
+            columns = columns.replace("$unique", str(self._unique)).replace("$filled", str(self._filled[table]))
+            self._filled[table] += 0 if opening else rows
             made = self._duckdb.sql(f"SELECT {number} AS batch, {columns} FROM range({rows}) r(i)").to_arrow_table()
             stamp = stamp if table == "plays" else None
             self._batches.append(Batch(number, table, LAYOUTS[table], rows, stamp, arrow_stream(made), {}))

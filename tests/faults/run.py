@@ -26,6 +26,7 @@ import cut_off
 import old_catalog
 import overload
 import pile_ups
+import projections
 import record
 import rush
 import storm
@@ -58,6 +59,7 @@ SCENARIOS = {
     "cut_off_embedded": partial(cut_off.run, catalog="embedded"),
     "clocks": clocks.run,
     "corrections": corrections.run,
+    "projections": projections.run,
     "cancels": cancels.run,
     "after_cancels": cancels.aftermath,
     "overload": overload.run,

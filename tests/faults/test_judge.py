@@ -724,6 +724,16 @@ def corrections_stall(history):
     append(history, "corrections_stalled", done={})
 
 
+@caught_by("projections_get_built")
+def a_build_stalls(history):
+    append(history, "projections_awaited", states={"wide": "building: 40%"}, are_built=False, seconds=60, reads=0)
+
+
+@caught_by("projections_give_back_their_disk")
+def a_dropped_projection_stays_on_the_disks(history):
+    append(history, "disks_measured", listed=10 << 20, found=11 << 20, seconds=120)
+
+
 @functools.cache
 def original(scenario: str) -> tuple[bytes, list]:
     events = record.read(RECORDS / scenario / "record.jsonl.gz")
