@@ -4,7 +4,7 @@ use arrow::array::{Array, AsArray, Int64Array};
 use arrow::compute::{max, min};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 
-use crate::format::stored_integers;
+use crate::format::{PAGE_VALUES, stored_integers};
 use crate::position::hash_values;
 use crate::{Bulk, ColumnStats, DistinctSketch};
 
@@ -31,7 +31,8 @@ pub(super) fn describe(values: &dyn Array, nulls: u64, bulk: Option<Bulk>, bytes
         sketch,
         longest_text: values.as_string_view_opt().and_then(|texts| texts.lengths().max()).unwrap_or(0),
         bulk,
-        value_bytes: bytes as f32 / values.len() as f32,
+        // A few values take a whole page, as many more would.
+        value_bytes: bytes as f32 / values.len().next_multiple_of(PAGE_VALUES) as f32,
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) use ahead::Ahead;
 pub(crate) use column::{Column, Encoding, Outliers, stored_integers};
 pub(crate) use line::Line;
 pub(crate) use needs::{Need, fetch};
-pub(crate) use numbers::{Decoded, Numbers};
+pub(crate) use numbers::{Decoded, Numbers, PAGE_VALUES};
 pub(crate) use pages::Writer;
 pub(crate) use pinned::MOST_READ_TOGETHER;
 pub(crate) use runs::{Runs, repeat_runs};

@@ -26,7 +26,7 @@ use super::{Ahead, Line, Need, Selection, corrupt, fetch};
 use crate::paging::{Contents, NO_STOP};
 
 /// One block of the packer: 256 values.
-pub(super) const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
+pub(crate) const PAGE_VALUES: usize = BitPacker8x::BLOCK_LEN;
 /// A range no longer than this is read as a block of just this length, and the excess is dropped. That spares
 /// it a loop whose length the processor cannot predict.
 const BLOCK: usize = 16;

@@ -217,6 +217,14 @@ fn bands_follow_time_and_shuffle_each_key() {
     assert!((850..1150).contains(&early), "{early} of 2000 are in the band's first half");
 }
 
+/// The size of a projection is estimated from this, and one that looks too large is never built.
+#[test]
+fn a_key_with_few_values_is_not_taken_for_a_wide_one() {
+    let table = table(vec![integers((0..8000).map(|row| (row % 7) * (row % 7)))]);
+    let bytes = build(&table, KEYED, &[])[0].info().columns[KEY].value_bytes;
+    assert!(bytes < 2.0, "{bytes} bytes for a value of 6 bits");
+}
+
 #[test]
 fn rows_with_no_key_are_dealt_over_their_own_partition() {
     let table = table(vec![Arc::new(Int64Array::new_null(8000))]);
