@@ -108,9 +108,10 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
     spawn_blocking(move || store.put(id, &bytes)).await.map_err(Error::bug)?
 }
 
-/// Restores the tables named, or else all of them with the views, settings and saved queries. None of the tables may exist.
+/// Restores the tables named, or else all of them with the views, projections, settings and saved queries. None of the
+/// tables may exist.
 pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()> {
-    let Backup { mut tables, views, closed, access, .. } = read_list(dir)?;
+    let Backup { mut tables, views, projections, closed, access, .. } = read_list(dir)?;
     if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
@@ -172,7 +173,18 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
                 .await?;
         }
     }
-    if names.is_empty() { restore_views(client, views).await } else { Ok(()) }
+    if !names.is_empty() {
+        return Ok(());
+    }
+    for (name, rest) in projections {
+        match client.execute(format!("CREATE PROJECTION IF NOT EXISTS {} {rest}", quoted(&name))).await {
+            Err(error) if !error.is_transient() => {
+                eprintln!("warning: the projection {name} is not restored: {error}")
+            }
+            made => made?,
+        }
+    }
+    restore_views(client, views).await
 }
 
 /// A view can be made only after those that it reads, so each round makes the ones that can be made.

@@ -177,6 +177,18 @@ fn losing_every_copy_of_a_projection_costs_only_time() -> Result<()> {
 }
 
 #[test]
+fn an_admins_projection_is_built_again_after_a_restore() -> Result<()> {
+    let (harness, tables) = (start("")?, ["orders", "accounts", "plans"]);
+    let folder = harness.path("backup").display().to_string();
+    run(&harness, CREATE)?;
+    harness.cluster.run(&["backup", &folder])?;
+    tables.iter().try_for_each(|table| run(&harness, &format!("DROP TABLE {table}")).map(drop))?;
+    ensure!(states(&harness)?.is_empty(), "it has outlived its tables");
+    harness.cluster.run(&["restore", &folder])?;
+    check_all(&harness)
+}
+
+#[test]
 fn what_cannot_be_a_projection_is_refused_and_none_can_be_named_as_a_table() -> Result<()> {
     let harness = start("")?;
     run(&harness, CREATE)?;

@@ -19,6 +19,8 @@ pub struct Backup {
     pub snapshot: u64,
     pub tables: Vec<BackedUpTable>,
     pub views: BTreeMap<String, String>,
+    /// Those that an admin created, each as what follows its name in CREATE PROJECTION. They are built again.
+    pub projections: BTreeMap<String, String>,
     /// The readers of each table and view that not everybody may read.
     pub closed: BTreeMap<String, BTreeSet<String>>,
     /// All the grants, and everybody's settings and saved queries.
@@ -38,7 +40,7 @@ pub struct BackedUpTable {
 }
 
 impl Backup {
-    pub const FORMAT: u32 = 7;
+    pub const FORMAT: u32 = 8;
 }
 
 impl BackedUpTable {
@@ -64,7 +66,11 @@ impl Coordinator {
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
         let names = snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staging(name));
         let readers = names.map(|name| (name.clone(), snapshot.access.readers_of(name).clone()));
+        let created = snapshot.projections.values().filter(|it| it.reason.is_none());
         Ok(Backup {
+            projections: created
+                .map(|it| (it.name.clone(), ballpark_plan::spelled(&it.definition)))
+                .collect(),
             closed: readers.filter(|(_, readers)| !readers.contains(PUBLIC)).collect(),
             format: Backup::FORMAT,
             cluster,
