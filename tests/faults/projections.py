@@ -1,7 +1,7 @@
 """Projections under faults: they are built, kept up with a trickle into all four tables, lost and dropped.
 
-One stands throughout, and is read by most questions. Another is made anew just before each fault, so that the fault meets its
-build. The cluster makes more by itself. Later loads bring the partners that earlier rows have lacked.
+One stands throughout, and is read by most questions. Another is made anew just before each fault, so that the fault
+meets its build. The cluster makes more by itself. Later loads bring the partners that earlier rows have lacked.
 """
 
 import itertools
@@ -19,7 +19,8 @@ from storm import HISTORY, REPAIR, Storm
 THINK = 2
 SERVED = ["aligned", "aligned_left", "cached", "four_tables"]
 PROJECTIONS = {
-    "standing": f"""WITH (cluster_by = played) AS SELECT played, country, royalty, seconds, device, fee, genre, rate, age, credit
+    "standing": f"""WITH (cluster_by = played)
+        AS SELECT played, country, royalty, seconds, device, fee, genre, rate, age, credit
         FROM plays p LEFT JOIN {SESSION} LEFT JOIN {TRACK} LEFT JOIN listeners l ON l.listener = s.listener""",
     "passing": f"AS SELECT track, royalty, fee FROM plays p LEFT JOIN {SESSION}",
 }
