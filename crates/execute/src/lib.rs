@@ -12,6 +12,7 @@ mod lineage;
 mod lookup;
 mod numbers;
 pub mod partitioned;
+mod pilot;
 mod prefetch;
 mod program;
 mod sample;

@@ -24,6 +24,7 @@ mod write;
 pub use dialect::{Extreme, aggregate_functions, scalar_functions};
 pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Largest, Sampled, Stop};
 pub use nested::{Block, Found, NestedPlan};
+pub use online::{Observation, Pilot, PilotScan};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
 pub use sql::{

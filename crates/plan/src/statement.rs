@@ -11,7 +11,7 @@ use datafusion::logical_expr::{LogicalPlan, TableScan};
 use crate::nested::{Part, TOO_MANY_GROUPS};
 use crate::online::Domain;
 use crate::sql::Reference;
-use crate::{Finish, Input, NestedPlan, Recipe};
+use crate::{Finish, Input, NestedPlan, Pilot, Recipe};
 
 #[derive(Clone, Debug)]
 #[expect(clippy::large_enum_variant, reason = "there is one for each query")]
@@ -35,6 +35,8 @@ pub enum Statement {
     Write(Box<crate::Write>),
     /// GRANT, REVOKE and ALTER USER.
     Access(AccessChange),
+    /// EXPLAIN of a plan that has a pilot, and so may yet change.
+    ExplainPiloted(Box<OnlinePlan>),
     ExplainAnalyze(Box<Statement>),
 }
 
@@ -77,6 +79,8 @@ pub struct OnlinePlan {
     pub segments: Vec<Selection>,
     /// Those that it reads in the place of tables.
     pub projections: Vec<Arc<Projection>>,
+    /// What should be measured, so that a better plan can take its place.
+    pub pilot: Pilot,
     /// What a joined row can add to each measure.
     pub limits: Limits,
     pub finish: Finish,

@@ -54,6 +54,9 @@ impl Gateway {
             Statement::Nested(plan) => columns(&plan.schema(), &[], false),
             Statement::Exact(plan) => columns(&plan.schema, &[], false),
             Statement::Listing(rows) => columns(&rows.schema(), &[], false),
+            Statement::ExplainPiloted(_) => {
+                Schema::new(vec![Field::new("plan", DataType::Utf8, true)]).into()
+            }
             Statement::ExplainAnalyze(_) => {
                 Schema::new(vec![Field::new("analysis", DataType::Utf8, true)]).into()
             }

@@ -18,6 +18,7 @@ mod nested;
 mod node_protocol;
 mod operating;
 mod partitioned;
+mod pilot;
 mod power;
 mod projections;
 mod random;

@@ -44,6 +44,10 @@ impl Analysis {
         self.details.extend(costs.map(|line| format!("  {line}")));
     }
 
+    pub fn piloted(&mut self, effort: Effort) {
+        self.details.push(format!("measuring filters: {}", describe(effort)));
+    }
+
     pub fn gathered(&mut self, plan: &OnlinePlan, lookup: usize, effort: Effort) {
         let alias = &plan.recipe.inputs[plan.recipe.lookups[lookup].rows.driver()].alias;
         self.gathering += effort.cpu;

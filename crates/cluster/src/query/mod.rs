@@ -13,6 +13,7 @@ mod metrics;
 mod nested;
 mod online;
 mod pacing;
+mod pilot;
 mod planner;
 mod publisher;
 mod registry;

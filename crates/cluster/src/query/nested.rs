@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::admission::Admission;
 use super::analysis::Analysis;
-use super::online::{Online, USABLE};
+use super::online::USABLE;
 use super::publisher::{Feed, Publisher};
 use super::rounds::BEYOND_DOUBT;
 use super::route::Route;
@@ -114,7 +114,7 @@ impl Run {
                 _ => return Err(Error::bug("a block is not a query")),
             };
         }
-        match Online::new(self, &plan, analysis)?.converge().await? {
+        match self.estimate(&plan, analysis).await? {
             Ending::Exact(rows) => Ok(rows),
             Ending::Stopped => Err(Error::bug("a block stopped before its query")),
         }

@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use ballpark_catalog::{Projection, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_memory::OUT_OF_MEMORY;
-use ballpark_plan::{Asked, ExactPlan};
+use ballpark_plan::{Asked, ExactPlan, Statement};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Either};
 use tokio::sync::watch;
@@ -17,7 +17,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::analysis::Analysis;
 use super::nested::{Nested, Outer};
-use super::online::Online;
 use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
 use super::steer::SharedInterest;
@@ -66,7 +65,7 @@ impl Run {
             Query::Reads { reading: Reading::Nested(plan), .. } if !plan.doubts.is_empty() => {
                 self.publisher.notice(format!("The column {}.", plan.doubts.join(". The column ")));
             }
-            Query::Reads { .. } | Query::Writes(_) => {}
+            Query::Reads { .. } | Query::Explains(_) | Query::Writes(_) => {}
         }
         self.publisher.publish();
     }
@@ -97,6 +96,10 @@ impl Run {
                         ending = self.read_while(has_client, &reading, analyze) => ending.map(Some),
                         error = overdue => Err(error),
                     }
+                }
+                Query::Explains(plan) => {
+                    let plan = Arc::unwrap_or_clone(self.piloted(&plan, &mut Analysis::default()).await?);
+                    Ok(Some(Ending::Exact(lines("plan", Statement::Online(plan).explain()))))
                 }
                 Query::Writes(write) => Ok(Some(Ending::Exact(lines("result", [self.write(&write).await?])))),
             }
@@ -189,7 +192,7 @@ impl Run {
 
     async fn follow(&mut self, reading: &Reading, is_first: bool, analysis: &mut Analysis) -> Result<Ending> {
         match reading {
-            Reading::Online(plan) => Online::new(self, plan, analysis)?.converge().await,
+            Reading::Online(plan) => self.estimate(plan, analysis).await,
             Reading::Nested(plan) => Nested::new(self, plan, analysis).converge().await,
             Reading::Exact(plan) => {
                 analysis.exact_only(plan);

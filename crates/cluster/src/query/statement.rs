@@ -12,7 +12,12 @@ use crate::{Caller, Coordinator, Role};
 
 pub(super) enum Query {
     Answered(RecordBatch),
-    Reads { reading: Reading, analyze: bool },
+    Reads {
+        reading: Reading,
+        analyze: bool,
+    },
+    /// The plan that its pilot leads to.
+    Explains(Arc<OnlinePlan>),
     Writes(Box<Write>),
 }
 
@@ -46,6 +51,7 @@ impl Query {
     pub fn schema(&self) -> SchemaRef {
         match self {
             Self::Answered(rows) => rows.schema(),
+            Self::Explains(_) => lines("plan", []).schema(),
             Self::Writes(_) => lines("result", []).schema(),
             Self::Reads { analyze: true, .. } => lines("analysis", []).schema(),
             Self::Reads { reading: Reading::Online(plan), .. } => plan.schema.clone(),
@@ -65,7 +71,7 @@ impl Query {
 
     pub fn aliases(&self) -> Vec<String> {
         let inputs = match self {
-            Self::Answered(_) | Self::Writes(_) => return Vec::new(),
+            Self::Answered(_) | Self::Explains(_) | Self::Writes(_) => return Vec::new(),
             Self::Reads { reading: Reading::Online(plan), .. } => &plan.recipe.inputs,
             Self::Reads { reading: Reading::Nested(plan), .. } => &plan.inputs,
             Self::Reads { reading: Reading::Exact(plan), .. } => &plan.inputs,
@@ -90,6 +96,7 @@ impl Coordinator {
             Statement::Exact(plan) => {
                 return Ok(Query::Reads { reading: Reading::Exact(Box::new(plan)), analyze });
             }
+            Statement::ExplainPiloted(plan) => return Ok(Query::Explains(plan.into())),
             Statement::Listing(rows) if !analyze => return Ok(Query::Answered(rows)),
             Statement::Write(write) if !analyze => {
                 return super::write::authorize(&write, caller).map(|()| Query::Writes(write));

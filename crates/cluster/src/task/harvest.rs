@@ -168,7 +168,9 @@ impl Harvest {
         let Self { pool, crop } = self;
         let crop = Arc::into_inner(crop).ok_or_else(|| Error::bug("a merge is still running"))?.into_inner();
         match stage.job {
-            Job::Gather { .. } | Job::Index(_) | Job::Split(_) => Ok(Output::Pieces(crop.pieces)),
+            Job::Pilot(_) | Job::Gather { .. } | Job::Index(_) | Job::Split(_) => {
+                Ok(Output::Pieces(crop.pieces))
+            }
             Job::Shuffle(_) => {
                 let counts = vec![crop.totals.counts().to_vec()];
                 Ok(Output::Shuffled(None, Box::new(Findings { counts, ..crop.findings })))

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use ballpark_estimate::Sampling;
 use ballpark_execute::{Extent, Partial};
-use ballpark_plan::{Recipe, Source};
+use ballpark_plan::{PilotScan, Recipe, Source};
 use ballpark_transport::Request;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,7 @@ pub struct Stage {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
+    Pilot(Vec<PilotScan>),
     Gather {
         lookup: usize,
         partitions: u32,
@@ -69,6 +70,7 @@ impl Job {
     /// The lookups that must be at hand.
     pub fn lookups<'a>(&self, recipe: &'a Recipe) -> impl Iterator<Item = usize> + use<'a> {
         let lookups = match self {
+            Self::Pilot(_) => Vec::new(),
             Self::Gather { lookup, .. } => recipe.lookups_under(*lookup),
             Self::Index(range) | Self::Split(range) => recipe.lookups_under(range.lookup),
             _ => (0..recipe.lookups.len()).collect(),
@@ -79,6 +81,7 @@ impl Job {
     /// The inputs that are read partition by partition, the driver first.
     pub fn inputs(&self, recipe: &Recipe) -> Vec<usize> {
         match self {
+            Self::Pilot(scans) => scans.iter().map(|scan| scan.rows.driver()).collect(),
             Self::Gather { lookup, .. } => recipe.lookups[*lookup].rows.aligned_inputs(),
             Self::Index(range) | Self::Split(range) => recipe.lookups[range.lookup].rows.aligned_inputs(),
             Self::Rounds { .. } => recipe.rows.aligned_inputs(),

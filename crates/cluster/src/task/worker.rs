@@ -215,6 +215,11 @@ async fn compute(
     let work = move || {
         let (began, stop) = (thread_time()?, &|| lease.check());
         let output = match job {
+            Job::Pilot(scans) => {
+                let found = scans.iter().map(|scan| program.observe(scan, &which, &segments, stop));
+                let found = postcard::to_stdvec(&found.collect::<Result<Vec<_>>>()?).map_err(Error::bug)?;
+                Output::Pieces(vec![found.into()])
+            }
             Job::Gather { lookup, partitions } => {
                 Output::Pieces(vec![program.gather(lookup, partitions, &which, &segments, stop)?])
             }

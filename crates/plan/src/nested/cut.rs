@@ -19,7 +19,7 @@ use crate::dialect::arithmetic;
 use crate::finish::MOST_GROUPS;
 use crate::online::{Obstacle, Planned, obstacle};
 use crate::sql::{Reference, Typed};
-use crate::{ExactPlan, OnlinePlan, Source};
+use crate::{ExactPlan, Source};
 
 pub const TOO_MANY_GROUPS: &str = "it goes on from more groups than can be estimated";
 
@@ -86,21 +86,11 @@ pub fn blocks(query: &Typed, avoided: &[Source]) -> Planned<(LogicalPlan, Vec<Bl
         cutter.narrow(&query.with(outer.clone()).outer()?)?;
     }
     let blocks = cutter.blocks.into_iter().map(|(_, mut block, is_pooled)| {
-        prepare(Arc::make_mut(&mut block.plan), is_pooled);
+        Arc::make_mut(&mut block.plan).make_a_block(is_pooled);
         block.deferred.iter_mut().for_each(|deferred| deferred.is_pooled = is_pooled);
         block
     });
     Ok((outer, blocks.collect(), cutter.obstacle))
-}
-
-/// A group that lies within one key is certain once it is met. But a sum over such groups must allow for the others,
-/// so in a block that `is_pooled` they are scaled up like any.
-pub fn prepare(plan: &mut OnlinePlan, is_pooled: bool) {
-    plan.recipe.keeps_replicates = true;
-    if is_pooled {
-        plan.key_of_a_group = None;
-        plan.recipe.sizings.iter_mut().for_each(|sizing| sizing.units.are_groups = false);
-    }
 }
 
 /// What is done with a step's rows.

@@ -26,7 +26,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::cut::{columns, largest_table, named_as, prepare};
+use super::cut::{columns, largest_table, named_as};
 use crate::online::{Decorrelated, Planned, constants, is_float};
 use crate::sql::Typed;
 use crate::{ExactPlan, Input, OnlinePlan, Source, Statement};
@@ -92,7 +92,7 @@ impl Deferred {
         if let Ok(written) = written
             && let Ok(Ok(mut plan)) = block.part(written)?.0.online(avoided)
         {
-            prepare(&mut plan, self.is_pooled);
+            plan.make_a_block(self.is_pooled);
             return Ok(Statement::Online(plan));
         }
         block.exact("its subquery has too many rows").map(Statement::Exact)

@@ -12,7 +12,7 @@ use super::flatten::{Attached, Block, NESTED, equality};
 use super::fold::Fold;
 use super::ranges::expected_rows;
 use super::scope::{Inputs, Scope};
-use super::sizes::{as_key, keys_of, largest, partners, sieve_of};
+use super::sizes::{are_unique_in, as_key, keys_of, largest, partners, satellites_of};
 use super::source::{CACHED_ROWS, GATHERED_ROWS};
 use super::summary::Summary;
 use super::{Planned, obstacle};
@@ -24,6 +24,10 @@ pub struct Chain {
     /// Of the driver's rows, before any link.
     pub fold: Option<Fold>,
     pub links: Vec<Link>,
+    /// Of the rows that all its links have made, if it is a lookup's.
+    pub last_fold: Option<Fold>,
+    /// How many rows it is likely to yield, folds aside.
+    pub rows: f64,
     /// Columns that, in every joined row, are NULL or equal to the driver's shard key.
     pub shard_keys: Vec<Expr>,
 }
@@ -63,7 +67,8 @@ impl Chain {
         let Block { mut tables, mut attached, mut predicates } = block;
         tables.retain(|&input| input != driver);
         let shard_keys = scope.facts(driver).shard_key().cloned().into_iter().collect();
-        let mut chain = Self { driver, fold: None, links: Vec::new(), shard_keys };
+        let rows = expected_rows(driver, scope);
+        let mut chain = Self { driver, fold: None, links: Vec::new(), last_fold: None, rows, shard_keys };
         chain.learn_shard_keys(&predicates, scope);
         predicates.extend(
             tables
@@ -77,21 +82,20 @@ impl Chain {
             let reads = |exprs: &[Expr]| exprs.iter().fold(0, |inputs, expr| inputs | scope.inputs_of(expr));
             let ready = attached.iter().position(|it| reads(&it.on) & !(joined | it.block.inputs()) == 0);
             let candidates =
-                tables.iter().map(|&input| (chain.cost(input, joined, &predicates, scope), input));
+                tables.iter().map(|&input| (chain.cost(input, joined, (&tables, &predicates), scope), input));
             let best = candidates.min_by(|a, b| a.0.total_cmp(&b.0));
             // An attached block leaves about as many rows as it finds, so it waits for links that leave fewer.
             // But a summary must be aligned, and so come before any lookup that is partitioned.
             let is_due = ready.is_some_and(|at| attached[at].summary.is_some());
             let Attached { kind, block: right, mut on, summary } = match (best, ready) {
                 (Some((cost, input)), _) if ready.is_none() || cost < 1.5 && !is_due => {
-                    let sieve = sieve_of(input, joined, &tables, &predicates, scope);
-                    let mut right =
-                        Block { tables: [input].into_iter().chain(sieve).collect(), ..Block::default() };
+                    let satellites = satellites_of(input, joined, &tables, &predicates, scope);
+                    let mut right = Block { tables: [vec![input], satellites].concat(), ..Block::default() };
                     tables.retain(|other| !right.tables.contains(other));
                     let inside = right.inputs();
+                    chain.rows *= partners(input, joined, &predicates, scope);
                     let on = predicates.extract_if(.., |it| scope.inputs_of(it) & !(joined | inside) == 0);
-                    let (own, on) =
-                        on.partition(|it| sieve.is_some_and(|sieve| scope.inputs_of(it) >> sieve & 1 == 1));
+                    let (own, on) = on.partition(|it| scope.inputs_of(it) & !inside == 0);
                     right.predicates = own;
                     Attached { kind: JoinKind::Inner, block: right, on, summary: None }
                 }
@@ -131,11 +135,11 @@ impl Chain {
         });
         let right = Self::driven_by(aligned.unwrap_or_else(|| largest(&block, scope)), block, scope)?;
         let fans_out = right.links.iter().any(|link| link.fans_out)
-            || !keys.iter().any(|(_, key)| is_unique_in(right.driver, key, scope));
+            || !are_unique_in(right.driver, &keys.iter().map(|(_, key)| key).collect::<Vec<_>>(), scope);
         if aligned.is_some() && kind == JoinKind::Left {
             self.shard_keys.extend(right.shard_keys.iter().cloned());
         }
-        let right_rows = expected_rows(right.driver, scope);
+        let right_rows = right.rows;
         let mut link = Link {
             kind,
             left_fold: None,
@@ -155,12 +159,26 @@ impl Chain {
     }
 
     /// Its [`partners`], with penalties for joins that should wait.
-    fn cost(&self, input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope) -> f64 {
+    fn cost(
+        &self,
+        input: usize,
+        joined: Inputs,
+        (tables, predicates): (&[usize], &[Expr]),
+        scope: &Scope,
+    ) -> f64 {
         let (facts, rows) = (scope.facts(input), expected_rows(input, scope));
         let partners = partners(input, joined, predicates, scope);
         let is_cached = facts.table_rows() <= CACHED_ROWS && partners < 1.5;
+        let is_its_planet = |&other: &usize| {
+            other != input
+                && !keys_of(other, joined, predicates, scope).is_empty()
+                && satellites_of(other, joined, tables, predicates, scope).contains(&input)
+        };
         if keys_of(input, joined, predicates, scope).is_empty() {
             1e18 * (1.0 + partners)
+        } else if partners >= 1.5 && tables.iter().any(is_its_planet) {
+            // It multiplies the rows now, and will not if it comes with that table.
+            1e12 * partners
         } else if rows > GATHERED_ROWS
             && !is_cached
             && !facts.shard_key().is_some_and(|key| self.is_shard_key(key, scope))

@@ -26,6 +26,7 @@ fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<St
         lines.push(format!("  keep a range of {}{source}", facts.columns[*column]));
     }
     lines.extend(facts.predicates.iter().map(|predicate| format!("  keep {}", predicate.human_display())));
+    lines.extend(facts.passing.map(|rows| format!("  measured: {} rows pass", rows.round() as u64)));
     lines.extend(chain.fold.iter().map(|fold| format!("  {}", folding(fold))));
     for link in &chain.links {
         lines.extend(link.left_fold.iter().map(folding));
@@ -47,6 +48,7 @@ fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<St
         lines.extend(inside.map(|line| format!("  {line}")));
         lines.extend(link.filters.iter().map(|filter| format!("keep {}", filter.human_display())));
     }
+    lines.extend(chain.last_fold.iter().map(folding));
     lines
 }
 

@@ -40,6 +40,8 @@ pub struct Facts {
     pub ranges: BTreeMap<usize, Range>,
     /// Its other predicates.
     pub predicates: Vec<Expr>,
+    /// How many rows pass all of those, if a pilot has measured it.
+    pub passing: Option<f64>,
     /// Those that meet every range, once they have been asked for.
     segments: OnceCell<Selection>,
     summaries: Vec<OnceCell<Summary>>,
@@ -99,6 +101,7 @@ impl Facts {
             stated: BTreeMap::new(),
             ranges: BTreeMap::new(),
             predicates: Vec::new(),
+            passing: None,
         }
     }
 
@@ -127,6 +130,7 @@ impl Facts {
 
     pub fn clear_ranges(&mut self) {
         self.ranges.clear();
+        self.passing = None;
         self.segments.take();
     }
 

@@ -58,14 +58,18 @@ pub fn driver(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<
 /// Folds each table that would bring several partners to a row.
 pub fn partners(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planned<()> {
     for at in 0..chain.links.len() {
-        let Link { kind, right, fans_out, summary, .. } = &chain.links[at];
-        if !fans_out || summary.is_some() || *kind == JoinKind::Left || !right.links.is_empty() {
+        let Link { kind, right, fans_out, shape, summary, .. } = &chain.links[at];
+        if !fans_out
+            || summary.is_some()
+            || *kind == JoinKind::Left
+            || *shape == Shape::Aligned && !right.links.is_empty()
+        {
             continue;
         }
         let (mut trial, mut rewritten) = (chain.clone(), sums.clone());
         // To a semi or anti join, it is all one how many partners a row has.
         let weighed = (*kind == JoinKind::Inner).then_some(&mut rewritten);
-        let fold = Fold::of(1 << right.driver, Reach::Hashed, &mut trial.links[at..], weighed, scope)?;
+        let fold = Fold::of(right.inputs(), Reach::Hashed, &mut trial.links[at..], weighed, scope)?;
         if fold.merges_rows_of(right.driver, scope) {
             let link = &mut trial.links[at];
             // One segment may have only some of a column's values.
@@ -74,7 +78,8 @@ pub fn partners(chain: &mut Chain, sums: &mut Sums, scope: &mut Scope) -> Planne
             };
             let values = fold.keys.iter().map(|(_, key)| distinct(key, scope).max(in_all(key) / 2.0));
             link.right_rows = link.right_rows.min(values.product());
-            link.right.fold = Some(fold);
+            *if right.links.is_empty() { &mut link.right.fold } else { &mut link.right.last_fold } =
+                Some(fold);
             (*chain, *sums) = (trial, rewritten);
         } else {
             fold.discard(scope);

@@ -10,7 +10,6 @@ use super::by_key::OverKeys;
 use super::chain::{Chain, Link, Shape};
 use super::fold::Fold;
 use super::measures::{self, Sums};
-use super::ranges::expected_rows;
 use super::scope::Scope;
 use super::source::is_worth_seeking;
 use super::summary::Summary;
@@ -130,15 +129,17 @@ impl Lowering<'_> {
     }
 
     fn chain(&mut self, chain: &Chain, wanted: &[Expr]) -> Planned<Laid> {
-        self.links(chain, &chain.links, wanted)
+        let Some(fold) = &chain.last_fold else { return self.links(chain, &chain.links, wanted) };
+        let rows = self.links(chain, &chain.links, &read_by(fold))?;
+        self.fold(fold, rows)
     }
 
     /// Yields those of `wanted` that it has, and perhaps more.
     fn links(&mut self, chain: &Chain, links: &[Link], wanted: &[Expr]) -> Planned<Laid> {
         let Some((link, earlier)) = links.split_last() else {
             return match &chain.fold {
-                Some(fold) => self.fold(fold, self.scan(chain.driver, &read_by(fold))?),
-                None => self.scan(chain.driver, wanted),
+                Some(fold) => self.fold(fold, scan(chain.driver, &read_by(fold), self.scope)?),
+                None => scan(chain.driver, wanted, self.scope),
             };
         };
         let yielded = columns_of(wanted.iter().chain(&link.filters));
@@ -167,7 +168,7 @@ impl Lowering<'_> {
                 let source = if is_partitioned { Source::Partitioned } else { source };
                 // A shuffled side is folded slice by slice, which may merge nothing.
                 let expected = match source {
-                    Source::Shuffled => expected_rows(link.right.driver, self.scope),
+                    Source::Shuffled => link.right.rows,
                     _ => link.right_rows,
                 };
                 self.lookups.push(Lookup {
@@ -207,35 +208,6 @@ impl Lowering<'_> {
         Ok((step, layout))
     }
 
-    fn scan(&self, input: usize, wanted: &[Expr]) -> Planned<Laid> {
-        let facts = self.scope.facts(input);
-        // Most segments lie wholly inside a range of time. After that, the narrowest range leaves the least.
-        let share = |column: usize, (low, high): (i64, i64)| match facts.stored_range(column) {
-            Some((first, last)) if facts.table.time_column != Some(column) => {
-                (high as f64 - low as f64) / (last as f64 - first as f64 + 1.0)
-            }
-            _ => f64::MIN,
-        };
-        let ranges = facts.ranges.iter().sorted_by(|a, b| share(*a.0, *a.1).total_cmp(&share(*b.0, *b.1)));
-        let mut filters: Vec<_> =
-            ranges.map(|(&column, &(low, high))| Filter::Between { column, low, high }).collect();
-        for predicate in facts.predicates.iter().sorted_by_key(|predicate| self.cost(predicate)) {
-            filters.push(Filter::Predicate(self.scope.bind(predicate, &facts.columns)?));
-        }
-        let (columns, layout) =
-            facts.columns.iter().cloned().enumerate().filter(|(_, it)| wanted.contains(it)).unzip();
-        Ok((Step::Scan { input, filters, columns }, layout))
-    }
-
-    /// Those that may fail go last, as written, behind whatever was put there to guard them.
-    fn cost(&self, predicate: &Expr) -> u8 {
-        match predicate {
-            _ if self.scope.may_fail(predicate) => 3,
-            Expr::Like(_) | Expr::SimilarTo(_) => 2,
-            _ => columns_of([predicate]).iter().any(|column| self.scope.type_of(column).is_string()).into(),
-        }
-    }
-
     fn fold(&self, fold: &Fold, (rows, layout): Laid) -> Planned<Laid> {
         let step = Step::Fold {
             input: Box::new(rows),
@@ -263,6 +235,35 @@ impl Lowering<'_> {
 
     fn bind_all(&self, exprs: &[Expr], layout: &[Expr]) -> Planned<Vec<Scalar>> {
         exprs.iter().map(|expr| self.scope.bind(expr, layout)).collect()
+    }
+}
+
+pub fn scan(input: usize, wanted: &[Expr], scope: &Scope) -> Planned<Laid> {
+    let facts = scope.facts(input);
+    // Most segments lie wholly inside a range of time. After that, the narrowest range leaves the least.
+    let share = |column: usize, (low, high): (i64, i64)| match facts.stored_range(column) {
+        Some((first, last)) if facts.table.time_column != Some(column) => {
+            (high as f64 - low as f64) / (last as f64 - first as f64 + 1.0)
+        }
+        _ => f64::MIN,
+    };
+    let ranges = facts.ranges.iter().sorted_by(|a, b| share(*a.0, *a.1).total_cmp(&share(*b.0, *b.1)));
+    let mut filters: Vec<_> =
+        ranges.map(|(&column, &(low, high))| Filter::Between { column, low, high }).collect();
+    for predicate in facts.predicates.iter().sorted_by_key(|predicate| cost(predicate, scope)) {
+        filters.push(Filter::Predicate(scope.bind(predicate, &facts.columns)?));
+    }
+    let (columns, layout) =
+        facts.columns.iter().cloned().enumerate().filter(|(_, it)| wanted.contains(it)).unzip();
+    Ok((Step::Scan { input, filters, columns }, layout))
+}
+
+/// Those that may fail go last, as written, behind whatever was put there to guard them.
+fn cost(predicate: &Expr, scope: &Scope) -> u8 {
+    match predicate {
+        _ if scope.may_fail(predicate) => 3,
+        Expr::Like(_) | Expr::SimilarTo(_) => 2,
+        _ => columns_of([predicate]).iter().any(|column| scope.type_of(column).is_string()).into(),
     }
 }
 

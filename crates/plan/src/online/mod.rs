@@ -4,6 +4,7 @@
 //! flatten     the logical plan as tables, predicates and aggregates, with no tree left (with `rows`, `regression`)
 //! projection  some of those tables replaced by a projection, where the rest of the plan is then cheaper
 //! ranges      predicates as ranges of stored integers; segments pruned
+//! pilot       filters that are to be tried on the data, after which the query is planned again
 //! chain       the driver, the order of the joins, and the shape of each (by `sizes` and `source`)
 //! measures    each aggregate as a function of plain sums (by `algebra`)
 //! by_key      the same where each shard key is aggregated first
@@ -29,6 +30,7 @@ mod fold;
 mod lower;
 mod measures;
 mod monotone;
+mod pilot;
 mod projection;
 mod ranges;
 mod regression;
@@ -56,6 +58,8 @@ use design::Design;
 pub use domain::Domain;
 use flatten::Query;
 pub use flatten::{Outline, SUBQUERY, constants, reason_against, substitute};
+use pilot::{Measured, Origin};
+pub use pilot::{Observation, Pilot, PilotScan};
 use projection::Substitution;
 pub use projection::{defined_by, wishes};
 pub use ranges::segments_of;
@@ -98,7 +102,19 @@ pub fn plan(
     snapshot: &Snapshot,
     avoided: &[Source],
 ) -> Planned<(OnlinePlan, Option<&'static str>)> {
+    plan_knowing(logical, inputs, schema, snapshot, avoided, Vec::new())
+}
+
+fn plan_knowing(
+    logical: &LogicalPlan,
+    inputs: &[Input],
+    schema: SchemaRef,
+    snapshot: &Snapshot,
+    avoided: &[Source],
+    known: Vec<Measured>,
+) -> Planned<(OnlinePlan, Option<&'static str>)> {
     let mut scope = Scope::default();
+    scope.measured.clone_from(&known);
     (scope.avoided, scope.partitions) = (avoided.to_vec(), snapshot.partitions);
     scope.readers = u64::from(snapshot.partitions).min(snapshot.workers.len() as u64).max(1);
     scope.copied_bytes =
@@ -118,7 +134,14 @@ pub fn plan(
             best = Ok((plan, cost));
         }
     }
-    let (plan, _) = best?;
+    let (mut plan, _) = best?;
+    plan.pilot.remember(|| Origin {
+        logical: logical.clone(),
+        inputs: inputs.into(),
+        snapshot: snapshot.clone(),
+        avoided: avoided.into(),
+        known,
+    });
     let second_pass = plan.finish.needs_second_pass().or(leaves_out).or(loses_digits);
     Ok((plan, second_pass))
 }
@@ -134,6 +157,7 @@ fn laid_out(
     substitutions.iter().for_each(|it| it.apply(&mut query.block, &mut inputs, &mut scope));
     ranges::narrow(&mut query.block, &mut scope);
     let joined_rows = sizes::joined_rows(&query.block, &scope);
+    let pilot = Pilot::of(&query.block, &scope)?;
     let mut chain = Chain::of(query.block, &mut scope)?;
     let key_of_a_group = chain.key_of_a_group(&query.groups, &scope).filter(|_| query.by_key.is_none());
     // The keys that have no partner are one group, if it is the partner's key that groups them.
@@ -187,6 +211,7 @@ fn laid_out(
     let are_keys_long = scope.facts(chain.driver).has_long_keys();
     let plan = OnlinePlan {
         projections: substitutions.iter().map(|it| it.projection.clone()).collect(),
+        pilot,
         finish,
         recipe,
         explanation,

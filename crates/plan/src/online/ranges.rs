@@ -14,11 +14,13 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use super::facts::{EVERYTHING, Range, intersect};
 use super::flatten::{Block, equality};
 use super::monotone::{Monotone, stored_integer};
+use super::pilot;
 use super::scope::Scope;
 
 /// Moves every predicate on one table from the block to that table's facts.
 pub fn narrow(block: &mut Block, scope: &mut Scope) {
     distribute(block, scope);
+    pilot::apply(scope);
     propagate(block, scope);
 }
 
@@ -160,7 +162,11 @@ pub fn selectivity(input: usize, scope: &Scope) -> f64 {
 }
 
 pub fn expected_rows(input: usize, scope: &Scope) -> f64 {
-    scope.facts(input).rows_in_range() * selectivity(input, scope)
+    let facts = scope.facts(input);
+    match facts.passing {
+        Some(measured) => measured.min(facts.scanned_rows()),
+        None => facts.rows_in_range() * selectivity(input, scope),
+    }
 }
 
 /// A guess at how many values an expression takes.

@@ -14,6 +14,7 @@ use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
 use itertools::Itertools;
 
 use super::facts::Facts;
+use super::pilot::Measured;
 use super::{Planned, obstacle};
 use crate::dialect::{Kernel, arithmetic, digits, mend_floats, quicken};
 use crate::{Scalar, Source};
@@ -28,6 +29,8 @@ pub struct Scope {
     pub avoided: Vec<Source>,
     /// The largest table that is cheaper to copy to every worker than the cluster's largest is to shuffle once.
     pub copied_bytes: u64,
+    /// What its pilots have found.
+    pub measured: Vec<Measured>,
     /// How many workers can share a table.
     pub readers: u64,
     /// Of the cluster.

@@ -2,11 +2,18 @@
 
 use datafusion::logical_expr::Expr;
 
+use itertools::Itertools;
+
 use super::chain::is_unique_in;
 use super::flatten::{Block, equality};
 use super::ranges::{distinct, expected_rows};
 use super::scope::{Inputs, Scope};
-use super::source::TRIFLING_ROWS;
+use super::source::{CACHED_ROWS, GATHERED_ROWS, TRIFLING_ROWS};
+
+/// Several keys are taken to be unique if they have so many values for each row.
+const VALUES_TO_SPARE: f64 = 4.0;
+/// A table that leaves no more than this share of another's rows is worth joining to it first.
+const SELECTIVE: f64 = 0.5;
 
 /// The keys by which `input` could be joined to the inputs so far.
 pub fn keys_of<'a>(
@@ -28,12 +35,54 @@ pub fn partners(input: usize, joined: Inputs, predicates: &[Expr], scope: &Scope
     expected_rows(input, scope) / values.min(scope.facts(input).table_rows().max(1.0))
 }
 
-/// A small table that hangs on `input` alone, and is better joined to it first: otherwise every pair that `input`
-/// makes would be listed, most of them only to be dropped.
+/// Whether some keys together are likely to tell a table's rows apart. Columns are seldom independent, so each counts
+/// for the square root of what the one before it does: the *exponential backoff* of SQL Server.
+pub fn are_unique_in(input: usize, keys: &[&Expr], scope: &Scope) -> bool {
+    let own = keys.iter().filter(|key| scope.inputs_of(key) == 1 << input).unique();
+    let each = own.map(|key| distinct(key, scope)).sorted_by(|a, b| b.total_cmp(a)).zip(0..);
+    let values: f64 = each.map(|(values, place)| values.powf(0.5f64.powi(place))).product();
+    keys.iter().any(|key| is_unique_in(input, key, scope))
+        || keys.len() > 1 && values >= VALUES_TO_SPARE * scope.facts(input).table_rows()
+}
+
+/// The tables that are better joined to `input` before it is joined to the rest, which makes the plan bushy.
+pub fn satellites_of(
+    input: usize,
+    joined: Inputs,
+    tables: &[usize],
+    predicates: &[Expr],
+    scope: &Scope,
+) -> Vec<usize> {
+    let keys = keys_of(input, joined, predicates, scope);
+    let is_aligned = |(left, right): &(&Expr, &Expr)| {
+        [left, right]
+            .iter()
+            .all(|key| scope.inputs.values().any(|it| it.shard_key() == Some(scope.uncast(key))))
+    };
+    // Such a side is read, and moved, by every query. So it pays to make it smaller, or to give it another key.
+    let is_costly = expected_rows(input, scope) > GATHERED_ROWS
+        && !keys.iter().any(is_aligned)
+        && !are_unique_in(input, &keys.iter().map(|(_, key)| *key).collect_vec(), scope);
+    let helps = |&other: &usize| {
+        let (facts, partners) = (scope.facts(other), |of| partners(other, of, predicates, scope));
+        let gives_a_key = !keys_of(other, joined, predicates, scope).is_empty() && partners(joined) >= 1.5;
+        is_costly
+            && facts.table_rows() <= CACHED_ROWS.min(scope.facts(input).scanned_rows())
+            && keys_of(other, 1 << input, predicates, scope)
+                .iter()
+                .any(|(_, key)| is_unique_in(other, key, scope))
+            && (partners(1 << input) <= SELECTIVE || gives_a_key)
+    };
+    let helpers = tables.iter().copied().filter(|&other| other != input).filter(helps);
+    helpers.chain(sieve_of(input, joined, tables, predicates, scope)).unique().collect()
+}
+
+/// A small table that hangs on `input` alone, and without which every pair that `input` makes would be listed, most of
+/// them only to be dropped.
 ///
-/// That keeps `input` from being folded. So it is done where the small table would undo a large fan-out, or where
-/// it asks for a column that leaves nothing to fold. A small average then says little, since one key may be hot.
-pub fn sieve_of(
+/// That is so where the small table would undo a large fan-out, or where it asks for a column that leaves nothing to
+/// fold. A small average then says little, since one key may be hot.
+fn sieve_of(
     input: usize,
     joined: Inputs,
     tables: &[usize],

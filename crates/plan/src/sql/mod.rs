@@ -100,10 +100,13 @@ fn plan_statement(
             if matches!(*statement, ast::Statement::Query(_)) =>
         {
             let planned = plan_statement(*statement, sql, snapshot, avoided)?;
-            if analyze {
-                return Ok(Statement::ExplainAnalyze(Box::new(planned)));
+            match planned {
+                _ if analyze => Ok(Statement::ExplainAnalyze(Box::new(planned))),
+                Statement::Online(plan) if !plan.pilot.scans.is_empty() => {
+                    Ok(Statement::ExplainPiloted(plan.into()))
+                }
+                _ => definitions::lines("plan", planned.explain()),
             }
-            definitions::lines("plan", planned.explain())
         }
         ref changing if write::is_one(changing) => Ok(Statement::Write(write::plan(sql, snapshot)?.into())),
         ast::Statement::CreateTable(create) => definitions::create_table(&create),

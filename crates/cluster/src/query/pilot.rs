@@ -1,0 +1,75 @@
+//! Running a plan's [pilot](ballpark_plan::Pilot), and having the query planned again by what it finds.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ballpark_error::{Error, Kind, Result};
+use ballpark_plan::{Observation, OnlinePlan};
+
+use super::analysis::Analysis;
+use super::online::Online;
+use super::run::{Ending, Run};
+use super::waiting::Layouts;
+use crate::task::Job;
+
+/// Each can carry a filter one table further.
+const MOST_PILOTS: usize = 3;
+/// Seconds for each row that is read.
+const COST_PER_ROW: f64 = 20e-9;
+
+impl Run {
+    /// Runs a plan's pilots, and then the rounds of the plan that they lead to.
+    pub async fn estimate(&mut self, plan: &Arc<OnlinePlan>, analysis: &mut Analysis) -> Result<Ending> {
+        let plan = self.piloted(plan, analysis).await?;
+        Online::new(self, &plan, analysis)?.converge().await
+    }
+
+    /// The plan to run in place of this one.
+    pub async fn piloted(
+        &mut self,
+        plan: &Arc<OnlinePlan>,
+        analysis: &mut Analysis,
+    ) -> Result<Arc<OnlinePlan>> {
+        let mut plan = plan.clone();
+        for _ in 0..MOST_PILOTS {
+            if plan.pilot.scans.is_empty() {
+                break;
+            }
+            let observations = self.observe(&plan, analysis).await;
+            self.layouts = Layouts::default();
+            let observations = match observations {
+                // A join may keep the query itself from the rows that a filter fails on.
+                Err(error) if error.kind == Kind::User && error.code != "overloaded" => break,
+                observations => observations?,
+            };
+            let before = plan.clone();
+            let planning = move || Ok(before.informed_by(&observations));
+            let Some(better) = self.coordinator.queries.planner.plan(self.urgent, planning).await? else {
+                break;
+            };
+            plan = Arc::new(better);
+        }
+        Ok(plan)
+    }
+
+    async fn observe(&mut self, plan: &OnlinePlan, analysis: &mut Analysis) -> Result<Vec<Observation>> {
+        let scans = &plan.pilot.scans;
+        let wanted: BTreeSet<u32> = scans.iter().flat_map(|scan| &scan.partitions).copied().collect();
+        let share = scans.iter().map(|scan| scan.share).fold(1.0, f64::min);
+        let mut plan = Arc::new(plan.clone());
+        Arc::make_mut(&mut plan).segments = plan.pilot.segments.clone();
+        let mut query = Online::new(self, &plan, analysis)?;
+        let (stage, harvest) =
+            (query.describe(Job::Pilot(scans.clone()), COST_PER_ROW * share), query.harvest.clone());
+        query.fan_out(stage, &harvest, |layout| layout.narrowed(wanted.iter().copied())).await?;
+        query.run.publisher.count(0, harvest.effort().bytes_moved);
+        query.analysis.piloted(harvest.effort());
+
+        let mut observations = vec![Observation::default(); scans.len()];
+        for piece in harvest.take_pieces() {
+            let found: Vec<Observation> = postcard::from_bytes(&piece).map_err(Error::bug)?;
+            observations.iter_mut().zip(found).for_each(|(ours, theirs)| ours.merge(theirs));
+        }
+        Ok(observations)
+    }
+}
