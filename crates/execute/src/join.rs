@@ -105,7 +105,7 @@ impl Index {
 
     /// For each key, what its rows weigh together. A row weighs the product of the columns that count the rows folded
     /// into it, times what `of_mark` makes of its mark. A key that nothing can join weighs nothing.
-    pub fn weights(&self, counts: &[usize], of_mark: fn(u32) -> f64) -> Result<Vec<f32>> {
+    pub fn weights(&self, counts: &[usize], of_mark: impl Fn(u32) -> f64) -> Result<Vec<f32>> {
         let counts = counts.iter().map(|&at| Ok(Numbers::of(&self.columns[at])?.floats().into_owned()));
         let counts = counts.collect::<Result<Vec<_>>>()?;
         let of_row = |row: usize| {

@@ -158,6 +158,29 @@ fn rows_without_a_partner_stay_at_home() -> Result<()> {
     Ok(())
 }
 
+/// The heaviest left keys have no partner, so their rows are deferred. An interval must allow for them all the same.
+#[test]
+fn rows_stay_at_home_while_both_sides_are_sampled_and_no_estimate_changes() -> Result<()> {
+    let harness = start("--workers 3")?;
+    let sql = "SELECT SUM(t.v - b.v) FROM trips t JOIN bids b ON b.k + 3 = t.few AND b.name <> t.name";
+    let first = |without| {
+        let mut request = request(sql, without);
+        (request["max_step"], request["seed"]) = (json!(0.02), json!(7));
+        let mut updates = harness.client().query(request)?;
+        let first = read_until(&mut updates, Update::states_an_interval)?;
+        ensure!(first.inputs.values().all(|&read| read < 0.1), "at {:?}", first.inputs);
+        updates.finish()?.table.must_answer(sql, &harness.duckdb)?;
+        let cell = |part: &str| first.table.rows[0][0][part].as_f64().context("no interval");
+        let moved = first.extra["bytes_moved"].as_f64().context("no bytes")?;
+        anyhow::Ok((cell("value")?, cell("high")? - cell("value")?, moved))
+    };
+    let (sifted, plain) = (first(&[])?, first(&["key_summaries"])?);
+    let is_the_same = |a: f64, b: f64| (a - b).abs() <= 1e-6 * b.abs();
+    ensure!(is_the_same(sifted.0, plain.0) && is_the_same(sifted.1, plain.1), "{sifted:?} and {plain:?}");
+    ensure!(2.0 * sifted.2 < plain.2, "{sifted:?} and {plain:?}");
+    Ok(())
+}
+
 #[test]
 fn a_join_that_spills_goes_on_estimating_and_ends_exact() -> Result<()> {
     let harness = start("--workers 3 --worker-flag=--shuffle-memory=0")?;

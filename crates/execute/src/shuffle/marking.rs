@@ -35,6 +35,11 @@ impl Marking {
     }
 }
 
+/// What a row adds to the weight of its key. The right side's outliers are known beforehand, and are not counted again.
+pub(super) fn size_of_row(side: Side, mark: u32) -> f64 {
+    if side == Side::Left { Mark(mark).class(side as usize).size() } else { 1.0 }
+}
+
 impl Shuffle<'_> {
     /// The rows of some parcels. With their own marks, they come as a frame for each parcel. Without, those of a
     /// folded side are folded again.

@@ -8,13 +8,12 @@
 
 use arrow::buffer::BooleanBuffer;
 use ballpark_error::{Error, Result};
-use ballpark_estimate::Mark;
 use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{JoinKind, Polynomial, Scalar, Side, Step};
 use itertools::Either;
 use serde::{Deserialize, Serialize};
 
-use super::marking::Marking;
+use super::marking::{Marking, size_of_row};
 use super::parcel::portions;
 use super::{Parcel, Shuffle};
 use crate::frame::Frame;
@@ -38,8 +37,8 @@ pub struct Border {
     /// In the order of their senders' receipts, which is the same at every owner.
     pub common_left: Arrivals,
     pub right: Arrivals,
-    /// Where right rows are deferred, all that side's keys, once. They tell how many rows a key can have.
-    pub right_keys: Vec<Parcel>,
+    /// For each side whose rows are deferred, all its keys. They tell how much a key can weigh.
+    pub keys: [Vec<Parcel>; 2],
     /// For each side, whether some of it is still unread. Only then does it have margins.
     pub sampled: [bool; 2],
 }
@@ -83,7 +82,9 @@ impl<'a> Encounter<'a> {
         if border.sampled[Right] {
             encounter.weigh_left_keys()?;
         }
-        encounter.note(Right, shuffle.most_rows_of_a_key(&border.right_keys)?);
+        for side in [Left, Right] {
+            encounter.note(side, shuffle.heaviest_of(&border.keys[side])?);
+        }
         Ok(encounter)
     }
 
@@ -246,7 +247,7 @@ impl<'a> Encounter<'a> {
             let frames = parcels.iter().map(|parcel| shuffle.open(parcel)).collect::<Result<_>>()?;
             let index =
                 Index::marked(shuffle.joined_up(Left, frames)?, &shuffle.join.left_keys, shuffle.stop)?;
-            heaviest += heaviest_key(shuffle, Left, &index, |mark| Mark(mark).class(Left as usize).size())?;
+            heaviest += heaviest_key(shuffle, Left, &index)?;
         }
         self.note(Left, heaviest);
         Ok(())
@@ -263,15 +264,15 @@ impl<'a> Encounter<'a> {
     }
 }
 
-fn heaviest_key(shuffle: Shuffle, side: Side, index: &Index, of_mark: fn(u32) -> f64) -> Result<f32> {
+fn heaviest_key(shuffle: Shuffle, side: Side, index: &Index) -> Result<f32> {
     let counts = count_columns(shuffle.program.recipe(), shuffle.rows(side));
-    Ok(index.weights(&counts, of_mark)?.into_iter().fold(0.0, f32::max))
+    Ok(index.weights(&counts, |mark| size_of_row(side, mark))?.into_iter().fold(0.0, f32::max))
 }
 
 impl Border {
     /// The memory that it would take to join it in one portion.
     pub fn working_bytes(&self) -> usize {
-        let right: usize = [&self.right.old, &self.right.new, &self.right_keys]
+        let right: usize = [&self.right.old, &self.right.new, &self.keys[Left], &self.keys[Right]]
             .into_iter()
             .flatten()
             .map(Parcel::working_bytes)
@@ -291,7 +292,7 @@ impl Border {
 
 impl Partners {
     fn new(shuffle: Shuffle, indexes: Vec<(Index, u32)>) -> Result<Self> {
-        Ok(Self { key_rows: heaviest_key(shuffle, Right, &indexes[0].0, |_| 1.0)?, indexes })
+        Ok(Self { key_rows: heaviest_key(shuffle, Right, &indexes[0].0)?, indexes })
     }
 
     pub fn bytes(&self) -> usize {

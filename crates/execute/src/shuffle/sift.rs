@@ -1,18 +1,25 @@
 //! Summaries from parcels, and parcels through summaries.
 //!
-//! A summary of the whole right side rules a left row out for good. A summary of the left rows at hand only
-//! *defers* a right row: it stays in its parcel, and is sifted again in the next round.
+//! A summary of the whole right side rules a left row out for good. A summary of a sample only *defers* a row: it
+//! stays in its parcel, and is sifted again in the next round.
 //!
-//! An owner that defers right rows still needs two things of all of them: their keys, to summarise, and the most rows
-//! that any key has, since an interval must allow for keys that no left row has met. So it is sent *keys alone*: sorted
-//! fingerprints, as the gaps between them.
+//! An owner that defers rows still needs two things of all of them: their keys, to summarise, and the most that any
+//! key weighs, since an interval must allow for keys that the other side's sample has not met. So it is sent *keys
+//! alone*: sorted fingerprints, as the gaps between them, each with its weight.
 
-use ballpark_error::Result;
+use std::sync::Arc;
+
+use arrow::array::Int64Array;
+use ballpark_error::{Error, Result};
 use ballpark_plan::Side;
+use itertools::Itertools;
 
+use super::marking::size_of_row;
 use super::summary::fingerprint;
 use super::{KeySummary, Parcel, Shuffle};
 use crate::frame::Frame;
+use crate::lineage::count_columns;
+use crate::numbers::Numbers;
 
 impl Shuffle<'_> {
     /// For each parcel, the rows that may have a partner.
@@ -27,39 +34,59 @@ impl Shuffle<'_> {
 
     /// The summary of the keys in some parcels of rows, and in some of keys alone.
     pub fn summarize(self, side: Side, rows: &[Parcel], keys_alone: &[Parcel]) -> Result<KeySummary> {
-        let mut keys = self.open_keys(keys_alone)?;
+        self.keys_in(side, rows, keys_alone).map(KeySummary::of)
+    }
+
+    /// The summary of the keys that both sides have. Each brings some parcels of rows, and some of keys alone.
+    pub fn summarize_matches(self, rows: &[Vec<Parcel>; 2], keys: &[Vec<Parcel>; 2]) -> Result<KeySummary> {
+        let sorted = |side| self.keys_in(side, &rows[side], &keys[side]).map(|it| it.into_iter().sorted());
+        let both = sorted(Side::Left)?.dedup().merge_join_by(sorted(Side::Right)?.dedup(), u32::cmp);
+        Ok(KeySummary::of(both.filter_map(|key| Some(key.both()?.0)).collect()))
+    }
+
+    /// Most keys weigh 1, and have a parcel to themselves in which that takes no bits.
+    pub fn keys_alone(self, side: Side, parcels: &[Parcel]) -> Result<Vec<Parcel>> {
+        let (counts, mut keys) = (count_columns(self.program.recipe(), self.rows(side)), Vec::new());
+        for parcel in parcels {
+            let frame = self.open(parcel)?;
+            let mut weights = frame.draws.iter().map(|&mark| size_of_row(side, mark)).collect_vec();
+            for &at in &counts {
+                let counts = Numbers::of(&frame.columns[at])?;
+                weights.iter_mut().zip(&*counts.floats()).for_each(|(weight, count)| *weight *= count);
+            }
+            keys.extend(self.fingerprints(side, &frame)?.zip(weights));
+        }
+        let (light, heavy): (Vec<_>, _) = summed(keys).partition(|&(_, weight)| weight == 1.0);
+        let parcel = |keys: Vec<(u32, f64)>| {
+            let mut last = 0;
+            let gaps = keys.iter().map(|&(key, _)| key - std::mem::replace(&mut last, key)).collect();
+            let weights = Int64Array::from_iter_values(keys.iter().map(|&(_, weight)| weight as i64));
+            Parcel::of(&Frame::new(vec![Arc::new(weights)], gaps), true)
+        };
+        [light, heavy].into_iter().filter(|keys| !keys.is_empty()).map(parcel).collect()
+    }
+
+    pub(super) fn heaviest_of(self, keys_alone: &[Parcel]) -> Result<f32> {
+        Ok(summed(self.open_keys(keys_alone)?).map(|(_, weight)| weight as f32).fold(0.0, f32::max))
+    }
+
+    fn keys_in(self, side: Side, rows: &[Parcel], keys_alone: &[Parcel]) -> Result<Vec<u32>> {
+        let mut keys = self.open_keys(keys_alone)?.into_iter().map(|(key, _)| key).collect_vec();
         for parcel in rows {
             keys.extend(self.fingerprints(side, &self.open(parcel)?)?);
         }
-        Ok(KeySummary::of(keys))
+        Ok(keys)
     }
 
-    /// Of some parcels of a right side that is not folded.
-    pub fn keys_alone(self, parcels: &[Parcel]) -> Result<Parcel> {
-        let mut keys = Vec::new();
-        for parcel in parcels {
-            keys.extend(self.fingerprints(Side::Right, &self.open(parcel)?)?);
-        }
-        keys.sort_unstable();
-        let mut last = 0;
-        let gaps = keys.into_iter().map(|key| key - std::mem::replace(&mut last, key));
-        Parcel::of(&Frame::new(Vec::new(), gaps.collect()), true)
-    }
-
-    pub(super) fn most_rows_of_a_key(self, keys_alone: &[Parcel]) -> Result<f32> {
-        let mut keys = self.open_keys(keys_alone)?;
-        keys.sort();
-        Ok(keys.chunk_by(|a, b| a == b).map(<[u32]>::len).max().unwrap_or(0) as f32)
-    }
-
-    /// Sorted within each parcel.
-    fn open_keys(self, keys_alone: &[Parcel]) -> Result<Vec<u32>> {
+    /// Each with its weight.
+    fn open_keys(self, keys_alone: &[Parcel]) -> Result<Vec<(u32, f64)>> {
         let mut keys = Vec::new();
         for parcel in keys_alone {
-            let mut key = 0_u32;
-            keys.extend(self.open(parcel)?.draws.into_iter().map(|gap| {
+            let (Frame { columns, draws: gaps, .. }, mut key) = (self.open(parcel)?, 0_u32);
+            let weights = Numbers::of(columns.first().ok_or_else(|| Error::bug("keys have no weights"))?)?;
+            keys.extend(gaps.into_iter().zip(&*weights.floats()).map(|(gap, &weight)| {
                 key = key.wrapping_add(gap);
-                key
+                (key, weight)
             }));
         }
         Ok(keys)
@@ -69,4 +96,10 @@ impl Shuffle<'_> {
     fn fingerprints(self, side: Side, frame: &Frame) -> Result<impl Iterator<Item = u32> + use<>> {
         Ok(self.hashes(side, frame)?.into_iter().map(|hash| hash.map_or(0, fingerprint)))
     }
+}
+
+/// Each key once, in order, with all its weight.
+fn summed(mut keys: Vec<(u32, f64)>) -> impl Iterator<Item = (u32, f64)> {
+    keys.sort_unstable_by_key(|&(key, _)| key);
+    keys.into_iter().coalesce(|a, b| if a.0 == b.0 { Ok((a.0, a.1 + b.1)) } else { Err((a, b)) })
 }

@@ -88,7 +88,7 @@ impl Ripple {
 
         let summaries = query.run.request.uses(Technique::KeySummaries);
         let drops_unmatched = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
-        // A folded side is small, and the weight of one of its keys cannot be told from its rows.
+        // A folded side is small once it is whole.
         let is_unfolded = !matches!(lookup.rows, Step::Fold { .. });
 
         Ok(Some(Self {

@@ -7,6 +7,7 @@
 //! | The left | The right rows, and the left rows that pass their summary |
 //! | The right | The left rows, and the right rows that pass their summary |
 //! | Both | Only the right *keys*, the left rows that pass their summary, and the right rows that pass *theirs* |
+//! | Both, while both are sampled | The keys of both, and the rows of either that pass a summary of the keys they share |
 //!
 //! The common range is never sifted, and its keys are in every summary.
 
@@ -14,7 +15,8 @@ use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
 use ballpark_execute::Partial;
-use ballpark_execute::shuffle::{Arrivals, Border, Encounter, Parcel, Shuffle};
+use ballpark_execute::shuffle::{Arrivals, Border, Encounter, KeySummary, Parcel, Shuffle};
+use ballpark_plan::Side;
 use ballpark_plan::Side::{Left, Right};
 
 use super::sender::Form;
@@ -25,7 +27,7 @@ use crate::task::worker::thread_time;
 /// What a meeting takes besides its index: a few frames, and the totals.
 const JOINING_BYTES: usize = 16 << 20;
 /// What making a summary takes for each row.
-const SUMMARY_BYTES_PER_ROW: usize = 20;
+const SUMMARY_BYTES_PER_ROW: usize = 32;
 
 type Parcels = Vec<(usize, Parcel)>;
 
@@ -108,12 +110,31 @@ impl Workplace {
             return Ok(border);
         }
 
-        let of_right = Topic { range, left_round: None };
-        let known = self.shelf.summary(of_right);
         // A range that is likely to be too large is not even asked for its keys.
-        let right_rows = meeting.receipts.iter().filter(|it| it.side == Right).map(|it| it.rows);
-        let likely = right_rows.sum::<u64>() as usize / routing.ranges() as usize;
-        let mut sift = meeting.sift.map(|sift| sift && self.can_summarize(likely));
+        let likely = |side: Side| {
+            let rows = meeting.receipts.iter().filter(|it| it.side == side).map(|it| it.rows);
+            rows.sum::<u64>() as usize / routing.ranges() as usize
+        };
+        let of_sample = Topic { range, round: Some(first_new) };
+        if sampled[Right] {
+            let (mut right, mut wanted) = (common(Right).await?, Form::Rows);
+            if meeting.sift[Left] && self.can_summarize(likely(Left) + likely(Right)) {
+                let keys = [pull(Left, range, Form::Keys).await?, pull(Right, range, Form::Keys).await?];
+                let (rows, keys) = ([common_left, right.clone()].map(bare), keys.map(bare));
+                let count = rows.iter().chain(&keys).flatten().map(Parcel::rows).sum();
+                if self.can_summarize(count) {
+                    border.keys.clone_from(&keys);
+                }
+                wanted = self.passing(of_sample, count, move |it| it.summarize_matches(&rows, &keys)).await?;
+            }
+            right.extend(pull(Right, range, wanted.clone()).await?);
+            (border.left, border.right) = (by_age(pull(Left, range, wanted).await?), by_age(right));
+            return Ok(border);
+        }
+
+        let of_right = Topic { range, round: None };
+        let known = self.shelf.summary(of_right);
+        let mut sift = meeting.sift.map(|sift| sift && self.can_summarize(likely(Right)));
         let mut keys = Vec::new();
         if sift[Right] && (meeting.weigh || (sift[Left] && known.is_none())) {
             keys = pull(Right, range, Form::Keys).await?;
@@ -131,13 +152,13 @@ impl Workplace {
         let wanted = match (sift[Left], known) {
             (false, _) => Form::Rows,
             (true, Some(known)) => Form::Passing(of_right, Some(known)),
-            (true, None) => self.passing(of_right, right.clone(), keys.clone()).await?,
+            (true, None) => self.partners_of(Right, of_right, right.clone(), keys.clone()).await?,
         };
-        border.right_keys = if meeting.weigh { bare(keys) } else { Vec::new() };
+        border.keys[Right] = if meeting.weigh { bare(keys) } else { Vec::new() };
         let left = pull(Left, range, wanted).await?;
         if sift[Right] && !is_indexed {
-            let of_left = Topic { range, left_round: Some(first_new) };
-            let wanted = self.passing(of_left, [&left[..], &common_left].concat(), Vec::new()).await?;
+            let wanted =
+                self.partners_of(Left, of_sample, [&left[..], &common_left].concat(), Vec::new()).await?;
             right.extend(pull(Right, range, wanted).await?);
         }
         (border.left, border.right) = (by_age(left), by_age(right));
@@ -149,18 +170,24 @@ impl Workplace {
         SUMMARY_BYTES_PER_ROW * rows <= self.room().portion()
     }
 
-    /// Makes a summary, and the request for the other side's rows that pass it.
-    async fn passing(&self, topic: Topic, rows: Parcels, keys: Parcels) -> Result<Form> {
+    /// The request for the other side's rows that pass a summary of these.
+    async fn partners_of(&self, side: Side, topic: Topic, rows: Parcels, keys: Parcels) -> Result<Form> {
         let (rows, keys) = (bare(rows), bare(keys));
         let count = rows.iter().chain(&keys).map(Parcel::rows).sum();
+        self.passing(topic, count, move |shuffle| shuffle.summarize(side, &rows, &keys)).await
+    }
+
+    /// Makes a summary from so many keys, and the request for the rows that pass it.
+    async fn passing(
+        &self,
+        topic: Topic,
+        count: usize,
+        summarize: impl FnOnce(Shuffle) -> Result<KeySummary> + Send + 'static,
+    ) -> Result<Form> {
         if !self.can_summarize(count) {
             return Ok(Form::Rows);
         }
-        let desk = SUMMARY_BYTES_PER_ROW * count;
-        let side = if topic.left_round.is_some() { Left } else { Right };
-        let summary =
-            self.compute(desk, move |_, shuffle| shuffle.summarize(side, &rows, &keys).map(Arc::new));
-        let summary = summary.await?;
+        let summary = Arc::new(self.compute(SUMMARY_BYTES_PER_ROW * count, |_, it| summarize(it)).await?);
         // With no room even for that, rows had better come unsifted.
         let is_kept = self.shelf.keep_summary(self.room(), topic, &summary);
         Ok(if is_kept { Form::Passing(topic, Some(summary)) } else { Form::Rows })

@@ -34,7 +34,6 @@ pub struct Pull {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Form {
     Rows,
-    /// Of the right side.
     Keys,
     /// The rows that pass a summary, which is sent once. A sender that has lost it lets every row through.
     Passing(Topic, Option<Arc<KeySummary>>),
@@ -98,7 +97,7 @@ impl Workplace {
     fn shelve(&self, shuffle: Shuffle, sending: &Sending, partitions: &[u32]) -> Result<Findings> {
         let Sending { number, consignment, sift } = sending;
         let (side, ranges) = (consignment.side, consignment.routing.ranges());
-        let summary = |range| self.shelf.summary(Topic { range, left_round: None }).filter(|_| *sift);
+        let summary = |range| self.shelf.summary(Topic { range, round: None }).filter(|_| *sift);
         let summaries: Vec<_> = (0..=ranges).map(summary).collect();
         let (mut sent, mut findings) = (Sent::default(), Findings::default());
         for &partition in partitions {
@@ -134,8 +133,8 @@ impl Workplace {
         let desk = parcels.iter().map(Parcel::working_bytes).sum::<usize>() / 2;
         match &pull.form {
             Form::Keys if !parcels.is_empty() => {
-                let keys = self.compute(desk, move |_, shuffle| shuffle.keys_alone(&parcels));
-                page.parcels = vec![(0, keys.await?)];
+                let keys = self.compute(desk, move |_, shuffle| shuffle.keys_alone(side, &parcels));
+                page.parcels = keys.await?.into_iter().map(|keys| (0, keys)).collect();
             }
             Form::Passing(topic, given) => {
                 let kept = self.shelf.summary(*topic);

@@ -33,8 +33,8 @@ pub struct Stock {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Topic {
     pub range: u32,
-    /// It is of the left side in the round that began with this consignment, or else of the whole right side.
-    pub left_round: Option<u32>,
+    /// It is of a sample, in the round that began with this consignment, or else of the whole right side.
+    pub round: Option<u32>,
 }
 
 #[derive(Default)]
@@ -95,7 +95,7 @@ impl Shelf {
     /// said of them.
     pub(super) fn clear_left_before(&self, consignment: u32) {
         let Contents { stocks, summaries, told, .. } = &mut *self.0.lock();
-        let is_wanted = |topic: &Topic| topic.left_round.is_none_or(|round| round >= consignment);
+        let is_wanted = |topic: &Topic| topic.round.is_none_or(|round| round >= consignment);
         stocks.retain(|label, _| label.side == Side::Right || label.consignment >= consignment);
         summaries.retain(|topic, _| is_wanted(topic));
         told.retain(|(topic, _)| is_wanted(topic));
