@@ -24,7 +24,8 @@ use ballpark_plan::{DIRECTORY_SPARSEST, Edition, Lookup, Recipe, Step};
 use ballpark_storage::{Rows, Segment, SegmentId};
 use parking_lot::Mutex;
 
-use crate::dictionary::{ABSENT, Keys, is_integer, key_integers};
+use crate::dictionary::{Keys, is_integer, key_integers};
+use crate::join::Matches;
 use crate::lineage::stored_column;
 use crate::lookup::whole_edition;
 use crate::{Segments, Stop};
@@ -59,13 +60,6 @@ struct Filling {
 struct Filled {
     taken: BooleanBuffer,
     columns: Vec<(Vec<u16>, ArrayRef)>,
-}
-
-/// The partners of some keys.
-pub struct Partners {
-    pub columns: Vec<ArrayRef>,
-    /// For each key, its partner's row, or [`ABSENT`].
-    pub ids: Vec<u32>,
 }
 
 impl Directory {
@@ -144,14 +138,14 @@ impl Directory {
     }
 
     /// Only once [`Self::fill`] has said that it can be used.
-    pub fn find(&self, keys: &ArrayRef) -> Result<Partners> {
+    pub fn find(&self, keys: &ArrayRef) -> Result<Matches> {
         let filled = self.filled.get().and_then(Option::as_ref).expect("it has been filled");
-        let (mut found, mut ids) = (Vec::with_capacity(keys.len()), vec![ABSENT; keys.len()]);
+        let (mut found, mut rows) = (Vec::with_capacity(keys.len()), Vec::with_capacity(keys.len()));
         let nulls = keys.nulls();
         for (row, &key) in key_integers(keys)?.iter().enumerate() {
             let place = self.place(key);
             if place < self.places && filled.taken.value(place) && nulls.is_none_or(|it| it.is_valid(row)) {
-                ids[row] = found.len() as u32;
+                rows.push(row as u32);
                 found.push(key);
             }
         }
@@ -164,7 +158,7 @@ impl Directory {
             let codes = UInt16Array::from_iter_values(found.iter().map(|&key| codes[self.place(key)]));
             Ok(take(values, &codes, None)?)
         };
-        Ok(Partners { columns: self.columns.iter().map(column).collect::<Result<_>>()?, ids })
+        Ok(Matches { columns: self.columns.iter().map(column).collect::<Result<_>>()?, found: rows })
     }
 
     fn empty(&self) -> Filling {

@@ -3,6 +3,7 @@
 use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
+use arrow::datatypes::DataType;
 use ballpark_error::Result;
 use ballpark_plan::{Join, JoinKind, Scalar, Stop};
 
@@ -32,6 +33,41 @@ pub struct Index {
 struct Repeats {
     starts: Vec<u32>,
     rows: Vec<u32>,
+}
+
+/// The partners of a frame's rows, of which none has more than one.
+pub struct Matches {
+    /// The rows that have one, in order.
+    pub found: Vec<u32>,
+    /// Their partners, in the same order.
+    pub columns: Vec<ArrayRef>,
+}
+
+impl Matches {
+    /// `returned` says which of the right side's columns ours are.
+    pub fn join(self, join: &Join, left: &Frame, returned: &[usize], sink: Sink) -> Result<()> {
+        let (found, right) = (UInt32Array::from(self.found), in_place(self.columns, returned));
+        if join.kind != JoinKind::Inner || join.condition.is_some() {
+            let mut ids = vec![ABSENT; left.rows()];
+            (0..).zip(found.values()).for_each(|(id, &row)| ids[row as usize] = id);
+            return Index::of_runs(right, &[]).probe(join, left, ids, sink);
+        }
+        let is_whole = found.len() == left.rows();
+        let column = |&at: &usize| match at.checked_sub(left.columns.len()) {
+            None if is_whole => Ok(left.columns[at].clone()),
+            None => Ok(take(&left.columns[at], &found, None)?),
+            Some(at) => Ok(right[at].clone()),
+        };
+        let columns = join.columns.iter().map(column).collect::<Result<_>>()?;
+        sink(if is_whole { Frame { columns, ..left.clone() } } else { left.derive(found.values(), columns) })
+    }
+}
+
+/// Puts some columns at these places. Those between them are never read.
+pub fn in_place(columns: Vec<ArrayRef>, places: &[usize]) -> Vec<ArrayRef> {
+    let mut all = vec![new_null_array(&DataType::Null, 0); places.last().map_or(0, |last| last + 1)];
+    places.iter().zip(columns).for_each(|(&at, column)| all[at] = column);
+    all
 }
 
 impl Index {
@@ -296,7 +332,6 @@ mod tests {
     use std::sync::Arc;
 
     use arrow::array::Int64Array;
-    use arrow::datatypes::DataType;
     use ballpark_error::Error;
 
     use super::*;

@@ -12,6 +12,7 @@ mod lineage;
 mod lookup;
 mod numbers;
 pub mod partitioned;
+mod perfect;
 mod pilot;
 mod prefetch;
 mod program;

@@ -77,3 +77,15 @@ pub fn stored_column(recipe: &Recipe, step: &Step, value: &Scalar) -> Option<usi
     let (value, columns) = at_scan(recipe, step, value)?;
     Some(columns[value.as_column()?])
 }
+
+/// The columns of a lookup that its join reads, in order. Its keys are seldom among them.
+pub fn returned_columns(recipe: &Recipe, lookup: usize) -> Vec<usize> {
+    let trees = recipe.lookups.iter().map(|of| &of.rows).chain([&recipe.rows]);
+    let Some(join) =
+        trees.flat_map(Step::joins).find(|it| matches!(it.right, Right::Lookup(at) if at == lookup))
+    else {
+        return Vec::new();
+    };
+    let (left, tested) = (join.left.types(recipe).len(), join.condition.iter().flat_map(|it| it.columns()));
+    join.columns.iter().chain(tested).filter_map(|at| at.checked_sub(left)).sorted().dedup().collect()
+}

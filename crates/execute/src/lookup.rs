@@ -17,8 +17,9 @@ use crate::directory::Directory;
 use crate::fold::merge_pieces;
 use crate::frame::{Frame, key_of, pack, unpack};
 use crate::join::Index;
-use crate::lineage::{count_columns, multiplying_inputs};
+use crate::lineage::{count_columns, multiplying_inputs, returned_columns};
 use crate::partitioned::Remote;
+use crate::perfect::PerfectTable;
 use crate::sample::{Batch, HeavyKeys, OutlierKeys, Sizer, large_keys};
 use crate::sieve::Sieve;
 use crate::{Counts, Program, Segments};
@@ -35,6 +36,8 @@ pub struct Prepared {
     pub(crate) identity: u128,
     /// Of all its rows; or if it is sought, of those of its large keys.
     pub(crate) index: Index,
+    /// In its place, if its keys suit one. With it come the numbers of its columns.
+    pub(crate) perfect: Option<(PerfectTable, Vec<usize>)>,
     pub(crate) heavy: HeavyKeys,
     /// If it is of outliers, what their sizes are relative to.
     pub(crate) counts: Vec<Counts>,
@@ -51,6 +54,7 @@ impl Prepared {
         Self {
             identity: rand::random(),
             index,
+            perfect: None,
             heavy,
             counts: Vec::new(),
             sieves: Vec::new(),
@@ -82,7 +86,11 @@ impl Prepared {
     }
 
     pub fn bytes(&self) -> usize {
-        self.index.bytes() + self.heavy.bytes() + self.directory.as_ref().map_or(0, Directory::bytes)
+        let perfect = self.perfect.as_ref().map_or(0, |(table, _)| table.bytes());
+        self.index.bytes()
+            + perfect
+            + self.heavy.bytes()
+            + self.directory.as_ref().map_or(0, Directory::bytes)
     }
 }
 
@@ -97,8 +105,9 @@ impl Program {
     pub fn lookup_key(&self, lookup: usize, segments: &Segments) -> Result<u128> {
         let of = &self.recipe().lookups[lookup];
         let mut hash = Xxh3::new();
+        let returned = returned_columns(self.recipe(), lookup);
         // Two sides with no segments differ in nothing but their types.
-        postcard::to_stdvec(&(&of.rows, &of.keys, of.source, of.rows.types(self.recipe())))
+        postcard::to_stdvec(&(&of.rows, &of.keys, of.source, of.rows.types(self.recipe()), returned))
             .ok()
             .hash(&mut hash);
         for input in of.rows.aligned_inputs() {
@@ -141,8 +150,7 @@ impl Program {
             runner.collect(&of.rows, |sink| runner.run(&of.rows, &batch, sink))
         };
         if of.source != Source::Sought {
-            return Prepared::of_rows(recipe, of, read(Some(0..=Position::MAX), Vec::new())?, None, stop)
-                .map(Arc::new);
+            return self.index_all(lookup, read(Some(0..=Position::MAX), Vec::new())?, stop).map(Arc::new);
         }
         let (mut large, mut others) = (Vec::new(), 1.0);
         for input in [of.rows.driver()].into_iter().chain(multiplying_inputs(&of.rows)) {
@@ -158,6 +166,39 @@ impl Program {
             directory,
             ..Prepared::of_rows(recipe, of, read(None, large)?, Some(others), stop)?
         }))
+    }
+
+    fn index_all(
+        &self,
+        lookup: usize,
+        (columns, rows): (Vec<ArrayRef>, usize),
+        stop: Stop,
+    ) -> Result<Prepared> {
+        let of = &self.recipe().lookups[lookup];
+        let keys: Vec<_> = of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?;
+        match self.perfect_table(lookup, &keys, &columns, stop)? {
+            Some(table) => Ok(Prepared {
+                perfect: Some((table, returned_columns(self.recipe(), lookup))),
+                ..Prepared::of(Index::new(Vec::new(), 0, &[], stop)?, HeavyKeys::new(1.0, []))
+            }),
+            None => Prepared::of_rows(self.recipe(), of, (columns, rows), None, stop),
+        }
+    }
+
+    /// Of the columns that the join reads. A folded row stands for many, so such keys must be indexed and weighed.
+    pub(crate) fn perfect_table(
+        &self,
+        lookup: usize,
+        keys: &[ArrayRef],
+        columns: &[ArrayRef],
+        stop: Stop,
+    ) -> Result<Option<PerfectTable>> {
+        let recipe = self.recipe();
+        if !count_columns(recipe, &recipe.lookups[lookup].rows).is_empty() {
+            return Ok(None);
+        }
+        let returned = returned_columns(recipe, lookup).into_iter().map(|at| columns[at].clone());
+        PerfectTable::of(keys, &returned.collect_vec(), stop)
     }
 
     fn outliers(
@@ -257,10 +298,7 @@ impl Program {
             is_integer(key.data_type()).then(|| Sieve::of_keys(&key_of(&columns, rows, key)?)).transpose()
         };
         let sieves = of.keys.iter().map(sieve).collect::<Result<_>>()?;
-        Ok(Arc::new(Prepared {
-            sieves,
-            ..Prepared::of_rows(self.recipe(), of, (columns, rows), None, stop)?
-        }))
+        Ok(Arc::new(Prepared { sieves, ..self.index_all(lookup, (columns, rows), stop)? }))
     }
 
     /// The first to be set stays. Any other holds the same rows.

@@ -14,7 +14,6 @@ use ballpark_storage::positions;
 use itertools::{Itertools, izip};
 
 use crate::dictionary::{is_integer, key_integers};
-use crate::directory::Partners;
 use crate::fold::{self, HashFold};
 use crate::frame::{Frame, concatenate, truths};
 use crate::join::Index;
@@ -158,29 +157,36 @@ impl<'a> Runner<'a> {
                 })?;
                 sink(fold.drain()?)
             }
-            Step::Join(join) => match &join.right {
-                Right::Aligned { rows, keys } => self.aligned_join(join, (rows, keys), wanted, sink),
-                Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Shuffled => {
-                    self.joined.take().ok_or_else(|| Error::bug("a shuffled join has no sides"))?(sink)
+            Step::Join(join) => {
+                match &join.right {
+                    Right::Aligned { rows, keys } => self.aligned_join(join, (rows, keys), wanted, sink),
+                    Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Shuffled => {
+                        self.joined.take().ok_or_else(|| Error::bug("a shuffled join has no sides"))?(sink)
+                    }
+                    Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Sought => {
+                        self.sought_join(join, *lookup, wanted, sink)
+                    }
+                    Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Partitioned => {
+                        let remote = self.lookup(*lookup)?.remote.as_ref().zip(self.owners);
+                        let (remote, owners) = remote.ok_or_else(|| Error::bug("a lookup has no owners"))?;
+                        self.hold_left(join, wanted, &mut |held| {
+                            remote.join((self.recipe, join, *lookup), held, owners, sink)
+                        })
+                    }
+                    Right::Lookup(lookup) => {
+                        let (Prepared { index, perfect, .. }, tests) =
+                            (self.lookup(*lookup)?, self.tests(join, *lookup, wanted.tests)?);
+                        self.map(&join.left, Wanted { tests: &tests, ..wanted }, sink, |frame, sink| {
+                            match perfect {
+                                Some((table, returned)) => table
+                                    .find(&frame.key(&join.left_keys[0])?)?
+                                    .join(join, &frame, returned, sink),
+                                None => index.probe(join, &frame, index.find(&frame, &join.left_keys)?, sink),
+                            }
+                        })
+                    }
                 }
-                Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Sought => {
-                    self.sought_join(join, *lookup, wanted, sink)
-                }
-                Right::Lookup(lookup) if self.recipe.lookups[*lookup].source == Source::Partitioned => {
-                    let remote = self.lookup(*lookup)?.remote.as_ref().zip(self.owners);
-                    let (remote, owners) = remote.ok_or_else(|| Error::bug("a lookup has no owners"))?;
-                    self.hold_left(join, wanted, &mut |held| {
-                        remote.join((self.recipe, join, *lookup), held, owners, sink)
-                    })
-                }
-                Right::Lookup(lookup) => {
-                    let (index, tests) =
-                        (&self.lookup(*lookup)?.index, self.tests(join, *lookup, wanted.tests)?);
-                    self.map(&join.left, Wanted { tests: &tests, ..wanted }, sink, |frame, sink| {
-                        index.probe(join, &frame, index.find(&frame, &join.left_keys)?, sink)
-                    })
-                }
-            },
+            }
         }
     }
 
@@ -272,8 +278,9 @@ impl<'a> Runner<'a> {
             && directory.fill(self.segments, self.stop)?
         {
             return self.map(&join.left, wanted, sink, |frame, sink| {
-                let Partners { columns, ids } = directory.find(&frame.key(&join.left_keys[0])?)?;
-                Index::new(columns, 0, &[], self.stop)?.probe(join, &frame, ids, sink)
+                let matches = directory.find(&frame.key(&join.left_keys[0])?)?;
+                let all = Vec::from_iter(0..matches.columns.len());
+                matches.join(join, &frame, &all, sink)
             });
         }
         let (table, column) =

@@ -10,12 +10,13 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::routing::{route, within_range};
-use super::{Partners, Probe, Remote, returned_columns};
+use super::{Found, Partners, Probe, Remote};
 use crate::dictionary::{is_integer, key_hashes, key_integers};
 use crate::fold::merge_pieces;
 use crate::frame::{Frame, key_of, take_all};
 use crate::join::{Index, rows_by_id};
-use crate::lineage::count_columns;
+use crate::lineage::{count_columns, returned_columns};
+use crate::perfect::{Format, PerfectTable};
 use crate::sample::HeavyKeys;
 use crate::shuffle::{KeySummary, Parcel, fingerprint};
 use crate::{Counts, Prepared, Program, Segments};
@@ -27,16 +28,20 @@ const SPARSEST: u64 = 8;
 
 /// One range of a partitioned lookup, at its owner.
 pub struct RangeIndex {
-    index: Index,
-    /// Of each row, as the range knows them.
-    keys: Vec<ArrayRef>,
+    table: Table,
     filter: OnceLock<KeySummary>,
     /// A [`Synopsis`], as it travels.
     pub synopsis: Bytes,
 }
 
+enum Table {
+    Perfect(PerfectTable),
+    /// With the keys of each row, as the range knows them.
+    Hashed(Box<Index>, Vec<ArrayRef>),
+}
+
 /// What a task must know of a range before it samples.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Synopsis {
     rows: u64,
     most_rows_of_a_key: u32,
@@ -44,6 +49,8 @@ struct Synopsis {
     usual: f32,
     excess: Vec<(u64, f32)>,
     counts: Vec<Counts>,
+    /// If it can answer with records.
+    format: Option<Format>,
 }
 
 impl Program {
@@ -76,8 +83,8 @@ impl Program {
             let Prepared { heavy, mut counts, index, .. } = self.of_gathered_outliers(pieces)?;
             let (unlisted, excess) = heavy.heaviest(MOST_HEAVY_KEYS);
             counts[of.rows.driver()] += Counts { excess: unlisted, ..Counts::default() };
-            let synopsis = Synopsis { rows: 0, most_rows_of_a_key: 0, usual: heavy.usual, excess, counts };
-            return RangeIndex::new(index, Vec::new(), &synopsis);
+            let synopsis = Synopsis { usual: heavy.usual, excess, counts, ..Synopsis::default() };
+            return RangeIndex::new(Table::Hashed(index.into(), Vec::new()), &synopsis);
         }
         let open = |piece: &Bytes| stop().and_then(|()| decode::<Parcel>(piece)?.open());
         let (mut columns, rows) = merge_pieces(recipe, &of.rows, pieces.iter().map(open))?;
@@ -86,6 +93,12 @@ impl Program {
             of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?,
             ranges,
         )?);
+        if let Some(table) = self.perfect_table(lookup, &columns[width..], &columns, stop)? {
+            let (rows, format) = (rows as u64, table.format().cloned());
+            let synopsis =
+                Synopsis { rows, most_rows_of_a_key: 1, usual: 1.0, format, ..Synopsis::default() };
+            return RangeIndex::new(Table::Perfect(table), &synopsis);
+        }
         if let Some(order) = key_order(&columns[width..])? {
             columns = take_all(&columns, &order)?;
         }
@@ -102,9 +115,12 @@ impl Program {
             most_rows_of_a_key: index.most_rows_of_a_key(),
             usual: heavy.usual + unlisted,
             excess,
-            counts: Vec::new(),
+            ..Synopsis::default()
         };
-        RangeIndex::new(index.project(&returned_columns(recipe, lookup)), keys, &synopsis)
+        RangeIndex::new(
+            Table::Hashed(index.project(&returned_columns(recipe, lookup)).into(), keys),
+            &synopsis,
+        )
     }
 
     /// What a task needs in order to probe, from the synopsis of every range.
@@ -120,8 +136,10 @@ impl Program {
             .iter()
             .flat_map(|it| it.excess.iter().map(move |&(hash, excess)| (hash, excess - (usual - it.usual))));
         let heavy = HeavyKeys::new(usual, excess.filter(|&(_, excess)| excess > 0.0));
+        let formats = synopses.iter().map(|it| it.format.clone());
         let remote = Remote::new(
             identity,
+            formats.reduce(|a, b| a?.widened(&b?)).flatten(),
             returned_columns(self.recipe(), lookup),
             synopses.len(),
             synopses.iter().map(|it| it.rows).sum(),
@@ -136,23 +154,36 @@ impl Program {
 }
 
 impl RangeIndex {
-    fn new(index: Index, keys: Vec<ArrayRef>, synopsis: &Synopsis) -> Result<Self> {
-        Ok(Self { index, keys, filter: OnceLock::new(), synopsis: encode(synopsis)? })
+    fn new(table: Table, synopsis: &Synopsis) -> Result<Self> {
+        Ok(Self { table, filter: OnceLock::new(), synopsis: encode(synopsis)? })
     }
 
     pub fn bytes(&self) -> usize {
-        let keys: usize = self.keys.iter().map(|key| key.get_array_memory_size()).sum();
-        self.index.bytes() + keys + self.synopsis.len()
+        self.synopsis.len()
+            + match &self.table {
+                Table::Perfect(table) => table.bytes(),
+                Table::Hashed(index, keys) => {
+                    index.bytes() + keys.iter().map(|key| key.get_array_memory_size()).sum::<usize>()
+                }
+            }
     }
 
     pub fn answer(&self, probe: &Probe) -> Result<Partners> {
         let keys = probe.keys.open()?;
-        let (counts, rows) = self.index.partners(&keys.columns, keys.rows())?;
-        Ok(Partners {
-            counts: Parcel::of(&Frame::new(Vec::new(), counts), true)?,
-            rows: Parcel::of(&rows, true)?,
-            filter: probe.wants_filter.then(|| self.filter()).transpose()?,
-        })
+        let listed = |(counts, rows): (Vec<u32>, Frame)| -> Result<Found> {
+            let counts = Parcel::of(&Frame::new(Vec::new(), counts), true)?;
+            Ok(Found::Rows { counts, rows: Parcel::of(&rows, true)? })
+        };
+        let rows = match (&self.table, &probe.format) {
+            (Table::Perfect(table), Some(format)) => Found::Records(table.export(&keys.columns[0], format)?),
+            (Table::Perfect(table), None) => {
+                let (matches, mut counts) = (table.find(&keys.columns[0])?, vec![0; keys.rows()]);
+                matches.found.iter().for_each(|&key| counts[key as usize] = 1);
+                listed((counts, Frame::new(matches.columns, vec![0; matches.found.len()])))?
+            }
+            (Table::Hashed(index, _), _) => listed(index.partners(&keys.columns, keys.rows())?)?,
+        };
+        Ok(Partners { rows, filter: probe.wants_filter.then(|| self.filter()).transpose()? })
     }
 
     /// Few joins ever want one, so it is made when one does.
@@ -160,7 +191,11 @@ impl RangeIndex {
         if let Some(filter) = self.filter.get() {
             return Ok(filter.clone());
         }
-        let hashes = key_hashes(&self.keys, self.keys.first().map_or(0, |key| key.len()))?;
+        let keys = match &self.table {
+            Table::Perfect(table) => vec![table.keys()],
+            Table::Hashed(_, keys) => keys.clone(),
+        };
+        let hashes = key_hashes(&keys, keys.first().map_or(0, |key| key.len()))?;
         let make = || KeySummary::of(hashes.into_iter().flatten().map(fingerprint).collect());
         Ok(self.filter.get_or_init(make).clone())
     }

@@ -19,14 +19,14 @@ mod routing;
 use std::hash::Hash;
 
 use ballpark_error::Result;
-use ballpark_plan::{Recipe, Right, Step};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 pub use self::build::RangeIndex;
 pub(crate) use self::probe::Remote;
 use crate::Program;
+use crate::lineage::returned_columns;
+use crate::perfect::{Format, Plane};
 use crate::sample::Sizer;
 use crate::shuffle::{KeySummary, Parcel};
 
@@ -42,16 +42,24 @@ pub struct Probe {
     pub range: u32,
     keys: Parcel,
     wants_filter: bool,
+    /// If every range is a perfect hash table, a format that holds the records of all.
+    format: Option<Format>,
 }
 
 /// The answer to a probe.
 #[derive(Serialize, Deserialize)]
 pub struct Partners {
-    /// No columns, and in place of draws, how many rows each key has.
-    counts: Parcel,
-    /// Those rows, key by key, with only the columns that the join reads.
-    rows: Parcel,
+    rows: Found,
     filter: Option<KeySummary>,
+}
+
+/// With only the columns that the join reads.
+#[derive(Serialize, Deserialize)]
+enum Found {
+    /// One for each key, in the probe's format.
+    Records(Vec<Plane>),
+    /// Key by key. `counts` has no columns, and in place of draws, how many rows each key has.
+    Rows { counts: Parcel, rows: Parcel },
 }
 
 impl Program {
@@ -73,16 +81,4 @@ impl Program {
         }
         Ok(hash.digest128())
     }
-}
-
-/// The columns of a lookup that its join reads, in order. Its keys are seldom among them.
-fn returned_columns(recipe: &Recipe, lookup: usize) -> Vec<usize> {
-    let trees = recipe.lookups.iter().map(|of| &of.rows).chain([&recipe.rows]);
-    let Some(join) =
-        trees.flat_map(Step::joins).find(|it| matches!(it.right, Right::Lookup(at) if at == lookup))
-    else {
-        return Vec::new();
-    };
-    let (left, tested) = (join.left.types(recipe).len(), join.condition.iter().flat_map(|it| it.columns()));
-    join.columns.iter().chain(tested).filter_map(|at| at.checked_sub(left)).sorted().dedup().collect()
 }

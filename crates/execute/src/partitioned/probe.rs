@@ -4,20 +4,21 @@
 //! It does so once the keys that were sent in vain have cost as much as the filters will. So it never pays more
 //! than twice what it had to, whatever the planner believed.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, NullArray, UInt32Array};
+use arrow::array::{ArrayRef, UInt32Array};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Join, Recipe};
 use itertools::{Itertools, izip};
 
 use super::routing::{Routed, route};
-use super::{Owners, Partners, Probe};
+use super::{Found, Owners, Partners, Probe};
 use crate::dictionary::{ABSENT, Keys, key_hashes};
 use crate::frame::{Frame, concatenate, pick, take_all};
-use crate::join::Index;
+use crate::join::{Index, in_place};
+use crate::perfect::{Format, Words};
 use crate::shuffle::{KeySummary, Parcel, fingerprint};
 use crate::steps::Sink;
 
@@ -25,9 +26,13 @@ use crate::steps::Sink;
 const FEW_ROWS: u32 = 2;
 const BYTES_PER_KEY_SENT: f64 = 3.0;
 
+type Answers = Vec<(UInt32Array, Found)>;
+
 /// What a worker knows of a lookup that its owners have.
 pub struct Remote {
     identity: u128,
+    /// If the owners answer with records.
+    format: Option<Format>,
     returned: Vec<usize>,
     rows: u64,
     most_rows_of_a_key: u32,
@@ -41,6 +46,7 @@ pub struct Remote {
 impl Remote {
     pub(super) fn new(
         identity: u128,
+        format: Option<Format>,
         returned: Vec<usize>,
         ranges: usize,
         rows: u64,
@@ -48,7 +54,7 @@ impl Remote {
     ) -> Self {
         let (filters, (misses, mostly_misses)) =
             ((0..ranges).map(|_| Default::default()).collect(), Default::default());
-        Self { identity, returned, rows, most_rows_of_a_key, filters, misses, mostly_misses }
+        Self { identity, format, returned, rows, most_rows_of_a_key, filters, misses, mostly_misses }
     }
 
     /// Joins many frames in one exchange. The ends of batches among them are passed on in their places.
@@ -63,6 +69,22 @@ impl Remote {
         let frames = held.iter().filter(|frame| frame.rows() > 0);
         let keys: Vec<_> = frames.map(|frame| frame.keys(&join.left_keys)).try_collect()?;
         let (keys, rows) = (concatenate(&keys, &types)?, held.iter().map(Frame::rows).sum());
+        if let Some(format) = &self.format {
+            let (words, mut first) = (records(format, rows, self.ask(lookup, keys, rows, owners)?)?, 0);
+            let mut found = 0;
+            for frame in held {
+                if frame.ends_batch {
+                    sink(Frame::END_OF_BATCH)?;
+                    continue;
+                }
+                let matches =
+                    format.open(words.iter().map(|it| it[first..][..frame.rows()].into()).collect())?;
+                (first, found) = (first + frame.rows(), found + matches.found.len());
+                matches.join(join, frame, &self.returned, sink)?;
+            }
+            self.note(rows, found);
+            return Ok(());
+        }
         let (index, ids) = if self.most_rows_of_a_key <= FEW_ROWS {
             self.fetch((recipe, lookup), keys, rows, owners)?
         } else {
@@ -86,6 +108,30 @@ impl Remote {
         count: usize,
         owners: &dyn Owners,
     ) -> Result<(Index, Vec<u32>)> {
+        let (mut ids, mut lengths, mut runs) = (vec![ABSENT; count], Vec::with_capacity(count), Vec::new());
+        for (sent, found) in self.ask(lookup, keys, count, owners)? {
+            let Found::Rows { counts, rows } = found else { return Err(beside_the_point()) };
+            let counts = counts.open()?.draws;
+            let partners: usize = counts.iter().map(|&rows| rows as usize).sum();
+            if (counts.len(), partners) != (sent.len(), rows.rows()) {
+                return Err(beside_the_point());
+            }
+            for (&key, &rows) in sent.values().iter().zip(&counts).filter(|(_, rows)| **rows > 0) {
+                ids[key as usize] = lengths.len() as u32;
+                lengths.push(rows);
+            }
+            ballpark_memory::afford(rows.opened_bytes())?;
+            runs.push(rows.open()?.columns);
+        }
+        self.note(count, lengths.len());
+
+        let types = recipe.lookups[lookup].rows.types(recipe);
+        let returned = concatenate(&runs, &self.returned.iter().map(|&at| types[at].clone()).collect_vec())?;
+        Ok((Index::of_runs(in_place(returned, &self.returned), &lengths), ids))
+    }
+
+    /// For each range that was asked, the rows whose keys it was sent, and its answer.
+    fn ask(&self, lookup: usize, keys: Vec<ArrayRef>, count: usize, owners: &dyn Owners) -> Result<Answers> {
         let Routed { rows, keys } = route(keys, count, self.filters.len() as u32)?;
         let is_filtering = self.mostly_misses.load(Relaxed);
         let wasted = BYTES_PER_KEY_SENT * self.misses.load(Relaxed) as f64;
@@ -100,39 +146,47 @@ impl Remote {
                 probes.push(Probe {
                     range,
                     keys,
+                    format: self.format.clone(),
                     wants_filter: filters_pay && !is_asked_for.swap(true, Relaxed),
                 });
                 sent.push((range, rows));
             }
         }
 
-        let (mut ids, mut lengths, mut runs) = (vec![ABSENT; count], Vec::with_capacity(count), Vec::new());
-        let answers = owners.ask(lookup, self.identity, probes)?;
-        for ((range, sent), Partners { counts, rows, filter }) in sent.into_iter().zip_eq(answers) {
-            let counts = counts.open()?.draws;
-            let partners: usize = counts.iter().map(|&rows| rows as usize).sum();
-            if (counts.len(), partners) != (sent.len(), rows.rows()) {
-                return Err(Error::bug("an owner answered another question"));
-            }
-            for (&key, &rows) in sent.values().iter().zip(&counts).filter(|(_, rows)| **rows > 0) {
-                ids[key as usize] = lengths.len() as u32;
-                lengths.push(rows);
-            }
-            ballpark_memory::afford(rows.opened_bytes())?;
-            runs.push(rows.open()?.columns);
+        let answers = sent.into_iter().zip_eq(owners.ask(lookup, self.identity, probes)?);
+        let answer = |((range, sent), Partners { rows, filter }): ((u32, _), _)| {
             filter.into_iter().for_each(|filter| drop(self.filters[range as usize].1.set(filter)));
-        }
-        if count > 0 {
-            self.misses.fetch_add((count - lengths.len()) as u64, Relaxed);
-            self.mostly_misses.store(2 * lengths.len() < count, Relaxed);
-        }
-
-        let types = recipe.lookups[lookup].rows.types(recipe);
-        let returned = concatenate(&runs, &self.returned.iter().map(|&at| types[at].clone()).collect_vec())?;
-        let mut columns = vec![Arc::new(NullArray::new(0)) as ArrayRef; types.len()];
-        self.returned.iter().zip(returned).for_each(|(&at, column)| columns[at] = column);
-        Ok((Index::of_runs(columns, &lengths), ids))
+            (sent, rows)
+        };
+        Ok(answers.map(answer).collect())
     }
+
+    fn note(&self, keys: usize, found: usize) {
+        if keys > 0 {
+            self.misses.fetch_add((keys - found) as u64, Relaxed);
+            self.mostly_misses.store(2 * found < keys, Relaxed);
+        }
+    }
+}
+
+/// A record for each of so many rows. It is blank if the row's key was not even sent.
+fn records(format: &Format, rows: usize, answers: Answers) -> Result<Words> {
+    let mut words = format.blank(rows);
+    for (sent, found) in answers {
+        let Found::Records(planes) = found else { return Err(beside_the_point()) };
+        if planes.len() != words.len() || !planes.iter().all(|plane| plane.holds(sent.len())) {
+            return Err(beside_the_point());
+        }
+        for (words, plane) in words.iter_mut().zip(&planes) {
+            let read = plane.reader();
+            sent.values().iter().enumerate().for_each(|(key, &row)| words[row as usize] = read(key));
+        }
+    }
+    Ok(words)
+}
+
+fn beside_the_point() -> Error {
+    Error::bug("an owner answered another question")
 }
 
 fn passing(filter: &KeySummary, keys: &[ArrayRef], rows: &UInt32Array) -> Result<UInt32Array> {

@@ -138,7 +138,9 @@ impl Column {
 
 /// The least of some integers and each one's distance from it, unless that takes over 32 bits.
 fn distances<T: Copy + Ord + Into<i64>>(values: &[T]) -> Option<(i64, Vec<u32>)> {
-    let (least, most) = (values.iter().copied().min()?.into(), values.iter().copied().max()?.into());
+    let span = (*values.first()?, *values.first()?);
+    let (least, most) = values.iter().fold(span, |(least, most), &value| (least.min(value), most.max(value)));
+    let (least, most) = (least.into(), most.into());
     let distances = values.iter().map(|&value| value.into().wrapping_sub(least) as u32);
     u32::try_from(i64::abs_diff(most, least)).is_ok().then(|| (least, distances.collect()))
 }
