@@ -17,7 +17,7 @@ FUZZ_SECONDS ?= 3600
 
 .PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-faults
 .PHONY: test-superset test-monitoring bare-machine bare-wheel
-.PHONY: faults coverage demo bench bench-arrivals bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
+.PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
@@ -92,6 +92,11 @@ bench-cold: build tools
 
 bench-arrivals: build tools
 	.tools/venv/bin/python tests/bench_arrivals.py 400e6 $(or $(LAYOUT),auto)
+
+# Needs 20 GB of memory. etcd's usual quota is too small for the log that makes that catalog in a few minutes.
+bench-catalog: tools
+	cargo build $(CARGO_FLAGS) --bins --example phantoms
+	ETCD_QUOTA_BACKEND_BYTES=8589934592 .tools/venv/bin/python tests/bench_catalog.py
 
 bench-fairness: build tools
 	.tools/venv/bin/python tests/bench_fairness.py

@@ -202,9 +202,9 @@ impl Snapshot {
 
     fn replace(&mut self, table_id: u64, removed: &[SegmentId], added: &[Placed]) {
         let added = self.stored(added);
-        if let Some(Table { segments, .. }) = self.table_mut(|table| table.is(table_id, removed)) {
-            removed.iter().for_each(|&id| segments.remove(id));
-            segments.extend(added);
+        if let Some(table) = self.table_mut(|table| table.is(table_id, removed)) {
+            removed.iter().for_each(|&id| table.segments.remove(id));
+            table.add(added);
         }
     }
 

@@ -22,7 +22,7 @@ use crate::mirror::Lineage;
 use crate::{Change, Projection, ProjectionChange, Snapshot, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 12;
+const FORMAT: u32 = 13;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {

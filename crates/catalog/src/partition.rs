@@ -99,6 +99,19 @@ impl SegmentList {
         self.memo.get_or(column, make)
     }
 
+    /// It is cut into stretches whose segments have the same holders. Mostly there is just one.
+    pub fn by_holders(&self) -> Arc<Vec<Range<usize>>> {
+        self.remembered(0, || {
+            let (alike, mut end) = (self.segments.chunk_by(|a, b| a.has_holders_of(b)), 0);
+            alike
+                .map(|alike| {
+                    end += alike.len();
+                    end - alike.len()..end
+                })
+                .collect()
+        })
+    }
+
     /// Of these stretches of it.
     pub fn rows(&self, stretches: &[Range<usize>]) -> u64 {
         let before = self.remembered(0, || {
@@ -113,7 +126,7 @@ impl SegmentList {
     pub(crate) fn within(&self, wanted: &BTreeMap<usize, Bounds>) -> Vec<Range<usize>> {
         let mut kept = Vec::from_iter(Some(0..self.segments.len()));
         for (&column, &(low, high)) in wanted {
-            let each = self.segments.iter().map(|stored| stored.info.columns[column].range);
+            let each = self.segments.iter().map(|stored| stored.info.columns.of(column).range);
             let held = self.remembered(column, || each.collect::<Vec<_>>());
             let meets = |&at: &usize| held[at].is_some_and(|(start, end)| start.max(low) <= end.min(high));
             for at in std::mem::take(&mut kept).into_iter().flatten().filter(meets) {

@@ -187,6 +187,7 @@ impl Snapshot {
         if let Some(staged) = self.tables.remove(&publication.staging) {
             self.append(&publication.table, staged.segments.iter().cloned().collect(), &staged.provenance);
             self.restart_projections_of(&publication.staging);
+            Arc::make_mut(&mut self.tables[&publication.table.name]).merge_distinct(&staged);
         }
     }
 
@@ -197,15 +198,19 @@ impl Snapshot {
         if table.name != correction.table.name {
             Arc::make_mut(&mut self.access).follow_rename(&table.name, &correction.table.name);
         }
-        let Table { name: old_name, segments, mut provenance, retention, .. } = Arc::unwrap_or_clone(table);
+        let Table { name: old_name, segments, mut provenance, retention, .. } = Table::clone(&table);
         for file in forgotten_files {
             Arc::make_mut(&mut provenance).files.remove(file);
         }
-        // It is filled again from empty, so that nothing which it knows of its rows is left over from those that are gone.
+        // It is filled again from empty, so that no answer can rest on what it knew of the rows that are gone.
         let (name, removed) = (&correction.table.name, removed.iter().collect::<HashSet<_>>());
-        let empty = Table { provenance, retention, ..Table::new(*table_id, correction.table.clone()) };
+        let mut empty = Table { provenance, retention, ..Table::new(*table_id, correction.table.clone()) };
+        let mut kept =
+            segments.iter().filter(|stored| !removed.contains(&stored.info.id)).cloned().peekable();
+        if kept.peek().is_some() {
+            empty.merge_distinct(&table);
+        }
         self.tables.insert(name.clone(), Arc::new(empty));
-        let kept = segments.iter().filter(|stored| !removed.contains(&stored.info.id)).cloned();
         self.append(&correction.table, kept.chain(added).collect(), &Provenance::default());
         Arc::make_mut(&mut self.tables[name]).last_loads[0] = *mark;
         publication.iter().for_each(|publication| self.publish(publication));

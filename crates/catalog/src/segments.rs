@@ -47,6 +47,17 @@ impl Segments {
         self.partitions.values().flat_map(|partition| partition.segments())
     }
 
+    /// The same, as they are held. What a list remembers saves a pass over its segments.
+    pub fn lists(&self) -> impl Iterator<Item = (Option<PartitionId>, &Arc<SegmentList>)> {
+        self.partitions.iter().flat_map(|(&id, partition)| partition.lists().map(move |list| (id, list)))
+    }
+
+    /// The same, in stretches that have one partition and the same holders.
+    pub fn by_holders(&self) -> impl Iterator<Item = &[Arc<Stored>]> {
+        self.lists()
+            .flat_map(|(_, list)| list.by_holders().to_vec().into_iter().map(|alike| &list.segments()[alike]))
+    }
+
     pub fn of_partition(&self, partition: Option<PartitionId>) -> impl Iterator<Item = &Arc<Stored>> {
         self.partitions.get(&partition).into_iter().flat_map(Partition::segments)
     }
@@ -71,7 +82,6 @@ impl Segments {
 
     /// Those that may have a row in which each of these columns lies within its bounds.
     pub fn within(&self, wanted: &BTreeMap<usize, Bounds>) -> Selection {
-        let lists = self.partitions.iter().flat_map(|(&id, its)| its.lists().map(move |list| (id, list)));
         let select = |(partition, list): (_, &Arc<SegmentList>)| {
             let kept = list.within(wanted);
             (!kept.is_empty()).then(|| Selected {
@@ -81,7 +91,7 @@ impl Segments {
                 kept,
             })
         };
-        Selection(lists.filter_map(select).collect())
+        Selection(self.lists().filter_map(select).collect())
     }
 
     /// Whether nothing has happened to a list since some of it was selected, so that its holders are the same.

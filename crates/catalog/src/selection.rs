@@ -20,7 +20,7 @@ pub struct LongestText(pub u32);
 
 impl Summary for LongestText {
     fn of(segment: &SegmentInfo, column: usize) -> Self {
-        Self(segment.columns[column].longest_text)
+        Self(segment.columns.of(column).longest_text)
     }
 
     fn and(self, other: Self) -> Self {

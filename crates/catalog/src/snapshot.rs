@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
 use ballpark_error::{Error, Result};
-use ballpark_storage::{DistinctSketch, SegmentId, SegmentInfo};
+use ballpark_storage::{ColumnStats, DistinctSketch, SegmentId, SegmentInfo};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,8 @@ pub struct Table {
     /// A random mark of each of its last loads, newest first, and then zeros. A mark stands for all the rows up to
     /// that load. Unlike a version or a count, it never comes to mean other rows after a rollback of the catalog.
     pub last_loads: [u64; 32],
-    /// For each column, the sketches of all its loads merged, so that no planner need walk the segments.
+    /// For each column, the sketches of all its loads merged, so that no planner need walk the segments. Rows
+    /// that have been deleted still count, unless every segment was rewritten.
     pub distinct: Vec<DistinctSketch>,
     pub provenance: Arc<Provenance>,
     /// For how long its rows are kept, as an SQL interval.
@@ -174,10 +175,23 @@ impl Table {
             self.last_loads.rotate_right(1);
             self.last_loads[0] = first.info.id.as_u128() as u64;
         }
-        for stored in &segments {
-            self.distinct.iter_mut().zip(&stored.info.columns).for_each(|(all, its)| all.merge(&its.sketch));
+        self.add(segments);
+    }
+
+    /// Takes over their sketches.
+    pub(crate) fn add(&mut self, mut segments: Vec<Arc<Stored>>) {
+        let has_sketch = |stats: ColumnStats| stats.sketch != DistinctSketch::default();
+        for stored in segments.iter_mut().filter(|stored| stored.info.columns.each().any(has_sketch)) {
+            let columns = &mut Arc::make_mut(stored).info.columns;
+            self.distinct.iter_mut().zip(columns.each()).for_each(|(all, its)| all.merge(&its.sketch));
+            *columns = columns.without_sketches();
         }
         self.segments.extend(segments);
+    }
+
+    /// For when it has been given segments of another table, which have left their sketches there.
+    pub fn merge_distinct(&mut self, other: &Self) {
+        self.distinct.iter_mut().zip(&other.distinct).for_each(|(ours, theirs)| ours.merge(theirs));
     }
 
     pub fn definition(&self) -> Definition {
@@ -187,6 +201,13 @@ impl Table {
 
     pub fn rows(&self) -> u64 {
         self.segments.rows()
+    }
+}
+
+impl Stored {
+    pub fn has_holders_of(&self, other: &Self) -> bool {
+        self.holders.len() == other.holders.len()
+            && self.holders.iter().all(|name| other.holders.contains(name))
     }
 }
 

@@ -13,6 +13,7 @@ use ballpark_storage::{ColumnStats, SegmentId, SegmentInfo};
 fn snapshot() -> Snapshot {
     let fields = ["k", "a", "b"].map(|name| Field::new(name, DataType::Int64, true));
     let columns = vec![ColumnStats { range: Some((0, 500)), distinct: 500, ..ColumnStats::default() }; 3];
+    let columns = columns.into_iter().collect();
     let info = SegmentInfo { id: SegmentId::random(), partition: None, rows: 1_000, bytes: 0, columns };
     let segments = [Arc::new(Stored { info, holders: Vec::new() })].into_iter().collect();
     let schema = Arc::new(Schema::new(fields.to_vec()));

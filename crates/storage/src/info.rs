@@ -6,7 +6,7 @@ use std::str::FromStr;
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{DistinctSketch, PartitionId};
+use crate::{Columns, DistinctSketch, PartitionId};
 
 /// Drawn at random, so that any node can name a segment without asking another.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub struct SegmentInfo {
     pub partition: Option<PartitionId>,
     pub rows: u64,
     pub bytes: u64,
-    pub columns: Vec<ColumnStats>,
+    pub columns: Columns,
 }
 
 impl SegmentInfo {
@@ -92,7 +92,7 @@ pub struct ColumnStats {
     pub float_range: Option<(f64, f64)>,
     /// An estimate, good to a few percent. NULL is not counted.
     pub distinct: u64,
-    /// The same more roughly, but it can be merged with those of other segments.
+    /// The same more roughly, but it can be merged with those of other segments. A snapshot has only the table's.
     pub sketch: DistinctSketch,
     /// In bytes. Zero for any other type.
     pub longest_text: u32,

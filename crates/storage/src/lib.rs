@@ -11,6 +11,7 @@
 
 mod build;
 mod cache;
+mod columns;
 mod disk;
 mod folder;
 mod format;
@@ -27,6 +28,7 @@ mod store;
 
 pub use build::{Layout, build_segments};
 pub use cache::Cache;
+pub use columns::Columns;
 pub use disk::NO_ROOM;
 pub use folder::{create_synced_folder, replace_file, sync_folder};
 pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};

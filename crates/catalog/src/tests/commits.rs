@@ -40,7 +40,8 @@ fn table(data_type: DataType) -> Definition {
 }
 
 pub(super) fn segment(rows: u64, workers: &[usize]) -> Placed {
-    let info = SegmentInfo { id: SegmentId::random(), partition: None, rows, bytes: 1, columns: Vec::new() };
+    let info =
+        SegmentInfo { id: SegmentId::random(), partition: None, rows, bytes: 1, columns: Default::default() };
     Placed { info, copies: workers.iter().map(|&number| worker(number, 0).holder()).collect() }
 }
 

@@ -28,7 +28,8 @@ impl Summary for Rows {
 }
 
 fn stored(partition: Option<u32>, day: i64) -> Arc<Stored> {
-    let columns = vec![ColumnStats { range: Some((day, day + 1)), ..ColumnStats::default() }];
+    let columns =
+        [ColumnStats { range: Some((day, day + 1)), ..ColumnStats::default() }].into_iter().collect();
     let partition = partition.map(|number| PartitionId::new(number, 16));
     Arc::new(Stored { info: SegmentInfo { partition, columns, ..segment(1, &[]).info }, holders: Vec::new() })
 }
@@ -74,8 +75,10 @@ fn pruning_keeps_just_what_a_fresh_look_would() {
     };
     let segment = |_| {
         let column = || Some(random_range()).filter(|(start, end)| start <= end);
-        let columns =
-            [column(), column()].map(|range| ColumnStats { range, ..ColumnStats::default() }).into();
+        let columns = [column(), column()]
+            .map(|range| ColumnStats { range, ..ColumnStats::default() })
+            .into_iter()
+            .collect();
         Arc::new(Stored {
             info: SegmentInfo { columns, ..stored(None, 0).info.clone() },
             holders: Vec::new(),

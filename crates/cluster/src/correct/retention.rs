@@ -38,7 +38,8 @@ impl Coordinator {
 
 fn expired(table: &Table) -> Option<String> {
     let (retention, at) = (table.retention.as_ref()?, table.time_column?);
-    let newest = table.segments.iter().filter_map(|stored| Some(stored.info.columns[at].range?.1)).max()?;
+    let newest =
+        table.segments.iter().filter_map(|stored| Some(stored.info.columns.of(at).range?.1)).max()?;
     let column = table.schema.field(at);
     let newest = match column.data_type() {
         DataType::Date32 => date32_to_datetime(newest as i32),

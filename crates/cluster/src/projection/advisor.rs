@@ -198,7 +198,7 @@ struct ValueBytes(f64);
 
 impl Summary for ValueBytes {
     fn of(segment: &SegmentInfo, column: usize) -> Self {
-        Self(f64::from(segment.columns[column].value_bytes) * segment.rows as f64)
+        Self(f64::from(segment.columns.of(column).value_bytes) * segment.rows as f64)
     }
 
     fn and(self, other: Self) -> Self {
@@ -270,7 +270,7 @@ mod tests {
                 partition: None,
                 rows: 100,
                 bytes: 1000,
-                columns: stats,
+                columns: stats.into_iter().collect(),
             };
             table.append(vec![Arc::new(Stored { info, holders: Vec::new() })]);
             let options =

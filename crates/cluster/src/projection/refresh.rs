@@ -94,7 +94,7 @@ impl<'a> Step<'a> {
             definition.sources().map(|name| Ok::<_, Error>(&**snapshot.table(name)?)).try_collect()?;
         let mut new = (0..sources.len()).map(|source| pending(projection, source, snapshot)).collect_vec();
         // Small loads wait to be compacted. The rest go in order of time, which keeps the new segments' bands narrow.
-        let time = |stored: &Stored| sources[0].time_column.and_then(|at| stored.info.columns[at].range);
+        let time = |stored: &Stored| sources[0].time_column.and_then(|at| stored.info.columns.of(at).range);
         new[0].sort_by_key(|stored| (stored.info.partition.is_some(), time(stored)));
         let (all, mut taken) = (rows(&new[0]), 0);
         let even_share = all.div_ceil(all.div_ceil(most_rows.max(1)).max(1));
@@ -140,7 +140,7 @@ impl<'a> Step<'a> {
     /// Gives the projection's segments that have a row whose partner is among the new ones.
     fn gaining_segments(&self, join: usize) -> Result<Option<ExactPlan>> {
         let (source, stored_keys) = (join + 1, self.definition.key_columns(join));
-        let has_keys = |it: &&Arc<Stored>| it.info.columns[stored_keys.start].nulls < it.info.rows;
+        let has_keys = |it: &&Arc<Stored>| it.info.columns.of(stored_keys.start).nulls < it.info.rows;
         let waiting = self.stored.segments.iter().filter(has_keys);
         let waiting: Segments =
             waiting.take_while(|_| !self.new[source].is_empty()).map(with_room_for_id).collect();
@@ -234,9 +234,10 @@ fn renamed(table: &Table, name: &str) -> Table {
     Table { name: name.into(), schema: schema.into(), ..table.clone() }
 }
 
-/// Just these of its segments, with the statistics that they alone have.
+/// Just these of its segments, with the statistics that they alone have, but for its counts of distinct values.
 fn part(table: &Table, name: &str, segments: &Segments) -> Table {
     let mut part = Table::new(table.id, renamed(table, name).definition());
+    part.merge_distinct(table);
     part.append(segments.clone());
     part
 }
@@ -244,6 +245,6 @@ fn part(table: &Table, name: &str, segments: &Segments) -> Table {
 /// A scan fills a column beyond a segment's own with the segment's id.
 fn with_room_for_id(stored: &Arc<Stored>) -> Arc<Stored> {
     let mut stored = Stored::clone(stored);
-    stored.info.columns.push(Default::default());
+    stored.info.columns = stored.info.columns.each().chain([Default::default()]).collect();
     stored.into()
 }

@@ -326,10 +326,7 @@ fn by_holders(segments: Vec<&Arc<Stored>>) -> Vec<Held> {
         let digest = (ids.len() > FEW_SEGMENTS).then(|| digest(&ids));
         Held { places: end - ids.len()..end, ids, digest, names: alike[0].holders.clone() }
     };
-    let have_same_holders = |a: &&Arc<Stored>, b: &&Arc<Stored>| {
-        a.holders.len() == b.holders.len() && a.holders.iter().all(|holder| b.holders.contains(holder))
-    };
-    segments.chunk_by(have_same_holders).map(held).collect()
+    segments.chunk_by(|a, b| a.has_holders_of(b)).map(held).collect()
 }
 
 fn digest(list: &[impl Hash]) -> u128 {

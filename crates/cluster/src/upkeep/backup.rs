@@ -40,13 +40,14 @@ pub struct BackedUpTable {
 }
 
 impl Backup {
-    pub const FORMAT: u32 = 8;
+    pub const FORMAT: u32 = 9;
 }
 
 impl BackedUpTable {
     fn of(table: &Table) -> Self {
         let mut segments: Vec<_> = table.segments.iter().map(|stored| &stored.info).collect();
-        segments.sort_by_key(|info| table.time_column.and_then(|column| info.columns[column].range));
+        segments
+            .sort_by_cached_key(|info| table.time_column.and_then(|column| info.columns.of(column).range));
         let segments = segments.iter().map(|info| info.id.to_string()).collect();
         let (files, retention) =
             (table.provenance.files.clone().into_iter().collect(), table.retention.clone());

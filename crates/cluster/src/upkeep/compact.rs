@@ -41,8 +41,13 @@ const SMALL_WITHOUT_TIME: u64 = 1 << 20;
 const CRUMB_ROWS: u64 = 128 << 10;
 const MOST_MERGED: usize = 512;
 const MOST_MERGED_BYTES: u64 = 128 << 20;
+/// However few rows it has, a larger segment is large enough.
+const SMALL_BYTES: u64 = MOST_MERGED_BYTES / 2;
 /// A worker that takes longer than this fetches the rest when a query wants it.
 const LONGEST_PREFETCH: Duration = Duration::from_secs(30);
+
+/// Those of a list.
+struct Small(Vec<Arc<Stored>>);
 
 /// Segments to replace, and the partitions to build from their rows.
 struct Merge {
@@ -78,11 +83,19 @@ impl<F: Fleet> Steward<'_, F> {
         let (survey, unmergeable) = (self.survey.lock(), self.unmergeable.lock());
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
         let mut candidates: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for stored in table.segments.iter() {
-            let is_small = stored.info.partition.is_none() || stored.info.rows < small;
-            let is_due = is_small || stored.info.is_wider_than(snapshot.partitions);
-            if is_due && view.is_reachable(stored) && !snapshot.is_pending(stored.info.id) {
-                candidates.entry(stored.info.partition).or_default().push(stored.clone());
+        for (partition, list) in table.segments.lists() {
+            let is_small =
+                |stored: &&Arc<Stored>| stored.info.rows < small && stored.info.bytes <= SMALL_BYTES;
+            let smaller = list.remembered(small as usize, || {
+                Small(list.segments().iter().filter(is_small).cloned().collect())
+            });
+            let due = if partition.is_some_and(|it| it.of == snapshot.partitions) {
+                &smaller.0
+            } else {
+                list.segments()
+            };
+            for stored in due.iter().filter(|it| view.is_reachable(it) && !snapshot.is_pending(it.info.id)) {
+                candidates.entry(partition).or_default().push(stored.clone());
             }
         }
         let parts_of = |whole: PartitionId| {
@@ -94,7 +107,8 @@ impl<F: Fleet> Steward<'_, F> {
         let merges = candidates.into_iter().filter_map(|(partition, segments)| {
             if let Some(wider) = partition.filter(|partition| partition.of < snapshot.partitions) {
                 // Neighbours in time go together, so that the new bands are as narrow as the old.
-                let time = |stored: &Arc<Stored>| table.time_column.map(|at| stored.info.columns[at].range);
+                let time =
+                    |stored: &Arc<Stored>| table.time_column.map(|at| stored.info.columns.of(at).range);
                 return Some(Merge { inputs: first_by(segments, time), into: parts_of(wider) });
             }
             let mut inputs = first_by(segments, |stored| stored.info.rows);
@@ -181,7 +195,7 @@ fn rows(segments: &[Arc<Stored>]) -> u64 {
 
 /// As many as one build may take, in some order, and at least one.
 fn first_by<K: Ord>(mut segments: Vec<Arc<Stored>>, key: impl Fn(&Arc<Stored>) -> K) -> Vec<Arc<Stored>> {
-    segments.sort_by_key(key);
+    segments.sort_by_cached_key(key);
     let mut bytes = 0;
     let fitting = segments.iter().take(MOST_MERGED).take_while(|stored| {
         bytes += stored.info.bytes;

@@ -83,6 +83,17 @@ impl<'a> View<'a> {
         self.standing(stored).next().is_some()
     }
 
+    /// Those that fail a test, of some segments with the same holders. While no holder lacks a file, one speaks for all.
+    fn unless_all<'s>(
+        &self,
+        alike: &'s [Arc<Stored>],
+        test: impl Fn(&Stored) -> bool,
+    ) -> impl Iterator<Item = &'s Arc<Stored>> {
+        let lacks_none = |name| self.survey.workers.get(name).is_some_and(|seen| seen.missing.is_empty());
+        let do_all_pass = alike[0].holders.iter().all(lacks_none) && test(&alike[0]);
+        alike[if do_all_pass { alike.len() } else { 0 }..].iter().filter(move |stored| !test(stored))
+    }
+
     fn standing(&self, stored: &'a Stored) -> impl Iterator<Item = &'a String> {
         let has = |seen: &Sighting| !seen.is_silent() && !seen.missing.contains(&stored.info.id);
         stored.holders.iter().filter(move |name| self.survey.workers.get(*name).is_some_and(has))
@@ -113,13 +124,15 @@ impl<'a> View<'a> {
         let homes: Vec<_> = (0..partitions).map(|p| self.snapshot.homes_among(p, |_| true)).collect();
         let (spares, mut mends) = (self.survey.spares(), Vec::new());
         for table in self.snapshot.stored_tables() {
-            for stored in table.segments.iter() {
-                let partition = home_partition(&table.name, stored.info.partition, partitions);
-                let is_home = |name: &String| homes[partition as usize].iter().any(|home| home.name == *name);
-                let is_sound = self.is_sound(stored);
-                if is_sound && stored.holders.iter().all(is_home) {
-                    continue;
-                }
+            let partition = |stored: &Stored| home_partition(&table.name, stored.info.partition, partitions);
+            let is_in_place = |stored: &Stored| {
+                let is_home =
+                    |name: &String| homes[partition(stored) as usize].iter().any(|home| home.name == *name);
+                self.is_sound(stored) && stored.holders.iter().all(is_home)
+            };
+            let doubtful = table.segments.by_holders().flat_map(|alike| self.unless_all(alike, is_in_place));
+            for stored in doubtful {
+                let (partition, is_sound) = (partition(stored), self.is_sound(stored));
                 let spares = spares.get(&stored.info.id).map_or(&[][..], Vec::as_slice);
                 let mend = self.mend(stored, partition, spares, is_sound);
                 status.short_segments += u64::from(!is_sound);
@@ -141,7 +154,12 @@ impl<F: Fleet> Steward<'_, F> {
     pub fn is_lost(&self, projection: &Projection, snapshot: &Snapshot) -> bool {
         let survey = self.survey.lock();
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
-        let is_whole = |table: &Table| table.segments.iter().all(|stored| view.is_reachable(stored));
+        let is_whole = |table: &Table| {
+            table
+                .segments
+                .by_holders()
+                .all(|alike| view.unless_all(alike, |it| view.is_reachable(it)).next().is_none())
+        };
         let has_seen_all = snapshot.workers.keys().all(|name| survey.workers.contains_key(name));
         has_seen_all
             && !is_whole(&projection.stored)
@@ -280,7 +298,7 @@ mod tests {
         let survey = Survey { workers: sightings.collect(), ..Survey::default() };
         let view = View { wanted: 2, ..View::new(&snapshot, &survey, Instant::now(), Duration::MAX) };
         let on = |holders: [&str; 2]| {
-            let columns = Vec::new();
+            let columns = Default::default();
             let info = SegmentInfo { id: SegmentId::random(), partition: None, rows: 1, bytes: 1, columns };
             Stored { info, holders: holders.map(String::from).into() }
         };

@@ -106,9 +106,11 @@ impl<F: Fleet> Steward<'_, F> {
             return;
         }
         let mut listed: HashMap<_, _> = due.iter().map(|worker| (&worker.name, Vec::new())).collect();
-        for stored in snapshot.segments() {
-            for holder in &stored.holders {
-                listed.entry(holder).and_modify(|listed| listed.push(stored.info.id));
+        for alike in snapshot.stored_tables().flat_map(|table| table.segments.by_holders()) {
+            for holder in &alike[0].holders {
+                listed
+                    .entry(holder)
+                    .and_modify(|listed| listed.extend(alike.iter().map(|stored| stored.info.id)));
             }
         }
         let asked: Vec<_> =

@@ -48,7 +48,7 @@ pub fn with_inputs(plan: &ExactPlan) -> Result<LogicalPlan> {
                 scan.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect());
             let estimate = measure(number, table, &plan.segments[number], &columns);
             let has_nulls =
-                |key: usize| plan.segments[number].iter().any(|stored| stored.info.columns[key].nulls > 0);
+                |key: usize| plan.segments[number].iter().any(|stored| stored.info.columns.of(key).nulls > 0);
             let has_null_keys = table.shard_key.is_some_and(has_nulls);
             let (table, schema) = (table.clone(), scan.projected_schema.clone());
             let input = Input {
@@ -77,7 +77,8 @@ pub fn with_inputs(plan: &ExactPlan) -> Result<LogicalPlan> {
 fn measure(number: usize, table: &Table, segments: &[Arc<Stored>], columns: &[usize]) -> Estimate {
     let rows = segments.iter().map(|stored| stored.info.rows as f64).sum::<f64>().max(1.0);
     let column = |&at: &usize| {
-        let stats = || segments.iter().map(|stored| &stored.info.columns[at]);
+        let stats = Vec::from_iter(segments.iter().map(|stored| stored.info.columns.of(at)));
+        let stats = || stats.iter();
         let range = stats().filter_map(|it| it.range).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
         let room = range.map_or(f64::MAX, |(low, high)| high as f64 - low as f64 + 1.0);
         let in_one = stats().map(|it| it.distinct).max().unwrap_or(0) as f64;

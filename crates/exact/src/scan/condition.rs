@@ -43,7 +43,7 @@ impl Condition {
     /// Whether a segment's statistics show that none of its rows pass.
     pub fn rules_out(&self, segment: &SegmentInfo) -> bool {
         let (Self::Between { column, .. } | Self::Among { column, .. }) = self else { return false };
-        segment.columns[*column].range.is_some_and(|(least, greatest)| match self {
+        segment.columns.of(*column).range.is_some_and(|(least, greatest)| match self {
             Self::Between { low, high, .. } => least.max(*low) > greatest.min(*high),
             Self::Among { keys, .. } => !keys.may_hold_between(least, greatest),
             Self::Predicate(_) => false,

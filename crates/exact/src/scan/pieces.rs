@@ -61,7 +61,7 @@ fn cut(plan: &ExactPlan) -> impl Iterator<Item = (usize, &Stored, Range<u32>)> {
         .flat_map(|(input, segments)| segments.iter().map(move |stored| (input, stored.as_ref())))
         .flat_map(|(input, stored)| {
             let rows = stored.info.rows as u32;
-            let text_bytes: u64 = stored.info.columns.iter().map(|stats| u64::from(stats.longest_text)).sum();
+            let text_bytes: u64 = stored.info.columns.each().map(|stats| u64::from(stats.longest_text)).sum();
             let most = (PIECE_BYTES / text_bytes.max(1)).clamp(*PIECE_ROWS.start(), *PIECE_ROWS.end()) as u32;
             let starts = (0..rows).step_by(most as usize);
             starts.map(move |start| (input, stored, start..rows.min(start.saturating_add(most))))

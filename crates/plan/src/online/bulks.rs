@@ -31,7 +31,7 @@ struct Sampled {
 
 impl Bulks {
     pub fn of(segment: &SegmentInfo, column: usize) -> Self {
-        let Some(bulk) = segment.columns[column].bulk else { return Self::default() };
+        let Some(bulk) = segment.columns.of(column).bulk else { return Self::default() };
         let uniform =
             BuildHasherDefault::<DefaultHasher>::new().hash_one(segment.id) as f64 / u64::MAX as f64;
         let rows = segment.rows as f64;

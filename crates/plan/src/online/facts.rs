@@ -62,7 +62,7 @@ struct Summary {
 
 impl ballpark_catalog::Summary for Summary {
     fn of(segment: &SegmentInfo, column: usize) -> Self {
-        let ColumnStats { nulls, range, float_range, distinct, .. } = segment.columns[column];
+        let ColumnStats { nulls, range, float_range, distinct, .. } = segment.columns.of(column);
         let (has_values, distinct) = (nulls < segment.rows, distinct as f64);
         if !has_values {
             return Self { nulls, ..Self::default() };
@@ -196,7 +196,7 @@ impl Facts {
     pub fn rows_in_range(&self) -> f64 {
         let width = |(low, high): Range| (high as f64 - low as f64 + 1.0).max(0.0);
         let share = |info: &SegmentInfo, column: usize, range: Range| {
-            let stats = &info.columns[column];
+            let stats = info.columns.of(column);
             let held = stats.range.unwrap_or(range);
             (width(intersect(held, range)) / width(held)).max(1.0 / stats.distinct.max(1) as f64)
         };

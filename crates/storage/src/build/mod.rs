@@ -114,7 +114,7 @@ fn build_segment(rows: &Load, band: Band, layout: Layout, fan_out: &FanOut) -> R
         partition: layout.partition_id(),
         rows: len as u64,
         bytes: 0,
-        columns: all_stats,
+        columns: all_stats.into_iter().collect(),
     };
     let here =
         |keys: &[Position]| keys.iter().copied().filter(|key| positions.binary_search(key).is_ok()).collect();

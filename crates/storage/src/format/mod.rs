@@ -43,7 +43,7 @@ use crate::paging::Contents;
 use crate::{Position, SegmentInfo};
 
 const MAGIC: [u8; 8] = *b"BALLPARK";
-const VERSION: u32 = 11;
+const VERSION: u32 = 12;
 const TRAILER_BYTES: usize = 24;
 /// This much is read with the trailer. Only a longer footer takes a second request.
 const LIKELY_FOOTER_BYTES: usize = 4 << 10;

@@ -31,7 +31,7 @@ const MOST_REMEMBERED: usize = 256;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Counted {
     /// Absent if the table has none.
-    key: Option<ShardKey>,
+    pub key: Option<ShardKey>,
     /// The [`tag`] of each segment that it counted them in, its own among them. Sorted.
     over: Vec<u32>,
     /// Lists only keys that are in this segment.

@@ -13,13 +13,15 @@ mod census;
 mod counts;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ballpark_error::Result;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::position::position_in;
 use crate::{Position, Segment};
 pub(crate) use census::{Counted, Rolls};
 pub(crate) use counts::{ShardKey, add_up, median};
@@ -84,8 +86,38 @@ impl LargeKeys {
             let left = roll.listed.iter().filter(|(key, _)| !hot.contains(key) && !warm.contains(key));
             left.map(|&(_, rows)| rows).fold(roll.unlisted, u64::max)
         };
-        let rows_left = rolls.iter().map(largest_left).sum();
+        let [a, b] = rolls.each_ref().map(largest_left);
+        let rows_left = if Self::are_shared(&small, &partitioned, positions)? { a + b } else { a.max(b) };
         Ok(Self { hot, warm, rows_left })
+    }
+
+    /// Whether any key at these positions has rows both in small loads and in other segments. If none has, a table of
+    /// unique keys is still known to be one. New keys mostly count upward, and then nothing need be read.
+    pub fn are_shared(
+        small: &[&Arc<Segment>],
+        others: &[&Arc<Segment>],
+        positions: &RangeInclusive<Position>,
+    ) -> Result<bool> {
+        for segment in small {
+            let Some(key) = &segment.counted().key else { continue };
+            let range = |segment: &Segment| segment.info().columns[key.column].range;
+            let may_share = |other: &&&Arc<Segment>| {
+                range(segment).zip(range(other)).is_none_or(|(a, b)| a.0.max(b.0) <= a.1.min(b.1))
+            };
+            if !others.iter().any(|other| may_share(&other)) {
+                continue;
+            }
+            let keys = key.count(segment, [segment.rows_of_slice(positions)?])?;
+            let sought = keys.iter().map(|&(hash, _)| position_in(hash)).dedup().collect_vec();
+            let keys: HashSet<_> = keys.into_iter().map(|(hash, _)| hash).collect();
+            for other in others.iter().filter(may_share) {
+                if key.count(other, other.rows_of_each(&sought)?)?.iter().any(|(hash, _)| keys.contains(hash))
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 }
 

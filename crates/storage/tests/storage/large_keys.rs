@@ -131,6 +131,15 @@ fn keys_that_share_a_position_are_not_one_key() {
 const WHOLE: Layout = Layout { partition: Some(0), partitions: 1, ..KEYED };
 
 #[test]
+fn a_small_load_makes_keys_larger_only_if_it_has_some_that_were_there() {
+    let earlier = build(&table(vec![integers((0..9000).map(|key| 2 * key))]), WHOLE, &[]);
+    for (keys, rows_left) in [([20_000, 20_001], 1), ([7, 9], 1), ([7, 10], 2)] {
+        let small = build(&table(vec![integers(keys)]), KEYED, &[]);
+        assert_eq!(large_keys(&[earlier.clone(), small].concat()).rows_left, rows_left, "{keys:?}");
+    }
+}
+
+#[test]
 fn only_loads_that_ran_at_once_are_read_to_find_large_keys() {
     let is_read = |at_once| {
         let segments = in_waves(repeat_n(table(vec![integers(ordinary(0, 1))]), 4), at_once, WHOLE);

@@ -26,7 +26,7 @@ proptest! {
         let order = arrow::compute::sort_to_indices(stored.column(ID), None, None).unwrap();
         assert_eq!(take_record_batch(&stored, &order).unwrap(), table);
 
-        for (values, stats) in table.columns().iter().zip(&segment.info().columns) {
+        for (values, stats) in table.columns().iter().zip(segment.info().columns.each()) {
             assert_eq!(stats.nulls, values.null_count() as u64);
             let range = |values: Int64Array| values.iter().flatten().min().zip(values.iter().flatten().max());
             assert_eq!(stats.range, stored_integers(values).and_then(range));

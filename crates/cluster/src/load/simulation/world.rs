@@ -181,7 +181,7 @@ impl World {
         self.machine(name).custody.promise(id);
         self.machine(name).write(id)?;
         Ok(Built {
-            segments: vec![SegmentInfo { id, partition, rows, bytes: rows, columns: Vec::new() }],
+            segments: vec![SegmentInfo { id, partition, rows, bytes: rows, columns: Default::default() }],
             holder,
         })
     }

@@ -128,7 +128,7 @@ fn known_matches(table: &Arc<Table>, condition: &Expr) -> Result<HashMap<Segment
             Some((column, opposite)) => {
                 let at = table.schema.index_of(column)?;
                 let with_nulls =
-                    table.segments.iter().filter(|stored| stored.info.columns[at].nulls > 0).cloned();
+                    table.segments.iter().filter(|stored| stored.info.columns.of(at).nulls > 0).cloned();
                 ids(with_nulls.chain(segments_of(table, &[opposite])?).collect())
             }
             None => ids(table.segments.iter().cloned().collect()),
