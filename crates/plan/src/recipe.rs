@@ -66,6 +66,8 @@ pub struct Units {
     pub are_groups: bool,
     /// The table has no shard key, so its rows were dealt one by one, however many loads brought them.
     pub are_rows: bool,
+    /// A group may be taken to lie within one key, so that key's rows in small loads are drawn with its others.
+    pub span_loads: bool,
 }
 
 /// A lookup that knows which of its keys outweigh the rest.

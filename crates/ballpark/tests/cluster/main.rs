@@ -26,6 +26,7 @@ mod rollback;
 mod rounds;
 mod seek;
 mod shuffle;
+mod small_loads;
 mod sql;
 mod stopping;
 mod tables;

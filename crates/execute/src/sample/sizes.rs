@@ -67,7 +67,7 @@ impl Remembered {
     }
 }
 
-fn digest(subject: impl Hash) -> u128 {
+pub(super) fn digest(subject: impl Hash) -> u128 {
     let mut hash = Xxh3::new();
     subject.hash(&mut hash);
     hash.digest128()

@@ -9,6 +9,9 @@
 //! - **By blocks** of a few rows, where keys are large. Partners are then sought by key.
 //!
 //! Either way, units of more than ordinary [size](super::sizes) are taken out, into strata of their class.
+//!
+//! Finding those takes a pass over the partition's outliers, so it is remembered, and no small load may make it stale.
+//! So a small load's rows are strata of their own, cut by blocks, and its keys are weighed apart from the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -21,7 +24,7 @@ use ballpark_storage::{LargeKeys, PartitionId, Position, Rows, Segment};
 use itertools::{Itertools, izip};
 
 use super::batch::Partners;
-use super::sizes::{Sizer, Sizes, combined};
+use super::sizes::{Sizer, Sizes, combined, digest};
 use super::stretch::{Stretch, Unit, merged, mix};
 use crate::lineage::{multiplying_inputs, needs_whole_keys};
 use crate::{Counts, Segments};
@@ -100,22 +103,26 @@ impl Strata {
             }
         }
         let recipe = sizer.program.recipe();
-        let designer = Designer {
+        let mut designer = Designer {
             sizer,
             positions: &positions,
             driver: (input, here(input)?),
-            partners: multiplying_inputs(step)
-                .into_iter()
-                .map(|it| here(it).map(|rows| (it, rows)))
-                .try_collect()?,
+            partners: Vec::new(),
             units: recipe.sizings[input].units,
             never_splits: needs_whole_keys(step),
             takes_all_outliers: !recipe.distributions.is_empty(),
         };
-        let design = match sampling.is_census {
-            true => Arc::new(designer.plain()),
-            false => sizer.program.remembered.get_or(designer.subject()?, || designer.design())?,
+        let mut counts = designer.no_counts();
+        let design = if sampling.is_census {
+            Arc::new(designer.plain())
+        } else {
+            for input in multiplying_inputs(step) {
+                let partner = designer.weigh((input, here(input)?), &mut counts)?;
+                designer.partners.push(partner);
+            }
+            designer.remembered()?
         };
+        Counts::add_all(&mut counts, &design.counts);
         let shares = designer.driver.1.into_iter().zip(&design.cuts);
         Ok(Self {
             input,
@@ -124,21 +131,52 @@ impl Strata {
             shares: shares.map(|((segment, rows), cut)| Share { segment, rows, cut: cut.clone() }).collect(),
             partners: partners.into(),
             partner_rows,
-            counts: design.counts.clone(),
+            counts,
             positions,
         })
     }
 }
 
-/// An input, and the rows of each of its segments that lie in the partition.
-type Table = (usize, Vec<(Arc<Segment>, Range<u32>)>);
+/// Segments, each with its rows that lie in the partition.
+type Segmented = Vec<(Arc<Segment>, Range<u32>)>;
+/// An input, and its segments.
+type Table = (usize, Segmented);
+
+/// Those, and the others.
+fn of_small_loads(segments: &Segmented) -> (Segmented, Segmented) {
+    segments.iter().cloned().partition(|(segment, _)| segment.info().partition.is_none())
+}
+
+/// A table that can give a row several partners, or large ones. A key is as heavy as it is in either part: twice the
+/// usual weight of one and five times that of the other are no more than five times that of both.
+#[derive(Clone)]
+struct Partner {
+    settled: Arc<Weights>,
+    /// Of its small loads.
+    recent: Arc<Weights>,
+}
+
+#[derive(Default)]
+struct Weights {
+    identity: u128,
+    /// The keys that weigh more than `usual`, each with how many times more.
+    heavy: BTreeMap<Position, f32>,
+    usual: u64,
+    counts: Vec<Counts>,
+}
+
+impl Weights {
+    fn with_bytes(self) -> (Self, usize) {
+        let bytes = 16 * self.heavy.len();
+        (self, bytes)
+    }
+}
 
 struct Designer<'a> {
     sizer: Sizer<'a>,
     positions: &'a RangeInclusive<Position>,
     driver: Table,
-    /// Those that can give a row several partners, or large ones.
-    partners: Vec<Table>,
+    partners: Vec<Partner>,
     units: Units,
     never_splits: bool,
     /// A histogram knows only rows that are sampled and rows that are certain.
@@ -146,15 +184,85 @@ struct Designer<'a> {
 }
 
 impl Designer<'_> {
-    fn subject(&self) -> Result<impl std::hash::Hash + use<>> {
-        let table = |(input, segments): &Table| {
-            self.sizer
-                .digest(*input)
-                .map(|it| (*input, it, segments.iter().map(|it| it.0.info().id).collect_vec()))
+    fn remembered(&self) -> Result<Arc<Design>> {
+        let (small, others) = of_small_loads(&self.driver.1);
+        if small.is_empty() || others.is_empty() || self.never_splits || self.units.span_loads {
+            return self.of(self.driver.1.clone());
+        }
+        let settled = self.of(others)?;
+        let units = Units { block_rows: settled.block_rows.into(), ..Units::default() };
+        let by_blocks =
+            Self { units, driver: (self.driver.0, Vec::new()), partners: self.partners.clone(), ..*self };
+        let (mut cuts, mut of_others, mut counts) = (Vec::new(), settled.cuts.iter(), settled.counts.clone());
+        for share in &self.driver.1 {
+            if share.0.info().partition.is_some() {
+                cuts.extend(of_others.next().cloned());
+            } else {
+                let design = by_blocks.of(vec![share.clone()])?;
+                cuts.push(design.cuts[0].clone());
+                Counts::add_all(&mut counts, &design.counts);
+            }
+        }
+        Ok(Arc::new(Design { cuts, counts, ..*settled }))
+    }
+
+    /// The design of some of the driver's segments, as if there were no others.
+    fn of(&self, segments: Segmented) -> Result<Arc<Design>> {
+        let (remembered, driver) = (&self.sizer.program.remembered, (self.driver.0, segments));
+        let subject = self.subject(&driver)?;
+        // Most new partners have no rows here, and then change nothing.
+        let narrowed = |Partner { settled, recent }: &Partner| {
+            let narrow = || {
+                let (keys, mut heavy) = (recent.heavy.keys().copied().collect_vec(), BTreeMap::new());
+                for (segment, _) in &driver.1 {
+                    let each = izip!(&recent.heavy, segment.rows_of_each(&keys)?);
+                    heavy.extend(each.filter(|(_, rows)| !rows.is_empty()).map(|(key, _)| key));
+                }
+                let identity =
+                    digest(heavy.iter().map(|(key, size): (_, &f32)| (key, size.to_bits())).collect_vec());
+                Ok(Weights { identity, heavy, ..Weights::default() }.with_bytes())
+            };
+            let recent = remembered.get_or((subject, recent.identity), narrow)?;
+            Ok(Partner { settled: settled.clone(), recent })
         };
-        let tables: Vec<_> = [&self.driver].into_iter().chain(&self.partners).map(table).try_collect()?;
+        let partners: Vec<_> = self.partners.iter().map(narrowed).collect::<Result<_>>()?;
+        let identities = partners.iter().map(|it| [it.settled.identity, it.recent.identity]).collect_vec();
         let manner = (self.units, self.never_splits, self.takes_all_outliers);
-        Ok((tables, self.positions.clone(), manner, self.no_counts().len()))
+        remembered.get_or((subject, identities, manner), || Self { driver, partners, ..*self }.design())
+    }
+
+    /// What an ordinary row's partners in this table can weigh goes into `counts`.
+    fn weigh(&self, (input, segments): Table, counts: &mut [Counts]) -> Result<Partner> {
+        let remembered = &self.sizer.program.remembered;
+        let weigh = |table: &Table| {
+            let identity = self.subject(table)?;
+            remembered.get_or(identity, || {
+                let (LargeKeys { hot, warm, rows_left: usual }, mut counts) =
+                    (self.large_keys(table)?, self.no_counts());
+                let sizes =
+                    table.1.iter().map(|(segment, rows)| self.sizer.sizes(input, segment, rows, &mut counts));
+                let heavy =
+                    self.heavy_keys(table, &sizes.collect::<Result<Vec<_>>>()?, &hot | &warm, usual)?;
+                Ok(Weights { identity, heavy, usual, counts }.with_bytes())
+            })
+        };
+        let (small, others) = of_small_loads(&segments);
+        let tables = [(input, small), (input, others)];
+        let (recent, settled) = (weigh(&tables[0])?, weigh(&tables[1])?);
+        let are_shared = remembered.get_or(("shared", recent.identity, settled.identity), || {
+            let [small, others] = tables.each_ref().map(|(_, it)| it.iter().map(|it| &it.0).collect_vec());
+            Ok((LargeKeys::are_shared(&small, &others, self.positions)?, 0))
+        })?;
+        let usual = if *are_shared { recent.usual + settled.usual } else { recent.usual.max(settled.usual) };
+        counts[input].key_rows = usual as f32;
+        [&recent, &settled].iter().for_each(|weights| Counts::add_all(counts, &weights.counts));
+        Ok(Partner { settled, recent })
+    }
+
+    /// Equal only for the same rows with the same sizes.
+    fn subject(&self, (input, segments): &Table) -> Result<u128> {
+        let ids = segments.iter().map(|(segment, _)| segment.info().id).collect_vec();
+        Ok(digest((input, self.sizer.digest(*input)?, ids, self.positions, self.no_counts().len())))
     }
 
     fn no_counts(&self) -> Vec<Counts> {
@@ -168,7 +276,7 @@ impl Designer<'_> {
 
     fn design(&self) -> Result<(Design, usize)> {
         let ((input, segments), mut counts) = (&self.driver, self.no_counts());
-        let Units { most_key_rows, block_rows, are_groups, are_rows } = self.units;
+        let Units { most_key_rows, block_rows, are_groups, are_rows, .. } = self.units;
         let LargeKeys { mut hot, mut warm, rows_left } =
             if are_rows { LargeKeys::default() } else { self.large_keys(&self.driver)? };
         // Then a key's size is that of its row, and it need not be sought in the other segments.
@@ -184,17 +292,11 @@ impl Designer<'_> {
             .iter()
             .map(|(segment, rows)| self.sizer.sizes(*input, segment, rows, &mut counts))
             .try_collect()?;
-        for partner in &self.partners {
-            let LargeKeys { hot, warm, rows_left } = self.large_keys(partner)?;
-            let of_rows = partner
-                .1
-                .iter()
-                .map(|(segment, rows)| self.sizer.sizes(partner.0, segment, rows, &mut counts));
-            let heavy =
-                self.heavy_keys(partner, &of_rows.collect::<Result<Vec<_>>>()?, &hot | &warm, rows_left)?;
-            counts[partner.0].key_rows = rows_left as f32;
+        for Partner { settled, recent } in &self.partners {
             for ((segment, _), sizes) in segments.iter().zip(&mut sizes) {
-                *sizes = combined(sizes, &self.rows_of(segment, &heavy)?, |a, b| a * b);
+                let (settled, recent) =
+                    (self.rows_of(segment, &settled.heavy)?, self.rows_of(segment, &recent.heavy)?);
+                *sizes = combined(sizes, &combined(&settled, &recent, f32::max), |a, b| a * b);
             }
         }
 

@@ -156,6 +156,7 @@ fn units(facts: &Facts, step: &Step, groups_are_keys: bool, partitions: u32) -> 
         block_rows: (rows / ROWS_PER_BLOCK_ROW).clamp(*BLOCK_ROWS.start(), *BLOCK_ROWS.end()),
         are_groups: groups_are_keys && facts.table.shard_key.is_some_and(is_small),
         are_rows: facts.table.shard_key.is_none(),
+        span_loads: false,
     }
 }
 

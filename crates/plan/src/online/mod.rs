@@ -202,6 +202,7 @@ fn laid_out(
         recipe = lower::over_keys(recipe, outer, &mut scope)?;
     }
     design.apply(&mut recipe, groups_are_keys, &scope)?;
+    recipe.sizings[recipe.rows.driver()].units.span_loads = key_of_a_group.is_some();
     let taken = substitutions.iter().map(|it| it.explain(&inputs));
     let explanation = taken
         .chain(explain::explain(&chain, &recipe, &scope))
