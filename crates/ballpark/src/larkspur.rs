@@ -133,10 +133,17 @@ pub struct Analysts {
     /// The seconds from one fault to the next. Each lasts a quarter of that.
     #[arg(long, default_value_t = 60, requires = "faults")]
     fault_every: u64,
+    /// Print their questions, one a line, and ask none.
+    #[arg(long)]
+    list: bool,
 }
 
 impl Analysts {
     fn run(self) -> Result<()> {
+        if self.list {
+            self.workload.drafts().iter().for_each(|draft| println!("{}", draft.sql));
+            return Ok(());
+        }
         let client = self.target.client()?.resuming()?;
         let duckdb = self.truth.as_deref().map(duckdb_on).transpose()?;
         self.workload.warm_up(&client)?;

@@ -112,7 +112,7 @@ impl Workload {
     }
 
     /// The questions, to be asked in turn. Each twenty are in the mix's proportions.
-    fn drafts(&self) -> Vec<Draft> {
+    pub fn drafts(&self) -> Vec<Draft> {
         let mut random = StdRng::seed_from_u64(self.seed);
         let mut drafts = Vec::new();
         for _ in 0..self.literals {

@@ -1,0 +1,128 @@
+"""What one machine of a trial does for itself. Every step may be repeated."""
+
+import os
+import shutil
+import subprocess
+import sys
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from plan import CATALOG_PORT, CLIENTS_PORT, COORDINATOR_PORT, STORE_PORT, WORKER_PORT, Plan, interface
+
+HERE = Path(__file__).parent
+# As in the fault suite: from two seconds after a cancel, a node uses less than a tenth of a core.
+CANCEL_SECONDS, IDLE_CORES = 2, 0.1
+
+
+@dataclass(frozen=True)
+class Machine:
+    plan: Plan
+    name: str
+    data: Path
+    logs: Path
+
+    def start(self) -> None:
+        """Starts whichever of this machine's processes do not run."""
+        plan = self.plan
+
+        def at(port: int) -> str:
+            return ",".join(f"{machine}:{port}" for machine in plan.coordinators)
+
+        if self.name in plan.coordinators:
+            members = ",".join(f"catalog-{it}={it}:{CATALOG_PORT}" for it in plan.coordinators)
+            self._node("catalog", members=members, listen=interface(self.name))
+            self._node(
+                "coordinator",
+                **self._address(COORDINATOR_PORT),
+                clients=f"{interface(self.name)}:{CLIENTS_PORT}",
+                etcd=at(CATALOG_PORT),
+                partitions=plan.partitions,
+                copies=plan.copies,
+                allow_source="s3://lake",
+            )
+        for port, worker in enumerate(self._workers(), WORKER_PORT):
+            self._node(worker, **self._address(port), host=self.name, join=at(COORDINATOR_PORT), **self._share())
+        if (self.data / "slow").exists():
+            self._keep_running("slow-down", HERE.parents[1] / "scripts/slow-down", *map(self._pid, self._workers()))
+
+    def generate(self) -> None:
+        """Writes this machine's share of the rows as Parquet, and serves it."""
+        plan, lake = self.plan, self.data / "lake"
+        if self.name in plan.stores:
+            part = f"{plan.stores.index(self.name)}/{len(plan.stores)}"
+            shutil.rmtree(lake, ignore_errors=True)
+            flags = _flags(events=plan.events, seed=plan.seed, part=part, out=lake)
+            subprocess.run(["ballpark", "generate", *flags], check=True, stdout=subprocess.DEVNULL)
+            self._keep_running("store", sys.executable, HERE / "store.py", lake, STORE_PORT, self.name, *plan.stores)
+
+    def forget_lake(self) -> None:
+        """Frees the disk of the files that have been loaded."""
+        shutil.rmtree(self.data / "lake", ignore_errors=True)
+
+    def slow(self) -> None:
+        """Runs ten times slower from now on. `heaviest` says which machines should."""
+        (self.data / "slow").touch()
+        self.start()
+
+    def quiet(self, at: float) -> None:
+        """Prints the cores in use just before the cancel `at` that Unix time and 2 s after, and fails unless idle."""
+        pids = [pid for pid in map(self._pid, [*self._workers(), "coordinator"]) if pid]
+
+        def used(moment: float) -> float:
+            # It is an error to be late.
+            time.sleep(moment - time.time())
+            stats = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
+            return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+
+        samples = [used(at + offset) for offset in (-1, 0, CANCEL_SECONDS, CANCEL_SECONDS + 1)]
+        before, after = samples[1] - samples[0], samples[3] - samples[2]
+        print(f"{before:.2f} {after:.2f}")
+        sys.exit(after > IDLE_CORES * len(pids))
+
+    def profile(self, seconds: float) -> None:
+        """Adds to the logs the functions in which the whole machine spent its time. It takes `perf`."""
+        samples = self.data / "perf.data"
+        subprocess.run(["perf", "record", "-qaNF199", "-o", samples, "sleep", str(seconds)], check=True)
+        with (self.logs / f"profile-{time.strftime('%H%M%S')}.txt").open("w") as report:
+            flags = ["--stdio", "--sort", "comm,symbol", "--percent-limit", "0.2", "-w", "6,15,160"]
+            subprocess.run(["perf", "report", "-qi", samples, *flags], stdout=report, stderr=subprocess.DEVNULL)
+
+    def _address(self, port: int) -> dict[str, str]:
+        return {"listen": f"{interface(self.name)}:{port}", "advertise": f"{self.name}:{port}"}
+
+    def _workers(self) -> list[str]:
+        return [f"worker-{number}" for number in range(self.plan.workers_each) if self.name in self.plan.workers]
+
+    def _share(self) -> dict:
+        """What a worker may use of a machine that has others."""
+        if self.plan.workers_each == 1:
+            return {}
+        mib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
+        return {"threads": 1, "crowded": True, "cache_dir": self.data / "cache", "memory": mib // self.plan.workers_each}
+
+    def _node(self, name: str, **settings) -> None:
+        own = _flags(name=f"{name}-{self.name}", data_dir=self.data / name, credentials=self.plan.credentials)
+        self._keep_running(name, "ballpark", name.split("-")[0], *own, *_flags(**settings))
+
+    def _keep_running(self, name: str, *command) -> None:
+        if self._pid(name):
+            return
+        for folder in (self.data, self.logs):
+            folder.mkdir(parents=True, exist_ok=True)
+        with (self.logs / f"{name}.log").open("a") as log:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            environment = self.plan.environment(self.name)
+            process = subprocess.Popen(map(str, command), env=environment, start_new_session=True, **streams)
+        (self.data / f"{name}.pid").write_text(str(process.pid))
+
+    def _pid(self, name: str) -> int | None:
+        with suppress(OSError):
+            pid = int((self.data / f"{name}.pid").read_text())
+            return pid if os.readlink(f"/proc/{pid}/exe") else None
+        return None
+
+
+def _flags(**settings) -> list[str]:
+    return [f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}") for name, value in settings.items()]

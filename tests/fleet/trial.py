@@ -1,0 +1,81 @@
+"""The main job on separate machines, a step at a time. docs/separate-machines.md has the steps in order.
+
+It needs only Python, with `ballpark` and `etcd` on the PATH. Getting each command to its machines, and harming
+them, is left to whatever means your platform has.
+"""
+
+import argparse
+import os
+import socket
+import sys
+from pathlib import Path
+
+from client import Client
+from machine import Machine
+from plan import Plan
+
+# Each step is a method of that name. These are its flags, with their defaults.
+STEPS = {
+    Machine: {
+        "start": {},
+        "generate": {},
+        "forget_lake": {},
+        "slow": {},
+        "quiet": {"at": 0.0},
+        "profile": {"seconds": 10.0},
+    },
+    Client: {
+        "wait": {"seconds": 120.0},
+        "load": {"events_key": "event_id"},
+        "lay_out": {"seconds": 480.0},
+        "heaviest": {},
+        "trickle": {"seconds": 480.0, "every": 5.0},
+        "cancel": {"at": 0.0, "queries": 60},
+    },
+}
+
+
+def parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--plan", type=Path, required=True, help="the folder that every machine has a copy of")
+    parser.add_argument("--me", default=socket.gethostname(), help="this machine's name in the plan")
+    parser.add_argument("--data", type=Path, default="trial/data")
+    parser.add_argument("--logs", type=Path, default="trial/logs")
+    steps = parser.add_subparsers(dest="step", required=True)
+
+    plan = steps.add_parser("plan", help="Writes the plan.")
+    plan.add_argument("--coordinators", nargs=3, required=True)
+    plan.add_argument("--workers", nargs="+", required=True)
+    plan.add_argument("--stores", nargs="+", help="the machines that make and serve the files; by default the workers'")
+    plan.add_argument("--events", type=lambda text: int(float(text)), required=True)
+    plan.add_argument("--seed", type=int, default=1)
+    plan.add_argument("--partitions", type=int, help="by default the first power of two from twice the workers")
+    plan.add_argument("--workers-each", type=int, default=1)
+    plan.add_argument("--copies", type=int, default=2)
+
+    for actor, flags_by_step in STEPS.items():
+        for name, flags in flags_by_step.items():
+            step = steps.add_parser(name, help=getattr(actor, name).__doc__.splitlines()[0].replace("%", "%%"))
+            for flag, default in flags.items():
+                step.add_argument(f"--{flag.replace('_', '-')}", type=type(default), default=default)
+    command = steps.add_parser("ballpark", help="Runs a client command, such as `analysts` or `verify`.")
+    command.add_argument("words", nargs=argparse.REMAINDER)
+    return parser
+
+
+def main() -> int | None:
+    options = vars(parser().parse_args())
+    folder, me, data, logs, step = (options.pop(name) for name in ("plan", "me", "data", "logs", "step"))
+    if step == "plan":
+        options["stores"] = options["stores"] or options["workers"]
+        options["partitions"] = options["partitions"] or 1 << (2 * len(options["workers"]) * options["workers_each"] - 1).bit_length()
+        return Plan(folder, **options).write()
+    plan = Plan.read(folder)
+    if step == "ballpark":
+        os.execvpe("ballpark", ["ballpark", *options["words"]], plan.environment(me))
+    actor = Machine(plan, me, data, logs) if step in STEPS[Machine] else Client(plan, me)
+    return getattr(actor, step)(**options)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
