@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::pool::Pool;
-use crate::{copies, correct, exact, load, membership, query, task, witness};
+use crate::{copies, correct, exact, load, membership, projection, query, task, witness};
 
 const CACHE_BYTES: u64 = 4 << 30;
 
@@ -100,6 +100,7 @@ impl WorkerNode {
         router = copies::routes(router, self);
         router = load::worker_routes(router, self);
         router = correct::worker_routes(router, self);
+        router = projection::worker_routes(router, self);
         router = witness::routes(router, self);
         router = task::routes(router, self);
         router = query::worker_routes(router, &self.peers);

@@ -95,7 +95,20 @@ fn check_all(harness: &Harness) -> Result<()> {
 
 #[test]
 fn a_projection_follows_every_load_into_its_sources() -> Result<()> {
-    let harness = start("")?;
+    follows_every_load(start("")?)
+}
+
+/// The accounts are so many that they are partitioned, and that some share a position with an absent one.
+#[test]
+fn so_does_one_whose_partners_are_looked_up_by_their_shard_keys() -> Result<()> {
+    let harness = Harness::start("--workers 3 --copies 2 --partitions 4")?;
+    harness.load("orders", &orders("500000"), "--shard-key id --time-column day")?;
+    harness.load("accounts", &accounts("-1500000, 45000"), "--shard-key id")?;
+    harness.load("plans", &plans("800"), "--shard-key name")?;
+    follows_every_load(harness)
+}
+
+fn follows_every_load(harness: Harness) -> Result<()> {
     run(&harness, CREATE)?;
     check_all(&harness)?;
     for sql in NOT_SERVED {

@@ -29,7 +29,7 @@ use crate::copies::{Fleet, with};
 const LEASE: Duration = Duration::from_secs(60);
 
 /// Each partition's part of some spools.
-pub(super) type Shares = Vec<(Option<PartitionId>, SpooledRows)>;
+pub(crate) type Shares = Vec<(Option<PartitionId>, SpooledRows)>;
 
 /// Renews a lease, or ends it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,12 +59,12 @@ impl Spooler {
         Arc::new(Self { dir, address, spools: Arc::default(), holds, runtime: Handle::current() })
     }
 
-    pub(super) fn create(&self) -> Result<Spool> {
+    pub fn create(&self) -> Result<Spool> {
         Spool::create(&self.dir)
     }
 
     /// Lets builders read a spool for as long as the lease is held.
-    pub(super) fn lend(&self, spool: Spool, lease: u128) -> Shares {
+    pub fn lend(&self, spool: Spool, lease: u128) -> Shares {
         let (spool, mut holds) = (self.spools.offer(spool, &self.address), self.holds.subscribe());
         let shares = spool.partitions().collect();
         self.runtime.spawn(async move {

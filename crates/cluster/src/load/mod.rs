@@ -47,10 +47,12 @@ pub(crate) use self::build::{Build, Builds, Source, routes as worker_routes};
 pub(crate) use self::delivery::{Delivery, Uncommitted};
 pub use self::import::Import;
 pub(crate) use self::import::Imports;
-pub(crate) use self::leases::Spooler;
+pub(crate) use self::leases::{Shares, Spooler};
 pub use self::publish::{Publish, Replacing};
 pub use self::request::LoadRequest;
-pub(crate) use self::route::small_load_rows;
+pub(crate) use self::route::{own_strings, small_load_rows};
+pub(crate) use self::select::Destination;
+pub(crate) use self::spool::{from_ipc, to_ipc};
 use crate::Coordinator;
 
 /// Each holds about one block of rows in memory, besides those that are being routed.

@@ -193,7 +193,7 @@ pub(super) fn deal(
 }
 
 /// A share of a string column still points at the text of the whole block, all of which would be written.
-fn own_strings(column: ArrayRef) -> ArrayRef {
+pub(crate) fn own_strings(column: ArrayRef) -> ArrayRef {
     match column.as_string_view_opt() {
         Some(strings) if !strings.data_buffers().is_empty() => Arc::new(strings.gc()),
         _ => column,

@@ -17,47 +17,65 @@ use serde::{Deserialize, Serialize};
 use super::Delivery;
 use super::leases::{Shares, Spooler};
 use super::route::{blocks, deal, small_load_rows};
+use super::spool::Spool;
 use crate::Coordinator;
 use crate::copies::Fleet;
 
-#[derive(Serialize, Deserialize)]
-struct Order {
-    lease: u128,
-    table: Definition,
+/// Where rows that are made on many nodes go.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Destination {
+    pub lease: u128,
+    pub table: Definition,
     /// `None` for so few rows that they stay in one segment.
     partitions: Option<u32>,
 }
 
-impl Coordinator {
-    /// The queries give the table's columns, by name, and about so many `rows` together.
-    pub(crate) async fn build_selected(
-        &self,
-        (queries, rows): (&[ExactPlan], u64),
-        snapshot: &Snapshot,
-        table: &Definition,
-        delivery: &Delivery<'_, Self>,
-    ) -> Result<()> {
+impl Destination {
+    /// For about so many rows.
+    pub fn new(table: Definition, rows: u64, snapshot: &Snapshot) -> Self {
         let partitions =
             Some(snapshot.partitions).filter(|&all| rows > small_load_rows(table.time_column, all));
-        let lease = rand::random();
-        let order = postcard::to_stdvec(&Order { lease, table: table.clone(), partitions });
-        let order = Bytes::from(order.map_err(Error::bug)?);
-        let working = async {
-            let stored =
-                queries.iter().map(|plan| ballpark_exact::store(self, plan, snapshot, order.clone()));
-            let receipts = try_join_all(stored.collect_vec()).await?.concat();
-            let shares = receipts.iter().map(|receipt| postcard::from_bytes::<Shares>(receipt)).flatten_ok();
-            self.build_shares((lease, shares.try_collect().map_err(Error::bug)?), table, delivery).await
-        };
+        Self { lease: rand::random(), table, partitions }
+    }
+
+    pub fn deal(&self, rows: &RecordBatch, spool: &Spool) -> Result<()> {
+        deal(rows, &self.table, self.partitions, spool)
+    }
+}
+
+impl Coordinator {
+    /// Builds the rows that `spooling` sends to the destination.
+    pub(crate) async fn build_spooled(
+        &self,
+        spooling: impl Future<Output = Result<Shares>>,
+        Destination { lease, table, .. }: &Destination,
+        snapshot: &Snapshot,
+        delivery: &Delivery<'_, Self>,
+    ) -> Result<()> {
+        let working = async { self.build_shares((*lease, spooling.await?), table, delivery).await };
         let workers = snapshot.workers.values().filter(|worker| !self.is_silent(worker)).collect_vec();
-        self.holding(lease, &workers, working).await
+        self.holding(*lease, &workers, working).await
+    }
+
+    /// The queries give the table's columns, by name.
+    pub(crate) async fn select(
+        &self,
+        queries: &[ExactPlan],
+        snapshot: &Snapshot,
+        destination: &Destination,
+    ) -> Result<Shares> {
+        let order = Bytes::from(postcard::to_stdvec(destination).map_err(Error::bug)?);
+        let stored = queries.iter().map(|plan| ballpark_exact::store(self, plan, snapshot, order.clone()));
+        let receipts = try_join_all(stored.collect_vec()).await?.concat();
+        let shares = receipts.iter().map(|receipt| postcard::from_bytes::<Shares>(receipt)).flatten_ok();
+        shares.try_collect().map_err(Error::bug)
     }
 }
 
 #[async_trait]
 impl Sink for Spooler {
     async fn consume(&self, order: &[u8], rows: BoxStream<'static, Result<RecordBatch>>) -> Result<Bytes> {
-        let Order { lease, table, partitions } = postcard::from_bytes(order).map_err(Error::bug)?;
+        let Destination { lease, table, partitions } = postcard::from_bytes(order).map_err(Error::bug)?;
         let (spool, mut blocks) = (self.create()?, blocks(rows, partitions.unwrap_or(1)).boxed());
         while let Some(block) = blocks.try_next().await? {
             deal(&block.into_rows(&table)?, &table, partitions, &spool)?;

@@ -43,16 +43,20 @@ pub(super) struct Piece {
 
 impl Piece {
     pub fn encode(partition: Option<PartitionId>, batch: &RecordBatch, decoded_bytes: usize) -> Result<Self> {
-        let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::LZ4_FRAME))?;
-        let mut writer = StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?;
-        writer.write(batch)?;
         let (rows, decoded_bytes) = (batch.num_rows() as u64, decoded_bytes as u64);
-        Ok(Self { partition, rows, decoded_bytes, bytes: writer.into_inner()? })
+        Ok(Self { partition, rows, decoded_bytes, bytes: to_ipc(batch, Some(CompressionType::LZ4_FRAME))? })
     }
+}
 
-    fn decode(bytes: &[u8]) -> Result<Vec<RecordBatch>> {
-        Ok(StreamReader::try_new(bytes, None)?.collect::<Result<_, _>>()?)
-    }
+pub(crate) fn to_ipc(batch: &RecordBatch, compression: Option<CompressionType>) -> Result<Vec<u8>> {
+    let options = IpcWriteOptions::default().try_with_compression(compression)?;
+    let mut writer = StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?;
+    writer.write(batch)?;
+    Ok(writer.into_inner()?)
+}
+
+pub(crate) fn from_ipc(bytes: &[u8]) -> Result<Vec<RecordBatch>> {
+    Ok(StreamReader::try_new(bytes, None)?.collect::<Result<_, _>>()?)
 }
 
 /// Where a piece lies in the file.
@@ -65,7 +69,7 @@ struct Extent {
     decoded_bytes: u64,
 }
 
-pub(super) struct Spool {
+pub(crate) struct Spool {
     file: File,
     contents: Mutex<Contents>,
 }
@@ -81,7 +85,7 @@ impl Spool {
         Ok(Self { file: tempfile::tempfile_in(dir).map_err(cannot_write)?, contents: Mutex::default() })
     }
 
-    pub fn append(&self, piece: &Piece) -> Result<()> {
+    pub(super) fn append(&self, piece: &Piece) -> Result<()> {
         let Piece { partition, rows, decoded_bytes, ref bytes } = *piece;
         let (length, checksum) = (bytes.len(), crc32fast::hash(bytes));
         let offset = {
@@ -224,7 +228,7 @@ impl SpooledRows {
     pub async fn read(&self, peers: &Peers) -> Result<Vec<RecordBatch>> {
         let reads = stream::iter(self.0.clone()).map(|Read { address, request, .. }| async move {
             let pieces = peers.call(&address, &request).await?;
-            let decode = move || pieces.iter().map(|piece| Piece::decode(piece)).collect::<Result<Vec<_>>>();
+            let decode = move || pieces.iter().map(|piece| from_ipc(piece)).collect::<Result<Vec<_>>>();
             Ok::<_, Error>(blocking(decode).await?.concat())
         });
         let batches: Vec<RecordBatch> = reads.buffered(READS_AT_ONCE).try_concat().await?;

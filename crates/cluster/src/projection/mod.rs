@@ -2,7 +2,8 @@
 //!
 //! - `demand`: every coordinator notes which projections its queries would have liked, and which they used.
 //! - `advisor`: from that and the budget, which projections to create and to drop. Pure.
-//! - `refresh`: taking pending rows into a projection, by an exact query and the steps of a load.
+//! - `refresh`: taking pending rows into a projection, by a join and the steps of a load.
+//! - `join`, `lookup`: that join, where the partners are sharded by its keys.
 //! - `show`: SHOW PROJECTIONS.
 //!
 //! The leader of upkeep advises, and refreshes whatever is behind, a step at a time. So a build survives any fault, and
@@ -10,6 +11,8 @@
 
 mod advisor;
 mod demand;
+mod join;
+mod lookup;
 mod refresh;
 mod show;
 
@@ -26,6 +29,7 @@ use tokio::time::{sleep, timeout};
 
 use self::advisor::Advisor;
 pub(crate) use self::demand::{Demand, routes};
+pub(crate) use self::join::routes as worker_routes;
 use self::refresh::pending_rows;
 pub(crate) use self::show::show;
 use crate::Coordinator;

@@ -1,4 +1,5 @@
-//! One step of a refresh. It is put as SQL over chosen segments, so the exact-only path makes its joins.
+//! One step of a refresh. It is put as SQL over chosen segments, for the exact-only path. But where every partner is sharded
+//! by a key of its join, the new rows are [joined by lookups](super::join), which no skew can slow.
 //!
 //! 1. **Check** that the partners' new rows repeat no key. If one does, a row could have two partners, and the join is broken.
 //! 2. **Find** the projection's segments in which a row that had no partner has one among those new rows.
@@ -15,11 +16,12 @@ use ballpark_catalog::{
 };
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use tokio::sync::watch;
 
-use crate::load::Delivery;
+use super::join::Joins;
+use crate::load::{Delivery, Destination};
 use crate::{Coordinator, exact};
 
 type Segments = Vec<Arc<Stored>>;
@@ -61,8 +63,18 @@ impl Coordinator {
             return Ok(super::restart(projection, Some(join)));
         }
         let again = step.named_by(gains.iter().flatten());
-        let (queries, table) = (step.rows(&again)?, projection.stored.definition());
-        self.build_selected((&queries, rows(&step.new[0]) + rows(&again)), now, &table, delivery).await?;
+        let joins = Joins::new(step.definition, &step.sources, then)
+            .filter(|_| std::env::var_os("SHUFFLE").is_none());
+        let queries = step.rows(joins.is_none(), &again)?;
+        let to = Destination::new(projection.stored.definition(), rows(&step.new[0]) + rows(&again), now);
+        let looked_up = async {
+            let Some(joins) = joins else { return Ok(Vec::new()) };
+            self.join_segments((joins, &step.new[0]), now, &to).await
+        };
+        let spooling = async {
+            Ok(try_join(looked_up, self.select(&queries, now, &to)).await.map(<[_; 2]>::from)?.concat())
+        };
+        self.build_spooled(spooling, &to, now, delivery).await?;
 
         let snapshot = self.catalog.latest().await?;
         let ids = |segments: &Segments| segments.iter().map(|stored| stored.info.id).collect();
@@ -167,12 +179,12 @@ impl<'a> Step<'a> {
         self.stored.segments.iter().filter(|it| ids.contains_key(&it.info.id.low_bits())).cloned().collect()
     }
 
-    /// The queries that together give the new rows, and all those of the segments that are built `again`.
-    fn rows(&self, again: &Segments) -> Result<Vec<ExactPlan>> {
+    /// The queries that together give all the rows of the segments that are built `again`, and perhaps the new ones.
+    fn rows(&self, with_new: bool, again: &Segments) -> Result<Vec<ExactPlan>> {
         let partners =
             || (1..self.sources.len()).map(|source| renamed(self.sources[source], &format!("t{source}")));
         let mut plans = Vec::new();
-        if !self.new[0].is_empty() {
+        if with_new && !self.new[0].is_empty() {
             let sql = self.joined(|name| self.column(0, name));
             plans.push(self.plan(&sql, partners().chain([part(self.sources[0], "t0", &self.new[0])]))?);
         }

@@ -149,7 +149,7 @@ impl Encoding {
 }
 
 /// The integer in each slot of an integer, date, timestamp or short decimal column.
-pub(crate) fn stored_integers(values: &dyn Array) -> Option<Vec<i64>> {
+pub fn stored_integers(values: &dyn Array) -> Option<Vec<i64>> {
     Some(match values.data_type() {
         DataType::Int8 => each::<Int8Type>(values, i64::from),
         DataType::Int16 => each::<Int16Type>(values, i64::from),

@@ -28,7 +28,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use ahead::Ahead;
-pub(crate) use column::{Column, Encoding, Outliers, stored_integers};
+pub use column::stored_integers;
+pub(crate) use column::{Column, Encoding, Outliers};
 pub(crate) use line::Line;
 pub(crate) use needs::{Need, fetch};
 pub(crate) use numbers::{Decoded, Numbers, PAGE_VALUES};

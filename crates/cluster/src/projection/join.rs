@@ -1,0 +1,222 @@
+//! Joining a table's rows to their partners where they lie, by a [`lookup`](super::lookup) for each join.
+//!
+//! Each worker takes some of the segments that it holds, a block at a time, and spools the projection's rows. It needs
+//! memory for a few blocks, and no partner's row is read unless it is wanted.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{cast, nullif};
+use arrow::datatypes::{DataType, SchemaRef};
+use ballpark_catalog::{Definition, ProjectionDefinition, Snapshot, Stored, Table, Worker};
+use ballpark_error::{Error, Result};
+use ballpark_storage::{Rows, Segment};
+use ballpark_transport::{Request, Router};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::lookup::{Lookup, Partners, all_valid};
+use crate::copies::{Fleet, with};
+use crate::load::{Destination, Shares};
+use crate::pool::Priority;
+use crate::{Coordinator, Located, WorkerNode};
+
+/// A block calls every holder of a partner, so it should be large. This is for a worker with `AMPLE_BYTES` for each thread.
+const BLOCK_ROWS: usize = 2 << 20;
+const AMPLE_BYTES: usize = 3 << 30;
+/// What a row is taken to need besides its long texts.
+const ROW_BYTES: usize = 256;
+/// So few rows are a load that somebody waits for.
+const URGENT_ROWS: u64 = 256 << 10;
+
+/// A projection's joins, with columns by number. A column is a source, and its place among what that source gives.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Joins {
+    schema: SchemaRef,
+    /// What is read of the table.
+    own: Vec<usize>,
+    /// Each with its keys.
+    lookups: Vec<(Lookup, Vec<(usize, usize)>)>,
+    columns: Vec<(usize, usize)>,
+    row_bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct JoinSegments {
+    joins: Arc<Joins>,
+    segments: Vec<Located>,
+    destination: Destination,
+    priority: Priority,
+}
+
+impl Request for JoinSegments {
+    const METHOD: &'static str = "join_segments";
+    type Reply = Shares;
+}
+
+impl Joins {
+    /// `None` unless every partner can be looked up.
+    pub fn new(definition: &ProjectionDefinition, sources: &[&Table], snapshot: &Snapshot) -> Option<Self> {
+        let index = |source: usize, name: &str| sources[source].schema.index_of(name).ok();
+        let mut given = vec![Vec::new(); sources.len()];
+        let mut place = |source: usize, name: &str| {
+            let (column, given) = (index(source, name)?, &mut given[source]);
+            given.extend(Some(column).filter(|column| !given.contains(column)));
+            Some((source, given.iter().position(|&it| it == column)?))
+        };
+        let columns = definition.columns.iter().map(|(source, name)| place(*source, name));
+        let columns = columns.collect::<Option<_>>()?;
+        let outer = definition
+            .joins
+            .iter()
+            .map(|join| join.keys.iter().map(|key| place(join.parent, &key.0)).collect());
+        let outer: Vec<Vec<_>> = outer.collect::<Option<_>>()?;
+
+        let mut lookups = Vec::new();
+        for ((source, join), outer) in (1..).zip(&definition.joins).zip(outer) {
+            let type_of =
+                |&(of, at): &(usize, usize)| sources[of].schema.field(given[of][at]).data_type().clone();
+            let inner = join.keys.iter().map(|key| index(source, &key.1)).collect::<Option<_>>()?;
+            let types = outer.iter().map(type_of).collect_vec();
+            lookups.push((
+                Lookup::new(sources[source], (inner, &types), given[source].clone(), snapshot)?,
+                outer,
+            ));
+        }
+        let longest_text = |table: &Table, column: usize| {
+            table.segments.iter().map(|it| it.info.columns[column].longest_text as usize).max().unwrap_or(0)
+        };
+        let texts = sources.iter().zip(&given).flat_map(|(&table, columns)| {
+            let is_text = |&&at: &&usize| *table.schema.field(at).data_type() == DataType::Utf8View;
+            columns.iter().filter(is_text).map(|&at| longest_text(table, at)).collect_vec()
+        });
+        let row_bytes = ROW_BYTES + texts.sum::<usize>();
+        Some(Self {
+            schema: sources[0].schema.clone(),
+            own: given.swap_remove(0),
+            lookups,
+            columns,
+            row_bytes,
+        })
+    }
+
+    /// The projection's stored columns, from those that each source gave, and which rows found a partner in each join.
+    fn rows(
+        &self,
+        given: &[Vec<ArrayRef>],
+        found: Vec<BooleanBuffer>,
+        table: &Definition,
+    ) -> Result<RecordBatch> {
+        let pick =
+            |columns: &[(usize, usize)]| columns.iter().map(|&(of, at)| given[of][at].clone()).collect_vec();
+        let (mut columns, keys) =
+            (pick(&self.columns), self.lookups.iter().map(|(_, keys)| pick(keys)).collect_vec());
+        let waits = keys.iter().zip(&found).map(|(keys, found)| &all_valid(keys) & &!found);
+        if let Some(waits) = waits.reduce(|some, others| &some | &others) {
+            for found in found {
+                columns.push(cast(&BooleanArray::new(found, None), &DataType::Int8)?);
+            }
+            let is_settled = BooleanArray::new(!&waits, None);
+            for key in keys.iter().flatten() {
+                columns.push(nullif(key, &is_settled)?);
+            }
+        }
+        Ok(RecordBatch::try_new(table.schema.clone(), columns)?)
+    }
+}
+
+impl Coordinator {
+    /// Has each segment joined by one of its holders.
+    pub(super) async fn join_segments(
+        &self,
+        (joins, segments): (Joins, &[Arc<Stored>]),
+        snapshot: &Snapshot,
+        destination: &Destination,
+    ) -> Result<Shares> {
+        let mut hands: HashMap<&String, (u64, Vec<Located>)> = HashMap::new();
+        for stored in segments {
+            let holders = stored.holders.iter().filter_map(|name| snapshot.workers.get(name));
+            let burden = |it: &&Worker| (self.is_silent(it), hands.get(&it.address).map(|hand| hand.0));
+            let holder = holders.min_by_key(burden);
+            let holder = holder.ok_or_else(|| Error::transient("unreachable", "a segment has no holder"))?;
+            let (rows, hand) = hands.entry(&holder.address).or_default();
+            *rows += stored.info.rows;
+            hand.push(Located::of(stored, snapshot));
+        }
+        let priority = match hands.values().map(|hand| hand.0).sum::<u64>() <= URGENT_ROWS {
+            true => Priority::urgent_for(Duration::ZERO),
+            false => Priority::Background,
+        };
+        let joins = Arc::new(joins);
+        let calls = hands.into_iter().map(|(address, (_, segments))| {
+            let order =
+                JoinSegments { joins: joins.clone(), segments, destination: destination.clone(), priority };
+            async move { self.peers.call(address, &order).await }
+        });
+        Ok(try_join_all(calls.collect_vec()).await?.concat())
+    }
+}
+
+pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
+    super::lookup::routes(router, node)
+        .call(with(node, |node, order: JoinSegments| async move { node.join_segments(order).await }))
+}
+
+impl WorkerNode {
+    async fn join_segments(self: &Arc<Self>, order: JoinSegments) -> Result<Shares> {
+        let (JoinSegments { joins, segments, destination, priority }, pool) = (order, &self.tasks.pool);
+        let ids = segments.iter().map(|located| located.id).collect_vec();
+        let segments = self.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await?;
+        let bytes = BLOCK_ROWS * ROW_BYTES / AMPLE_BYTES.div_ceil(ballpark_memory::total() / pool.threads());
+        let (spool, destination) = (Arc::new(self.spooler.create()?), Arc::new(destination));
+
+        let join = |block: Rows| {
+            let (joins, spool, destination) = (joins.clone(), spool.clone(), destination.clone());
+            async move {
+                let reader = joins.clone();
+                let own = pool.run(priority, move || block.batch(&reader.schema, &reader.own)).await?;
+                let (mut given, mut found) = (vec![own.columns().to_vec()], Vec::new());
+                for (lookup, keys) in &joins.lookups {
+                    let keys = keys.iter().map(|&(source, at)| given[source][at].clone()).collect();
+                    let Partners { is_found, columns } = lookup.join(self, keys, priority).await?;
+                    given.push(columns);
+                    found.push(is_found);
+                }
+                let deal = move || destination.deal(&joins.rows(&given, found, &destination.table)?, &spool);
+                pool.run(priority, deal).await
+            }
+        };
+        // One block can wait for its partners while others compute.
+        let blocks = stream::iter(blocks(&segments, (bytes / joins.row_bytes).max(1))).map(join);
+        let joined: Result<()> = blocks.buffer_unordered(pool.threads() + 1).try_collect().await;
+        if joined.as_ref().is_err_and(|error| error.code == "corrupt") {
+            self.distrust(&ids).await;
+        }
+        joined?;
+        let spool = Arc::into_inner(spool).ok_or_else(|| Error::bug("a spool is still being written"))?;
+        Ok(self.spooler.lend(spool, destination.lease))
+    }
+}
+
+/// All the rows, in order, in blocks of at most so many.
+fn blocks(segments: &[Arc<Segment>], most: usize) -> Vec<Rows> {
+    let mut blocks: Vec<Rows> = Vec::new();
+    for segment in segments {
+        let (mut start, end) = (0, segment.info().rows as u32);
+        while start < end {
+            if blocks.last().is_none_or(|block| block.len() == most) {
+                blocks.push(Rows::new());
+            }
+            let block = blocks.last_mut().expect("there is one");
+            let rows = start..end.min(start + (most - block.len()) as u32);
+            start = rows.end;
+            block.push(segment, rows);
+        }
+    }
+    blocks
+}
