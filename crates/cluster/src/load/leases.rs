@@ -3,6 +3,7 @@
 //! A worker that is lost takes its spools with it, and the attempt fails, which is why large loads go in parts. A spool is
 //! kept on a lease, so a lost coordinator leaves none.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -125,8 +126,9 @@ impl Coordinator {
         delivery: &Delivery<'_, Self>,
     ) -> Result<()> {
         let snapshot = self.catalog.known();
-        let has_spools = |it: &&Worker| shares.iter().any(|(_, share)| share.is_at(&it.address));
-        let holders = snapshot.workers.values().filter(has_spools).collect_vec();
+        tracing::info!(table.name, shares = shares.len(), "the rows are spooled");
+        let addresses: HashSet<_> = shares.iter().flat_map(|(_, share)| share.addresses()).collect();
+        let holders = snapshot.workers.values().filter(|it| addresses.contains(&it.address)).collect_vec();
         tokio::select! {
             built = build(shares, table, snapshot.partitions, delivery) => built,
             // Builders would wait for its spools far longer than it takes to make them again.

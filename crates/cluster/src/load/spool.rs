@@ -195,8 +195,8 @@ struct Read {
 }
 
 impl SpooledRows {
-    pub(super) fn is_at(&self, address: &str) -> bool {
-        self.0.iter().any(|read| read.address == address)
+    pub(super) fn addresses(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().map(|read| &read.address)
     }
 
     pub fn rows(&self) -> u64 {
@@ -225,13 +225,18 @@ impl SpooledRows {
         all.parts(worth.ceil().max(1.0) as usize).collect()
     }
 
+    /// Each builder begins at another place, or all of them would ask the same few nodes at once.
     pub async fn read(&self, peers: &Peers) -> Result<Vec<RecordBatch>> {
-        let reads = stream::iter(self.0.clone()).map(|Read { address, request, .. }| async move {
+        let (mut reads, first) = (self.0.clone(), rand::random_range(0..=self.0.len()));
+        reads.rotate_left(first);
+        let reads = stream::iter(reads).map(|Read { address, request, .. }| async move {
             let pieces = peers.call(&address, &request).await?;
             let decode = move || pieces.iter().map(|piece| from_ipc(piece)).collect::<Result<Vec<_>>>();
             Ok::<_, Error>(blocking(decode).await?.concat())
         });
-        let batches: Vec<RecordBatch> = reads.buffered(READS_AT_ONCE).try_concat().await?;
+        let mut batches: Vec<_> = reads.buffered(READS_AT_ONCE).try_collect().await?;
+        batches.rotate_right(first);
+        let batches: Vec<RecordBatch> = batches.concat();
         match batches.iter().map(|batch| batch.num_rows() as u64).sum::<u64>() {
             rows if rows == self.rows() => Ok(batches),
             rows => Err(Error::bug(format!("read {rows} of {} spooled rows", self.rows()))),

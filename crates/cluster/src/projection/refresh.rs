@@ -62,6 +62,7 @@ impl Coordinator {
         if let Some(join) = repeats.iter().position(|found| found.iter().any(|it| it.num_rows() > 0)) {
             return Ok(super::restart(projection, Some(join)));
         }
+        tracing::info!(projection.name, rows = rows(&step.new[0]), "refreshing");
         let again = step.named_by(gains.iter().flatten());
         let joins = Joins::new(step.definition, &step.sources, then)
             .filter(|_| std::env::var_os("SHUFFLE").is_none());
