@@ -24,7 +24,7 @@ use crate::pool::give_way;
 use crate::{Located, WorkerNode};
 
 /// Or a third of the node's memory, if that is less.
-const MOST_BUDGET_MIB: u32 = 2048;
+pub(super) const MOST_BUDGET_MIB: u32 = 2048;
 /// Each holds a copy of one band of the rows.
 const MOST_THREADS: usize = 4;
 const OPENS_AT_ONCE: usize = 4;
@@ -52,8 +52,12 @@ pub(crate) enum Source {
     },
 }
 
+/// The rows, half as much again for the bands being encoded and the finished files, and what sorting takes.
+pub(super) fn memory_mib(rows: u64, decoded_bytes: u64) -> u64 {
+    (decoded_bytes >> 20) * 3 / 2 + ((rows * 32) >> 20)
+}
+
 impl Build {
-    /// The rows, half as much again for the bands being encoded and the finished files, and what sorting takes.
     fn memory_mib(&self) -> u64 {
         let (rows, decoded_bytes) = match &self.source {
             Source::Spool(spooled) => (spooled.rows(), spooled.decoded_bytes()),
@@ -61,7 +65,7 @@ impl Build {
                 (*rows, rows.saturating_mul(16 * self.schema.fields().len() as u64))
             }
         };
-        (decoded_bytes >> 20) * 3 / 2 + ((rows * 32) >> 20)
+        memory_mib(rows, decoded_bytes)
     }
 
     fn parts(&self, budget_mib: u32) -> Vec<Self> {

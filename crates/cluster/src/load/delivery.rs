@@ -1,6 +1,6 @@
 //! The load protocol: getting new segments onto enough hosts, and then into the catalog exactly once.
 //!
-//! 1. **Build.** Each partition's rows go to the home that has had the fewest builds of this delivery. The segments made are a *parcel*.
+//! 1. **Build.** Each partition's rows go to the home that has the fewest of this delivery's builds to do. The segments made are a *parcel*.
 //! 2. **Spread.** The partition's other homes fetch the parcel. A home that fails is replaced by the next
 //!    host in line. If too few hosts have it, as when the builder died, the parcel is built again.
 //! 3. **Confirm.** Read the catalog's version, and spread every parcel once more. This costs a round trip
@@ -66,7 +66,7 @@ pub(crate) struct Delivery<'a, F> {
     table: Definition,
     is_optional: bool,
     parcels: Mutex<Vec<Parcel>>,
-    /// By worker, how many builds it has been sent.
+    /// By worker, how many builds it has been sent and has not answered.
     builds: Mutex<BTreeMap<String, usize>>,
     /// Every segment built, those of abandoned parcels too.
     built: Mutex<Vec<SegmentId>>,
@@ -175,7 +175,9 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                 return Err(failures.too_few(homes.len(), &snapshot));
             }
             let builder = self.builder_among(&homes);
-            match self.fleet.call(builder, build).await {
+            let built = self.fleet.call(builder, build).await;
+            self.builds.lock().entry(builder.name.clone()).and_modify(|builds| *builds -= 1);
+            match built {
                 Ok(Built { segments, holder }) => {
                     let ids = segments.iter().map(|info| info.id);
                     self.uncommitted.0.lock().extend(ids.clone());
@@ -202,7 +204,10 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     fn builder_among<'s>(&self, homes: &[&'s Worker]) -> &'s Worker {
         let mut builds = self.builds.lock();
-        let builder = homes.iter().min_by_key(|home| builds.get(&home.name)).expect("a load needs a host");
+        let builder = homes
+            .iter()
+            .min_by_key(|home| builds.get(&home.name).unwrap_or(&0))
+            .expect("a load needs a host");
         *builds.entry(builder.name.clone()).or_default() += 1;
         builder
     }

@@ -22,6 +22,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::build::{MOST_BUDGET_MIB, memory_mib};
 use crate::copies::{blocking, with};
 
 /// A builder holds one partition's share of a spool in memory. The more that is, the larger its time bands.
@@ -218,11 +219,11 @@ impl SpooledRows {
         self.0.split_inclusive(ends_part).map(|reads| Self(reads.into()))
     }
 
-    /// One partition's shares of many spools, as few builds as will hold them.
+    /// One partition's shares of many spools, as builds of which a worker has room for two. One reads while another computes.
     pub(super) fn builds(shares: Vec<Self>) -> Vec<Self> {
         let all = Self(shares.into_iter().flat_map(|share| share.0).collect());
-        let worth = builds_worth(all.0.iter().map(|read| (read.rows, read.decoded_bytes)));
-        all.parts(worth.ceil().max(1.0) as usize).collect()
+        let builds = memory_mib(all.rows(), all.decoded_bytes()).div_ceil(u64::from(MOST_BUDGET_MIB / 2));
+        all.parts(builds.max(1) as usize).collect()
     }
 
     /// Each builder begins at another place, or all of them would ask the same few nodes at once.

@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{ArrayRef, BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
@@ -149,7 +148,7 @@ impl Coordinator {
             hand.push(Located::of(stored, snapshot));
         }
         let priority = match hands.values().map(|hand| hand.0).sum::<u64>() <= URGENT_ROWS {
-            true => Priority::urgent_for(Duration::ZERO),
+            true => Priority::FIRST,
             false => Priority::Background,
         };
         let joins = Arc::new(joins);

@@ -160,7 +160,7 @@ impl Lookup {
                 let keys = to_ipc(&batch_of(take_arrays(&sought.keys, &sent, None)?)?, None)?.into();
                 let lots = lots.iter().map(|&lot| lot.clone()).collect();
                 let seek = Seek { wanted: self.wanted.clone(), lots, keys, priority };
-                Ok::<_, Error>((sent, node.peers.call(holder, &seek).await?))
+                Ok::<_, Error>((sent, node.peers.run(holder, &seek).await?))
             };
             let shares = shares.into_iter().filter_map(|((to, _), lots)| Some((to?, lots))).collect_vec();
             let outcomes = join_all(shares.iter().map(|(to, lots)| ask(to, lots)).collect_vec()).await;
@@ -238,7 +238,7 @@ impl Sought {
 }
 
 pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    router.call(with(node, |node, Seek { wanted, lots, keys, priority }| async move {
+    let answer = with(node, |node, Seek { wanted, lots, keys, priority }| async move {
         let located = lots.iter().flat_map(|lot| lot.segments.iter().map(|&id| (id, &lot.holders[..])));
         let segments = node.segments(located.collect()).await?;
         let ids = segments.iter().map(|segment| segment.info().id).collect_vec();
@@ -247,7 +247,9 @@ pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
             node.distrust(&ids).await;
         }
         found
-    }))
+    });
+    // A task gives up on a silent holder sooner than a call does.
+    router.task(move |seek, _| answer(seek))
 }
 
 fn seek(segments: &[Arc<Segment>], keys: &[u8], wanted: &Wanted) -> Result<Found> {

@@ -35,11 +35,14 @@ pub(crate) use self::show::show;
 use crate::Coordinator;
 use crate::load::Delivery;
 
-/// The most rows that one step takes in, for each worker. Every step reads the partners again.
-const STEP_ROWS: u64 = 16 << 20;
-/// The same for a refresh that a load waits for, and for how long it waits.
+/// The most rows that one step takes in, for each worker. A step that shuffles reads the partners again.
+const STEP_ROWS: u64 = 11 << 20;
+/// The same for a refresh that a load waits for.
 const CARRIED_ROWS: u64 = 256 << 10;
-const CARRIED_WITHIN: Duration = Duration::from_secs(4);
+/// While a projection is behind, its queries read the tables. On large ones that overloads the cluster, so that the next
+/// load cannot carry its refresh either. So a load waits a second for each so many rows of its table, within these limits.
+const ROWS_WORTH_A_SECOND: u64 = 25_000_000;
+const CARRIED_WITHIN_SECONDS: (u64, u64) = (4, 60);
 /// A step that has failed is tried again with half the rows, since it must fit between two faults.
 const MOST_HALVINGS: u32 = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -74,8 +77,7 @@ impl Projections {
 }
 
 impl Coordinator {
-    /// What would keep the projections current, if these segments were loaded now. No load fails for want of that, or
-    /// waits long for it.
+    /// What would keep the projections current, if these segments were loaded now. No load fails for want of that.
     pub(crate) async fn refreshes_for(&self, table: &Definition, segments: Vec<Placed>) -> Carried<'_> {
         let load = Change::Load {
             table: table.clone(),
@@ -88,8 +90,13 @@ impl Coordinator {
             refreshes: Vec::new(),
         };
         let mut carried = Carried::default();
-        if !self.catalog.known().projections_of(&table.name).is_empty() {
-            match timeout(CARRIED_WITHIN, self.carry(&load, &table.name, &mut carried)).await {
+        let known = self.catalog.known();
+        let rows =
+            known.projections_of(&table.name).into_iter().map(|name| known.projections[&name].stored.rows());
+        if let Some(rows) = rows.max() {
+            let seconds =
+                (rows / ROWS_WORTH_A_SECOND).clamp(CARRIED_WITHIN_SECONDS.0, CARRIED_WITHIN_SECONDS.1);
+            match timeout(Duration::from_secs(seconds), self.carry(&load, &table.name, &mut carried)).await {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => tracing::warn!(table.name, %error, "a load leaves a projection behind"),
                 Err(_) => tracing::warn!(table.name, "a load is not waiting for its projections"),
@@ -119,7 +126,9 @@ impl Coordinator {
             }
             now = self.catalog.latest().await?;
             let then = now.after(load);
-            if carried.refreshes.iter().all(|refresh| refresh.check(&then).is_ok()) {
+            if outcome.as_ref().is_err_and(|error| error.is_transient() && error.code != NO_ROOM) {
+                sleep(LOOK_EVERY).await;
+            } else if carried.refreshes.iter().all(|refresh| refresh.check(&then).is_ok()) {
                 return outcome;
             }
         }

@@ -62,10 +62,9 @@ impl Coordinator {
         if let Some(join) = repeats.iter().position(|found| found.iter().any(|it| it.num_rows() > 0)) {
             return Ok(super::restart(projection, Some(join)));
         }
-        tracing::info!(projection.name, rows = rows(&step.new[0]), "refreshing");
+        tracing::debug!(projection.name, rows = rows(&step.new[0]), "refreshing");
         let again = step.named_by(gains.iter().flatten());
-        let joins = Joins::new(step.definition, &step.sources, then)
-            .filter(|_| std::env::var_os("SHUFFLE").is_none());
+        let joins = Joins::new(step.definition, &step.sources, then);
         let queries = step.rows(joins.is_none(), &again)?;
         let to = Destination::new(projection.stored.definition(), rows(&step.new[0]) + rows(&again), now);
         let looked_up = async {

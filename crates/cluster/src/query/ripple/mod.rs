@@ -52,8 +52,8 @@ pub(super) struct Ripple {
     kind: JoinKind,
     sampling: [Sampling; 2],
     rows: [u64; 2],
-    /// Of the right rows, the share that is likely to pass their filters.
-    right_passing: f64,
+    /// Of each side's rows, the share that is likely to pass their filters.
+    passing: [f64; 2],
     /// For the left side, those of the value that is furthest.
     pairs_done: [u32; 2],
     /// How many times further than the left side the right should be read.
@@ -97,7 +97,7 @@ impl Ripple {
             kind: join.kind,
             sampling,
             rows,
-            right_passing: (lookup.expected_rows as f64 / rows[Right] as f64).min(1.0),
+            passing: [1.0, (lookup.expected_rows as f64 / rows[Right] as f64).min(1.0)],
             pairs_done: [0; 2],
             aspect: (rows[Left] as f64 / rows[Right] as f64).sqrt().max(1.0),
             is_dense: false,
@@ -186,7 +186,8 @@ impl Ripple {
             self.aspect *= BLIND_GROWTH;
         }
         // The planner can only guess what a filter leaves. Now it has been seen.
-        self.right_passing = self.total(Right, |it| it.rows) / fractions[Right] / self.rows[Right] as f64;
+        self.passing = [Left, Right]
+            .map(|side| self.total(side, |it| it.rows) / fractions[side] / self.rows[side] as f64);
         Ok((answer, contenders))
     }
 
@@ -223,10 +224,11 @@ impl Ripple {
         let ([left, right], all) = (self.fractions(), f64::from(self.sampling[Right].pairs()));
         let [left_rows, unread] = [self.rows[Left] as f64, (1.0 - right) * self.rows[Right] as f64];
         // A row that fails its filter costs less than one that is sent, but not nothing.
-        let finishes = unread * self.right_passing.sqrt() <= FINISHING * left * left_rows;
+        let finishes =
+            unread * self.passing[Right].sqrt() <= FINISHING * left * left_rows * self.passing[Left].sqrt();
         let wanted =
             if finishes || query.priority == Priority::Background { 1.0 } else { left * self.aspect };
-        let is_lookup = unread * self.right_passing <= LIKE_A_LOOKUP * left_rows;
+        let is_lookup = unread * self.passing[Right] <= LIKE_A_LOOKUP * left_rows;
         let step = query.run.request.max_step.filter(|_| !is_lookup);
         let allowed = step.map_or(all, |step| f64::from(self.pairs_done[Right]) + (step * all).floor());
         let least = if self.kind == JoinKind::Inner { left } else { 1.0 };
