@@ -21,7 +21,7 @@ use ballpark_storage::{
 };
 use ballpark_transport::{Request, Router};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,9 @@ use crate::{Located, WorkerNode};
 /// Together, how long a lookup waits for some holder of a partition to answer.
 const ATTEMPTS: usize = 40;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
+
+/// A node that is waited for gets pulses, so hundreds of workers must not each wait for all the others.
+const ASKED_AT_ONCE: usize = 32;
 
 /// A table in which keys can be sought, and what is wanted of it.
 #[derive(Serialize, Deserialize)]
@@ -163,16 +166,19 @@ impl Lookup {
                 Ok::<_, Error>((sent, node.peers.run(holder, &seek).await?))
             };
             let shares = shares.into_iter().filter_map(|((to, _), lots)| Some((to?, lots))).collect_vec();
-            let outcomes = join_all(shares.iter().map(|(to, lots)| ask(to, lots)).collect_vec()).await;
+            let asking = (0..).zip(&shares).map(|(at, (to, lots))| ask(to, lots).map(move |it| (at, it)));
+            let asking = stream::iter(asking.collect_vec()).buffer_unordered(ASKED_AT_ONCE);
+            let outcomes: Vec<(usize, _)> = asking.collect().await;
             if shares.is_empty() && !due.is_empty() {
                 failed.clear();
                 tokio::time::sleep(BETWEEN_ATTEMPTS).await;
             }
-            for ((holder, lots), outcome) in shares.into_iter().zip(outcomes) {
+            for (at, outcome) in outcomes {
+                let (holder, lots) = &shares[at];
                 match outcome {
                     Ok(reply) => replies.push(reply),
                     Err(error) if error.is_transient() => {
-                        failed.insert(holder);
+                        failed.insert(holder.clone());
                         due.extend(lots);
                         cause = error;
                     }
@@ -242,7 +248,7 @@ pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
         let located = lots.iter().flat_map(|lot| lot.segments.iter().map(|&id| (id, &lot.holders[..])));
         let segments = node.segments(located.collect()).await?;
         let ids = segments.iter().map(|segment| segment.info().id).collect_vec();
-        let found = node.tasks.pool.run(priority, move || seek(&segments, &keys, &wanted)).await;
+        let found = node.tasks.probes().run(priority, move || seek(&segments, &keys, &wanted)).await;
         if found.as_ref().is_err_and(|error| error.code == "corrupt") {
             node.distrust(&ids).await;
         }

@@ -74,6 +74,11 @@ impl Run {
 }
 
 impl Tasks {
+    /// For short jobs that other workers' jobs wait for.
+    pub fn probes(&self) -> &Pool {
+        &self.ranges.pool
+    }
+
     pub fn new(peers: &Peers, pool: Pool, dir: &Path, shuffle_memory: Option<usize>) -> Self {
         let dispatcher = Dispatcher::new(peers, Crew::default(), pool.threads(), Memory::of_this_machine());
         let room = (dispatcher.memory.limit() >> 10) as u64;

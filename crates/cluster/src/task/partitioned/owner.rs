@@ -37,7 +37,7 @@ type Key = (u128, u32);
 type Split = Arc<Mutex<Option<Vec<Bytes>>>>;
 
 pub struct Ranges {
-    pool: Pool,
+    pub(in crate::task) pool: Pool,
     limit: usize,
     indexes: Cache<Key, Kept>,
     building: SingleFlight<Key, Result<Built>>,
