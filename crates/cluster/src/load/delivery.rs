@@ -29,6 +29,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::build::Built;
+use super::spool::SpooledRows;
 use super::{Build, Identity, Loaded, Source};
 use crate::Located;
 use crate::copies::{Fleet, Keep, Remove, home_partition};
@@ -122,15 +123,40 @@ impl<'a, F: Fleet> Delivery<'a, F> {
 
     /// Steps 1 and 2. When it returns, the builds' sources are no longer needed.
     pub async fn build_all(&self, builds: Vec<Build>) -> Result<()> {
+        self.side_by_side(builds.into_iter().map(|build| self.build(build)).collect(), PARCELS_AT_ONCE).await
+    }
+
+    /// A partition's builds go one after another, so that each knows the keys of those before it. Unless the delivery
+    /// is optional, all partitions go at once, however many workers there are, and a worker queues what it has no memory for.
+    pub async fn build_partitions(
+        &self,
+        partitions: Vec<(Option<PartitionId>, Vec<SpooledRows>)>,
+    ) -> Result<()> {
+        let at_once = if self.is_optional { PARCELS_AT_ONCE } else { usize::MAX };
+        let of_partition = |(partition, builds): (_, Vec<_>)| async move {
+            for rows in builds {
+                self.build(self.order(partition, Source::Spool(rows), &[])).await?;
+            }
+            Ok(())
+        };
+        self.side_by_side(partitions.into_iter().map(of_partition).collect(), at_once).await
+    }
+
+    async fn build(&self, build: Build) -> Result<()> {
+        let parcel = self.patiently(|| self.build_and_spread(&build)).await?;
+        self.parcels.lock().push(parcel);
+        Ok(())
+    }
+
+    async fn side_by_side(
+        &self,
+        builds: Vec<impl Future<Output = Result<()>>>,
+        at_once: usize,
+    ) -> Result<()> {
         let failure = OnceLock::new();
         let builds = builds.into_iter().take_while(|_| failure.get().is_none());
-        let parcels = stream::iter(builds).map(|build| async move {
-            let parcel = self.patiently(|| self.build_and_spread(&build)).await?;
-            self.parcels.lock().push(parcel);
-            Ok(())
-        });
-        let mut parcels = parcels.buffer_unordered(PARCELS_AT_ONCE);
-        while let Some(outcome) = parcels.next().await {
+        let mut outcomes = stream::iter(builds).buffer_unordered(at_once);
+        while let Some(outcome) = outcomes.next().await {
             match outcome {
                 // Nobody waits for it, so it sees the builds under way to their end. One that was given up would leave a
                 // file that only the sweep can find, just when the disk is short of room.

@@ -12,18 +12,16 @@ use ballpark_catalog::{Definition, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_storage::PartitionId;
 use ballpark_transport::{Request, Router};
-use futures::TryStreamExt;
 use futures::future::{join_all, try_join_all};
-use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::broadcast;
 use tokio::time::{sleep, timeout};
 
+use super::Delivery;
 use super::route::small_load_rows;
 use super::spool::{Spool, SpooledRows, Spools};
-use super::{Delivery, Source};
 use crate::Coordinator;
 use crate::copies::{Fleet, with};
 
@@ -147,8 +145,6 @@ impl Coordinator {
     }
 }
 
-/// A partition's builds go one after another, so that each knows the keys of those before it. All partitions go at
-/// once, however many workers there are, and a worker queues what it has no memory for.
 async fn build(
     shares: Shares,
     table: &Definition,
@@ -158,12 +154,8 @@ async fn build(
     let rows: u64 = shares.iter().map(|(_, share)| share.rows()).sum();
     let is_small = rows <= small_load_rows(table.time_column, partitions);
     let shares = shares.into_iter().map(|(partition, share)| (partition.filter(|_| !is_small), share));
-    let of_partition = async |(partition, shares)| {
-        for rows in SpooledRows::builds(shares) {
-            delivery.build_all(vec![delivery.order(partition, Source::Spool(rows), &[])]).await?;
-        }
-        Ok(())
-    };
-    let partitions = shares.into_group_map().into_iter().map(of_partition);
-    partitions.collect::<FuturesUnordered<_>>().try_collect().await
+    let partitions = shares.into_group_map().into_iter();
+    delivery
+        .build_partitions(partitions.map(|(at, shares)| (at, SpooledRows::builds(shares))).collect())
+        .await
 }
