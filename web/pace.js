@@ -5,12 +5,9 @@ const STEADY = 1.4;
 /** Each stretch is at least this share of the time so far, which evens out single rounds. */
 const STRETCH = 0.2;
 
-/**
- * `moments` have the time and the fraction read of each input. Only the input that is furthest behind counts: a small
- * table is read whole at once, which says nothing of the pace. Null while it is unknown.
- */
+/** `moments` have the time and the `progress` of each update. Null while it is unknown. */
 export function msToExact(moments) {
-  const read = ({ inputs }) => Math.min(...inputs);
+  const read = ({ progress }) => progress ?? 0;
   const gains = moments.filter((moment, at) => at > 0 && read(moment) > read(moments[at - 1]));
   const [now, last] = [moments.at(-1), gains.at(-1)];
   const before = (end) => end && gains.findLast(({ ms }) => ms <= end.ms - STRETCH * last.ms);

@@ -29,7 +29,7 @@ export class Trail {
     const rows = new Map(update.rows.slice(0, ROWS_KEPT).map((row) => [this.keyOf(row), row]));
     if (this.followed && !rows.has(this.followed.key))
       rows.set(this.followed.key, this.rows[this.followedRow()]);
-    this.moments.push({ ms, rows, inputs: Object.values(update.inputs) });
+    this.moments.push({ ms, rows, progress: update.progress });
     if (this.moments.length > MOMENTS) this.moments = this.moments.filter((_, at) => at % 2 === 0);
   }
 

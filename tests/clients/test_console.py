@@ -242,7 +242,7 @@ def test_the_answer_is_charted_with_its_bounds(page):
 
 def test_time_left_is_given_only_at_a_steady_pace(page):
     def left(*moments):
-        moments = [{"ms": ms, "inputs": [read, 1 if ms else 0]} for ms, read in [(0, 0), *moments]]
+        moments = [{"ms": ms, "progress": read} for ms, read in [(0, None), *moments]]
         return page.evaluate("async (moments) => (await import('./pace.js')).msToExact(moments)", moments)
 
     steady = [(1000, 0.05), (2000, 0.1), (3000, 0.15)]

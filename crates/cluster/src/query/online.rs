@@ -156,6 +156,7 @@ impl<'a> Online<'a> {
             return Ok(false);
         }
         self.run.publisher.note_priority(self.priority);
+        self.run.publisher.note_progress(self.rounds.progress());
         let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
         if within(USABLE) {
             self.run.note_usable(self.analysis);

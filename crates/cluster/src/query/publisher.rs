@@ -81,6 +81,7 @@ impl Publisher {
             snapshot: bookmark.snapshot,
             resume: String::new(),
             inputs: aliases.into_iter().zip(bookmark.fractions.iter().copied()).collect(),
+            progress: None,
             unreachable: Vec::new(),
             answer: plain(RecordBatch::new_empty(schema.clone()), None),
             schema,
@@ -193,6 +194,10 @@ impl Publisher {
         self.unreachable(Vec::new());
     }
 
+    pub fn note_progress(&mut self, progress: Option<f64>) {
+        self.next.progress = progress;
+    }
+
     /// For whoever resumes from the next update.
     pub fn note_priority(&mut self, priority: Priority) {
         self.bookmark.is_background = priority == Priority::Background;
@@ -213,6 +218,7 @@ impl Publisher {
         match ending {
             Ok(Ending::Exact(rows)) => {
                 self.advance_to(&vec![1.0; self.next.inputs.len()]);
+                self.next.progress = Some(1.0);
                 (self.next.state, self.next.answer) = (State::Exact, plain(rows, Some(0.0)));
             }
             Ok(Ending::Stopped) => self.next.state = State::Stopped,

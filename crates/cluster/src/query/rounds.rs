@@ -183,6 +183,13 @@ impl Rounds {
         is_settled
     }
 
+    /// The share of the work that is done. A pair takes about as long whether or not its largest groups have been read
+    /// ahead, so focused rounds do not count. How long a second pass takes is unknown.
+    pub fn progress(&self) -> Option<f64> {
+        (!self.question.has_second_pass)
+            .then(|| f64::from(self.done.pairs) / f64::from(self.sampling.pairs()))
+    }
+
     /// A new focus does not wait for rounds that were named for the old one.
     pub fn refocus(&mut self) {
         self.named.truncate(self.at_hand);

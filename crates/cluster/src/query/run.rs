@@ -235,6 +235,7 @@ impl Run {
                 Ok(()) = news.changed() => {
                     let exact::Progress { fractions, unreachable } = news.borrow_and_update().clone();
                     if is_first_pass {
+                        self.publisher.note_progress(fractions.iter().copied().reduce(f64::min));
                         self.publisher.progress(&fractions);
                     }
                     self.publisher.unreachable(unreachable);

@@ -141,6 +141,8 @@ pub struct Update {
     pub resume: String,
     /// The fraction read of each table reference, by alias.
     pub inputs: Vec<(String, f64)>,
+    /// The share of the work to the exact answer that is done, if that can be told.
+    pub progress: Option<f64>,
     pub unreachable: Vec<u32>,
     /// The columns of the exact answer.
     pub schema: SchemaRef,

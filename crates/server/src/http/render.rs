@@ -95,6 +95,7 @@ pub fn fields(update: &Update) -> Value {
         "snapshot": update.snapshot,
         "resume": update.resume,
         "inputs": inputs,
+        "progress": update.progress,
         "unreachable": update.unreachable,
         "groups": update.answer.groups,
         "relative_error": update.answer.error.map(|error| error.stated),
