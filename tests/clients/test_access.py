@@ -120,6 +120,15 @@ def test_no_way_of_naming_a_table_gets_round_a_grant(cluster, admin, sql):
         over_postgres(cluster, cluster.tokens["reader"], sql)
 
 
+def test_a_misspelt_revoke_is_not_silent(cluster):
+    assert "no table or view payrol" in str(cluster.sql("REVOKE SELECT ON payrol FROM PUBLIC"))
+    with psycopg.connect(address(cluster), autocommit=True) as db:
+        notices = []
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        db.execute("GRANT SELECT ON payrol, query_history TO nobody")
+    assert len(notices) == 1 and "payrol" in notices[0] and "query_history" not in notices[0]
+
+
 def test_a_closed_table_is_in_no_list_and_takes_no_load(cluster, admin):
     ada = cluster.issue("ada", "--role", "loader")
     admin("REVOKE SELECT ON ALL TABLES IN SCHEMA public FROM PUBLIC", "GRANT SELECT ON lanes TO ada")

@@ -297,4 +297,5 @@ def test_tables_and_answers_are_exported_whole(cluster, reference, tmp_path):
         file = f"FROM '{tmp_path}/out.parquet'"
         assert reference(f"({file} EXCEPT ALL {rows}) UNION ALL ({rows} EXCEPT ALL {file})") == []
     assert "no table" in cluster.run("export", "absent", "absent.parquet", check=False)
+    assert "--format csv" in cluster.run("export", "kinds", "kinds.csv", check=False)
     assert [path.name for path in tmp_path.iterdir()] == ["out.parquet"]

@@ -78,12 +78,11 @@ impl Gateway {
         let Some((Wrapper { subquery, .. }, plan)) = self.wrapper(sql, caller).await? else {
             let last = self.last_update(sql, precision, caller, earshot).await?;
             let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
-            let rows = match changes_tables(sql) {
-                true => RecordBatch::new_empty(Schema::empty().into()),
-                false => table(&last, estimated, precision.bounds)?,
-            };
-            let changed = changed_rows(&last).filter(|_| changes_tables(sql));
-            return Ok(Whole { rows, notice: notice(&last, precision), changed });
+            if changes_tables(sql) {
+                return Ok(of_a_change(&last));
+            }
+            let rows = table(&last, estimated, precision.bounds)?;
+            return Ok(Whole { rows, notice: notice(&last, precision), changed: None });
         };
         let precision = Precision { bounds: true, ..precision };
         let last = self.last_update(&subquery, precision, caller, earshot).await?;
@@ -212,10 +211,13 @@ pub fn widely_known(kind: &DataType) -> DataType {
     }
 }
 
-/// From a result such as "deleted 12 rows".
-fn changed_rows(last: &Update) -> Option<u64> {
-    let result = last.answer.rows.columns().first()?.as_string_opt::<i32>()?.iter().next()??;
-    result.rsplit(' ').nth(1)?.parse().ok()
+/// From a result such as "deleted 12 rows". Any further lines are warnings.
+fn of_a_change(last: &Update) -> Whole {
+    let column = last.answer.rows.columns().first().and_then(|column| column.as_string_opt::<i32>());
+    let mut lines = column.into_iter().flatten().flatten();
+    let changed = lines.next().and_then(|result| result.rsplit(' ').nth(1)?.parse().ok());
+    let notice = Some(lines.collect::<Vec<_>>().join("; ")).filter(|warnings| !warnings.is_empty());
+    Whole { rows: RecordBatch::new_empty(Schema::empty().into()), notice, changed }
 }
 
 fn notice(last: &Update, precision: Precision) -> Option<String> {

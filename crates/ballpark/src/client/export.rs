@@ -13,12 +13,20 @@ use super::connection::{Client, send};
 use super::digits::thousands;
 
 const CHUNKS_AHEAD: usize = 16;
+const NOT_PARQUET: [&str; 8] = ["csv", "tsv", "txt", "json", "jsonl", "ndjson", "xlsx", "gz"];
 
 pub async fn export(client: &Client, what: String, destination: String) -> Result<()> {
     let what =
         if what.trim().contains(char::is_whitespace) { Export::Sql(what) } else { Export::Table(what) };
     if destination.contains("://") && !ballpark_lake::is_remote(&destination) {
         return Err(Error::user("bad_request", "export to a file, or to s3://, gs:// or az://"));
+    }
+    if Path::new(&destination)
+        .extension()
+        .is_some_and(|it| NOT_PARQUET.iter().any(|other| it.eq_ignore_ascii_case(other)))
+    {
+        let advice = "name it .parquet, or for text use `ballpark query --format csv`";
+        return Err(Error::user("bad_request", format!("an export is Parquet; {advice}")));
     }
     let coordinator = client.choose_alive(super::upload::SILENCE).await;
     let exporting = async {

@@ -20,7 +20,7 @@ use super::load;
 use super::update::Query;
 
 /// DuckDB's functions that mean the same as a bare pattern.
-const READERS: [&str; 3] = ["read_parquet", "read_csv", "read_csv_auto"];
+const READERS: [&str; 5] = ["read_parquet", "read_csv", "read_csv_auto", "read_json", "read_json_auto"];
 
 /// Returns the SQL with a table in the place of each pattern.
 pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
@@ -47,7 +47,7 @@ impl ast::VisitorMut for Patterns {
         if let TableFactor::Table { name, alias, args, .. } = table
             && let Some(pattern) = pattern(name, args.as_ref())
         {
-            let files = Files::matching(&pattern);
+            let files = pattern.and_then(|pattern| Files::matching(&pattern));
             if let Ok(files) = &files {
                 (*name, *args) = (Ident::new(files.table()).into(), None);
                 let name = Ident::with_quote('"', &files.stem);
@@ -59,19 +59,23 @@ impl ast::VisitorMut for Patterns {
     }
 }
 
-fn pattern(name: &ast::ObjectName, arguments: Option<&ast::TableFunctionArgs>) -> Option<String> {
+fn pattern(name: &ast::ObjectName, arguments: Option<&ast::TableFunctionArgs>) -> Option<Result<String>> {
     let [part] = &name.0[..] else { return None };
     let name = part.as_ident()?;
     match arguments.map(|arguments| &arguments.args[..]) {
-        None => {
-            (name.quote_style == Some('\'') && name.value.contains(['.', '/'])).then(|| name.value.clone())
+        None => (name.quote_style == Some('\'') && name.value.contains(['.', '/']))
+            .then(|| Ok(name.value.clone())),
+        Some(_) if !READERS.contains(&name.value.to_lowercase().as_str()) => None,
+        Some([FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(path)))]) => {
+            path.value.clone().into_string().map(Ok)
         }
-        Some([FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(path)))])
-            if READERS.contains(&name.value.to_lowercase().as_str()) =>
-        {
-            path.value.clone().into_string()
+        Some(_) => {
+            let advice = "folders such as year=2026 give columns anyway, and `ballpark load --help` has the other choices";
+            Some(Err(Error::user(
+                "unsupported",
+                format!("{name} takes one pattern and no options; {advice}"),
+            )))
         }
-        _ => None,
     }
 }
 

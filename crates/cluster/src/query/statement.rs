@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{Change, Definition, Projection, is_staging};
+use ballpark_catalog::{AccessChange, Change, Definition, Projection, QUERY_HISTORY, is_staging};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, NestedPlan, OnlinePlan, Statement, Write};
 
@@ -116,10 +116,26 @@ impl Coordinator {
                     dropped => dropped.map(|_| format!("dropped {name}"))?,
                 }
             }
-            Statement::Access(change) => self.define(Change::Access(change)).await.map(|()| "done".into())?,
+            Statement::Access(change) => {
+                let warnings = self.unknown_relations(&change);
+                self.define(Change::Access(change)).await?;
+                return Ok(Query::Answered(lines("result", ["done".into()].into_iter().chain(warnings))));
+            }
             _ => return Err(Error::user("unsupported", "EXPLAIN ANALYZE takes a SELECT")),
         };
         Ok(Query::Answered(lines("result", [outcome])))
+    }
+
+    /// Grants go by name, so a misspelt REVOKE succeeds, and leaves open the table that it was meant to close.
+    fn unknown_relations(&self, change: &AccessChange) -> Vec<String> {
+        let AccessChange::Grant { relations, .. } = change else { return Vec::new() };
+        let known = self.catalog.known();
+        let exists = |name: &String| {
+            name == QUERY_HISTORY || known.tables.contains_key(name) || known.views.contains_key(name)
+        };
+        let warning =
+            |name| format!("there is no table or view {name}, so this holds only once there is one");
+        relations.iter().filter(|name| !exists(name)).map(warning).collect()
     }
 
     pub(crate) async fn define(&self, change: Change) -> Result<()> {

@@ -212,10 +212,10 @@ impl Session {
                         "CREATE" => format!("SELECT {rows}"),
                         verb => format!("{verb} {rows}"),
                     }),
-                    Whole { .. } => Reply {
-                        notice: self
+                    Whole { notice, .. } => Reply {
+                        notice: notice.or(self
                             .in_transaction
-                            .then(|| "this took effect at once: ROLLBACK cannot undo it".into()),
+                            .then(|| "this took effect at once: ROLLBACK cannot undo it".into())),
                         ..Reply::tag(&tag(sql))
                     },
                 }

@@ -96,9 +96,10 @@ fn create_view(create: &CreateView, snapshot: &Snapshot) -> Result<Write> {
     Ok(Write::Define { change: Change::CreateView { name, sql, or_replace: *or_replace }, outcome })
 }
 
-fn typed<'a>(sql: &'a str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {
+/// The user did not write this SQL, so an error does not point into it.
+fn typed<'a>(sql: &str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {
     match parse::parse(sql)? {
-        ast::Statement::Query(query) => Typed::new(query, sql, snapshot),
+        ast::Statement::Query(query) => Typed::new(query, "", snapshot),
         _ => Err(Error::user("bad_sql", "this must be a SELECT")),
     }
 }

@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::formulas::{bind, bind_condition, expressions};
-use super::{exactly, quoted, require_same, unsupported};
+use super::{exactly, quoted, require_same, typed, unsupported};
 use crate::online::segments_of;
 use crate::sql::definitions::{table_name, type_name};
 use crate::{CorrectionPlan, Rewrite, Scalar, Write};
@@ -75,8 +75,19 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
         format!("{} AS {}", cast_for(&value, field), quoted(field.name()))
     });
     let names = given.iter().map(|at| format!("given_{at}")).join(", ");
-    let rows =
-        exactly(&format!("SELECT {} FROM ({source}) AS given ({names})", items.format(", ")), snapshot)?;
+    let sql = format!("SELECT {} FROM ({source}) AS given ({names})", items.format(", "));
+    let rows = exactly(&sql, snapshot).map_err(|error| {
+        match typed(&source.to_string(), snapshot).map(|rows| rows.logical.schema().fields().len()) {
+            Ok(width) if width != given.len() => {
+                let advice = format!("name the columns, as in INSERT INTO {name} (a, b)");
+                Error::user(
+                    "bad_sql",
+                    format!("{} columns need a value, and each row has {width}; {advice}", given.len()),
+                )
+            }
+            _ => error,
+        }
+    })?;
     Ok(Write::Append { table: table.definition(), rows, creates: false })
 }
 
