@@ -6,6 +6,9 @@
 //!
 //! A build is dear, so the advisor is slow to change its mind. It waits until its choice has stood for a few seconds, and
 //! it counts a wish twice if a projection serves it already. It never touches a projection that an admin made.
+//!
+//! A projection that gives way serves nobody until the next is built, which on a busy cluster takes minutes that the cluster
+//! may not be able to bear. So while its queries are being asked, it gives way only for wishes that are worth more than they.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -34,8 +37,8 @@ pub(super) struct Advisor {
     intended: (Vec<ProjectionDefinition>, Instant),
     /// For each projection, its count of reads, and when that last changed.
     reads: HashMap<String, (u64, Instant)>,
-    /// By how much a projection has outgrown its estimate, at worst, among those that were dropped for their size.
-    underestimate: f64,
+    /// For each table, by how much a projection had outgrown its columns, at worst, among those dropped to make room.
+    outgrown: HashMap<String, f64>,
 }
 
 /// Some wishes, merged.
@@ -48,7 +51,7 @@ struct Choice {
 
 impl Advisor {
     pub fn new(options: LayoutOptions, now: Instant) -> Self {
-        Self { options, intended: (Vec::new(), now), reads: HashMap::new(), underestimate: 1.0 }
+        Self { options, intended: (Vec::new(), now), reads: HashMap::new(), outgrown: HashMap::new() }
     }
 
     pub fn advise(&mut self, snapshot: &Snapshot, demand: &Report, now: Instant) -> Vec<ProjectionChange> {
@@ -57,6 +60,7 @@ impl Advisor {
         let manual: f64 = all().filter(|it| it.reason.is_none()).map(|it| self.bytes(it, snapshot)).sum();
         let budget = self.options.budget * tables as f64 - manual;
         self.reads.retain(|name, _| snapshot.projections.contains_key(name));
+        self.outgrown.retain(|name, _| snapshot.tables.contains_key(name));
 
         let (mut kept, mut dropped): (Vec<_>, Vec<_>) =
             all().filter(|it| it.reason.is_some()).partition(|it| self.is_in_use(it, demand, now));
@@ -71,44 +75,65 @@ impl Advisor {
         }
         new.retain(|_| now - self.intended.1 >= SETTLED_AFTER);
 
-        // One that is built serves until a wider one is too. One that is not gives way at once.
+        // One that is built serves until a wider one is too.
         dropped.extend(kept.extract_if(.., |old| {
-            let is_wider =
-                |other: &ProjectionDefinition| *other != old.definition && serves(other, &old.definition);
             let is_overtaken = |other: &Projection| {
-                other.is_current() && other.stored.id > old.stored.id && is_wider(&other.definition)
+                other.is_current() && other.stored.id > old.stored.id && is_wider(&other.definition, old)
             };
-            old.broken_join.is_none()
-                && (all().any(is_overtaken)
-                    || !old.is_current() && new.iter().any(|it| is_wider(&it.definition)))
+            all().any(is_overtaken)
         }));
-        // Then the least wanted go, until there is room.
         let wanted = |it: &&Projection| {
             choices.iter().position(|choice| choice.wishes.iter().all(|wish| serves(&it.definition, wish)))
         };
         kept.sort_by_key(|it| wanted(it).unwrap_or(usize::MAX));
-        let mut room = budget - new.iter().map(|it| self.estimate(&it.definition, snapshot)).sum::<f64>();
-        for projection in kept {
-            let bytes = self.bytes(projection, snapshot);
-            if bytes <= room {
-                room -= bytes;
-                continue;
+        let too_large = self.displaced(&kept, &[], budget, snapshot).len();
+        let mut created = Vec::new();
+        for choice in new {
+            let more = [&created[..], &[choice]].concat();
+            let displaced = self.displaced(&kept, &more, budget, snapshot);
+            let gained = more.iter().flat_map(|it| &it.wishes).filter(|wish| !is_served(wish));
+            let gain: f64 = gained.filter_map(|wish| Some(demand.wishes.get(wish)?.worth(false))).sum();
+            if displaced.len() <= too_large || gain >= loss(&displaced, demand) {
+                created = more;
             }
-            let estimate = self.estimate(&projection.definition, snapshot);
-            self.underestimate *= (bytes / estimate).clamp(1.0, 4.0);
+        }
+        for projection in self.displaced(&kept, &created, budget, snapshot) {
+            let worst = self.outgrown.entry(projection.definition.table.clone()).or_insert(1.0);
+            *worst = worst.max(overhead(projection, snapshot).unwrap_or(1.0));
             dropped.push(projection);
         }
 
         let drops = dropped.into_iter().map(|it| ProjectionChange::Drop { name: it.name.clone() });
-        let creations = (snapshot.version..).zip(new).map(|(number, Choice { definition, askings, .. })| {
-            let reason = Some(format!("{askings:.0} queries would have been served by it"));
-            ProjectionChange::Create {
-                name: format!("{}_{number}", definition.table),
-                definition: definition.clone(),
-                reason,
-            }
-        });
+        let creations =
+            (snapshot.version..).zip(created).map(|(number, Choice { definition, askings, .. })| {
+                let reason = Some(format!("{askings:.0} queries would have been served by it"));
+                ProjectionChange::Create {
+                    name: format!("{}_{number}", definition.table),
+                    definition: definition.clone(),
+                    reason,
+                }
+            });
         drops.chain(creations).collect()
+    }
+
+    /// What must go if these are to be created: any that is not built and would be overtaken, and then the last of
+    /// `kept` until there is room.
+    fn displaced<'a>(
+        &self,
+        kept: &[&'a Projection],
+        new: &[&Choice],
+        budget: f64,
+        snapshot: &Snapshot,
+    ) -> Vec<&'a Projection> {
+        let mut room = budget - new.iter().map(|it| self.estimate(&it.definition, snapshot)).sum::<f64>();
+        let must_go = |old: &&Projection| {
+            let bytes = self.bytes(old, snapshot);
+            let goes =
+                bytes > room || !old.is_current() && new.iter().any(|it| is_wider(&it.definition, old));
+            room -= if goes { 0.0 } else { bytes };
+            goes
+        };
+        kept.iter().copied().filter(must_go).collect()
     }
 
     fn is_in_use(&mut self, projection: &Projection, demand: &Report, now: Instant) -> bool {
@@ -132,12 +157,7 @@ impl Advisor {
             let mut all = snapshot.projections.values().filter(|it| it.broken_join.is_none());
             all.any(|it| it.reason.is_none() == by_admin && serves(&it.definition, wish))
         };
-        let worth = |(wish, wanted): &(&ProjectionDefinition, &Wanted)| match served_by(wish, false) {
-            // What its queries would cost without it has been forgotten.
-            true if wanted.unserved == 0.0 => f64::INFINITY,
-            true => SERVED_COUNTS * wanted.askings * wanted.seconds / wanted.unserved,
-            false => wanted.askings * wanted.seconds / wanted.unserved.max(1.0),
-        };
+        let worth = |(wish, wanted): &(&ProjectionDefinition, &Wanted)| wanted.worth(served_by(wish, false));
         let is_due = |(wish, wanted): &(&ProjectionDefinition, &Wanted)| {
             wanted.askings >= LEAST_ASKINGS
                 && wanted.idle < self.options.unused_after
@@ -168,28 +188,68 @@ impl Advisor {
 
     /// Of one copy, once it is built.
     fn bytes(&self, projection: &Projection, snapshot: &Snapshot) -> f64 {
-        let Projection { definition, stored, .. } = projection;
-        let (held, all) = (stored.rows() as f64, snapshot.tables[&definition.table].rows() as f64);
-        match projection.broken_join {
-            Some(_) => 0.0,
-            // A few small loads say nothing of the rest.
-            None if held * 16.0 <= all => self.estimate(definition, snapshot),
-            None => stored.bytes() as f64 * all / held,
+        match (projection.broken_join, measured_bytes(projection, snapshot)) {
+            (Some(_), _) => 0.0,
+            (None, Some(bytes)) => bytes,
+            (None, None) => self.estimate(&projection.definition, snapshot),
         }
     }
 
+    /// It goes by the table's projections that are there, so that a new leader knows as much as the last, and dropping
+    /// one teaches nothing that would undo the choice for which it was dropped.
     fn estimate(&self, definition: &ProjectionDefinition, snapshot: &Snapshot) -> f64 {
-        let sources = definition.sources().map(|name| &snapshot.tables[name]).collect_vec();
-        let value_bytes = |(source, name): &SourceColumn| {
-            let table = sources[*source];
-            let bytes = |at| table.segments.summary::<ValueBytes>(at).0 / table.rows().max(1) as f64;
-            table.schema.index_of(name).map_or(0.0, bytes)
-        };
-        let row_bytes = definition.columns.iter().map(value_bytes).sum::<f64>()
-            + MATCH_BYTES * definition.joins.len() as f64
-            + definition.shard_key.as_ref().map_or(0.0, |_| POSITION_BYTES);
-        self.underestimate * row_bytes * sources[0].rows() as f64
+        let siblings = snapshot.projections.values().filter(|it| it.definition.table == definition.table);
+        let overheads = siblings.filter_map(|it| overhead(it, snapshot));
+        let worst = overheads.chain(self.outgrown.get(&definition.table).copied()).fold(1.0, f64::max);
+        worst * column_bytes(definition, snapshot)
     }
+}
+
+impl Wanted {
+    /// The seconds of processor time that its askings take without a projection.
+    fn worth(&self, is_served: bool) -> f64 {
+        match is_served {
+            // What they would cost has been forgotten.
+            true if self.unserved == 0.0 => f64::INFINITY,
+            true => SERVED_COUNTS * self.askings * self.seconds / self.unserved,
+            false => self.askings * self.seconds / self.unserved.max(1.0),
+        }
+    }
+}
+
+/// The worth of the wishes that these serve, and that are being asked for even now.
+fn loss(displaced: &[&Projection], demand: &Report) -> f64 {
+    let asked = demand.wishes.iter().filter(|(_, wanted)| wanted.idle < SETTLED_AFTER);
+    let served = asked.filter(|(wish, _)| displaced.iter().any(|it| serves(&it.definition, wish)));
+    served.map(|(_, wanted)| wanted.worth(true)).sum()
+}
+
+fn is_wider(new: &ProjectionDefinition, old: &Projection) -> bool {
+    old.broken_join.is_none() && *new != old.definition && serves(new, &old.definition)
+}
+
+/// Of one copy, once it is built. A few small loads say nothing of the rest.
+fn measured_bytes(Projection { definition, stored, .. }: &Projection, snapshot: &Snapshot) -> Option<f64> {
+    let (held, all) = (stored.rows() as f64, snapshot.tables[&definition.table].rows() as f64);
+    (held * 16.0 > all).then(|| stored.bytes() as f64 * all / held)
+}
+
+/// How many times as large it is as its columns are in their tables.
+fn overhead(projection: &Projection, snapshot: &Snapshot) -> Option<f64> {
+    Some(measured_bytes(projection, snapshot)? / column_bytes(&projection.definition, snapshot).max(1.0))
+}
+
+fn column_bytes(definition: &ProjectionDefinition, snapshot: &Snapshot) -> f64 {
+    let sources = definition.sources().map(|name| &snapshot.tables[name]).collect_vec();
+    let value_bytes = |(source, name): &SourceColumn| {
+        let table = sources[*source];
+        let bytes = |at| table.segments.summary::<ValueBytes>(at).0 / table.rows().max(1) as f64;
+        table.schema.index_of(name).map_or(0.0, bytes)
+    };
+    let row_bytes = definition.columns.iter().map(value_bytes).sum::<f64>()
+        + MATCH_BYTES * definition.joins.len() as f64
+        + definition.shard_key.as_ref().map_or(0.0, |_| POSITION_BYTES);
+    row_bytes * sources[0].rows() as f64
 }
 
 /// What a column would take if each row had a value of its own.
@@ -256,6 +316,8 @@ mod tests {
         advisor: Advisor,
         demand: Report,
         now: Instant,
+        /// Everything that was ever asked is being asked all the time.
+        is_busy: bool,
     }
 
     impl Script {
@@ -278,7 +340,13 @@ mod tests {
             let snapshot =
                 Snapshot { tables: [(name, Arc::new(table))].into_iter().collect(), ..Snapshot::default() };
             let now = Instant::now();
-            Self { snapshot, advisor: Advisor::new(options, now), demand: Report::default(), now }
+            Self {
+                snapshot,
+                advisor: Advisor::new(options, now),
+                demand: Report::default(),
+                now,
+                is_busy: false,
+            }
         }
 
         fn ask(&mut self, columns: &str, askings: f64, seconds: f64) -> &mut Self {
@@ -296,10 +364,31 @@ mod tests {
             self
         }
 
+        /// Each turns out so many times as large as its columns are in the table.
+        fn build(&mut self, overhead: f64) -> &mut Self {
+            let info = self.snapshot.tables["t"].segments.iter().next().unwrap().info.clone();
+            for mut built in self.snapshot.projections.values().map(|it| (**it).clone()).collect_vec() {
+                let columns = built.definition.columns.len();
+                let (id, bytes) = (SegmentId::random(), (100.0 * overhead) as u64 * columns as u64);
+                let info = SegmentInfo {
+                    id,
+                    bytes,
+                    columns: info.columns[..columns].iter().cloned().collect(),
+                    ..info.clone()
+                };
+                Arc::make_mut(&mut built.stored).append(vec![Arc::new(Stored { info, holders: Vec::new() })]);
+                built.pending.iter_mut().for_each(|pending| pending.clear());
+                self.snapshot.projections.insert(built.name.clone(), Arc::new(built));
+            }
+            self
+        }
+
         /// The columns of each projection, so many seconds later.
         fn after(&mut self, seconds: u32) -> Vec<String> {
             for _ in 0..seconds {
                 self.now += Duration::from_secs(1);
+                let pause = Duration::from_secs((!self.is_busy).into());
+                self.demand.wishes.values_mut().for_each(|wanted| wanted.idle += pause);
                 for change in self.advisor.advise(&self.snapshot, &self.demand, self.now) {
                     self.snapshot = self.snapshot.after(&Change::Projection(change));
                 }
@@ -320,6 +409,29 @@ mod tests {
         assert_eq!(script.ask("d", 5.0, 1.0).after(7), ["abcd"]);
         script.demand = Report::default();
         assert_eq!(script.ask("e", 5.0, 1.0).after(7), ["abcde"]);
+    }
+
+    #[test]
+    fn a_projection_that_is_in_demand_is_not_given_up_for_one_a_little_better() {
+        for is_built in [false, true] {
+            let mut script = Script { is_busy: true, ..Script::with_room_for(5) };
+            assert_eq!(script.ask("abc", 5.0, 10.0).after(7), ["abc"]);
+            if is_built {
+                script.build(1.0);
+            }
+            assert_eq!(script.ask("d", 5.0, 3.0).after(60), ["abc"]);
+            script.is_busy = false;
+            assert_eq!(script.after(7), ["abcd"]);
+        }
+    }
+
+    #[test]
+    fn a_new_leader_does_not_drop_a_projection_for_one_that_will_not_fit() {
+        let mut script = Script::with_room_for(5);
+        assert_eq!(script.ask("abc", 5.0, 10.0).after(7), ["abc"]);
+        script.build(1.5).ask("d", 5.0, 3.0);
+        script.advisor = Advisor::new(script.advisor.options, script.now);
+        assert!((0..60).all(|_| script.after(1) == ["abc"]));
     }
 
     #[test]

@@ -101,6 +101,8 @@ impl Demand {
     }
 
     fn count(&self, wishes: Vec<(ProjectionDefinition, Wanted)>, after: Duration, snapshot: &Snapshot) {
+        // A coordinator that has gone sends no fresh report.
+        self.others.lock().values_mut().flat_map(|it| it.wishes.values_mut()).for_each(|it| it.age(after));
         let Report { wishes: counted, reads } = &mut *self.own.lock();
         reads.retain(|name, _| snapshot.projections.contains_key(name));
         counted.values_mut().for_each(|wanted| wanted.age(after));
