@@ -65,7 +65,8 @@ def run(scene: Scene) -> None:
 
 def aftermath(scene: Scene) -> None:
     """A worker that has stopped must stay so. All the analysts' queries are cancelled, with two workers cut off."""
-    cluster = scene.start("--workers 7 --coordinators 2 --worker-flag=--threads=2")
+    # The cluster would otherwise build projections for those queries, which from outside looks like their own work.
+    cluster = scene.start("--workers 7 --coordinators 2 --worker-flag=--threads=2 --layout fixed")
     for name in cluster.names():
         cluster.equip(name)
     client, faults = Client(cluster, scene.record), Faults(cluster, scene.record, scene.dice)

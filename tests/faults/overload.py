@@ -29,9 +29,10 @@ NORMAL = 0.5
 PATIENCE = 150
 
 
-def run(scene: Scene) -> None:
+def run(scene: Scene, layout: str) -> None:
+    """Under `auto`, projections raise the capacity after it has been measured, and so only `fixed` is sure to be overloaded."""
     with _few_cores():
-        cluster = scene.start("--workers 4 --coordinators 3 --catalog etcd")
+        cluster = scene.start(f"--workers 4 --coordinators 3 --catalog etcd --layout {layout}")
     data = Meters(scene.seed, ROWS)
     client, faults = Client(cluster, scene.record, data.questions), Faults(cluster, scene.record, scene.dice)
     for batch in data.opening():

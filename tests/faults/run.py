@@ -62,13 +62,14 @@ SCENARIOS = {
     "projections": projections.run,
     "cancels": cancels.run,
     "after_cancels": cancels.aftermath,
-    "overload": overload.run,
+    "overload": partial(overload.run, layout="auto"),
+    "overload_fixed": partial(overload.run, layout="fixed"),
     "brief": storm.brief,
 }
 FULL = [name for name in SCENARIOS if name != "brief"]
 SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "cancels"]
 # These use every core, or measure what their cores can do.
-ALONE = ("cancels", "after_cancels", "overload")
+ALONE = ("cancels", "after_cancels", "overload", "overload_fixed")
 # A scenario is ended after so long, and so many times `--hold`.
 LIMIT_SECONDS, HOLDS = 900, 130
 
