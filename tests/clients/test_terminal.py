@@ -1,7 +1,9 @@
 import csv
+import itertools
 import json
 import re
 import subprocess
+import urllib.request
 from contextlib import ExitStack
 
 import ballpark
@@ -122,6 +124,15 @@ def test_a_query_leaves_a_coordinator_that_is_cut_off(cluster, means):
         cluster.seem_cut_off(first["query_id"])
         eventually(lambda: len(cluster.coordinators_of(first["query_id"])) == 2)
     assert list(map(tuple, json.loads(program.stdout.readlines()[-1])["rows"])) == means
+
+
+def test_a_change_does_not_wait_on_a_coordinator_that_is_cut_off(cluster, table):
+    cluster.sql(f"CREATE TABLE {table} AS SELECT id FROM sales WHERE id < 10")
+    body = json.dumps({"sql": f"DELETE FROM {table} WHERE id = 5"}).encode()
+    request = urllib.request.Request(f"{cluster.urls[0]}/v1/query", body, {"Authorization": f"Bearer {cluster.token}"})
+    with cluster.paused("worker"), cluster.paused("coordinator-1"), urllib.request.urlopen(request) as reply:
+        *_, last = map(json.loads, itertools.islice(reply, 40))
+    assert last["error"]["code"] == "cut_off" and "look before" in last["error"]["message"]
 
 
 def test_a_load_lands_once_though_its_coordinator_falls_silent(cluster):

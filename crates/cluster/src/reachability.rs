@@ -79,13 +79,13 @@ pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 
 impl Coordinator {
     /// Drops work that needs the workers, such as a load, if this coordinator turns out to be cut off from them.
-    pub async fn unless_cut_off<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn unless_cut_off<T>(&self, work: impl Future<Output = Result<T>>, advice: &str) -> Result<T> {
         let cut_off = async {
             sleep(LOOK_EVERY).await;
             while self.verdict().await != Verdict::Isolated {
                 sleep(LOOK_EVERY).await;
             }
-            self.cut_off("send the load to another under the same id, and it will count once")
+            self.cut_off(advice)
         };
         tokio::select! {
             biased;

@@ -100,7 +100,9 @@ impl Gateway {
             self.require_loader(caller, &table).await?;
             self.coordinator.load(request, rows).await
         };
-        let (outcome, caller) = (audit.of(self.coordinator.unless_cut_off(loading)).await, &caller.name);
+        let advice = "send the load to another under the same id, and it will count once";
+        let (outcome, caller) =
+            (audit.of(self.coordinator.unless_cut_off(loading, advice)).await, &caller.name);
         audit.entry.rows_read = outcome.as_ref().ok().map(|loaded| loaded.rows);
         match &outcome {
             Ok(loaded @ Loaded { rows, snapshot, repeated }) => {

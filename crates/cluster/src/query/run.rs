@@ -101,7 +101,12 @@ impl Run {
                     let plan = Arc::unwrap_or_clone(self.piloted(&plan, &mut Analysis::default()).await?);
                     Ok(Some(Ending::Exact(lines("plan", Statement::Online(plan).explain()))))
                 }
-                Query::Writes(write) => Ok(Some(Ending::Exact(lines("result", [self.write(&write).await?])))),
+                Query::Writes(write) => {
+                    let coordinator = self.coordinator.clone();
+                    let advice = "this may have taken effect, so look before you run it on another";
+                    let outcome = coordinator.unless_cut_off(self.write(&write), advice).await?;
+                    Ok(Some(Ending::Exact(lines("result", [outcome]))))
+                }
             }
         };
         let Some(ending) = cancellation.run_until_cancelled(AssertUnwindSafe(running).catch_unwind()).await
