@@ -165,7 +165,7 @@ fn groups_that_outgrow_the_coordinator_still_give_an_answer() -> Result<()> {
     harness.check("SELECT k, SUM(id) FROM t GROUP BY k ORDER BY 2 DESC, 1 LIMIT 5")
 }
 
-fn peak_mebibytes(pid: impl std::fmt::Display) -> Result<u64> {
+pub fn peak_mebibytes(pid: impl std::fmt::Display) -> Result<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("a node is dead")?;
     Ok(peak.trim_end_matches("kB").trim().parse::<u64>()? >> 10)

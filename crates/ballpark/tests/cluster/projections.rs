@@ -8,6 +8,7 @@ use ballpark_referee::Oracle;
 use serde_json::Value;
 
 use crate::files::{eventually, files_of};
+use crate::greedy::peak_mebibytes;
 use crate::harness::Harness;
 
 /// Some have no account, and some have one that has yet to come.
@@ -106,6 +107,25 @@ fn so_does_one_whose_partners_are_looked_up_by_their_shard_keys() -> Result<()> 
     harness.load("accounts", &accounts("-1500000, 45000"), "--shard-key id")?;
     harness.load("plans", &plans("800"), "--shard-key name")?;
     follows_every_load(harness)
+}
+
+/// One store has half the items. To compare each of its keys with each of its rows would take gigabytes.
+#[test]
+fn a_partner_that_is_sharded_by_a_part_of_its_key_is_looked_up_in_little_memory() -> Result<()> {
+    let harness = Harness::start("--workers 2 --copies 2 --partitions 2")?;
+    let items = "SELECT i * (i % 2) AS store, i AS item, i % 97 AS price FROM range(24000) r(i)";
+    harness.load("items", items, "--shard-key store")?;
+    harness.load("sales", &format!("SELECT store, item + item % 7 // 6 AS item FROM ({items})"), "")?;
+    let joined = "sales s LEFT JOIN items i ON i.store = s.store AND i.item = s.item";
+    run(&harness, &format!("CREATE PROJECTION priced AS SELECT price FROM {joined}"))?;
+    until_current(&harness)?;
+    for worker in ["worker-0", "worker-1"] {
+        let peak = peak_mebibytes(harness.cluster.node(worker)?.pid)?;
+        ensure!(peak < 1024, "{worker} took {peak} MiB");
+    }
+    let sql = format!("SELECT COUNT(price), SUM(price) FROM {joined}");
+    ensure!(is_served(&harness, &sql)?);
+    harness.check(&sql)
 }
 
 fn follows_every_load(harness: Harness) -> Result<()> {

@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::kernels::cmp::{distinct, eq};
+use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{cast, concat, take, take_arrays};
 use arrow::datatypes::{DataType, SchemaRef};
+use arrow::row::{RowConverter, SortField};
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{
@@ -21,6 +22,7 @@ use ballpark_storage::{
 };
 use ballpark_transport::{Request, Router};
 use bytes::Bytes;
+use foldhash::HashMap;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -36,6 +38,9 @@ const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
 
 /// A node that is waited for gets pulses, so hundreds of workers must not each wait for all the others.
 const ASKED_AT_ONCE: usize = 32;
+
+/// A key's lookup reads all the rows that share its shard key, so a table with more of those is better shuffled.
+const MOST_KEY_ROWS: f64 = 64.0;
 
 /// A table in which keys can be sought, and what is wanted of it.
 #[derive(Serialize, Deserialize)]
@@ -106,6 +111,8 @@ impl Lookup {
         snapshot: &Snapshot,
     ) -> Option<Self> {
         let shard_key = keys.iter().position(|&key| Some(key) == table.shard_key)?;
+        let values = table.distinct[keys[shard_key]].count();
+        (table.rows() as f64 <= MOST_KEY_ROWS * values).then_some(())?;
         let agrees = |(&key, outer)| positions_agree(table.schema.field(key).data_type(), outer);
         keys.iter().zip(outer).all(agrees).then_some(())?;
         let lots = table.segments.iter().into_group_map_by(|it| (it.info.partition, it.holders.clone()));
@@ -262,34 +269,27 @@ fn seek(segments: &[Arc<Segment>], keys: &[u8], wanted: &Wanted) -> Result<Found
     let keys = from_ipc(keys)?.pop().ok_or_else(|| Error::bug("no keys were sent"))?;
     let (shard_key, stored_key) = (keys.column(wanted.shard_key), wanted.keys[wanted.shard_key]);
     let (all, values) = (positions(Some(shard_key), keys.num_rows(), 0), stored_integers(shard_key));
-    let (mut rows, mut candidates) = (Rows::new(), Vec::new());
+    let mut rows = Rows::new();
     for segment in segments {
         let bounds = values.as_ref().zip(segment.info().columns[stored_key].range);
         let may_have =
             |&at: &usize| bounds.is_none_or(|(values, (low, high))| (low..=high).contains(&values[at]));
-        let here = among(&all, segment.info().partition).filter(may_have).collect_vec();
-        let by_position = here.chunk_by(|&a, &b| all[a] == all[b]).collect_vec();
-        let found = segment.rows_of_each(&by_position.iter().map(|same| all[same[0]]).collect_vec())?;
-        let mut ranges = Vec::new();
-        for (same, range) in by_position.into_iter().zip(found).filter(|(_, range)| !range.is_empty()) {
-            let numbers = (rows.len() + ranges.len()..).take(range.len());
-            candidates.extend(numbers.cartesian_product(same).map(|(row, &key)| (row as u32, key as u32)));
-            ranges.extend(range.map(|row| (row..row + 1, 0)));
-        }
+        let here = among(&all, segment.info().partition).filter(may_have).map(|at| all[at]).dedup();
+        let found = segment.rows_of_each(&here.collect_vec())?;
+        let ranges = found.into_iter().flatten().map(|row| (row..row + 1, 0)).collect_vec();
         if !ranges.is_empty() {
             rows.push_labelled(segment, &ranges);
         }
     }
 
-    // Many keys share a position by chance.
-    let (of_rows, of_keys): (Vec<u32>, Vec<u32>) = candidates.iter().copied().unzip();
-    let stored =
-        take_arrays(rows.batch(&wanted.schema, &wanted.keys)?.columns(), &UInt32Array::from(of_rows), None)?;
-    let mut is_equal = all_valid(&stored);
-    for (stored, key) in stored.iter().zip(take_arrays(keys.columns(), &UInt32Array::from(of_keys), None)?) {
-        is_equal = &is_equal & eq(stored, &key)?.values();
-    }
-    let (matches, keys): (Vec<u32>, Vec<u32>) = is_equal.set_indices().map(|at| candidates[at]).unzip();
+    // Many keys share a position by chance, and any number do if the shard key is only a part of them.
+    let types = keys.columns().iter().map(|key| SortField::new(key.data_type().clone()));
+    let converter = RowConverter::new(types.collect())?;
+    let stored = converter.convert_columns(rows.batch(&wanted.schema, &wanted.keys)?.columns())?;
+    let stored: HashMap<_, u32> = stored.iter().zip(0..).collect();
+    let sought = converter.convert_columns(keys.columns())?;
+    let (matches, keys): (Vec<u32>, Vec<u32>) =
+        sought.iter().zip(0..).filter_map(|(key, at)| Some((*stored.get(&key)?, at))).unzip();
     if wanted.columns.is_empty() {
         return Ok(Found { keys, rows: Bytes::new() });
     }
