@@ -22,7 +22,8 @@ use std::time::{Duration, Instant};
 use ballpark_catalog::{Change, Definition, Placed, Projection, ProjectionChange, Refresh, Snapshot};
 use ballpark_error::Result;
 use ballpark_storage::NO_ROOM;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{sleep, timeout};
@@ -59,15 +60,20 @@ pub(crate) struct Projections {
     options: LayoutOptions,
     pub demand: Demand,
     /// Held by the one load that is refreshing, since two at once would spoil each other's work.
-    turn: Mutex<()>,
+    turn: Mutex<Missed>,
 }
+
+/// The projections that a load has given up waiting for, each with the version of its last refresh. They are left to the
+/// leader until that moves. Otherwise every load would begin the same work again, and together they would starve it.
+type Missed = HashMap<String, u64>;
 
 /// The refreshes that go with a load. It must be kept until the load is committed.
 #[derive(Default)]
 pub(crate) struct Carried<'a> {
     pub refreshes: Vec<Refresh>,
     deliveries: Vec<Delivery<'a, Coordinator>>,
-    turn: Option<MutexGuard<'a, ()>>,
+    unfinished: Missed,
+    turn: Option<MutexGuard<'a, Missed>>,
 }
 
 impl Projections {
@@ -99,31 +105,44 @@ impl Coordinator {
             match timeout(Duration::from_secs(seconds), self.carry(&load, &table.name, &mut carried)).await {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => tracing::warn!(table.name, %error, "a load leaves a projection behind"),
-                Err(_) => tracing::warn!(table.name, "a load is not waiting for its projections"),
+                Err(_) => {
+                    tracing::warn!(table.name, "a load is not waiting for its projections");
+                    carried.turn.iter_mut().for_each(|missed| missed.extend(carried.unfinished.drain()));
+                }
             }
         }
         carried
     }
 
     async fn carry<'a>(&'a self, load: &Change, table: &str, carried: &mut Carried<'a>) -> Result<()> {
-        carried.turn = Some(self.projections.turn.lock().await);
+        let missed = carried.turn.insert(self.projections.turn.lock().await);
         let mut now = self.catalog.latest().await?;
         loop {
             let (then, most) = (now.after(load), CARRIED_ROWS * now.workers.len() as u64);
+            missed.retain(|name, basis| now.projections.get(name).is_some_and(|it| it.refreshed == *basis));
             let behind = then.projections_of(table).into_iter().map(|name| &then.projections[&name]);
             let behind = behind.filter(|it| !it.is_current() && it.broken_join.is_none());
+            let behind = behind.filter(|it| !missed.contains_key(&it.name));
+            let behind = behind.filter(|it| !is_being_built(&now.projections[&it.name], &now));
             let behind = behind.filter(|it| pending_rows(it, &then) <= most).collect_vec();
+            carried.unfinished = behind.iter().map(|it| (it.name.clone(), it.refreshed)).collect();
             carried.deliveries = behind.iter().map(|it| self.delivery_for(it)).collect();
             let steps =
                 behind.iter().zip(&carried.deliveries).map(|(it, to)| self.step(it, (&now, &then), most, to));
             let mut outcome = Ok(());
             carried.refreshes.clear();
-            for step in join_all(steps.collect_vec()).await {
+            // Those that finish in time land, whatever becomes of the rest.
+            let mut steps: FuturesUnordered<_> = steps.collect();
+            while let Some(step) = steps.next().await {
                 match step {
-                    Ok(ProjectionChange::Refresh(refresh)) => carried.refreshes.push(refresh),
+                    Ok(ProjectionChange::Refresh(refresh)) => {
+                        carried.unfinished.remove(&refresh.name);
+                        carried.refreshes.push(refresh);
+                    }
                     other => outcome = outcome.and(other.map(drop)),
                 }
             }
+            drop(steps);
             now = self.catalog.latest().await?;
             let then = now.after(load);
             if outcome.as_ref().is_err_and(|error| error.is_transient() && error.code != NO_ROOM) {
@@ -171,9 +190,7 @@ impl Coordinator {
                 snapshot.projections.values().filter(|it| !it.is_current() && it.broken_join.is_none())
             {
                 let (failed, next) = failures.entry(projection.name.clone()).or_insert((0, Instant::now()));
-                if builds != (pending_rows(projection, &snapshot) > CARRIED_ROWS * workers)
-                    || Instant::now() < *next
-                {
+                if builds != is_being_built(projection, &snapshot) || Instant::now() < *next {
                     continue;
                 }
                 match self
@@ -217,6 +234,12 @@ impl Coordinator {
         delivery.clear_away().await;
         outcome
     }
+}
+
+/// Whether it lacks most of its rows, or more than a load would wait for.
+fn is_being_built(projection: &Projection, snapshot: &Snapshot) -> bool {
+    let most = CARRIED_ROWS * snapshot.workers.len() as u64;
+    pending_rows(projection, snapshot) > most.min(projection.stored.rows())
 }
 
 fn restart(projection: &Projection, broken_join: Option<usize>) -> ProjectionChange {
