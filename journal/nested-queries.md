@@ -12,6 +12,15 @@ interval. An aggregate inside a subquery stopped 31 of TPC-DS, UNION 12 and wind
 A subquery that decides which rows count could have been estimated too. But each round would then sum other rows, and the last round would
 not be the exact answer. So it is answered first.
 
+## Where estimates cost more than they are worth
+
+At scale 10, TPC-DS 17, 25 and 29 took 8 to 13 core-seconds and stated no interval, and 72 took 94 times DuckDB's CPU at scale 1. Each has too many groups for
+a shuffle, and so indexed a second table of sales whole. Such a plan is now refused its estimates, and they take 0.3 to 3.3. The first form of that rule
+looked at the inner groups of TPC-H 13 too, and cost it its intervals.
+
+TPC-H 17 could be given an interval, by answering its subquery first for just the parts that pass. But that is the whole of the exact
+answer's work, so the estimate would come after the answer could have. Not built.
+
 ## What broke
 
 | Found by | What was wrong |

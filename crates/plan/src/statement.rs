@@ -8,7 +8,7 @@ use ballpark_catalog::{AccessChange, Projection, Selection, Stored, Table};
 use ballpark_estimate::Limits;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 
-use crate::nested::{Part, TOO_MANY_GROUPS};
+use crate::nested::Part;
 use crate::online::Domain;
 use crate::sql::Reference;
 use crate::{Finish, Input, NestedPlan, Pilot, Recipe};
@@ -65,7 +65,7 @@ impl Statement {
     pub fn estimated_columns(&self) -> Option<(SchemaRef, Vec<bool>)> {
         match self {
             Self::Online(plan) => Some((plan.schema.clone(), plan.finish.estimated_columns())),
-            Self::Nested(plan) => Some((plan.schema(), plan.estimated_columns.clone())),
+            Self::Nested(plan) => Some((plan.schema(), plan.estimated_columns())),
             _ => None,
         }
     }
@@ -133,14 +133,11 @@ pub struct ExactPlan {
     pub row_bytes: usize,
     /// Of an outer query, the rows of the blocks that it reads.
     pub given: Vec<RecordBatch>,
+    /// Whether some aggregation in it could read one.
+    pub wants_a_projection: bool,
 }
 
 impl ExactPlan {
-    /// Whether it might have estimates, were each of its inner groups' rows stored together.
-    pub fn wants_a_projection(&self) -> bool {
-        self.reason == TOO_MANY_GROUPS
-    }
-
     /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads, and its table, if it reads a stored one.
     pub fn input_of(scan: &TableScan) -> Option<(usize, &Arc<Table>)> {
         Reference::of(scan).map(|reference| (reference.input, &reference.table))

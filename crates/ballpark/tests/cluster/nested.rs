@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use ballpark_referee::{Client, Oracle, Question, State, Update};
 use serde_json::json;
 
+use crate::exact_only::why_exact_only;
 use crate::files::eventually;
 use crate::harness::Harness;
 use crate::rounds::{assert_same_estimates, read_until, sit_out_an_outage, start};
@@ -62,5 +63,12 @@ fn a_projection_brings_together_the_rows_of_each_value_that_is_counted_or_summed
         ensure!(last.state == State::Stopped && last.inputs["sales"] < 0.5, "{}", last.line);
         harness.check(sql)?;
     }
+
+    let listing = format!("SELECT DISTINCT n > 99000 FROM ({}) t(odd, n)", queries[0]);
+    let plan = harness.client().answer(&format!("EXPLAIN {listing}"))?;
+    ensure!(format!("{plan:?}").contains("from projection"), "{plan:?}");
+    let last = harness.client().query(json!({"sql": listing, "until": 0.5}))?.finish()?;
+    ensure!(last.state == State::Exact && why_exact_only(&last).is_some(), "{}", last.line);
+    last.table.must_answer(&listing, &harness.duckdb)?;
     Ok(())
 }

@@ -178,8 +178,13 @@ impl<'a> Nested<'a> {
     pub async fn converge(mut self) -> Result<Ending> {
         let (plan, (sender, mut reports)) = (self.plan, mpsc::unbounded_channel());
         let (mut reading, mut feeds) = (FuturesUnordered::new(), Vec::new());
+        if !plan.has_estimates() {
+            self.run.publisher.note_priority(Priority::Background);
+        }
         for (at, block) in plan.blocks.iter().enumerate() {
             let (mut run, feed) = self.run.for_block(at, Reading::Online(block.plan.clone()), &sender);
+            // With no outer query to ask, it would stop by its own error.
+            run.request.until.take_if(|_| !plan.has_estimates());
             feeds.push(feed.into_stream(()).map(move |update| (at, update)));
             reading.push(async move {
                 let mut analysis = Analysis::default();
@@ -269,7 +274,7 @@ impl<'a> Nested<'a> {
         }
         if self.tables.is_none() {
             let mut tables = Vec::new();
-            for table in &self.plan.tables {
+            for table in self.plan.tables() {
                 tables.push(self.run.exactly(table, false).await?);
             }
             self.tables = Some(tables);

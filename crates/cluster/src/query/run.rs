@@ -62,8 +62,8 @@ impl Run {
             Query::Reads { reading: Reading::Exact(plan), .. } if !plan.inputs.is_empty() => {
                 self.publisher.notice(format!("This query has no estimates, because {}.", plan.reason));
             }
-            Query::Reads { reading: Reading::Nested(plan), .. } if !plan.doubts.is_empty() => {
-                self.publisher.notice(format!("The column {}.", plan.doubts.join(". The column ")));
+            Query::Reads { reading: Reading::Nested(plan), .. } if let Some(notice) = plan.notice() => {
+                self.publisher.notice(notice);
             }
             Query::Reads { .. } | Query::Explains(_) | Query::Writes(_) => {}
         }
@@ -146,7 +146,7 @@ impl Run {
         let (coordinator, sql) = (self.coordinator.clone(), self.request.sql.clone());
         // Most queries end by being dropped.
         let mut analysis = scopeguard::guard(Analysis::default(), |analysis| {
-            if !matches!(reading, Reading::Exact(plan) if !plan.wants_a_projection()) {
+            if !matches!(reading, Reading::Exact(plan) if !plan.wants_a_projection) {
                 coordinator.projections.demand.note(&sql, reading.projections(), analysis.cpu());
             }
         });

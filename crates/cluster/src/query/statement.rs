@@ -64,7 +64,7 @@ impl Query {
     pub fn estimated_columns(&self) -> Vec<bool> {
         match self {
             Self::Reads { reading: Reading::Online(plan), analyze: false } => plan.finish.estimated_columns(),
-            Self::Reads { reading: Reading::Nested(plan), analyze: false } => plan.estimated_columns.clone(),
+            Self::Reads { reading: Reading::Nested(plan), analyze: false } => plan.estimated_columns(),
             _ => vec![false; self.schema().fields().len()],
         }
     }

@@ -184,7 +184,7 @@ impl Crowd {
 
     /// How much less often an interval may miss, for a group that was picked by its lead over all of these. Given the
     /// pick, its estimate is a normal that is cut off at the runner-up's. The power stays just under the tail that is left.
-    fn odds_of_lead(&self, value: f64, reach: Option<f64>) -> f64 {
+    pub fn odds_of_lead(&self, value: f64, reach: Option<f64>) -> f64 {
         let (Some(runner_up), Some(reach)) = (self.0.last(), reach.filter(|&reach| reach > 0.0)) else {
             return 1.0;
         };

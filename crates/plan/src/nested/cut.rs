@@ -138,8 +138,16 @@ impl Cutter<'_> {
             .data()
     }
 
-    /// As one block, or else as a few with an aggregation over them.
     fn aggregation(&mut self, aggregate: &Aggregate, is_pooled: bool) -> Planned<LogicalPlan> {
+        self.read_once(aggregate, is_pooled).or_else(|obstacle| {
+            let before = self.blocks.clone();
+            let apart = split::apart(aggregate, &mut |part| self.aggregation(part, is_pooled));
+            apart.ok().flatten().ok_or(obstacle).inspect_err(|_| self.blocks = before)
+        })
+    }
+
+    /// As one block, or else as a few with an aggregation over them.
+    fn read_once(&mut self, aggregate: &Aggregate, is_pooled: bool) -> Planned<LogicalPlan> {
         let whole = split::with_a_count(aggregate)?;
         let obstacle = match self.block(&whole) {
             Ok(block) => {

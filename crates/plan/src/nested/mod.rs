@@ -23,27 +23,34 @@ use ballpark_error::Result;
 use datafusion::logical_expr::LogicalPlan;
 use itertools::Itertools;
 
-pub(crate) use self::cut::{Part, TOO_MANY_GROUPS};
+pub(crate) use self::cut::Part;
 use self::inline::Deferred;
+pub(crate) use self::split::{grouping_id, sets};
 use crate::finish::outer::{Context, Outlook};
 use crate::online::{Obstacle, Planned, obstacle};
 use crate::sql::Typed;
-use crate::{Answer, Asked, ExactPlan, Input, OnlinePlan, Sampled, Source};
+use crate::{Answer, Asked, ExactPlan, Input, OnlinePlan, Sampled, Source, Statement};
 
 #[derive(Clone, Debug)]
 pub struct NestedPlan {
     /// Every table reference of the query.
     pub inputs: Vec<Input>,
     pub blocks: Vec<Block>,
-    /// The parts of the outer query that read only small tables. They are run once, before the first estimate.
-    pub tables: Vec<ExactPlan>,
-    pub estimated_columns: Vec<bool>,
-    /// For each estimated column that will have no interval, a sentence that says why.
-    pub doubts: Vec<String>,
-    /// Over the blocks, and then the tables.
-    outer: LogicalPlan,
+    /// Absent if the query has no estimates.
+    outer: Option<Outer>,
     /// Over the blocks, and stored tables.
     exact: ExactPlan,
+}
+
+/// The outer query, as it is estimated.
+#[derive(Clone, Debug)]
+struct Outer {
+    /// Over the blocks, and then the tables.
+    plan: LogicalPlan,
+    tables: Vec<ExactPlan>,
+    estimated_columns: Vec<bool>,
+    /// For each estimated column that will have no interval, a sentence that says why.
+    doubts: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,41 +71,61 @@ pub enum Found {
 }
 
 /// `flat` is what kept the query from being one block.
-pub(crate) fn plan(query: &Typed, avoided: &[Source], flat: Obstacle) -> Planned<NestedPlan> {
-    let (cut, blocks, first_obstacle) = cut::blocks(query, avoided)?;
-    if blocks.is_empty() {
-        return Err(first_obstacle.unwrap_or(flat));
+pub(crate) fn plan(query: &Typed, avoided: &[Source], flat: Obstacle) -> Result<Statement> {
+    let exactly = |Obstacle(reason), has_blocks: bool| {
+        let wants_a_projection = has_blocks || reason == cut::TOO_MANY_GROUPS;
+        Ok(Statement::Exact(ExactPlan { wants_a_projection, ..query.exact(&reason)? }))
+    };
+    let (cut, mut blocks, first_obstacle) = match cut::blocks(query, avoided) {
+        Ok((_, blocks, first)) if blocks.is_empty() => return exactly(first.unwrap_or(flat), false),
+        Ok((cut, blocks, first)) => (query.with(cut), blocks, first),
+        Err(obstacle) => return exactly(obstacle, false),
+    };
+    let is_plain = blocks.iter().all(|block| block.deferred.is_none());
+    let outer = cut::tables(&cut, blocks.len()).map_err(|it| first_obstacle.unwrap_or(it));
+    let (outer, reason) = match outer.and_then(|(plan, tables)| Outer::of(plan, tables, &blocks, query)) {
+        Ok(outer) => (Some(outer), "its blocks are exact".into()),
+        // Only a block can read a projection, so it is kept for that.
+        Err(Obstacle(reason))
+            if is_plain && blocks.iter().any(|block| !block.plan.projections.is_empty()) =>
+        {
+            blocks
+                .iter_mut()
+                .for_each(|block| Arc::make_mut(&mut block.plan).recipe.keeps_replicates = false);
+            (None, reason)
+        }
+        Err(obstacle) => return exactly(obstacle, is_plain),
+    };
+    let Ok(exact) = cut.exact(&reason) else { return exactly(flat, false) };
+    let exact = ExactPlan { schema: query.schema(), ..exact };
+    Ok(Statement::Nested(NestedPlan { inputs: query.inputs.clone(), blocks, outer, exact }))
+}
+
+impl Outer {
+    /// Unless none of its columns could have an interval.
+    fn of(plan: LogicalPlan, tables: Vec<ExactPlan>, blocks: &[Block], query: &Typed) -> Planned<Self> {
+        let unread = |block: &Block| Ok((Found::Sampled(Sampled::unread(&block.plan)?.into()), block.keys()));
+        let empty = tables.iter().map(|table| RecordBatch::new_empty(table.schema.clone())).collect();
+        let context = Context::new(blocks.iter().map(unread).collect::<Result<_>>()?, empty, 0.95, || Ok(()));
+        let outlooks = context.rehearse(&plan)?;
+        let doubts =
+            outlooks.iter().zip(query.logical.schema().fields()).filter_map(
+                |(outlook, field)| match outlook {
+                    Outlook::NoInterval(doubt) => {
+                        Some(format!("{} has no interval, since {doubt}", field.name()))
+                    }
+                    _ => None,
+                },
+            );
+        let doubts = doubts.collect_vec();
+        match doubts.first() {
+            _ if outlooks.contains(&Outlook::Interval) => {}
+            Some(doubt) => return obstacle(format!("its column {doubt}")),
+            None => return obstacle("it only lists groups, and no sample tells which groups it missed"),
+        }
+        let estimated_columns = outlooks.iter().map(|outlook| *outlook != Outlook::Certain).collect();
+        Ok(Self { plan, tables, estimated_columns, doubts })
     }
-    let cut = query.with(cut);
-    let (outer, tables) = cut::tables(&cut, blocks.len()).map_err(|it| first_obstacle.unwrap_or(it))?;
-    let unread = |block: &Block| Ok((Found::Sampled(Sampled::unread(&block.plan)?.into()), block.keys()));
-    let empty = tables.iter().map(|table| RecordBatch::new_empty(table.schema.clone())).collect();
-    let context = Context::new(blocks.iter().map(unread).collect::<Result<_>>()?, empty, 0.95, || Ok(()));
-    let outlooks = context.rehearse(&outer)?;
-    let doubts =
-        outlooks.iter().zip(query.logical.schema().fields()).filter_map(|(outlook, field)| match outlook {
-            Outlook::NoInterval(doubt) => Some(format!("{} has no interval, since {doubt}", field.name())),
-            _ => None,
-        });
-    let doubts = doubts.collect_vec();
-    if !outlooks.contains(&Outlook::Interval) {
-        return obstacle(
-            doubts
-                .first()
-                .map_or("it only lists groups, and no sample tells which groups it missed".into(), |it| {
-                    format!("its column {it}")
-                }),
-        );
-    }
-    Ok(NestedPlan {
-        inputs: query.inputs.clone(),
-        estimated_columns: outlooks.iter().map(|outlook| *outlook != Outlook::Certain).collect(),
-        exact: ExactPlan { schema: query.schema(), ..cut.exact("its blocks are exact")? },
-        blocks,
-        tables,
-        doubts,
-        outer,
-    })
 }
 
 impl Block {
@@ -112,6 +139,29 @@ impl NestedPlan {
         self.exact.schema.clone()
     }
 
+    pub fn has_estimates(&self) -> bool {
+        self.outer.is_some()
+    }
+
+    pub fn estimated_columns(&self) -> Vec<bool> {
+        let none = || vec![false; self.exact.schema.fields().len()];
+        self.outer.as_ref().map_or_else(none, |outer| outer.estimated_columns.clone())
+    }
+
+    /// The parts of the outer query that read only small tables. They are run once, before the first estimate.
+    pub fn tables(&self) -> &[ExactPlan] {
+        self.outer.as_ref().map_or(&[], |outer| &outer.tables)
+    }
+
+    /// Why it has no estimates, or some of them no interval.
+    pub fn notice(&self) -> Option<String> {
+        match &self.outer {
+            None => Some(format!("This query has no estimates, because {}.", self.exact.reason)),
+            Some(outer) if outer.doubts.is_empty() => None,
+            Some(outer) => Some(format!("The column {}.", outer.doubts.join(". The column "))),
+        }
+    }
+
     /// From what is known of each block, and the rows of each of [`Self::tables`]. `None` if this round can have none,
     /// as when a join would make too many rows.
     pub fn estimate(
@@ -123,7 +173,8 @@ impl NestedPlan {
     ) -> Option<Answer> {
         let blocks = found.into_iter().zip(self.blocks.iter().map(Block::keys)).collect();
         let context = Context::new(blocks, tables, asked.confidence, stop);
-        context.estimate(&self.outer, (&self.exact.schema, &self.estimated_columns), asked).ok()
+        let Outer { plan, estimated_columns, .. } = self.outer.as_ref()?;
+        context.estimate(plan, (&self.exact.schema, estimated_columns), asked).ok()
     }
 
     /// The plan that gives the exact answer from the blocks' exact rows.
@@ -153,7 +204,7 @@ impl NestedPlan {
         }
         lines.push("outer query:".into());
         lines.extend(self.exact.logical.display_indent().to_string().lines().map(indented));
-        lines.extend(self.doubts.iter().cloned());
+        lines.extend(self.notice());
         lines
     }
 }

@@ -8,6 +8,7 @@
 //! | FULL JOIN below | The left join, and the right rows with no partner | The same |
 //!
 //! All of these may come together. The other aggregates must be sums, counts or extremes, which can be taken in two steps.
+//! Failing that, the rows are read several times: once for each grouping set, or for each column whose values are counted.
 
 use std::sync::Arc;
 
@@ -17,12 +18,18 @@ use datafusion::functions_aggregate::count::count;
 use datafusion::functions_aggregate::sum::sum;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Aggregate, Expr, Join, JoinType, LogicalPlan, Union, ident, lit, when};
+use datafusion::logical_expr::{
+    Aggregate, Expr, GroupingSet, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Union,
+    binary_expr, cast, ident, lit, when,
+};
 use itertools::Itertools;
 
 use super::cut::{columns, named_as};
+use crate::online::{Planned, obstacle};
 
 const MOST_BRANCHES: usize = 16;
+/// Of the same rows.
+const MOST_READINGS: usize = 4;
 
 /// A block has at least one aggregate.
 pub fn with_a_count(aggregate: &Aggregate) -> Result<LogicalPlan> {
@@ -118,6 +125,95 @@ impl<'a> Levels<'a> {
         }
         named_as(&self.aggregate.schema, exprs, upper)
     }
+}
+
+/// As several aggregations of the same rows, each of which `cut` makes a plan of. `None` if that would not help.
+pub fn apart(
+    aggregate: &Aggregate,
+    cut: &mut dyn FnMut(&Aggregate) -> Planned<LogicalPlan>,
+) -> Planned<Option<LogicalPlan>> {
+    let keys = grouping_set_to_exprlist(&aggregate.group_expr)?.into_iter().unique().collect_vec();
+    let type_of = |at: usize| aggregate.schema.field(at).data_type();
+    let calls = aggregate.aggr_expr.iter().map(|call| call.clone().unalias_nested().data).collect_vec();
+    let (key, call) =
+        (|part: usize, at: usize| format!("#key{at} of {part}"), |at: usize| format!("#call{at}"));
+    let mut part = |part: usize, by: &[usize], of: &[usize]| {
+        let by = by.iter().map(|&at| keys[at].clone().unalias().alias(key(part, at))).collect();
+        let of = of.iter().map(|&at| calls[at].clone().alias(call(at))).collect();
+        cut(&Aggregate::try_new(aggregate.input.clone(), by, of)?)
+    };
+    let (all_keys, all_calls) = ((0..keys.len()).collect_vec(), (0..calls.len()).collect_vec());
+    let values = all_calls.iter().map(|&at| ident(call(at)));
+
+    if matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) {
+        let sets = sets(&aggregate.group_expr, &keys)?;
+        if !(2..=MOST_READINGS).contains(&sets.len()) || !sets.iter().all_unique() || calls.is_empty() {
+            return Ok(None);
+        }
+        let mut branches = Vec::new();
+        for set in &sets {
+            let key = |&at: &usize| match set.contains(&at) {
+                true => Ok(ident(key(0, at))),
+                false => ScalarValue::try_from(type_of(at)).map(lit),
+            };
+            let mut exprs: Vec<_> = all_keys.iter().map(key).try_collect()?;
+            exprs.push(cast(lit(grouping_id(set, keys.len())), type_of(keys.len()).clone()));
+            let named = exprs
+                .into_iter()
+                .chain(values.clone())
+                .enumerate()
+                .map(|(at, it)| it.alias(format!("#set{at}")));
+            branches
+                .push(LogicalPlanBuilder::from(part(0, set, &all_calls)?).project(named)?.build()?.into());
+        }
+        let union = LogicalPlan::Union(Union::try_new_with_loose_types(branches)?);
+        return Ok(Some(named_as(&aggregate.schema, columns(&union), union)?));
+    }
+
+    let counted = |at: &usize| match &calls[*at] {
+        Expr::AggregateFunction(it) if it.params.distinct => Some((&it.params.args, &it.params.filter)),
+        _ => None,
+    };
+    let kinds = all_calls.iter().map(counted).unique().collect_vec();
+    // A join and a grouping may differ on NaN and on negative zero.
+    if !(2..=MOST_READINGS).contains(&kinds.len()) || all_keys.iter().any(|&at| type_of(at).is_floating()) {
+        return Ok(None);
+    }
+    let of_kind =
+        |kind: usize| all_calls.iter().copied().filter(|at| counted(at) == kinds[kind]).collect_vec();
+    let mut joined = LogicalPlanBuilder::from(part(0, &all_keys, &of_kind(0))?);
+    for kind in 1..kinds.len() {
+        let same =
+            |&at: &usize| binary_expr(ident(key(0, at)), Operator::IsNotDistinctFrom, ident(key(kind, at)));
+        let right = part(kind, &all_keys, &of_kind(kind))?;
+        joined = match keys.is_empty() {
+            true => joined.cross_join(right)?,
+            false => joined.join_on(right, JoinType::Inner, all_keys.iter().map(same))?,
+        };
+    }
+    let exprs = all_keys.iter().map(|&at| ident(key(0, at))).chain(values).collect();
+    Ok(Some(named_as(&aggregate.schema, exprs, joined.build()?)?))
+}
+
+/// Each as the places of its keys among all.
+pub fn sets(group_by: &[Expr], keys: &[&Expr]) -> Planned<Vec<Vec<usize>>> {
+    let places = |set: &[Expr]| keys.iter().positions(|key| set.contains(key)).collect_vec();
+    Ok(match group_by {
+        [Expr::GroupingSet(GroupingSet::Rollup(all))] => {
+            (0..=all.len()).map(|kept| places(&all[..kept])).collect()
+        }
+        [Expr::GroupingSet(GroupingSet::Cube(all))] if all.len() <= 10 => {
+            all.iter().cloned().powerset().map(|set| places(&set)).collect()
+        }
+        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.iter().map(|set| places(set)).collect(),
+        [Expr::GroupingSet(_)] => return obstacle("its CUBE has too many sets"),
+        plain => vec![places(plain)],
+    })
+}
+
+/// It has a bit for each of so many keys, which is set if the key is left out.
+pub fn grouping_id(set: &[usize], keys: usize) -> u64 {
+    (0..keys).fold(0, |id, at| id << 1 | u64::from(!set.contains(&at)))
 }
 
 /// Plans with the same columns as this one, which have each of its rows once between them.

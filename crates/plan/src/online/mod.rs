@@ -188,7 +188,9 @@ fn laid_out(
     fold::driver(&mut chain, &mut sums, &mut scope)?;
     fold::partners(&mut chain, &mut sums, &mut scope)?;
     chain.settle_sources(sums.can_be_shuffled() && !chain.has_summary(), &scope);
-    if sums.has_many_groups() && chain.is_dear_to_begin(&scope) {
+    if over_keys.as_ref().map_or(&sums, |outer| &outer.sums).has_many_groups()
+        && chain.is_dear_to_begin(&scope)
+    {
         return obstacle(
             "its groups are many, and indexing one of its tables would take longer than the exact answer",
         );

@@ -21,7 +21,6 @@ use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
 use super::{bulk, correlated, duplicates, errors, grouping, order, unknowns};
-use crate::online::Obstacle;
 use crate::{ExactPlan, Input, OnlinePlan, Source, Statement, dialect, nested, online};
 
 /// One use of a table in a query.
@@ -70,13 +69,10 @@ impl<'a> Typed<'a> {
     }
 
     pub fn plan(&self, avoided: &[Source]) -> Result<Statement> {
-        Ok(match self.online(avoided)? {
-            Ok(plan) => Statement::Online(plan),
-            Err(obstacle) => match nested::plan(self, avoided, obstacle) {
-                Ok(plan) => Statement::Nested(plan),
-                Err(Obstacle(reason)) => Statement::Exact(self.exact(&reason)?),
-            },
-        })
+        match self.online(avoided)? {
+            Ok(plan) => Ok(Statement::Online(plan)),
+            Err(obstacle) => nested::plan(self, avoided, obstacle),
+        }
     }
 
     /// As one aggregation over a graph of joins, if it is that.
@@ -105,6 +101,7 @@ impl<'a> Typed<'a> {
             segments,
             schema: result_schema(&self.logical),
             given: Vec::new(),
+            wants_a_projection: false,
         })
     }
 

@@ -461,6 +461,12 @@ SELECT g, COUNT(DISTINCT customer) AS "Zipf values", SUM(price) AS total FROM le
 -- COUNT(DISTINCT) of a column with few values; keys 1
 SELECT g, COUNT(DISTINCT alike) AS "even values" FROM ledger GROUP BY g
 
+-- COUNT(DISTINCT) of two columns, beside a median; keys 1
+SELECT g, COUNT(DISTINCT customer) AS "Zipf values", COUNT(DISTINCT id) AS "shard keys", MEDIAN(price) AS median FROM ledger GROUP BY g
+
+-- ROLLUP of what takes no two steps; keys 2
+SELECT g, GROUPING(g) AS level, STDDEV(bell) AS deviation, MEDIAN(price) AS median FROM ledger GROUP BY ROLLUP (g)
+
 -- An aggregate for each key, and then over the keys: each shard key; keys 1
 SELECT g, AVG(total) AS "mean total", AVG(mean) AS "mean of means", COUNT(*) FILTER (WHERE total > 10) AS large, AVG(n) AS "mean rows"
 FROM (SELECT id, g, SUM(amount) AS total, AVG(amount) AS mean, COUNT(*) AS n FROM baskets GROUP BY id, g) t GROUP BY g

@@ -1,7 +1,7 @@
 //! Random queries on random data in random layouts, each compared with DuckDB.
 //!
 //! A *world* is a cluster, three tables and 260 queries, all fixed by one seed. `WORLDS=100..600` runs
-//! other worlds than the usual few, and `SQL='SELECT ...'` asks that instead, to narrow down a failure.
+//! other worlds than the usual few, `FLAT=0` asks only the nested ones, and `SQL='SELECT ...'` asks that instead, to narrow down a failure.
 //! In a *projected* world the tables have projections, most joins are ones that those have made, and the rows change.
 
 mod data;
@@ -107,7 +107,8 @@ fn explore(seed: u64, is_projected: bool, tally: &mut Tally) -> Result<()> {
     let queries = match env::var("SQL") {
         Ok(sql) => sql.split(';').map(String::from).collect(),
         Err(_) => {
-            let flat = (0..FLAT_QUERIES).map(|_| affordable_query(&harness, || query::draw(&dice)));
+            let flat = env::var("FLAT").map_or(Ok(FLAT_QUERIES), |flat| flat.parse())?;
+            let flat = (0..flat).map(|_| affordable_query(&harness, || query::draw(&dice)));
             let nested = (0..NESTED_QUERIES).map(|_| affordable_query(&harness, || nested::draw(&dice)));
             flat.chain(nested).collect::<Result<Vec<_>>>()?
         }

@@ -103,7 +103,8 @@ impl Maker<'_> {
         let kind = dice.pick(&["", "", "LEFT ", "RIGHT ", "FULL "]);
         let on = dice.pick(&["g.p = h.p AND g.q = h.q", "g.p = h.p + 1 AND g.q = h.q"]);
         let joined = format!(
-            "SELECT COALESCE(g.p, h.p + 1000) AS p, COALESCE(g.q, h.q) AS q, g.c, h.s, {} AS t FROM g {kind}JOIN h ON {on}",
+            "SELECT COALESCE(g.p, h.p + 1000) AS p, COALESCE(g.q, h.q) AS q, g.c, h.s, {} AS t FROM g {kind}JOIN h ON {on} \
+             WHERE g.p IS NOT NULL OR h.p IS NOT NULL",
             dice.pick(&["g.t", "g.s - h.s", "COALESCE(g.t, 0) + COALESCE(h.t, 0)"]),
         );
         let rows = match dice.below(9) {

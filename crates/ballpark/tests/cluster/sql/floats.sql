@@ -22,15 +22,17 @@ SELECT SUM(SQRT(kind::FLOAT)), SUM(LN(kind::FLOAT + 1)), SUM(EXP(step::FLOAT)) F
 -- exact
 SELECT SUM(place * kind) FROM (SELECT kind, RANK() OVER (ORDER BY ratio) AS place FROM readings);
 SELECT SUM(near) FROM (SELECT SUM(step) OVER (PARTITION BY gain ORDER BY began RANGE BETWEEN 2 PRECEDING AND CURRENT ROW) AS near FROM readings WHERE sensor < 500);
-SELECT kind, MIN(odd), MAX(odd), MAX(odd::FLOAT), MIN(ratio), COUNT(DISTINCT step), COUNT(DISTINCT gain) FROM readings GROUP BY 1;
 -- nested
+SELECT kind, MIN(odd), MAX(odd), MAX(odd::FLOAT), MIN(ratio), COUNT(DISTINCT step), COUNT(DISTINCT gain) FROM readings GROUP BY 1;
 SELECT MIN(ratio), MAX(ratio), COUNT(DISTINCT step) FROM readings;
 SELECT kind, MAX(odd) AS top, MIN(DISTINCT odd), COUNT(DISTINCT step) FROM readings GROUP BY 1 ORDER BY top, 1 LIMIT 4;
 -- exact
 SELECT DISTINCT kind, step FROM readings WHERE ratio > 1;
 SELECT kind, step, ratio FROM readings ORDER BY ratio DESC, 1, 2 LIMIT 5;
 SELECT DISTINCT ratio FROM readings ORDER BY 1;
+-- nested
 SELECT COUNT(DISTINCT (kind - 3) * 0e0), COUNT(DISTINCT CASE WHEN sensor % 2 = 0 THEN -ratio ELSE ratio END) FROM readings;
+-- exact
 SELECT DISTINCT MIN(kind / step) OVER (), MAX(kind / step) OVER (), quantile_cont(sensor, 0.3) OVER (), MEDIAN(sensor) OVER () FROM readings;
 SELECT string_agg(kind || '/' || step, ',' ORDER BY kind / step, kind, step) FROM readings WHERE sensor < 9;
 

@@ -18,3 +18,10 @@ SELECT n, COUNT(*), AVG(paid), MEDIAN(paid) FROM (SELECT order_id, COUNT(*) AS n
 
 -- nested: estimates decide whether its row has a partner
 SELECT a.mode, a.n, COALESCE(b.n, 0) FROM (SELECT mode, COUNT(*) AS n FROM lines GROUP BY 1) a LEFT JOIN (SELECT mode, COUNT(*) AS n FROM orders GROUP BY 1 HAVING COUNT(*) > 11428) b ON a.mode = b.mode;
+
+-- What cannot be taken in two steps is read several times.
+-- nested: block 1
+SELECT mode, returned, COUNT(DISTINCT product_id), MEDIAN(price), COUNT(DISTINCT quantity) FILTER (WHERE weight > 50) FROM lines GROUP BY 1, 2;
+SELECT COUNT(DISTINCT order_id), MAX(price), COUNT(DISTINCT mode) FROM lines WHERE id < 0;
+SELECT mode, returned, GROUPING(mode, returned), STDDEV(price), COUNT(DISTINCT quantity) FROM lines GROUP BY ROLLUP (1, 2);
+SELECT mode, MEDIAN(price), COUNT(*) FROM lines WHERE id < 0 GROUP BY ROLLUP (1);

@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow::row::{RowConverter, SortField};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Aggregate, EmitTo, Expr, GroupingSet, GroupsAccumulator, when};
+use datafusion::logical_expr::{Aggregate, EmitTo, Expr, GroupsAccumulator, when};
 use datafusion::physical_expr::aggregate::AggregateExprBuilder;
 use datafusion::physical_expr::{GroupsAccumulatorAdapter, expressions};
 use itertools::Itertools;
@@ -18,6 +18,7 @@ use super::column::{Column, Estimated, Kind};
 use super::frames::{Frame, Frames, Missing};
 use super::relation::{Key, Relation, Unseen};
 use super::room_for;
+use crate::nested::{grouping_id, sets};
 use crate::online::{Planned, obstacle};
 
 pub fn aggregate(input: &Relation, node: &Aggregate) -> Planned<Relation> {
@@ -56,8 +57,7 @@ pub fn aggregate(input: &Relation, node: &Aggregate) -> Planned<Relation> {
         columns.push(key.take(&frames.iter().zip(&set_of).map(first).collect())?);
     }
     if has_sets {
-        let id =
-            |set: &&Vec<usize>| (0..keys.len()).fold(0, |id, at| id << 1 | u64::from(!set.contains(&at)));
+        let id = |set: &&Vec<usize>| grouping_id(set, keys.len());
         let ids = cast(
             &UInt64Array::from_iter_values(set_of.iter().map(id)),
             node.schema.field(keys.len()).data_type(),
@@ -108,22 +108,6 @@ pub fn aggregate(input: &Relation, node: &Aggregate) -> Planned<Relation> {
         ..Relation::new(&input.context, columns, sizes)
     }
     .settled())
-}
-
-/// Each as the places of its keys among all.
-fn sets(group_by: &[Expr], keys: &[&Expr]) -> Planned<Vec<Vec<usize>>> {
-    let places = |set: &[Expr]| keys.iter().positions(|key| set.contains(key)).collect_vec();
-    Ok(match group_by {
-        [Expr::GroupingSet(GroupingSet::Rollup(all))] => {
-            (0..=all.len()).map(|kept| places(&all[..kept])).collect()
-        }
-        [Expr::GroupingSet(GroupingSet::Cube(all))] if all.len() <= 10 => {
-            all.iter().cloned().powerset().map(|set| places(&set)).collect()
-        }
-        [Expr::GroupingSet(GroupingSet::GroupingSets(sets))] => sets.iter().map(|set| places(set)).collect(),
-        [Expr::GroupingSet(_)] => return obstacle("its CUBE has too many sets"),
-        plain => vec![places(plain)],
-    })
 }
 
 /// Gives rows with equal keys equal numbers, from 0. With them comes how many there are.

@@ -62,18 +62,25 @@ pub struct Pick {
     passed: Vec<bool>,
     /// Those that failed, and those that passed.
     crowds: [Crowd; 2],
-    power: f64,
+    by: By,
+}
+
+#[derive(Clone, Copy)]
+enum By {
+    Test,
+    Order,
+    Size,
 }
 
 impl Pick {
-    fn new(context: &Context, criterion: &Column, passed: Vec<bool>, power: f64) -> Planned<Rc<Self>> {
+    fn new(context: &Context, criterion: &Column, passed: Vec<bool>, by: By) -> Planned<Rc<Self>> {
         let values = floats(&criterion.values);
         let crowd = |side: bool| {
             let rows = passed.iter().positions(|&passed| passed == side).map(|row| row as u32).collect_vec();
             Crowd::new(&values, &rows, &context.stop)
         };
         let crowds = [crowd(false)?, crowd(true)?];
-        Ok(Rc::new(Self { criterion: criterion.as_estimate(), values, passed, crowds, power }))
+        Ok(Rc::new(Self { criterion: criterion.as_estimate(), values, passed, crowds, by }))
     }
 
     /// How much less often the intervals of this row may miss.
@@ -81,7 +88,13 @@ impl Pick {
         let cell = (self.criterion.quantity)(row).map(|quantity| quantity.cell(confidence, confidence));
         let reach = cell.and_then(|cell| Some(REACH * (cell.high? - cell.low?) / 2.0));
         let ours = usize::from(self.passed[row]);
-        self.crowds[ours].odds(&self.crowds[1 - ours], self.values.value(row), reach).powf(self.power)
+        let (others, value) = (&self.crowds[1 - ours], self.values.value(row));
+        let odds = self.crowds[ours].odds(others, value, reach);
+        match self.by {
+            By::Test => odds.powf(PASSING_BY_LUCK),
+            By::Size if self.passed[row] => odds.min(others.odds_of_lead(value, reach)),
+            By::Size | By::Order => odds,
+        }
     }
 }
 
@@ -253,12 +266,8 @@ impl Relation {
             for (test, compared) in comparisons(predicate, self.schema.as_ref()) {
                 let criterion = self.evaluate(&compared)?;
                 if criterion.estimated().is_some() {
-                    let pick = Pick::new(
-                        &self.context,
-                        &criterion,
-                        passed(&self.evaluate(&test)?),
-                        PASSING_BY_LUCK,
-                    )?;
+                    let pick =
+                        Pick::new(&self.context, &criterion, passed(&self.evaluate(&test)?), By::Test)?;
                     self.picks.push((pick, first(self.rows())));
                 }
             }
@@ -311,9 +320,10 @@ impl Relation {
         // A rank often leaves ties for the next key to break.
         let is_rank = |key: &&Column| key.estimated().is_some_and(|it| it.is_rank);
         let by_keys = keys.iter().filter(|key| key.estimated().is_some()).take_while_inclusive(is_rank);
+        let by = if keys.is_empty() { By::Size } else { By::Order };
         for criterion in by_keys.chain(by_size.take(1)) {
             let passed = (0..self.rows()).map(|row| shown.contains(&row)).collect();
-            self.picks.push((Pick::new(&self.context, criterion, passed, 1.0)?, first(self.sizes.len())));
+            self.picks.push((Pick::new(&self.context, criterion, passed, by)?, first(self.sizes.len())));
         }
         Ok(())
     }
