@@ -246,17 +246,21 @@ fn left_projections<'a>(
     after: &'a Snapshot,
     change: &'a Change,
 ) -> impl Iterator<Item = SegmentId> + 'a {
-    let refreshes = match change {
-        Change::Load { refreshes, .. } => &refreshes[..],
-        Change::Projection(ProjectionChange::Refresh(refresh)) => std::slice::from_ref(refresh),
-        _ => &[],
+    let replaced: Vec<_> = match change {
+        Change::Load { refreshes, .. } => refreshes.iter().flat_map(|it| &it.removed).collect(),
+        Change::Projection(ProjectionChange::Refresh(refresh)) => refresh.removed.iter().collect(),
+        Change::Correct { correction, .. } => {
+            correction.deletions.iter().flat_map(|it| &it.removed).collect()
+        }
+        _ => Vec::new(),
     };
     let is_emptied = |old: &&Arc<Projection>| {
         after.projections.get(&old.name).is_none_or(|new| new.stored.id != old.stored.id)
     };
     let emptied = before.projections.values().filter(is_emptied).flat_map(|old| old.stored.segments.iter());
-    let rejoined = refreshes.iter().flat_map(|refresh| &refresh.removed).copied();
-    emptied.map(|stored| stored.info.id).chain(rejoined.filter(|&id| after.segment(id).is_none()))
+    emptied
+        .map(|stored| stored.info.id)
+        .chain(replaced.into_iter().copied().filter(|&id| after.segment(id).is_none()))
 }
 
 /// A record is its format (4 bytes), the checksum of the rest (8 bytes), and the value in postcard.

@@ -39,7 +39,9 @@ pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};
 pub use partition::SegmentList;
-pub use projection::{Prejoin, Projection, ProjectionChange, ProjectionDefinition, Refresh, SourceColumn};
+pub use projection::{
+    Deletion, Prejoin, Projection, ProjectionChange, ProjectionDefinition, Refresh, SourceColumn,
+};
 pub use revision::{Correction, Provenance, Publication, Swap, is_staging, staging_name};
 pub use segments::Segments;
 pub use selection::{LongestText, Selected, Selection, Summary};

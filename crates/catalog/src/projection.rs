@@ -5,11 +5,13 @@
 //!
 //! It is derived data, and knows which of its sources' segments it has yet to take in. While any is *pending*, no query
 //! reads it. A [`Refresh`] takes some in. A small load brings its own, in the same entry, so that the projection is never
-//! behind. A correction empties the projections of its table, which are then built again.
+//! behind. So does a [`Deletion`], if the projection can tell which rows it is of. Any other correction empties the
+//! projections of its table, which are then built again.
 //!
 //! Its rows lie in an ordinary [`Table`], which is copied, repaired and compacted like any other. But that table is not
 //! among [`Snapshot::tables`], so no statement can name it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow_schema::{DataType, Field, Schema};
@@ -96,6 +98,17 @@ pub struct Refresh {
     pub added: Vec<Placed>,
 }
 
+/// The rows that a correction deletes from a table, deleted from its projection too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deletion {
+    pub name: String,
+    /// Of its stored table.
+    pub id: u64,
+    pub begun: u64,
+    pub removed: Vec<SegmentId>,
+    pub added: Vec<Placed>,
+}
+
 impl ProjectionDefinition {
     /// The name of each source's table.
     pub fn sources(&self) -> impl Iterator<Item = &String> {
@@ -163,6 +176,11 @@ impl Projection {
         Some(Self { name, definition, reason, stored, pending, refreshed: snapshot.version, broken_join })
     }
 
+    /// Whether it has a row for each of its table's, though perhaps not yet with its partners.
+    pub fn has_all_rows(&self) -> bool {
+        self.broken_join.is_none() && self.pending[0].is_empty()
+    }
+
     /// Whether it has just the rows that its sources do.
     pub fn is_current(&self) -> bool {
         self.broken_join.is_none() && self.pending.iter().all(OrdSet::is_empty)
@@ -206,6 +224,31 @@ impl Refresh {
     }
 }
 
+impl Deletion {
+    /// Fails only if another attempt would spare the projection.
+    pub(crate) fn check(&self, now: &Snapshot) -> Result<()> {
+        match now.projections.get(&self.name).filter(|it| it.stored.id == self.id) {
+            Some(it) if !it.stored.is(self.id, &self.removed) => Err(conflict(&self.name)),
+            Some(_) => not_swept(now, self.begun),
+            None => Ok(()),
+        }
+    }
+
+    /// What the projection is to become, unless it must be built again. `mark` is the correction's.
+    pub(crate) fn applied(&self, now: &Snapshot, mark: u64) -> Option<Projection> {
+        let before = now.projections.get(&self.name).filter(|it| it.stored.id == self.id)?;
+        if !before.has_all_rows() || durable(now, &self.added).is_err() {
+            return None;
+        }
+        let removed: HashSet<_> = self.removed.iter().collect();
+        let kept = before.stored.segments.iter().filter(|it| !removed.contains(&it.info.id)).cloned();
+        let mut stored = Table::new(self.id, before.stored.definition());
+        stored.append(kept.chain(now.stored(&self.added)).collect());
+        stored.last_loads[0] = mark;
+        Some(Projection { stored: stored.into(), refreshed: now.version, ..Projection::clone(before) })
+    }
+}
+
 fn conflict(name: &str) -> Error {
     Error::transient("conflict", format!("projection {name} was changed meanwhile"))
 }
@@ -224,6 +267,31 @@ impl Snapshot {
     pub fn projections_of(&self, table: &str) -> Vec<String> {
         let reading = self.projections.values().filter(|it| it.definition.sources().any(|it| it == table));
         reading.map(|projection| projection.name.clone()).collect()
+    }
+
+    /// Whether its tables have just the rows that a projection of a `later` snapshot is of.
+    pub fn has_the_sources_of(&self, projection: &Projection, later: &Self) -> bool {
+        let rows =
+            |of: &Self, name: &String| of.tables.get(name).map(|it| (it.id, it.last_loads[0], it.rows()));
+        projection.definition.sources().all(|name| rows(self, name) == rows(later, name))
+    }
+
+    /// The same tables, and where they are still of those, the projections as they have become.
+    pub fn with_projections_of(&self, later: &Self) -> Self {
+        let mut projections = self.projections.clone();
+        let fitting = later.projections.values().filter(|it| self.has_the_sources_of(it, later));
+        projections.extend(fitting.map(|it| (it.name.clone(), it.clone())));
+        Self { projections, ..self.clone() }
+    }
+
+    /// For finding out which plan a query would have, and not for running it. `None` if no projection is behind.
+    pub fn as_if_caught_up(&self) -> Option<Self> {
+        let mut hoped = None;
+        for behind in self.projections.values().filter(|it| !it.is_current() && it.broken_join.is_none()) {
+            let projections = &mut hoped.get_or_insert_with(|| self.clone()).projections;
+            Arc::make_mut(&mut projections[&behind.name]).pending.fill(OrdSet::new());
+        }
+        hoped
     }
 
     /// Whether some projection has yet to take the segment in. It must not be compacted until then.

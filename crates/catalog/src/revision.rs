@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::History;
 use crate::rules::{count_hosts, new_load};
-use crate::{Change, Definition, Snapshot, Stored, Table};
+use crate::{Change, Definition, Deletion, Snapshot, Stored, Table};
 
 const STAGING: &str = " (loading ";
 
@@ -72,6 +72,8 @@ pub struct Correction {
     pub undone_load: Option<String>,
     /// Rows that take the place of those removed, in the same step.
     pub publication: Option<Publication>,
+    /// For those of the table's projections that need not be built again.
+    pub deletions: Vec<Deletion>,
 }
 
 /// Which segments of a table took the place of which.
@@ -150,6 +152,7 @@ impl Correction {
             forgotten_files: Vec::new(),
             undone_load: None,
             publication: None,
+            deletions: Vec::new(),
         }
     }
 
@@ -170,6 +173,7 @@ impl Correction {
         if self.table.name != table.name {
             now.require_unused(&self.table.name)?;
         }
+        self.deletions.iter().try_for_each(|it| it.check(now))?;
         self.publication.iter().try_for_each(|it| it.check(history, &self.forgotten_files))
     }
 }
@@ -192,7 +196,8 @@ impl Snapshot {
     }
 
     pub(crate) fn correct(&mut self, correction: &Correction, added: Vec<Arc<Stored>>) {
-        let Correction { table_id, mark, removed, forgotten_files, publication, .. } = correction;
+        let Correction { table_id, mark, removed, forgotten_files, publication, deletions, .. } = correction;
+        let spared: Vec<_> = deletions.iter().filter_map(|it| it.applied(self, *mark)).collect();
         let name = self.tables.values().find(|table| table.id == *table_id).map(|table| table.name.clone());
         let Some(table) = name.and_then(|name| self.tables.remove(&name)) else { return };
         if table.name != correction.table.name {
@@ -213,7 +218,10 @@ impl Snapshot {
         self.tables.insert(name.clone(), Arc::new(empty));
         self.append(&correction.table, kept.chain(added).collect(), &Provenance::default());
         Arc::make_mut(&mut self.tables[name]).last_loads[0] = *mark;
-        publication.iter().for_each(|publication| self.publish(publication));
         self.restart_projections_of(&old_name);
+        for projection in spared.into_iter().filter(|it| it.stored.rows() == self.tables[name].rows()) {
+            self.projections.insert(projection.name.clone(), Arc::new(projection));
+        }
+        publication.iter().for_each(|publication| self.publish(publication));
     }
 }

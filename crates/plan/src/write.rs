@@ -9,6 +9,7 @@ use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Change, Definition, Table};
 use ballpark_error::Result;
 use ballpark_storage::{SegmentId, convert};
+use datafusion::logical_expr::Expr;
 use serde::{Deserialize, Serialize};
 
 use crate::{ExactPlan, Scalar};
@@ -33,6 +34,7 @@ pub struct CorrectionPlan {
     pub rewrite: Option<Rewrite>,
     /// How many rows match, for the segments whose statistics say that it is none or all.
     pub known_matches: HashMap<SegmentId, u64>,
+    pub(crate) condition: Option<Expr>,
 }
 
 /// What becomes of a table's rows. It travels to the workers.

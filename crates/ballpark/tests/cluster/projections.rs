@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use ballpark_referee::Oracle;
-use serde_json::Value;
+use ballpark_referee::{Oracle, State};
+use serde_json::{Value, json};
 
 use crate::files::{eventually, files_of};
 use crate::greedy::peak_mebibytes;
@@ -156,7 +156,7 @@ fn a_projection_is_built_again_after_a_correction_and_gives_way_to_a_repeated_ke
     let harness = start("")?;
     run(&harness, CREATE)?;
     let change = |sql: &str| run(&harness, sql).and_then(|_| harness.duckdb.execute(sql));
-    for sql in ["UPDATE accounts SET w = w + 1 WHERE id % 5 = 0", "DELETE FROM orders WHERE v < 100"] {
+    for sql in ["UPDATE accounts SET w = w + 1 WHERE id % 5 = 0", "DELETE FROM orders WHERE id % 10 = 0"] {
         until_current(&harness)?;
         change(sql)?;
         check_all(&harness)?;
@@ -171,6 +171,45 @@ fn a_projection_is_built_again_after_a_correction_and_gives_way_to_a_repeated_ke
 
     change("ALTER TABLE plans DROP COLUMN fee")?;
     ensure!(states(&harness)?.is_empty(), "it has outlived one of its columns");
+    Ok(())
+}
+
+#[test]
+fn a_deletion_by_its_own_columns_leaves_a_projection_current() -> Result<()> {
+    let harness = start("")?;
+    run(&harness, CREATE)?;
+    until_current(&harness)?;
+    harness.load("orders", &orders("500000, 500900"), "")?;
+    until_current(&harness)?;
+    // The second takes whole segments, and leaves no new one to tell its rows from those before.
+    for condition in ["day < '2026-01-25'", "day >= '2026-05-06'", "v % 7 = g", "orders.v > 5000"] {
+        let sql = format!("DELETE FROM orders WHERE {condition}");
+        run(&harness, &sql)?;
+        ensure!(states(&harness)? == ["current"], "{sql} has emptied it");
+        harness.duckdb.execute(&sql)?;
+        check_all(&harness)?;
+    }
+    harness.load("accounts", &accounts("45000, 50000"), "")?;
+    check_all(&harness)
+}
+
+#[test]
+fn a_query_that_has_shown_nothing_turns_to_its_projection_once_that_is_built() -> Result<()> {
+    let harness = start("")?;
+    let workers = ["worker-0", "worker-1", "worker-2"];
+    workers.iter().try_for_each(|worker| harness.cluster.kill(worker))?;
+    run(&harness, CREATE)?;
+    // It lists too many pairs ever to end.
+    let sql = "SELECT COUNT(*) FROM orders o JOIN accounts a ON a.id = o.account JOIN orders p ON p.g = o.g \
+               WHERE (o.v * p.v + a.w) % 7 = 0 HAVING COUNT(*) < 0";
+    let mut updates = harness.client().query(json!({"sql": sql}))?;
+    let reads = || anyhow::Ok(run(&harness, "SHOW PROJECTIONS")?[0][4].clone());
+    updates.next().context("no first line")??;
+    assert_eq!(reads()?, 0);
+    workers.iter().try_for_each(|worker| harness.cluster.start(worker))?;
+    eventually("it was read", || {
+        Ok(updates.next().context("it ended")??.state == State::Running && reads()? == 1)
+    })?;
     Ok(())
 }
 

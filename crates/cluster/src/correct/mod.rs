@@ -6,6 +6,7 @@
 //!    or if a compaction has taken one of the segments. Then all three steps are repeated, for the new segments only.
 //!
 //! So a correction takes effect at one instant, on exactly the rows that the table has then, and holds up no load.
+//! A DELETE is made of the table's projections too, in the same steps, if they can tell which rows it is of.
 
 mod retention;
 mod undo;
@@ -14,7 +15,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::AsArray;
-use ballpark_catalog::{Correction, Publication, Snapshot, Stored, Table};
+use ballpark_catalog::{Correction, Deletion, Publication, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{CorrectionPlan, Rewrite};
 use ballpark_storage::{Rows, SegmentId};
@@ -41,65 +42,103 @@ pub(crate) struct Besides {
     pub forgets_files: bool,
 }
 
+/// What the attempts so far have done to one table.
+struct Correcting<'a> {
+    plan: CorrectionPlan,
+    delivery: Delivery<'a, Coordinator>,
+    matches: HashMap<SegmentId, u64>,
+}
+
 impl Coordinator {
     /// Returns how many rows matched, once the change is as safe as an acknowledged load.
     pub(crate) async fn correct(&self, plan: &CorrectionPlan, besides: Besides) -> Result<u64> {
-        let delivery = Delivery::new(self, &self.loads.uncommitted, plan.becomes.clone());
-        let mut matches = plan.known_matches.clone();
+        let correcting = |plan: CorrectionPlan| Correcting {
+            delivery: Delivery::new(self, &self.loads.uncommitted, plan.becomes.clone()),
+            matches: plan.known_matches.clone(),
+            plan,
+        };
+        let known = self.catalog.known();
+        let projections = known.projections.iter().filter(|(_, it)| it.has_all_rows());
+        let projections =
+            projections.filter_map(|(name, it)| Some((name, correcting(plan.for_projection(it)?))));
+        let (mut own, mut projections) = (correcting(plan.clone()), projections.collect_vec());
         let mut attempts = 1..ATTEMPTS;
         let outcome = loop {
-            match self.attempt_correction(plan, &besides, &delivery, &mut matches).await {
+            match self.attempt_correction(&mut own, &mut projections, &besides).await {
                 Err(error)
                     if ["conflict", "swept"].contains(&error.code.as_str()) && attempts.next().is_some() => {}
                 outcome => break outcome,
             }
         };
-        delivery.clear_away().await;
+        own.delivery.clear_away().await;
         outcome
     }
 
     async fn attempt_correction(
         &self,
-        plan: &CorrectionPlan,
+        own: &mut Correcting<'_>,
+        projections: &mut Vec<(&String, Correcting<'_>)>,
         besides: &Besides,
-        delivery: &Delivery<'_, Self>,
-        matches: &mut HashMap<SegmentId, u64>,
     ) -> Result<u64> {
         let snapshot = self.catalog.latest().await?;
-        let table = snapshot.tables.get(&plan.table.name);
+        let (table, removed) = self.rewrite(own, &snapshot).await?;
+        let rows = removed.iter().map(|id| own.matches[id]).sum();
+        if rows == 0 && own.plan.becomes == table.definition() && besides.publication.is_none() {
+            return Ok(0);
+        }
+        let mut deletions = Vec::new();
+        for (name, mut projection) in std::mem::take(projections) {
+            match self.delete_from(name, &mut projection).await {
+                Ok(deletion) => {
+                    deletions.push(deletion);
+                    projections.push((name, projection));
+                }
+                Err(error) => tracing::warn!(name, %error, "a projection will be built again"),
+            }
+        }
+        let files = table.provenance.files.keys().filter(|_| besides.forgets_files);
+        let correction = Correction {
+            table: own.plan.becomes.clone(),
+            removed,
+            forgotten_files: files.cloned().collect(),
+            publication: besides.publication.clone(),
+            deletions,
+            ..Correction::of(table)
+        };
+        self.witness_load(own.delivery.commit_correction(correction).await?).await.map(|()| rows)
+    }
+
+    async fn delete_from(&self, name: &str, projection: &mut Correcting<'_>) -> Result<Deletion> {
+        let snapshot = self.catalog.latest().await?;
+        let (stored, removed) = self.rewrite(projection, &snapshot).await?;
+        let added = projection.delivery.confirm(&snapshot).await?;
+        Ok(Deletion { name: name.into(), id: stored.id, begun: snapshot.version, removed, added })
+    }
+
+    /// Steps 1 and 2. Returns the table as it now is, and its segments that have a matching row.
+    async fn rewrite<'s>(
+        &self,
+        Correcting { plan, delivery, matches }: &mut Correcting<'_>,
+        snapshot: &'s Snapshot,
+    ) -> Result<(&'s Table, Vec<SegmentId>)> {
+        let table = snapshot.stored_table(&plan.table.name);
         let table =
             table.filter(|now| now.id == plan.table.id && now.definition() == plan.table.definition());
         let table = table
             .ok_or_else(|| Error::user("table_changed", "the table was dropped or altered meanwhile"))?;
+        let Some(rewrite) = &plan.rewrite else { return Ok((table, Vec::new())) };
 
-        let mut hit = Vec::new();
-        if let Some(rewrite) = &plan.rewrite {
-            let unknown = table.segments.iter().filter(|stored| !matches.contains_key(&stored.info.id));
-            let counts =
-                unknown.map(|stored| self.count_matches(stored, rewrite, &snapshot, delivery)).collect_vec();
-            matches.extend(
-                stream::iter(counts).buffer_unordered(EXAMINED_AT_ONCE).try_collect::<Vec<_>>().await?,
-            );
-            hit.extend(table.segments.iter().filter(|stored| matches[&stored.info.id] > 0));
-            let has_survivors =
-                |stored: &&Arc<Stored>| !rewrite.deletes() || matches[&stored.info.id] < stored.info.rows;
-            let rewritten = hit.iter().copied().filter(has_survivors).collect_vec();
-            delivery.build_all(builds(&rewritten, table, rewrite, &snapshot, delivery)).await?;
-        }
-
-        let rows = hit.iter().map(|stored| matches[&stored.info.id]).sum();
-        if rows == 0 && plan.becomes == table.definition() && besides.publication.is_none() {
-            return Ok(0);
-        }
-        let files = table.provenance.files.keys().filter(|_| besides.forgets_files);
-        let correction = Correction {
-            table: plan.becomes.clone(),
-            removed: hit.iter().map(|stored| stored.info.id).collect(),
-            forgotten_files: files.cloned().collect(),
-            publication: besides.publication.clone(),
-            ..Correction::of(table)
-        };
-        self.witness_load(delivery.commit_correction(correction).await?).await.map(|()| rows)
+        let unknown = table.segments.iter().filter(|stored| !matches.contains_key(&stored.info.id));
+        let counts =
+            unknown.map(|stored| self.count_matches(stored, rewrite, snapshot, delivery)).collect_vec();
+        matches
+            .extend(stream::iter(counts).buffer_unordered(EXAMINED_AT_ONCE).try_collect::<Vec<_>>().await?);
+        let hit = table.segments.iter().filter(|stored| matches[&stored.info.id] > 0).collect_vec();
+        let has_survivors =
+            |stored: &&Arc<Stored>| !rewrite.deletes() || matches[&stored.info.id] < stored.info.rows;
+        let rewritten = hit.iter().copied().filter(has_survivors).collect_vec();
+        delivery.build_all(builds(&rewritten, table, rewrite, snapshot, delivery)).await?;
+        Ok((table, hit.iter().map(|stored| stored.info.id).collect()))
     }
 
     async fn count_matches(

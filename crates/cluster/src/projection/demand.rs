@@ -79,10 +79,13 @@ impl Demand {
         Self { is_studied, asked, own, others }
     }
 
-    pub fn note(&self, sql: &str, read: Vec<Arc<Projection>>, cpu: Duration) {
-        for projection in &read {
+    pub fn note_reads(&self, read: &[Arc<Projection>]) {
+        for projection in read {
             *self.own.lock().reads.entry(projection.name.clone()).or_default() += 1;
         }
+    }
+
+    pub fn note(&self, sql: &str, read: Vec<Arc<Projection>>, cpu: Duration) {
         if self.is_studied {
             let mut asked = self.asked.lock();
             asked.push_front(Asked { sql: sql.into(), cpu, read });

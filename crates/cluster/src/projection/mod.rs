@@ -17,6 +17,7 @@ mod refresh;
 mod show;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Change, Definition, Placed, Projection, ProjectionChange, Refresh, Snapshot};
@@ -46,6 +47,10 @@ const ROWS_WORTH_A_SECOND: u64 = 25_000_000;
 const CARRIED_WITHIN_SECONDS: (u64, u64) = (4, 60);
 /// A step that has failed is tried again with half the rows, since it must fit between two faults.
 const MOST_HALVINGS: u32 = 4;
+/// Queries wait for a projection that is less than this share behind: a second for each so many of its rows, at most so long.
+const NEARLY_CURRENT: u64 = 16;
+const ROWS_WORTH_WAITING_A_SECOND: f64 = 100e6;
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy)]
@@ -61,6 +66,8 @@ pub(crate) struct Projections {
     pub demand: Demand,
     /// Held by the one load that is refreshing, since two at once would spoil each other's work.
     turn: Mutex<Missed>,
+    /// For each projection that a query has found behind: its last refresh, and when that was first seen to be too old.
+    behind: parking_lot::Mutex<HashMap<String, (u64, Instant)>>,
 }
 
 /// The projections that a load has given up waiting for, each with the version of its last refresh. They are left to the
@@ -78,7 +85,24 @@ pub(crate) struct Carried<'a> {
 
 impl Projections {
     pub fn new(options: LayoutOptions) -> Self {
-        Self { options, demand: Demand::new(options.budget > 0.0), turn: Mutex::default() }
+        let (turn, behind) = Default::default();
+        Self { options, demand: Demand::new(options.budget > 0.0), turn, behind }
+    }
+
+    /// How much longer queries should wait for it. All have one deadline, so a refresh that is stuck holds up only the first.
+    pub fn patience_for(&self, projection: &Projection, snapshot: &Snapshot) -> Duration {
+        let (rows, mut behind) = (projection.stored.rows(), self.behind.lock());
+        if NEARLY_CURRENT * pending_rows(projection, snapshot) > rows {
+            return Duration::ZERO;
+        }
+        behind.retain(|name, _| snapshot.projections.contains_key(name));
+        let news = (projection.refreshed, Instant::now());
+        let seen = behind.entry(projection.name.clone()).or_insert(news);
+        if seen.0 < news.0 {
+            *seen = news;
+        }
+        let worth = Duration::from_secs_f64(rows as f64 / ROWS_WORTH_WAITING_A_SECOND);
+        worth.min(LONGEST_WAIT).saturating_sub(seen.1.elapsed())
     }
 }
 
@@ -95,6 +119,7 @@ impl Coordinator {
             new_files_only: false,
             refreshes: Vec::new(),
         };
+        self.let_projections_catch_up(&table.name).await;
         let mut carried = Carried::default();
         let known = self.catalog.known();
         let rows =
@@ -112,6 +137,18 @@ impl Coordinator {
             }
         }
         carried
+    }
+
+    /// The queries that are waiting for them could not read them with another load in.
+    async fn let_projections_catch_up(&self, table: &str) {
+        let is_awaited = |now: Arc<Snapshot>| {
+            let mut projections = now.projections_of(table).into_iter().map(|name| &now.projections[&name]);
+            projections.any(|it| !it.is_current() && !self.projections.patience_for(it, &now).is_zero())
+        };
+        let began = Instant::now();
+        while is_awaited(self.catalog.known()) && began.elapsed() < LONGEST_WAIT {
+            sleep(LOOK_EVERY).await;
+        }
     }
 
     async fn carry<'a>(&'a self, load: &Change, table: &str, carried: &mut Carried<'a>) -> Result<()> {

@@ -15,6 +15,7 @@ mod online;
 mod pacing;
 mod pilot;
 mod planner;
+mod projections;
 mod publisher;
 mod registry;
 mod resume;
@@ -147,7 +148,7 @@ impl Coordinator {
         let _arriving = self.queries.planner.arrive();
 
         let (snapshot, bookmark) = match resumed {
-            Some(bookmark) => (self.catalog.at(bookmark.snapshot).await?, bookmark),
+            Some(bookmark) => (self.snapshot_of(&bookmark).await?, bookmark),
             None => {
                 let snapshot = self.newest_snapshot().await?;
                 (snapshot.clone(), Bookmark::new(&request, caller, asked, snapshot.version))
@@ -245,6 +246,12 @@ impl Coordinator {
             _ => return None,
         };
         Some(Query::Reads { reading, analyze: false })
+    }
+
+    async fn snapshot_of(&self, bookmark: &Bookmark) -> Result<Arc<Snapshot>> {
+        let snapshot = self.catalog.at(bookmark.snapshot).await?;
+        let Some(later) = bookmark.projections_of else { return Ok(snapshot) };
+        Ok(snapshot.with_projections_of(&*self.catalog.at(later).await?).into())
     }
 
     /// A catalog that has lost its disk looks just like a new one, until a worker joins it or refuses to.

@@ -131,6 +131,12 @@ impl Publisher {
         move || latest.lock().state == State::Waiting
     }
 
+    /// Whether its client may have seen a row, likewise.
+    pub fn has_answered(&self) -> impl Fn() -> bool + use<> {
+        let latest = self.latest.clone();
+        move || latest.lock().answer.groups > 0
+    }
+
     pub fn bookmark(&self) -> &Bookmark {
         &self.bookmark
     }
@@ -190,12 +196,17 @@ impl Publisher {
 
     /// The query is starting again, on another plan.
     pub fn forget_route(&mut self) {
+        self.next.answer = self.latest.lock().answer.clone();
         (self.bookmark.grain, self.bookmark.route) = (None, Route::default());
         self.unreachable(Vec::new());
     }
 
     pub fn note_progress(&mut self, progress: Option<f64>) {
         self.next.progress = progress;
+    }
+
+    pub fn note_projections_of(&mut self, version: u64) {
+        self.bookmark.projections_of = Some(version);
     }
 
     /// For whoever resumes from the next update.

@@ -31,6 +31,8 @@ pub(super) struct Bookmark {
     /// How old it was at its last round, by clocks that cannot jump.
     pub age_at_round: Duration,
     pub snapshot: u64,
+    /// A later snapshot, in which the projections that it reads had caught up with its own.
+    pub projections_of: Option<u64>,
     pub seed: u64,
     /// Known from the first round on.
     pub grain: Option<u32>,
@@ -49,6 +51,7 @@ impl Bookmark {
             asked,
             age_at_round: Duration::ZERO,
             snapshot,
+            projections_of: None,
             seed: request.seed.unwrap_or_else(rand::random),
             grain: None,
             route: Route::default(),

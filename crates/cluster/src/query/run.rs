@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::{Projection, Snapshot};
+use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
 use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::{Asked, ExactPlan, Statement};
@@ -165,37 +165,12 @@ impl Run {
         Ok(Ending::Exact(lines("analysis", analysis.lines(&ending, self.publisher.elapsed()))))
     }
 
-    /// A query that is waiting for a projection which has been given up starts again, from the tables themselves.
-    async fn converge(&mut self, reading: &Reading, analysis: &mut Analysis) -> Result<Ending> {
-        let (coordinator, is_waiting) = (self.coordinator.clone(), self.publisher.is_waiting());
-        let is_gone = |read: &Arc<Projection>| {
-            coordinator
-                .catalog
-                .known()
-                .projections
-                .get(&read.name)
-                .is_none_or(|it| it.stored.id != read.stored.id)
-        };
-        let read = reading.projections();
-        tokio::select! {
-            ending = self.follow(reading, true, analysis) => return ending,
-            () = until(|| is_waiting() && read.iter().any(is_gone)), if !read.is_empty() => {}
-        }
-        self.snapshot = self.snapshot.without_projections().into();
-        let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
-        let planning = move || ballpark_plan::plan(&sql, &snapshot);
-        self.layouts = Layouts::default();
-        self.publisher.forget_route();
-        let reading = Reading::of(coordinator.queries.planner.plan(self.urgent, planning).await?);
-        self.follow(
-            &reading.ok_or_else(|| Error::bug("a query was planned as something else"))?,
-            false,
-            analysis,
-        )
-        .await
-    }
-
-    async fn follow(&mut self, reading: &Reading, is_first: bool, analysis: &mut Analysis) -> Result<Ending> {
+    pub async fn follow(
+        &mut self,
+        reading: &Reading,
+        is_first: bool,
+        analysis: &mut Analysis,
+    ) -> Result<Ending> {
         match reading {
             Reading::Online(plan) => self.estimate(plan, analysis).await,
             Reading::Nested(plan) => Nested::new(self, plan, analysis).converge().await,
@@ -270,7 +245,7 @@ async fn overdue(timeout: Option<Duration>, age: Duration) -> Error {
 }
 
 /// All queries look at the same moments. A long queue would otherwise wake its coordinator thousands of times a second.
-async fn until(holds: impl Fn() -> bool) {
+pub(super) async fn until(holds: impl Fn() -> bool) {
     static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
     while !holds() {
         let looks = EPOCH.elapsed().div_duration_f64(LOOK_EVERY).floor();

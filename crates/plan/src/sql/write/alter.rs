@@ -81,6 +81,7 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
         becomes,
         rewrite,
         known_matches: HashMap::new(),
+        condition: None,
     }))
 }
 

@@ -4,11 +4,13 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::Field;
-use ballpark_catalog::{Snapshot, Stored, Table};
+use ballpark_catalog::{Projection, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
+use datafusion::common::plan_err;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, ident};
 use datafusion::sql::sqlparser::ast::{
     self, AssignmentTarget, Delete, FromTable, Insert, ObjectName, TableFactor, TableObject, TableWithJoins,
     Update,
@@ -111,15 +113,31 @@ fn correction(
             columns[*at] = Some(bind(value, &table.schema)?);
         }
     }
-    let bound = selection.as_ref().map(|_| bind_condition(&condition, &table.schema)).transpose()?;
-    let known_matches = if bound.is_some() { known_matches(table, &condition)? } else { HashMap::new() };
-    let rewrite = Some(Rewrite { schema: table.schema.clone(), condition: bound, columns });
-    Ok(Write::Correct(CorrectionPlan {
-        table: table.clone(),
-        becomes: table.definition(),
-        rewrite,
-        known_matches,
-    }))
+    CorrectionPlan::of_rows(table, selection.as_ref().map(|_| condition), columns).map(Write::Correct)
+}
+
+impl CorrectionPlan {
+    fn of_rows(table: &Arc<Table>, condition: Option<Expr>, columns: Vec<Option<Scalar>>) -> Result<Self> {
+        let bound = condition.as_ref().map(|it| bind_condition(it, &table.schema)).transpose()?;
+        let known_matches = condition.as_ref().map_or(Ok(HashMap::new()), |it| known_matches(table, it))?;
+        let rewrite = Some(Rewrite { schema: table.schema.clone(), condition: bound, columns });
+        Ok(Self { table: table.clone(), becomes: table.definition(), rewrite, known_matches, condition })
+    }
+
+    /// The same DELETE, if the projection has the columns of its condition, and the rows are nobody's partners there.
+    pub fn for_projection(&self, Projection { definition, stored, .. }: &Projection) -> Option<Self> {
+        let is_only_root = definition.sources().positions(|name| *name == self.table.name).eq([0]);
+        let condition = self.condition.clone().filter(|it| !it.is_volatile())?;
+        self.rewrite.as_ref().filter(|rewrite| rewrite.deletes() && is_only_root)?;
+        let renamed = condition.transform(|node| match node {
+            Expr::Column(column) => match definition.position(&(0, column.name)) {
+                Some(at) => Ok(Transformed::yes(ident(stored.schema.field(at).name()))),
+                None => plan_err!("the projection lacks a column"),
+            },
+            other => Ok(Transformed::no(other)),
+        });
+        Self::of_rows(stored, Some(renamed.ok()?.data), Vec::new()).ok()
+    }
 }
 
 pub fn unchanged(table: &Table) -> Vec<Option<Scalar>> {
