@@ -37,7 +37,7 @@ fn plans(range: &str) -> String {
 const CREATE: &str = "CREATE PROJECTION wide WITH (cluster_by = day) AS SELECT o.g, o.v, o.day, a.w, p.fee FROM orders o \
     LEFT JOIN accounts a ON a.id = o.account LEFT JOIN plans p ON p.name = a.plan AND p.w = a.w";
 
-const SERVED: [&str; 5] = [
+const SERVED: [&str; 6] = [
     "SELECT g, COUNT(*), SUM(v - w), COUNT(w) FROM orders o JOIN accounts a ON a.id = o.account GROUP BY 1",
     "SELECT a.w % 3, COUNT(*), SUM(v) FROM orders o LEFT JOIN accounts a ON a.id = o.account GROUP BY 1",
     "SELECT SUM(fee * v), COUNT(*) FROM plans p, orders o, accounts a \
@@ -45,6 +45,7 @@ const SERVED: [&str; 5] = [
     "SELECT g, AVG(fee), COUNT(*) FROM orders o JOIN accounts a ON a.id = o.account \
      LEFT JOIN plans p ON p.name = a.plan AND p.w = a.w GROUP BY 1",
     "SELECT COUNT(*), SUM(v) FROM orders o JOIN accounts a ON a.id = o.account AND a.w = o.g",
+    "SELECT COUNT(*), SUM(p.v) FROM orders o JOIN accounts a ON a.id = o.account JOIN orders p ON p.id = o.v + a.w",
 ];
 
 /// Each lacks a column, or joins otherwise.
@@ -201,7 +202,7 @@ fn a_query_that_has_shown_nothing_turns_to_its_projection_once_that_is_built() -
     run(&harness, CREATE)?;
     // It lists too many pairs ever to end.
     let sql = "SELECT COUNT(*) FROM orders o JOIN accounts a ON a.id = o.account JOIN orders p ON p.g = o.g \
-               WHERE (o.v * p.v + a.w) % 7 = 0 HAVING COUNT(*) < 0";
+               WHERE (o.v * p.id + a.w) % 7 = 0 HAVING COUNT(*) < 0";
     let mut updates = harness.client().query(json!({"sql": sql}))?;
     let reads = || anyhow::Ok(run(&harness, "SHOW PROJECTIONS")?[0][4].clone());
     updates.next().context("no first line")??;

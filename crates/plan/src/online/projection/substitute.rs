@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use ballpark_catalog::{Projection, Snapshot, Table};
+use ballpark_catalog::{Definition, Projection, Snapshot, Table};
 use datafusion::logical_expr::{Expr, lit};
 use itertools::Itertools;
 
@@ -119,7 +119,8 @@ impl Substitution {
             }
             if let Some(join) = source.checked_sub(1) {
                 names[definition.matched_column(join)] = format!("the match with {}", facts.alias);
-                let nothing = Table::new(facts.table.id, facts.table.definition());
+                let unordered = Definition { shard_key: None, time_column: None, ..facts.table.definition() };
+                let nothing = Table::new(facts.table.id, unordered);
                 scope.replace_input(input, &Arc::new(nothing), Vec::new());
             }
         }
