@@ -14,4 +14,14 @@ The share of a query's time for which a guess was shown, and was off by over 2x.
 | The same, in small steps | 99%, 52% | 28%, 13% |
 | A median | 47%, 43% | 16%, 16% |
 
-It is still wrong where a steady pace changes: after focused rounds, and before a median's second pass. Only the coordinator knows of those.
+That was still wrong where a steady pace changes: after focused rounds, and before a median's second pass. Only the coordinator knows of those,
+so updates now carry `progress`: the share of pairs that have been read for all rows, and nothing if a second pass is to come.
+Both ways on the same streams, five of each, on 60 million events and a busy machine, at `020016a`:
+
+| | By fractions: shown, off | By progress: shown, off |
+|---|---|---|
+| The headline, in small steps | 58%, 19% | 27%, 0% |
+| An average by lane, in small steps | 62%, 12% | 45%, 0% |
+| A median | 11%, 11% | 0%, 0% |
+
+In ordinary steps those queries ended in half a second, and neither way made a guess.

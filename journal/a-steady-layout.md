@@ -1,0 +1,18 @@
+# A layout that holds still under load
+
+**The problem.** In the first runs of the fault suite with projections, the advisor undid its own work.
+
+- In `overload`, seed 3, it dropped the projections in use for a wider one. Only in dropping them did it learn that it underestimates sizes, so a second later it
+  dropped the wider one too, and built the first again. Each new leader had forgotten, and did the same. Capacity fell from 24 answers a second to 9.
+- In `rush` it made seven projections of the same table in eight minutes, some for the sake of one rare column. A build took 80 s or more on that busy cluster, and only one of them ever
+  served. The p99 was 13 s. While that one did serve, the median wait fell from 8 s to 0.35 s.
+
+| Option | |
+|---|---|
+| Build the new one first, over the budget | The budget is disk that an admin has counted on. Not built. |
+| Change nothing while the cluster is saturated | A large cluster always has a few urgent queries, and a bad layout would keep it saturated for good. Not built. |
+| Keep what has been learned about sizes in the catalog | It is there already, in the projections that have been built. **Estimates go by those.** |
+| **Weigh what is gained against all that is displaced** | A wider projection serves the old wishes too, but not until it is built. So they count as lost, and twice, for as long as they are being asked. After 5 s without them the change is free. |
+
+**The cost.** If the budget has no room for both, a cluster that is never quiet does not widen a projection for a cheap query.
+A leader still forgets that a projection which has been dropped turned out too large, so the next may try it once more.
