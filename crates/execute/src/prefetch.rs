@@ -4,10 +4,11 @@
 //! from their slice cannot. They are announced a batch at a time, as is whatever is read outside a round.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use ballpark_error::Result;
 use ballpark_plan::{Filter, Right, Step, Stop};
-use ballpark_storage::{Projected, Segment, prefetch};
+use ballpark_storage::{Projected, Segment, SegmentId, prefetch};
 
 use crate::sample::{Batch, Itinerary, Sample};
 
@@ -45,35 +46,62 @@ impl<'a> Reading<'a> {
     }
 }
 
-/// Fetches what a round reads of one partition. Where all of those columns are in memory, no row is listed.
-pub fn fetch_round(step: &Step, itinerary: &Itinerary, sample: &Sample, stop: Stop) -> Result<()> {
+/// Gives `read` all that is due of one partition, once it is in memory. A zone at a time is fetched, where there are zones,
+/// so that a long round does not evict what it has yet to read.
+pub fn each_fetched_batch(
+    step: &Step,
+    itinerary: &Itinerary,
+    sample: &Sample,
+    stop: Stop,
+    mut read: impl FnMut(&Batch) -> Result<()>,
+) -> Result<()> {
     let mut readings = Vec::new();
     list_readings(step, false, &mut readings);
-    let mut cold = HashMap::new();
-    for (input, segment) in sample.segments() {
-        let reading = readings.iter().find(|reading| reading.scan.driver() == input);
-        let projected = reading.and_then(|reading| reading.unless_resident(segment));
-        cold.extend(projected.map(|projected| ((input, segment.info().id), (projected, Vec::new()))));
-    }
+    let cold = sample.segments().filter_map(|(input, segment)| {
+        let reading = readings.iter().find(|reading| reading.scan.driver() == input)?;
+        Some((input, reading.unless_resident(segment)?))
+    });
+    let cold: Vec<_> = cold.collect();
     if cold.is_empty() {
-        return Ok(());
+        return itinerary.each_batch(sample, read);
     }
+    for (pair, part) in itinerary.by_zone(sample) {
+        let mut rows = rows_due(step, &part, sample, stop)?;
+        let mut wanted = Vec::new();
+        for (input, projected) in &cold {
+            let mut rows = rows.remove(&(*input, projected.segment.info().id)).unwrap_or_default();
+            // Other queries are about to want the rest of the zone, and it costs fewer requests than their slices would.
+            if let Some(zone) = sample.zone_of(pair).filter(|_| sample.sampling.rotation.is_some()) {
+                rows.extend(Some(projected.segment.rows_of_slice(&zone)?).filter(|rows| !rows.is_empty()));
+            }
+            wanted.push((projected.clone(), rows));
+        }
+        // What lies beyond the panel is wanted by a scan, and not again for a long time.
+        prefetch(wanted, pair == 0, stop)?;
+        part.each_batch(sample, &mut read)?;
+    }
+    Ok(())
+}
+
+/// Of each input's segments.
+type Listed = HashMap<(usize, SegmentId), Vec<Range<u32>>>;
+
+fn rows_due(step: &Step, itinerary: &Itinerary, sample: &Sample, stop: Stop) -> Result<Listed> {
+    let (inputs, mut listed) = (step.aligned_inputs(), Listed::new());
     let mut add = |input: usize, batch: &Batch| {
         for (segment, rows) in &batch.rows {
-            if let Some((_, listed)) = cold.get_mut(&(input, segment.info().id)) {
-                listed.extend(rows.iter().map(|(rows, _)| rows.clone()));
-            }
+            let listed = listed.entry((input, segment.info().id)).or_default();
+            listed.extend(rows.iter().map(|(rows, _)| rows.clone()));
         }
     };
-    let inputs = step.aligned_inputs();
     itinerary.each_batch(sample, |batch| {
         add(inputs[0], batch);
-        inputs[1..]
-            .iter()
-            .try_for_each(|&input| batch.of(input, Vec::new(), None).map(|it| add(input, &it)))?;
+        for &input in &inputs[1..] {
+            add(input, &batch.of(input, Vec::new(), None)?);
+        }
         stop()
     })?;
-    prefetch(cold.into_values().collect(), true, stop)
+    Ok(listed)
 }
 
 /// Of the scans that read a tree's slices. Both sides of an aligned join read their positions.

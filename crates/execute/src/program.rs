@@ -11,7 +11,7 @@ use ballpark_storage::Segment;
 
 use crate::lineage::multiplying_sides;
 use crate::partitioned::Owners;
-use crate::prefetch::fetch_round;
+use crate::prefetch::each_fetched_batch;
 use crate::sample::{Focus, HeavyKeys, Itinerary, Sample, Sizer, Strata};
 use crate::steps::{Batches, Runner};
 use crate::tally::Tally;
@@ -76,8 +76,7 @@ impl Program {
             let under_way = RefCell::new(VecDeque::new());
             let batches: Batches = &|read| {
                 samples.iter().zip(partitions).try_for_each(|(sample, &partition)| {
-                    fetch_round(step, &itinerary, sample, stop)?;
-                    itinerary.each_batch(sample, |batch| {
+                    each_fetched_batch(step, &itinerary, sample, stop, |batch| {
                         under_way.borrow_mut().push_back(partition);
                         read(batch)
                     })

@@ -12,6 +12,7 @@ use crate::paging::Stop;
 use crate::{Reader, Segment};
 
 /// What will be read of some rows.
+#[derive(Clone)]
 pub struct Projected<'a> {
     pub segment: &'a Segment,
     /// Strings that have no dictionary are left to their reads. Their pages are large, and a filter may spare most.

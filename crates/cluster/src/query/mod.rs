@@ -23,6 +23,7 @@ mod ripple;
 mod rounds;
 mod route;
 mod run;
+mod sharing;
 mod statement;
 mod steer;
 mod throttle;
@@ -53,6 +54,7 @@ use self::registry::{Admitted, Registry};
 use self::resume::Bookmark;
 use self::ripple::Ended;
 use self::run::Run;
+use self::sharing::SharedScans;
 use self::statement::{Query, Reading};
 use self::update::Technique;
 pub use self::update::{QueryRequest, RunningQuery, State, Update};
@@ -72,6 +74,7 @@ pub(crate) struct Queries {
     undelivered: Undelivered,
     metrics: Metrics,
     ended_shuffles: Ended,
+    scans: SharedScans,
 }
 
 impl Queries {
@@ -92,6 +95,7 @@ impl Queries {
             undelivered: Undelivered::default(),
             metrics: Metrics::default(),
             ended_shuffles: Ended::default(),
+            scans: SharedScans::default(),
         }
     }
 
@@ -151,7 +155,10 @@ impl Coordinator {
             Some(bookmark) => (self.snapshot_of(&bookmark).await?, bookmark),
             None => {
                 let snapshot = self.newest_snapshot().await?;
-                (snapshot.clone(), Bookmark::new(&request, caller, asked, snapshot.version))
+                let mut bookmark = Bookmark::new(&request, caller, asked, snapshot.version);
+                bookmark.rotation =
+                    self.queries.scans.rotation(snapshot.partitions).filter(|_| request.seed.is_none());
+                (snapshot, bookmark)
             }
         };
         let urgent = Priority::urgent_for(bookmark.age()).of(Share::new(&caller.name, admitted.rivals));

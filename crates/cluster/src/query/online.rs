@@ -18,6 +18,7 @@ use super::pacing::likely_need;
 use super::ripple::Ripple;
 use super::rounds::{Question, Rounds, Step};
 use super::run::{Ending, Run};
+use super::sharing::Rider;
 use super::update::Technique;
 use crate::pool::Priority;
 use crate::task::{Effort, Harvest, Job, Stage, Supplies};
@@ -47,6 +48,7 @@ pub(super) struct Online<'a> {
     credit: Duration,
     /// Taken out while it is at work.
     ripple: Option<Ripple>,
+    rider: Rider,
 }
 
 impl<'a> Online<'a> {
@@ -56,6 +58,7 @@ impl<'a> Online<'a> {
         let target = run.request.until.unwrap_or(USABLE);
         let question = Question {
             seed: bookmark.seed,
+            rotation: bookmark.rotation,
             partitions: run.snapshot.partitions,
             driver_rows: rows[plan.recipe.rows.driver()],
             sampled_rows: plan.recipe.rows.aligned_inputs().into_iter().map(|input| rows[input]).sum(),
@@ -65,8 +68,10 @@ impl<'a> Online<'a> {
             is_shuffled: plan.recipe.shuffled().is_some(),
             has_second_pass: plan.second_pass.is_some(),
         };
+        let (id, driver) = (Uuid::new_v4(), &plan.recipe.inputs[plan.recipe.rows.driver()]);
         Ok(Self {
-            id: Uuid::new_v4(),
+            id,
+            rider: run.coordinator.queries.scans.rider(id, &driver.table),
             rounds: Rounds::new(question, bookmark.grain, bookmark.route.clone()),
             harvest: Harvest::new(&run.coordinator.queries.dispatcher, &plan.recipe)?,
             supplies: Arc::default(),
@@ -152,7 +157,7 @@ impl<'a> Online<'a> {
             self.rounds.wanted = ripple.temper(self, self.rounds.wanted.clone());
         }
 
-        if !self.run.publisher.round(self.rounds.sampling.grain, &self.rounds.route, &fractions, answer) {
+        if !self.run.publisher.round(self.rounds.sampling, &self.rounds.route, &fractions, answer) {
             return Ok(false);
         }
         self.run.publisher.note_priority(self.priority);
@@ -187,6 +192,10 @@ impl<'a> Online<'a> {
 
     /// Has the workers read a round from each extent to the next.
     async fn read_stage(&mut self, path: Vec<Extent>) -> Result<Effort> {
+        let stop = self.rounds.stop_of(&path[path.len() - 1], self.rider.busiest_stop());
+        if let Some(stop) = stop.filter(|_| self.priority == Priority::Background) {
+            self.rider.come_to(stop).await;
+        }
         let (sampling, rounds, began) = (self.rounds.sampling, path.len() - 1, Instant::now());
         let (effort, cpu) = match self.ripple.take() {
             None => {
@@ -240,7 +249,9 @@ impl<'a> Online<'a> {
     pub async fn stage(&mut self, job: Job, cost_per_row: f64) -> Result<Effort> {
         let (harvest, before) = (self.harvest.clone(), self.harvest.effort());
         self.fan_out(self.describe(job, cost_per_row), &harvest, |layout| layout).await?;
-        Ok(harvest.effort() - before)
+        let effort = harvest.effort() - before;
+        self.run.coordinator.queries.scans.note(effort);
+        Ok(effort)
     }
 
     /// A starved stage's turn is worth a round of full size. A query whose rounds are smaller, as under `max_step`,
@@ -268,6 +279,7 @@ impl<'a> Online<'a> {
             age: self.run.urgent.age(),
             job,
             cost_per_row,
+            is_disk_bound: self.run.coordinator.queries.scans.is_disk_bound(),
         })
     }
 

@@ -21,7 +21,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ballpark_estimate::{Sampling, Width};
+use ballpark_estimate::{Rotation, Sampling, Width};
 use ballpark_execute::{Contender, Extent};
 
 use super::costs::{Capacity, Costs, Spent};
@@ -47,6 +47,7 @@ const SILENT_ROUNDS: u32 = 3;
 #[derive(Clone, Copy)]
 pub(super) struct Question {
     pub seed: u64,
+    pub rotation: Option<Rotation>,
     pub partitions: u32,
     pub driver_rows: u64,
     /// Of the driver, and of the inputs that are aligned with it.
@@ -92,6 +93,9 @@ pub(super) struct Rounds {
     is_estimated: bool,
     /// Short of this, an estimate would be worse than one from before it began again.
     floor: Extent,
+    /// Whether it has named a round beyond the panel of its rotation, which fixes where it joins the scan.
+    has_left_panel: bool,
+    is_settled: bool,
 }
 
 impl Question {
@@ -107,7 +111,7 @@ impl Rounds {
         let usual = Sampling::choose(seed, partitions, driver_rows, max_step);
         let first =
             if question.may_begin_again() { usual.fine(driver_rows, question.likely_need) } else { usual };
-        let sampling = Sampling { grain: grain.unwrap_or(first.grain), ..first };
+        let sampling = Sampling { grain: grain.unwrap_or(first.grain), rotation: question.rotation, ..first };
         if question.is_shuffled && !replayed.is_empty() {
             // Each owner judges the heavy keys of its own range, so other owners may find other bounds in the
             // same rows. They are shown only once there is more behind them.
@@ -118,6 +122,8 @@ impl Rounds {
             costs: Costs::new(question.driver_rows, question.sampled_rows),
             at_hand: 0,
             is_estimated: true,
+            has_left_panel: replayed.furthest() > sampling.zone_pairs(),
+            is_settled: false,
             floor,
             question,
             sampling,
@@ -143,9 +149,10 @@ impl Rounds {
                 self.begin_again(sampling);
                 return Step::BeginAgain;
             }
+            let wanted = self.within_zones(&self.wanted);
             let (pacing, goal) = match &leg {
                 Some(leg) => (self.pacing().unseen(), leg),
-                None => (self.pacing(), &self.wanted),
+                None => (self.pacing(), &wanted),
             };
             let affordable =
                 [false, true].map(|focused| self.costs.affordable(self.sampling, focused, capacity));
@@ -179,7 +186,7 @@ impl Rounds {
             (false, true) => self.pacing().aim(BEYOND_DOUBT * target, &self.done, error, contenders),
             (false, false) => self.pacing().aim(target, &self.done, error, contenders),
         };
-        self.is_estimated = true;
+        (self.is_estimated, self.is_settled) = (true, is_settled);
         is_settled
     }
 
@@ -188,6 +195,17 @@ impl Rounds {
     pub fn progress(&self) -> Option<f64> {
         (!self.question.has_second_pass)
             .then(|| f64::from(self.done.pairs) / f64::from(self.sampling.pairs()))
+    }
+
+    /// For a stage that is about to be read, the stop of the shared scan that it ends at, unless it stays in the panel.
+    /// The first that does not joins the scan at its `busiest` stop.
+    pub fn stop_of(&mut self, end: &Extent, busiest: Option<u32>) -> Option<u32> {
+        let zone = end.furthest().saturating_sub(1) / self.sampling.zone_pairs();
+        let rotation = self.sampling.rotation.as_mut().filter(|_| zone > 0)?;
+        if !std::mem::replace(&mut self.has_left_panel, true) {
+            rotation.first_stop = busiest.unwrap_or(rotation.first_stop);
+        }
+        Some(rotation.stop(zone))
     }
 
     /// A new focus does not wait for rounds that were named for the old one.
@@ -203,6 +221,16 @@ impl Rounds {
     fn pacing(&self) -> Pacing {
         let Question { driver_rows, sampled_rows, max_step, .. } = self.question;
         Pacing::new(self.sampling, (driver_rows, sampled_rows), max_step)
+    }
+
+    /// On its way to exact, a query that shares a scan reads one zone in a round, so as to keep in step.
+    fn within_zones(&self, wanted: &Extent) -> Extent {
+        match self.sampling.rotation {
+            Some(_) if self.is_settled => {
+                Extent::even((self.done.pairs + 1).next_multiple_of(self.sampling.zone_pairs()))
+            }
+            _ => wanted.clone(),
+        }
     }
 
     fn is_to_be_read(&self, end: &Extent) -> bool {
@@ -235,7 +263,8 @@ impl Rounds {
         }
         let census = sampling.census(question.driver_rows);
         let is_soon_over = costs.of_a_scan(*sampling) <= SILENT_ROUNDS * capacity.full_round(census);
-        if wanted.pairs == all && done.pairs <= all / 4 && is_soon_over && !question.has_second_pass {
+        let may_scan = !question.has_second_pass && sampling.rotation.is_none();
+        if wanted.pairs == all && done.pairs <= all / 4 && is_soon_over && may_scan {
             return Some(census);
         }
         costs.cheapest(*sampling, (done, wanted)).filter(|_| done.pairs > 0)
@@ -260,6 +289,7 @@ mod tests {
 
     const LARGE: Question = Question {
         seed: 0,
+        rotation: None,
         partitions: 32,
         driver_rows: 1 << 28,
         sampled_rows: 1 << 28,

@@ -48,6 +48,11 @@ pub trait Work {
     /// How many times longer than the others a task may take before it is hedged.
     fn patience(&self) -> f64;
 
+    /// Whether an item is much cheaper where it was done last, and may have to wait for a disk even there.
+    fn is_disk_bound(&self) -> bool {
+        false
+    }
+
     /// The workers that can be asked for an item now, the preferred one first.
     fn holders(&self, item: usize) -> Vec<Address>;
 
@@ -146,7 +151,7 @@ impl<W: Work> Scatter<W> {
         Self {
             next_turn: reserve.map_or_else(|| pending().boxed(), |reserve| reserve.turn(work.age()).boxed()),
             turn: None,
-            schedule: Schedule::new(work.costs(), work.patience()),
+            schedule: Schedule::new(work.costs(), work.patience()).disk_bound(work.is_disk_bound()),
             work,
             crew: crew.clone(),
             running: JoinSet::new(),

@@ -13,6 +13,7 @@
 //! - A reply cannot be taken apart. So accepting one withdraws every attempt that shares an item with it,
 //!   and their other items are placed again. Only a live attempt's reply is accepted, and therefore no item
 //!   is ever counted twice, however late or often replies come.
+//! - Where workers are short of memory, an item waits for its preferred holder, who has it cached, unless that one is slow.
 //! - An item that no holder can be asked for is *stranded*. It is tried for ever, and never skipped.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,9 @@ pub const TASK_COST: Duration = Duration::from_millis(60);
 
 /// What even an empty task takes.
 const ROUND_TRIP: Duration = Duration::from_millis(5);
+
+/// What a task may take besides, if it is disk-bound. A shorter wait for a disk says nothing against a worker.
+const DISK_WAIT: Duration = Duration::from_millis(300);
 
 /// An attempt is late after the schedule's `patience` times what it should take, and this much more.
 const SLACK: Duration = Duration::from_millis(20);
@@ -63,6 +67,7 @@ pub struct Schedule {
     live: BTreeMap<AttemptId, Attempt>,
     launched: usize,
     patience: f64,
+    is_disk_bound: bool,
     /// For each accepted reply, the time it took over the time it should have. Sorted.
     stretches: Vec<f64>,
     /// The workers of those replies, to be compared with their peers at the end.
@@ -90,11 +95,12 @@ struct Attempt {
     sent: Time,
     /// 1, and 1 more for each of this schedule's attempts that its thread has to do first.
     turn: u32,
+    overhead: Duration,
 }
 
 impl Attempt {
     fn expected(&self) -> Duration {
-        ROUND_TRIP + self.cost * self.turn
+        self.overhead + self.cost * self.turn
     }
 
     fn stretch(&self, now: Time) -> f64 {
@@ -115,9 +121,14 @@ impl Schedule {
             live: BTreeMap::new(),
             launched: 0,
             patience,
+            is_disk_bound: false,
             stretches: Vec::new(),
             finishers: Vec::new(),
         }
+    }
+
+    pub fn disk_bound(self, is_disk_bound: bool) -> Self {
+        Self { is_disk_bound, ..self }
     }
 
     pub fn is_whole(&self) -> bool {
@@ -223,7 +234,8 @@ impl Schedule {
 
     /// The lower median, so that a cluster that is slow all over, or a wrong guess of costs, makes nobody late.
     fn usual_stretch(&self) -> f64 {
-        self.stretches.get(self.stretches.len().saturating_sub(1) / 2).map_or(1.0, |median| median.max(0.01))
+        let least = if self.is_disk_bound { 1.0 } else { 0.01 };
+        self.stretches.get(self.stretches.len().saturating_sub(1) / 2).map_or(1.0, |median| median.max(least))
     }
 
     /// Whether those that have not replied are the exception. If most have not, the cause is common to them,
@@ -290,6 +302,9 @@ impl Schedule {
         }
         let best = holders.iter().map(|holder| roster.slowness(holder, now)).fold(f64::INFINITY, f64::min);
         holders.retain(|holder| roster.slowness(holder, now) < SHUNNED * best);
+        if self.is_disk_bound {
+            holders.truncate(1);
+        }
         holders
     }
 
@@ -317,7 +332,11 @@ impl Schedule {
         roster.task_began(&worker);
         let id = self.launched;
         self.launched += 1;
-        self.live.insert(id, Attempt { worker, items: Vec::new(), cost: Duration::ZERO, sent: now, turn });
+        let overhead = if self.is_disk_bound { DISK_WAIT } else { ROUND_TRIP };
+        self.live.insert(
+            id,
+            Attempt { worker, items: Vec::new(), cost: Duration::ZERO, sent: now, turn, overhead },
+        );
         id
     }
 }

@@ -182,6 +182,10 @@ impl Work for Assignment {
         if self.delegate { BRANCH_PATIENCE } else { PATIENCE }
     }
 
+    fn is_disk_bound(&self) -> bool {
+        self.stage.is_disk_bound
+    }
+
     /// A branch goes to the holders of its first partition that has any, so that the same few nodes
     /// merge it every time, and keep their connections and their knowledge of who is slow.
     fn holders(&self, item: usize) -> Vec<Address> {

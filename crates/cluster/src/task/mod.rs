@@ -46,6 +46,8 @@ pub struct Stage {
     pub age: Duration,
     /// The seconds that this stage should take for each row that a partition holds, read or not.
     pub cost_per_row: f64,
+    /// Most workers are short of memory for what they read.
+    pub is_disk_bound: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -143,6 +145,8 @@ enum Output {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Effort {
     pub tasks: u64,
+    /// Those whose worker has lately read more from its disk than its memory holds.
+    pub disk_bound_tasks: u64,
     pub cpu: Duration,
     pub bytes_moved: u64,
     /// Of a shuffled join. It only ever adds up: a difference of efforts keeps the later one's.
@@ -152,6 +156,7 @@ pub struct Effort {
 impl std::ops::AddAssign for Effort {
     fn add_assign(&mut self, other: Self) {
         self.tasks += other.tasks;
+        self.disk_bound_tasks += other.disk_bound_tasks;
         self.cpu += other.cpu;
         self.bytes_moved += other.bytes_moved;
         self.traffic += other.traffic;
@@ -164,6 +169,7 @@ impl std::ops::Sub for Effort {
     fn sub(self, earlier: Self) -> Self {
         Self {
             tasks: self.tasks - earlier.tasks,
+            disk_bound_tasks: self.disk_bound_tasks - earlier.disk_bound_tasks,
             cpu: self.cpu - earlier.cpu,
             bytes_moved: self.bytes_moved - earlier.bytes_moved,
             traffic: self.traffic,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ballpark_error::{Error, Result};
 use ballpark_execute::{Program, Remembered, Segments};
 use ballpark_plan::Source;
+use ballpark_storage::Reader;
 use ballpark_transport::{Lease, Peers, Router};
 use moka::policy::EvictionPolicy;
 use moka::sync::Cache;
@@ -176,7 +177,12 @@ async fn answer(node: Arc<WorkerNode>, mut task: Task, lease: Lease) -> Result<R
     }
     let client = Arc::new(Client::new(&node, &run.supplies, &task, lease.clone()));
     let mut done = compute(&node, &run, &task, &client, lease).await;
-    done.iter_mut().for_each(|done| done.effort += client.effort());
+    if let Ok(Done { effort, .. }) = &mut done {
+        *effort += client.effort();
+        if Reader::read_lately() > ballpark_memory::total() {
+            effort.disk_bound_tasks = effort.tasks;
+        }
+    }
     if let Err(error) = &done
         && error.code == "corrupt"
     {

@@ -65,6 +65,23 @@ impl Itinerary {
         Ok(Self { visits, is_labelled })
     }
 
+    /// The same in parts that each lie in one zone, with a pair of it. Without zones there is one part.
+    pub fn by_zone(&self, sample: &Sample) -> Vec<(u32, Self)> {
+        let width =
+            if sample.zoned.is_some() { sample.sampling.zone_pairs() } else { sample.sampling.pairs() };
+        let mut parts: Vec<(u32, Self)> = Vec::new();
+        for (pairs, choice) in &self.visits {
+            for first in (pairs.start / width * width..pairs.end).step_by(width as usize) {
+                let visit = (pairs.start.max(first)..pairs.end.min(first + width), choice.clone());
+                match parts.last_mut() {
+                    Some((zone, part)) if *zone == first => part.visits.push(visit),
+                    _ => parts.push((first, Self { visits: vec![visit], is_labelled: self.is_labelled })),
+                }
+            }
+        }
+        parts
+    }
+
     /// Gives `read` all that is due of one partition. Both slices of a pair come in one batch.
     pub fn each_batch(&self, sample: &Sample, mut read: impl FnMut(&Batch) -> Result<()>) -> Result<()> {
         let Sample { strata, order, .. } = sample;
@@ -93,7 +110,10 @@ impl Itinerary {
 /// One partition's strata, in the order of one seed.
 pub struct Sample {
     strata: Strata,
+    pub(crate) sampling: Sampling,
     order: Order,
+    /// That of its ranges of positions, if it is not that of its stretches.
+    zoned: Option<Vec<u32>>,
     /// For each of the driver's segments, the pieces of its short stretches, by the pair that they are read with.
     pieces: Vec<Vec<Piece>>,
 }
@@ -110,7 +130,8 @@ impl Sample {
             pieces.sort_unstable_by_key(|(_, draw)| draw.read_with());
             pieces
         };
-        Self { pieces: strata.shares.iter().map(pieces_of).collect(), strata, order }
+        let zoned = (sampling.has_zones() && strata.keeps_keys).then(|| sampling.positions(partition));
+        Self { pieces: strata.shares.iter().map(pieces_of).collect(), strata, sampling, order, zoned }
     }
 
     /// Each segment that it may read, with its input.
@@ -124,7 +145,7 @@ impl Sample {
     fn by_keys(&self, pair: u32, is_labelled: bool) -> Result<Batch> {
         let Strata { shares, partners, .. } = &self.strata;
         let places = [2 * pair, 2 * pair + 1];
-        let home = places.map(|place| self.positions_of(self.order.slice_at(place)));
+        let home = places.map(|place| self.positions_of(self.slice_at(place), 1));
         let mut batch = Batch::new(partners.clone(), home.to_vec(), is_labelled);
         for (at, share) in shares.iter().enumerate() {
             let mut pieces = self.pieces_of(at, &(pair..pair + 1));
@@ -168,11 +189,22 @@ impl Sample {
         pieces
     }
 
-    fn positions_of(&self, slice: u32) -> RangeInclusive<Position> {
+    /// All the positions of the zone that a pair lies in, if it has zones.
+    pub fn zone_of(&self, pair: u32) -> Option<RangeInclusive<Position>> {
+        let slices = 2 * self.sampling.zone_pairs();
+        self.zoned.as_ref().map(|order| self.positions_of(order[2 * pair as usize] / slices * slices, slices))
+    }
+
+    fn slice_at(&self, place: u32) -> u32 {
+        self.zoned.as_ref().map_or_else(|| self.order.slice_at(place), |order| order[place as usize])
+    }
+
+    /// Of so many slices from this one on.
+    fn positions_of(&self, slice: u32, slices: u32) -> RangeInclusive<Position> {
         let (first, last) =
             (u64::from(*self.strata.positions.start()), u64::from(*self.strata.positions.end()));
         let width = (last - first + 1) / u64::from(self.order.grain());
         let first = first + width * u64::from(slice);
-        first as Position..=(first + width - 1) as Position
+        first as Position..=(first + width * u64::from(slices) - 1) as Position
     }
 }

@@ -160,7 +160,7 @@ mod tests {
 
     fn pieces(stretch: &Stretch, seed: u64, grain: u32, pairs: Range<u32>) -> Vec<Piece> {
         let mut pieces = Vec::new();
-        Order::new(Sampling { seed, partitions: 1, grain, is_census: false }, 0, 4).list(
+        Order::new(Sampling { seed, partitions: 1, grain, is_census: false, rotation: None }, 0, 4).list(
             stretch,
             &pairs,
             &mut pieces,

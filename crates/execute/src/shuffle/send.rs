@@ -13,6 +13,7 @@ use super::{KeySample, KeySummary, Parcel, Routing, Shuffle, Survey};
 use crate::dictionary::Dictionary;
 use crate::fold::{self, HashFold};
 use crate::frame::{FRAME_ROWS, Frame};
+use crate::prefetch::each_fetched_batch;
 use crate::sample::Batch;
 use crate::steps::{Runner, Sink};
 use crate::{Counts, Extent};
@@ -92,7 +93,8 @@ impl Shuffle<'_> {
             &mut counts,
         )?;
         let mark = |draw| if is_sample { Mark::new(side as usize, partition, Draw(draw)).0 } else { 0 };
-        self.program.itinerary((from, to), is_sample)?.each_batch(&sample, |batch| {
+        let itinerary = self.program.itinerary((from, to), is_sample)?;
+        each_fetched_batch(self.rows(side), &itinerary, &sample, self.stop, |batch| {
             self.read(side, (&runner, batch), &mark, &mut |frame| {
                 let hashes = self.hashes(side, &frame)?;
                 let routed = routing.route(side, &hashes, self.keeps_unmatched(side), &mut turn);

@@ -1,6 +1,15 @@
 //! What the thread that reads has said of itself. One that has said nothing simply waits, and keeps nothing.
 
 use std::cell::OnceCell;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+/// The mean age of what counts as read lately.
+const LATELY_SECONDS: f64 = 300.0;
+
+/// The bytes, as of some moment.
+static READ_LATELY: Mutex<Option<(f64, Instant)>> = Mutex::new(None);
 
 thread_local! {
     static READER: OnceCell<Reader> = const { OnceCell::new() };
@@ -26,10 +35,24 @@ impl Reader {
         READER.with(|reader| reader.get().is_some_and(|reader| reader.is_urgent))
     }
 
-    pub(super) fn idle(wait: &mut dyn FnMut()) {
+    /// About the bytes that this process's readers have had from the disk in the last five minutes.
+    pub fn read_lately() -> usize {
+        faded(*READ_LATELY.lock()) as usize
+    }
+
+    /// While so many bytes are read.
+    pub(super) fn idle(bytes: usize, wait: &mut dyn FnMut()) {
         READER.with(|reader| match reader.get() {
-            Some(reader) => (reader.idling)(wait),
+            Some(reader) => {
+                (reader.idling)(wait);
+                let mut read = READ_LATELY.lock();
+                *read = Some((faded(*read) + bytes as f64, Instant::now()));
+            }
             None => wait(),
         });
     }
+}
+
+fn faded(read: Option<(f64, Instant)>) -> f64 {
+    read.map_or(0.0, |(bytes, then)| bytes * (-then.elapsed().as_secs_f64() / LATELY_SECONDS).exp())
 }

@@ -42,7 +42,9 @@ pub(crate) fn fetch(files: &[(&Contents, Vec<Range<usize>>)], stop: Stop) -> Res
     let mut outcome = Ok(());
     if !requests.is_empty() {
         let window = if Reader::is_urgent() { URGENT_WINDOW_BYTES } else { BACKGROUND_WINDOW_BYTES };
-        Reader::idle(&mut || outcome = read(&requests, window, stop));
+        Reader::idle(requests.iter().map(|it| it.bytes().len()).sum(), &mut || {
+            outcome = read(&requests, window, stop)
+        });
     }
     outcome
 }

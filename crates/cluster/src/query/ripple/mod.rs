@@ -113,6 +113,7 @@ impl Ripple {
     /// of its CPU that grows with the left rows. Pacing by the rest would shrink rounds for no gain.
     pub async fn round(&mut self, query: &mut Online<'_>, to: &Extent) -> Result<(Effort, Duration)> {
         let (before, first_new) = (query.harvest.effort(), self.consignments.len() as u32);
+        self.sampling[Left] = query.rounds.sampling;
         if self.is_whole(Right) {
             self.receipts.retain(|receipt| receipt.side == Right);
             self.sifting.keys[Left] = Default::default();
