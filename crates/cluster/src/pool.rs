@@ -29,6 +29,8 @@ use crate::fairness::{FairQueue, Share};
 const MAX_QUEUED: usize = 16_384;
 /// Each has several requests in flight. More would only have the youngest query delay the oldest at the disk.
 const MOST_WAITING_FOR_DISK: usize = 8;
+/// Enough to keep a disk busy. What they have fetched and not yet read takes memory from the urgent.
+const MOST_WAITING_IN_BACKGROUND: usize = 2;
 const IDLE_LIFE: Duration = Duration::from_secs(10);
 
 /// Sorts in the order in which one user's work is served.
@@ -183,7 +185,8 @@ impl Drop for Place<'_> {
 impl Lane {
     /// How many jobs may have begun.
     fn places(&self, queue: &Queue) -> usize {
-        self.cores + queue.waiting.min(MOST_WAITING_FOR_DISK)
+        let most = if self.give_way.is_some() { MOST_WAITING_IN_BACKGROUND } else { MOST_WAITING_FOR_DISK };
+        self.cores + queue.waiting.min(most)
     }
 
     /// Has one more thread look for a job.

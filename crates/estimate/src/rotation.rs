@@ -37,6 +37,11 @@ impl Rotation {
     /// With these, the variance between zones is known to within a tenth from that within them.
     pub const LEAST_PARTITIONS: u32 = 16;
 
+    /// One of several that are independent of each other, for the samples of one query. The first is this one.
+    pub fn apart(self, number: u32) -> Self {
+        Self { second: self.second.wrapping_add(u64::from(number) << 40), ..self }
+    }
+
     /// The stop of the scan at which a query reads its zone of this number, which is not the panel's.
     pub fn stop(self, number: u32) -> u32 {
         (self.first_stop + number - 1) % Self::ZONES

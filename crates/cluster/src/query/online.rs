@@ -157,11 +157,12 @@ impl<'a> Online<'a> {
             self.rounds.wanted = ripple.temper(self, self.rounds.wanted.clone());
         }
 
-        if !self.run.publisher.round(self.rounds.sampling, &self.rounds.route, &fractions, answer) {
+        if !self.run.publisher.round(self.rounds.sampling.grain, &self.rounds.route, &fractions, answer) {
             return Ok(false);
         }
         self.run.publisher.note_priority(self.priority);
         self.run.publisher.note_progress(self.rounds.progress());
+        self.run.publisher.note_rotation(self.rounds.sampling.rotation);
         let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
         if within(USABLE) {
             self.run.note_usable(self.analysis);
@@ -193,8 +194,8 @@ impl<'a> Online<'a> {
     /// Has the workers read a round from each extent to the next.
     async fn read_stage(&mut self, path: Vec<Extent>) -> Result<Effort> {
         let stop = self.rounds.stop_of(&path[path.len() - 1], self.rider.busiest_stop());
-        if let Some(stop) = stop.filter(|_| self.priority == Priority::Background) {
-            self.rider.come_to(stop).await;
+        if let Some(stop) = stop.filter(|_| self.rounds.is_scanning()) {
+            self.rider.come_to(stop, self.priority == Priority::Background).await;
         }
         let (sampling, rounds, began) = (self.rounds.sampling, path.len() - 1, Instant::now());
         let (effort, cpu) = match self.ripple.take() {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use ballpark_error::Result;
-use ballpark_estimate::Sampling;
+use ballpark_estimate::Rotation;
 use ballpark_estimate::Width;
 use ballpark_plan::Answer;
 use futures::StreamExt;
@@ -180,20 +180,24 @@ impl Publisher {
     }
 
     /// Takes a whole round for the next update. Returns false for one that is behind what the client has seen.
-    pub fn round(&mut self, sampling: Sampling, route: &Route, fractions: &[f64], answer: Answer) -> bool {
+    pub fn round(&mut self, grain: u32, route: &Route, fractions: &[f64], answer: Answer) -> bool {
         if !self.advance_to(fractions) {
             return false;
         }
         self.next.notice.take_if(|notice| notice == REPLAYING);
         self.ticket.note_answer();
         self.bookmark.age_at_round = self.age_at_start + self.elapsed();
-        (self.bookmark.grain, self.bookmark.route) = (Some(sampling.grain), route.clone());
-        self.bookmark.rotation = sampling.rotation;
+        (self.bookmark.grain, self.bookmark.route) = (Some(grain), route.clone());
         (self.next.state, self.next.unreachable) = (State::Running, Vec::new());
         if self.shows_estimates {
             self.next.answer = Arc::new(answer);
         }
         true
+    }
+
+    /// For whoever resumes from the next update, since a query finds out on its way where it joins a scan.
+    pub fn note_rotation(&mut self, rotation: Option<Rotation>) {
+        self.bookmark.rotation = rotation;
     }
 
     /// The query is starting again, on another plan.

@@ -67,7 +67,14 @@ impl Bookmark {
     pub fn of_block(&self, block: usize) -> Self {
         let seed = Sha256::digest([self.seed, block as u64].map(u64::to_le_bytes).concat());
         let seed = seed.iter().take(8).fold(0, |seed, &byte| seed << 8 | u64::from(byte));
-        Self { seed, grain: None, route: Route::default(), fractions: Vec::new(), ..self.clone() }
+        Self {
+            rotation: self.rotation.map(|rotation| rotation.apart(block as u32)),
+            seed,
+            grain: None,
+            route: Route::default(),
+            fractions: Vec::new(),
+            ..self.clone()
+        }
     }
 
     pub fn age(&self) -> Duration {

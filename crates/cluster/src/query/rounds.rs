@@ -95,7 +95,6 @@ pub(super) struct Rounds {
     floor: Extent,
     /// Whether it has named a round beyond the panel of its rotation, which fixes where it joins the scan.
     has_left_panel: bool,
-    is_settled: bool,
 }
 
 impl Question {
@@ -123,7 +122,6 @@ impl Rounds {
             at_hand: 0,
             is_estimated: true,
             has_left_panel: replayed.furthest() > sampling.zone_pairs(),
-            is_settled: false,
             floor,
             question,
             sampling,
@@ -186,7 +184,7 @@ impl Rounds {
             (false, true) => self.pacing().aim(BEYOND_DOUBT * target, &self.done, error, contenders),
             (false, false) => self.pacing().aim(target, &self.done, error, contenders),
         };
-        (self.is_estimated, self.is_settled) = (true, is_settled);
+        self.is_estimated = true;
         is_settled
     }
 
@@ -208,6 +206,11 @@ impl Rounds {
         Some(rotation.stop(zone))
     }
 
+    /// Whether it is bound for the exact answer, either in the background or because nothing less will be usable.
+    pub fn is_scanning(&self) -> bool {
+        self.wanted.pairs == self.sampling.pairs()
+    }
+
     /// A new focus does not wait for rounds that were named for the old one.
     pub fn refocus(&mut self) {
         self.named.truncate(self.at_hand);
@@ -226,7 +229,7 @@ impl Rounds {
     /// On its way to exact, a query that shares a scan reads one zone in a round, so as to keep in step.
     fn within_zones(&self, wanted: &Extent) -> Extent {
         match self.sampling.rotation {
-            Some(_) if self.is_settled => {
+            Some(_) if self.is_scanning() => {
                 Extent::even((self.done.pairs + 1).next_multiple_of(self.sampling.zone_pairs()))
             }
             _ => wanted.clone(),

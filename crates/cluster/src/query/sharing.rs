@@ -70,13 +70,17 @@ impl Rider {
         runs.into_iter().max_by_key(|&(stop, runs)| (runs, stop)).map(|(stop, _)| stop)
     }
 
-    /// Returns when it should read this stop. It waits no longer than its last one took.
-    pub async fn come_to(&mut self, stop: u32) {
+    /// Returns when it should read this stop. If it `may_wait`, that is no longer than its last one took.
+    pub async fn come_to(&mut self, stop: u32, may_wait: bool) {
         self.stops.send_modify(|stops| drop(stops.insert(self.run, (self.table.clone(), stop))));
         let behind = (self.table.clone(), (stop + Rotation::ZONES - 1) % Rotation::ZONES);
-        let patience = self.left.map_or(Duration::ZERO, |left| left.elapsed().min(LONGEST_WAIT));
+        let patience =
+            self.left.filter(|_| may_wait).map_or(Duration::ZERO, |left| left.elapsed().min(LONGEST_WAIT));
         let mut stops = self.stops.subscribe();
-        _ = tokio::time::timeout(patience, stops.wait_for(|stops| !stops.values().contains(&behind))).await;
+        if !patience.is_zero() {
+            _ = tokio::time::timeout(patience, stops.wait_for(|stops| !stops.values().contains(&behind)))
+                .await;
+        }
         self.left = Some(Instant::now());
     }
 }
@@ -99,20 +103,20 @@ mod tests {
     async fn a_run_waits_a_while_for_those_of_its_table_that_are_one_stop_behind() {
         let scans = SharedScans::default();
         let [mut first, mut second, mut other] = ["a", "a", "b"].map(|it| scans.rider(Uuid::new_v4(), it));
-        first.come_to(15).now_or_never().unwrap();
+        first.come_to(15, true).now_or_never().unwrap();
         assert_eq!((second.busiest_stop(), other.busiest_stop()), (Some(15), None));
-        second.come_to(15).now_or_never().unwrap();
-        other.come_to(0).now_or_never().unwrap();
+        second.come_to(15, true).now_or_never().unwrap();
+        other.come_to(0, true).now_or_never().unwrap();
 
         first.left = Some(Instant::now() - LONGEST_WAIT);
         {
-            let mut waiting = pin!(first.come_to(0));
+            let mut waiting = pin!(first.come_to(0, true));
             assert_eq!(waiting.as_mut().now_or_never(), None);
-            second.come_to(0).now_or_never().unwrap();
+            second.come_to(0, true).now_or_never().unwrap();
             waiting.now_or_never().unwrap();
         }
         // The second never comes.
-        first.come_to(1).await;
+        first.come_to(1, true).await;
         drop(second);
         assert_eq!(first.busiest_stop(), Some(1));
     }

@@ -94,7 +94,7 @@ impl Tasks {
         Self {
             room: Room::new(shuffle_memory.unwrap_or(ballpark_memory::total() / 4), dir),
             indexes: Indexes::new(dispatcher.memory.limit()),
-            sizes: Remembered::within(dispatcher.memory.limit() / 4),
+            sizes: Remembered::within(dispatcher.memory.limit()),
             ranges: Ranges::new(pool.twin(), dispatcher.memory.limit()),
             builders: Mutex::default(),
             runs: runs.build(),

@@ -58,7 +58,7 @@ pub(super) struct Share {
 pub(super) struct Cut {
     /// Those with the most pieces first.
     pub stretches: Vec<Stretch>,
-    /// The rows of more than ordinary size.
+    /// The rows of more than ordinary size, if there is an ordinary stretch to leave them out of.
     pub large: Vec<Range<u32>>,
     /// The rows of all stretches.
     pub away: Vec<Range<u32>>,
@@ -185,6 +185,16 @@ struct Designer<'a> {
 
 impl Designer<'_> {
     fn remembered(&self) -> Result<Arc<Design>> {
+        // Where units are single rows, no segment's cut depends on another's. Each is then remembered by itself, and
+        // serves whatever range of dates is asked for and whatever is loaded since.
+        if self.units.are_rows && self.partners.is_empty() && self.driver.1.len() > 1 {
+            let parts: Vec<_> =
+                self.driver.1.iter().map(|share| self.of(vec![share.clone()])).try_collect()?;
+            let (cuts, mut counts) =
+                (parts.iter().flat_map(|it| it.cuts.clone()).collect(), self.no_counts());
+            parts.iter().for_each(|part| Counts::add_all(&mut counts, &part.counts));
+            return Ok(Arc::new(Design { cuts, counts, ..*parts[0] }));
+        }
         let (small, others) = of_small_loads(&self.driver.1);
         if small.is_empty() || others.is_empty() || self.never_splits || self.units.span_loads {
             return self.of(self.driver.1.clone());
@@ -327,7 +337,10 @@ impl Designer<'_> {
             }
             cuts.push(Arc::new(cutter.finish()));
         }
-        let bytes = cuts.iter().map(|cut| size_of_val(&*cut.stretches) + 2 * size_of_val(&*cut.large)).sum();
+        let bytes = cuts
+            .iter()
+            .map(|cut| size_of_val(&*cut.stretches) + size_of_val(&*cut.large) + size_of_val(&*cut.away))
+            .sum();
         Ok((Design { keeps_keys, block_rows: block_rows as u32, cuts, counts }, bytes))
     }
 
@@ -451,11 +464,13 @@ impl Cutter<'_> {
 
     fn finish(self) -> Cut {
         let mut stretches = self.cut.stretches;
-        let rows_of = |is_wanted: fn(&&Stretch) -> bool| {
-            merged(stretches.iter().filter(is_wanted).map(|it| it.rows.clone()))
+        let has_ordinary = stretches.iter().any(|it| it.class == Class::ORDINARY);
+        let rows_of = |is_wanted: &dyn Fn(&&Stretch) -> bool| {
+            merged(stretches.iter().filter(is_wanted).map(|it| it.rows.clone())).as_slice().to_vec()
         };
-        let (large, away) = (rows_of(|it| it.class != Class::ORDINARY), rows_of(|_| true));
+        let (large, away) = (rows_of(&|it| has_ordinary && it.class != Class::ORDINARY), rows_of(&|_| true));
         stretches.sort_by_key(|stretch| std::cmp::Reverse(stretch.cut_rows()));
+        stretches.shrink_to_fit();
         Cut { stretches, large, away }
     }
 }

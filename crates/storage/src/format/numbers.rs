@@ -246,7 +246,7 @@ impl<'a> Cursor<'a> {
         convert: impl Fn(i64) -> T,
     ) -> Result<()> {
         if let Some(values) = self.copies_unless_at(start).and_then(|copies| copies.of_range(&(start..end))) {
-            out.values.extend(values.iter().map(|&value| convert(value)));
+            out.values.extend(values.map(convert));
             return Ok(());
         }
         while start < end {

@@ -4,12 +4,14 @@
 //! them where they lie would read the whole column. The copies follow the stream's directory and come in the same
 //! request. Once decoded, they stay for as long as the segment is open.
 
+use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::OnceLock;
 
 use ballpark_error::Result;
 use serde::{Deserialize, Serialize};
 
+use super::corrupt;
 use super::pages::{Pages, Writer};
 use crate::paging::Contents;
 
@@ -25,10 +27,15 @@ pub(super) struct Pinned {
     decoded: OnceLock<Copies>,
 }
 
-#[derive(Default)]
+/// Some four bytes for each, since they compete for memory with a cache that may hold only a tenth of the column.
 pub(super) struct Copies {
-    indexes: Vec<u32>,
-    values: Vec<i64>,
+    /// The low half of each index, and for each high half, where its indexes begin.
+    lows: Box<[u16]>,
+    starts: Box<[u32]>,
+    /// How far each value is from the least, in `width` bytes. Eight more follow the last.
+    distances: Box<[u8]>,
+    width: usize,
+    least: i64,
 }
 
 impl Pinned {
@@ -65,21 +72,41 @@ impl Pinned {
             *index = index.wrapping_add(step);
             Some((*index, value))
         };
-        let (indexes, values) = steps.into_iter().scan(0, add).unzip();
-        Ok(self.decoded.get_or_init(|| Copies { indexes, values }))
+        let (indexes, values): (Vec<_>, Vec<_>) = steps.into_iter().scan(0, add).unzip();
+        if !indexes.is_sorted_by(|a, b| a < b) {
+            return Err(corrupt("its pinned values are out of order"));
+        }
+        Ok(self.decoded.get_or_init(|| Copies::new(&indexes, &values)))
     }
 }
 
 impl Copies {
+    fn new(indexes: &[u32], values: &[i64]) -> Self {
+        let least = values.iter().copied().min().unwrap_or(0);
+        let distances = values.iter().map(|value| value.abs_diff(least));
+        let width = distances.clone().max().unwrap_or(0).checked_ilog(256).map_or(1, |it| it as usize + 1);
+        let highs = 0..=indexes.last().map_or(0, |last| last >> 16) + 1;
+        Self {
+            lows: indexes.iter().map(|&index| index as u16).collect(),
+            starts: highs.map(|high| indexes.partition_point(|index| index >> 16 < high) as u32).collect(),
+            distances: distances
+                .flat_map(|it| it.to_le_bytes().into_iter().take(width))
+                .chain([0; 8])
+                .collect(),
+            width,
+            least,
+        }
+    }
+
     /// If every one of them is here.
     #[inline]
-    pub fn of_range(&self, indexes: &Range<u32>) -> Option<&[i64]> {
+    pub fn of_range(&self, indexes: &Range<u32>) -> Option<impl Iterator<Item = i64> + use<'_>> {
         if indexes.len() > MOST_READ_TOGETHER {
             return None;
         }
-        let first = self.indexes.binary_search(&indexes.start).ok()?;
-        let here = first..first + indexes.len();
-        (self.indexes.get(here.clone())?.last() == Some(&(indexes.end - 1))).then(|| &self.values[here])
+        let first = self.place(indexes.start)?;
+        let last = if indexes.len() == 1 { first } else { self.place(indexes.end.checked_sub(1)?)? };
+        (last + 1 == first + indexes.len()).then(|| (first..last + 1).map(|at| self.value(at)))
     }
 
     /// The same for ascending indexes, which may repeat.
@@ -88,11 +115,42 @@ impl Copies {
         if indexes.len() > MOST_READ_TOGETHER && indexes.first() != indexes.last() {
             return None;
         }
-        let first = self.indexes.binary_search(indexes.first()?).ok()?;
-        let places = indexes.iter().scan(first, |at, index| {
-            *at += self.indexes[*at..].iter().take_while(|&here| here < index).count();
-            (self.indexes.get(*at) == Some(index)).then_some(*at)
-        });
-        (places.clone().count() == indexes.len()).then(|| places.map(|at| self.values[at]))
+        let runs = indexes.chunk_by(|a, b| a == b).map(|same| (self.place(same[0]), same.len()));
+        let values = runs.clone().filter_map(|(at, times)| Some(repeat_n(self.value(at?), times)));
+        { runs }.all(|(at, _)| at.is_some()).then(|| values.flatten())
+    }
+
+    #[inline]
+    fn place(&self, index: u32) -> Option<usize> {
+        let [start, end] = self.starts.get(index as usize >> 16..)?.first_chunk()?.map(|at| at as usize);
+        Some(start + self.lows[start..end].binary_search(&(index as u16)).ok()?)
+    }
+
+    #[inline]
+    fn value(&self, at: usize) -> i64 {
+        let bytes = self.distances[at * self.width..].first_chunk().expect("eight more follow the last");
+        self.least.wrapping_add_unsigned(u64::from_le_bytes(*bytes) & u64::MAX >> (64 - 8 * self.width))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::btree_map;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn copies_give_their_values_and_no_others(
+            all in btree_map(65_500..65_570_u32, any::<i64>(), 1..70), shift in 0..64, start in 65_490..65_580_u32, len in 1..5_u32,
+        ) {
+            let (indexes, values): (Vec<_>, Vec<_>) = all.iter().map(|(&index, value)| (index, value >> shift)).unzip();
+            let copies = Copies::new(&indexes, &values);
+            let expected = |list: &[u32]| list.iter().map(|index| Some(all.get(index)? >> shift)).collect::<Option<Vec<_>>>();
+            let (range, list) = (start..start + len, [start, start, start + len]);
+            prop_assert_eq!(copies.of_range(&range).map(Vec::from_iter), expected(&Vec::from_iter(range.clone())));
+            prop_assert_eq!(copies.of_list(&list).map(Vec::from_iter), expected(&list));
+        }
     }
 }

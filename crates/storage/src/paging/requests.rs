@@ -6,9 +6,11 @@
 use std::collections::VecDeque;
 use std::hint::black_box;
 use std::ops::Range;
+use std::time::Duration;
 
 use ballpark_error::Result;
 use itertools::Itertools;
+use parking_lot::{Condvar, Mutex};
 
 use super::mapping::{Advice, advise};
 use super::residency::block_bytes;
@@ -23,6 +25,12 @@ const SURELY_TAKEN_BYTES: usize = 128 << 10;
 /// called back or overtaken, so this bounds both what a cancelled query still reads and what an analyst waits behind.
 const URGENT_WINDOW_BYTES: usize = 4 << 20;
 const BACKGROUND_WINDOW_BYTES: usize = 1 << 20;
+
+/// While an analyst waits for the disk, each other reader sends one request in this time, so that it does not quite starve.
+const GIVING_WAY: Duration = Duration::from_millis(40);
+
+/// How many urgent readers have requests in flight, and the news that none has.
+static URGENT: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 /// Returns once these ranges of bytes of these files are in memory.
 pub(crate) fn fetch(files: &[(&Contents, Vec<Range<usize>>)], stop: Stop) -> Result<()> {
@@ -41,15 +49,32 @@ pub(crate) fn fetch(files: &[(&Contents, Vec<Range<usize>>)], stop: Stop) -> Res
     }
     let mut outcome = Ok(());
     if !requests.is_empty() {
-        let window = if Reader::is_urgent() { URGENT_WINDOW_BYTES } else { BACKGROUND_WINDOW_BYTES };
         Reader::idle(requests.iter().map(|it| it.bytes().len()).sum(), &mut || {
-            outcome = read(&requests, window, stop)
+            outcome = read(&requests, stop)
         });
     }
     outcome
 }
 
-fn read(requests: &[Request], window: usize, stop: Stop) -> Result<()> {
+fn read(requests: &[Request], stop: Stop) -> Result<()> {
+    let (urgent, none_urgent) = &URGENT;
+    if !Reader::is_urgent() {
+        return send_all(requests, BACKGROUND_WINDOW_BYTES, &|| {
+            none_urgent.wait_while_for(&mut urgent.lock(), |readers| *readers > 0, GIVING_WAY);
+            stop()
+        });
+    }
+    *urgent.lock() += 1;
+    let outcome = send_all(requests, URGENT_WINDOW_BYTES, stop);
+    let mut readers = urgent.lock();
+    *readers -= 1;
+    if *readers == 0 {
+        none_urgent.notify_all();
+    }
+    outcome
+}
+
+fn send_all(requests: &[Request], window: usize, stop: Stop) -> Result<()> {
     let (mut in_flight, mut charged) = (VecDeque::<&Request>::new(), 0);
     for request in requests {
         while charged > window {
