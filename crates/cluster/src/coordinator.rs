@@ -41,6 +41,8 @@ pub struct CoordinatorOptions {
     pub layout: projection::LayoutOptions,
     /// The bytes that all queries' totals may take. By default, an eighth of the machine.
     pub query_memory: Option<usize>,
+    /// Whether queries share their order of slices. If absent, they do while workers are short of memory.
+    pub share_reads: Option<bool>,
     pub exact_limits: exact::ExactLimits,
 }
 
@@ -85,6 +87,7 @@ impl Coordinator {
             upkeep,
             layout,
             query_memory,
+            share_reads,
             exact_limits,
         } = options;
         let catalog = patiently(|| Catalog::open(backend, *settings)).await?;
@@ -93,7 +96,7 @@ impl Coordinator {
             name: name.clone(),
             address: address.clone(),
             dir: dir.clone(),
-            queries: query::Queries::new(&peers, *query_memory),
+            queries: query::Queries::new(&peers, *query_memory, *share_reads),
             peers,
             secret: catalog.secret(),
             history: *history,

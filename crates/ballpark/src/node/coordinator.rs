@@ -89,6 +89,9 @@ pub struct CoordinatorCommand {
     /// The most MiB that the groups of all running queries may take [default: an eighth of the machine]
     #[arg(long, env = "BALLPARK_QUERY_MEMORY")]
     query_memory: Option<u32>,
+    /// Whether queries that are asked at about the same time read the same rows [default: while workers are short of memory]
+    #[arg(long, env = "BALLPARK_SHARE_READS")]
+    share_reads: Option<bool>,
     #[command(flatten)]
     oidc: OidcFlags,
 }
@@ -165,6 +168,7 @@ impl CoordinatorCommand {
             allow_one_host: self.allow_one_host || self.etcd.is_empty(),
             trust_catalog: self.trust_catalog,
             allowed_sources: Places::new(&self.allow_source)?,
+            share_reads: self.share_reads,
             query_memory: self.query_memory.map(|mebibytes| (mebibytes as usize) << 20),
             layout: LayoutOptions {
                 budget: if self.layout == Layout::Auto {

@@ -21,7 +21,11 @@ const QUERIES: [&str; 7] = [
 /// Group values are skewed, of both signs, and sometimes NULL. `of_key` is stored once for each key. One key
 /// is hot, some are NULL, some have no partner or two, and a few values are extreme. The last load is small.
 fn start() -> Result<Harness> {
-    let harness = Harness::start("--workers 3 --coordinators 2")?;
+    start_with("")
+}
+
+fn start_with(flags: &str) -> Result<Harness> {
+    let harness = Harness::start(&format!("--workers 3 --coordinators 2 {flags}"))?;
     let skewed = |of: &str| {
         let rank = format!("pow(20000, hash({of}, 1) % 1000000 / 1e6)::INTEGER");
         format!("CASE WHEN hash({of}, 2) % 2000 > 0 THEN {rank} * (1 - {rank} % 2 * 2) + 1 END")
@@ -74,6 +78,44 @@ fn a_focused_query_ends_exact_having_read_each_row_once() -> Result<()> {
             report.contains("f: 3503000 rows read") && report.contains("p: 604546 rows read"),
             "{report}"
         );
+    }
+    Ok(())
+}
+
+/// They join each other's scans wherever those have got to, and another coordinator must come the same way.
+#[test]
+fn queries_that_share_their_reads_end_exact_and_are_resumed_where_they_were() -> Result<()> {
+    let harness = start_with("--partitions 16 --coordinator-flag=--share-reads=true")?;
+    let (urls, token) = (harness.cluster.urls()?, harness.cluster.token()?);
+    let clients = [0, 1].map(|at| Client::new(vec![urls[at].clone()], &token).expect("it has a URL"));
+    let shuffled = QUERIES[1].replace("p.k = f.k", "p.k * 2 = f.k * 2");
+    let request =
+        |sql: &str| json!({"sql": sql, "without": ["cached_lookups", "gathered_lookups", "sought_lookups"]});
+    let all = [QUERIES[0], QUERIES[2], QUERIES[3], QUERIES[5], &shuffled];
+    let runs = std::thread::scope(|scope| {
+        let runs = all.map(|sql| scope.spawn(|| all_updates(&clients[0], request(sql))));
+        runs.map(|run| run.join().expect("a client panicked"))
+    });
+    for (sql, updates) in all.into_iter().zip(runs) {
+        let (updates, question) = (updates?, harness.question("shared", sql)?);
+        question.must_be_exact(&updates[updates.len() - 1])?;
+        let late = updates
+            .iter()
+            .rfind(|it| (0.2..0.9).contains(&it.inputs["f"]))
+            .context("it took no zone at a time")?;
+        let mut again = request(sql);
+        again["resume"] = json!(late.resume);
+        let resumed = all_updates(&clients[1], again)?;
+        question.must_be_exact(&resumed[resumed.len() - 1])?;
+        if sql != shuffled {
+            let first = resumed.iter().find(|it| !it.table.rows.is_empty()).context("no estimate")?;
+            ensure!(
+                first.inputs == late.inputs,
+                "{sql} was resumed at {:?}, not {:?}",
+                first.inputs,
+                late.inputs
+            );
+        }
     }
     Ok(())
 }

@@ -78,7 +78,7 @@ pub(crate) struct Queries {
 }
 
 impl Queries {
-    pub fn new(peers: &Peers, memory: Option<usize>) -> Self {
+    pub fn new(peers: &Peers, memory: Option<usize>, share_reads: Option<bool>) -> Self {
         // Half the cores, so that merging can never starve the threads that answer clients.
         let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2).max(2);
         Self {
@@ -95,7 +95,7 @@ impl Queries {
             undelivered: Undelivered::default(),
             metrics: Metrics::default(),
             ended_shuffles: Ended::default(),
-            scans: SharedScans::default(),
+            scans: SharedScans::new(share_reads),
         }
     }
 

@@ -25,8 +25,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// For each run, its table and its stop.
 type Stops = HashMap<Uuid, (String, u32)>;
 
-#[derive(Default)]
 pub(super) struct SharedScans {
+    /// The operator's word, which overrides the workers'.
+    setting: Option<bool>,
     is_disk_bound: AtomicBool,
     stops: Arc<watch::Sender<Stops>>,
 }
@@ -40,6 +41,10 @@ pub(super) struct Rider {
 }
 
 impl SharedScans {
+    pub fn new(setting: Option<bool>) -> Self {
+        Self { setting, is_disk_bound: AtomicBool::new(false), stops: Arc::default() }
+    }
+
     /// Goes by most of a stage's tasks.
     pub fn note(&self, Effort { tasks, disk_bound_tasks, .. }: Effort) {
         if tasks >= 4 {
@@ -54,7 +59,7 @@ impl SharedScans {
     /// For a query that begins now.
     pub fn rotation(&self, partitions: u32) -> Option<Rotation> {
         let second = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        (self.is_disk_bound() && partitions >= Rotation::LEAST_PARTITIONS)
+        (self.setting.unwrap_or(self.is_disk_bound()) && partitions >= Rotation::LEAST_PARTITIONS)
             .then(|| Rotation { second, first_stop: rand::random_range(0..Rotation::ZONES) })
     }
 
@@ -101,7 +106,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_run_waits_a_while_for_those_of_its_table_that_are_one_stop_behind() {
-        let scans = SharedScans::default();
+        let scans = SharedScans::new(None);
         let [mut first, mut second, mut other] = ["a", "a", "b"].map(|it| scans.rider(Uuid::new_v4(), it));
         first.come_to(15, true).now_or_never().unwrap();
         assert_eq!((second.busiest_stop(), other.busiest_stop()), (Some(15), None));
