@@ -36,7 +36,7 @@ pub use self::focus::{Extent, Focus, MOST_VALUES};
 pub use self::heavy::{HeavyKeys, OutlierKeys};
 pub use self::sizes::{Remembered, Sizer};
 pub use self::strata::{Strata, large_keys};
-use self::stretch::{Order, Piece, without};
+use self::stretch::{Order, Piece, Unit, without};
 
 /// A batch of blocks has about this many rows at most, which bounds the memory of its tally.
 const BATCH_ROWS: u64 = 256 << 10;
@@ -120,18 +120,35 @@ pub struct Sample {
 
 impl Sample {
     /// It can be asked only for these pairs.
-    pub fn new(strata: Strata, sampling: Sampling, partition: u32, pairs: Range<u32>) -> Self {
+    pub fn new(strata: Strata, sampling: Sampling, partition: u32, pairs: Range<u32>) -> Result<Self> {
         let order = Order::new(sampling, partition, strata.block_rows);
-        let pieces_of = |share: &strata::Share| {
-            let mut pieces = Vec::new();
-            for stretch in share.stretches.iter().filter(|stretch| order.is_short(stretch)) {
-                order.list(stretch, &pairs, &mut pieces);
-            }
-            pieces.sort_unstable_by_key(|(_, draw)| draw.read_with());
-            pieces
-        };
         let zoned = (sampling.has_zones() && strata.keeps_keys).then(|| sampling.positions(partition));
-        Self { pieces: strata.shares.iter().map(pieces_of).collect(), strata, sampling, order, zoned }
+        let mut sample = Self { pieces: Vec::new(), strata, sampling, order, zoned };
+        sample.pieces =
+            sample.strata.shares.iter().map(|it| sample.short_pieces(it, &pairs)).try_collect()?;
+        Ok(sample)
+    }
+
+    /// Where there are zones, a large key is drawn in the one that it lies in. It would otherwise cost a request of its own.
+    fn short_pieces(&self, share: &strata::Share, pairs: &Range<u32>) -> Result<Vec<Piece>> {
+        let (width, mut zones, mut pieces) = (self.sampling.zone_pairs(), Vec::new(), Vec::new());
+        for first in
+            (0..self.sampling.pairs()).step_by(width as usize).filter(|_| !share.stretches.is_empty())
+        {
+            if let Some(positions) = self.zone_of(first) {
+                zones.push((share.segment.rows_of_slice(&positions)?, 2 * first..2 * (first + width)));
+            }
+        }
+        zones.sort_unstable_by_key(|(rows, _)| (rows.start, rows.end));
+        for stretch in share.stretches.iter().filter(|stretch| self.order.is_short(stretch)) {
+            let zone = zones.get(zones.partition_point(|(rows, _)| rows.end <= stretch.rows.start));
+            match zone.filter(|_| stretch.unit == Unit::Key) {
+                Some((_, places)) => pieces.extend(self.order.draw_among(stretch, places, pairs)),
+                None => self.order.list(stretch, pairs, &mut pieces),
+            }
+        }
+        pieces.sort_unstable_by_key(|(_, draw)| draw.read_with());
+        Ok(pieces)
     }
 
     /// Each segment that it may read, with its input.

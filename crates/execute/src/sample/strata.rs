@@ -31,6 +31,8 @@ use crate::{Counts, Segments};
 
 /// Where keys are units, a hot one is cut into blocks as long as the others, up to this.
 const MOST_BLOCK_ROWS: u64 = 16;
+/// So many large rows may lie together by chance. More are most of their segment, and are not worth listing one by one.
+const MOST_CHANCE_NEIGHBOURS: usize = 4;
 
 pub struct Strata {
     pub(super) input: usize,
@@ -423,8 +425,13 @@ impl Cutter<'_> {
 
     fn take_large_rows(&mut self) {
         for (rows, size) in self.sizes {
-            let unit = if rows.len() == 1 { Unit::Key } else { Unit::Row };
-            self.add(rows.clone(), *size, unit, self.salt(rows, *size));
+            if rows.len() > MOST_CHANCE_NEIGHBOURS {
+                self.add(rows.clone(), *size, Unit::Row, self.salt(rows, *size));
+            } else {
+                for row in rows.clone().map(|row| row..row + 1) {
+                    self.add(row.clone(), *size, Unit::Key, self.salt(&row, *size));
+                }
+            }
         }
     }
 

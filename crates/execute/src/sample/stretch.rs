@@ -107,6 +107,14 @@ impl Order {
         }
     }
 
+    /// Gives a stretch that stays together one of some places, and returns it if that is read with these pairs.
+    pub fn draw_among(&self, stretch: &Stretch, places: &Range<u32>, pairs: &Range<u32>) -> Option<Piece> {
+        let salt = mix(self.seed ^ stretch.salt);
+        let place = places.start + (salt as u32 & (places.len() as u32 - 1));
+        let is_due = stretch.class.places(pairs, self.grain()).contains(&place);
+        is_due.then(|| (stretch.rows.clone(), Draw::new(stretch.class, (salt >> 32) as u32, place, false)))
+    }
+
     fn pieces(&self, stretch: &Stretch) -> u32 {
         let blocks = (stretch.cut_rows() as u32).div_ceil(self.block_rows).max(1);
         if stretch.unit == Unit::Row { blocks.min(self.grain() * Draw::STRATA) } else { blocks }
