@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -66,6 +67,23 @@ class Machine:
         (self.data / "slow").touch()
         self.start()
 
+    def confine(self, group: str, mib: int) -> None:
+        """Starts this machine's worker again, cold, in a cgroup whose memory you have limited, and with `--memory MIB`."""
+        for name in ("slow-down", *self._workers()):
+            while pid := self._pid(name):
+                os.kill(pid, signal.SIGKILL)
+                time.sleep(0.1)
+        # Pages that are cached already are charged to some other group, and would be free.
+        segments = [*self.data.rglob("*.segment"), *self.data.rglob("*.cached")]
+        for path in segments:
+            with path.open() as file:
+                os.fsync(file)
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        if any(map(int, subprocess.check_output(["fincore", "-bno", "RES", *segments]).split())):
+            sys.exit("some segments stay in memory")
+        (self.data / "confined").write_text(f"{mib} {group}")
+        self.start()
+
     def quiet(self, at: float) -> None:
         """Prints the cores in use just before the cancel `at` that Unix time and 2 s after, and fails unless idle."""
         pids = [pid for pid in map(self._pid, [*self._workers(), "coordinator"]) if pid]
@@ -114,6 +132,10 @@ class Machine:
         with (self.logs / f"{name}.log").open("a") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
             environment = self.plan.environment(self.name)
+            if name in self._workers() and (confined := self.data / "confined").exists():
+                mib, group = confined.read_text().split(maxsplit=1)
+                environment |= {"BALLPARK_MEMORY": mib, "MIMALLOC_ALLOW_THP": "0"}
+                command = ("sh", "-c", 'echo $$ > "$0"/cgroup.procs && exec "$@"', group, *command)
             process = subprocess.Popen(map(str, command), env=environment, start_new_session=True, **streams)
         (self.data / f"{name}.pid").write_text(str(process.pid))
 

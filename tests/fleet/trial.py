@@ -21,6 +21,7 @@ STEPS = {
         "generate": {},
         "forget_lake": {},
         "slow": {},
+        "confine": {"group": "", "mib": 800},
         "quiet": {"at": 0.0},
         "profile": {"seconds": 10.0},
     },
