@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_catalog::{Definition, Worker};
 use ballpark_error::{Error, Result};
@@ -26,6 +26,9 @@ use crate::Coordinator;
 use crate::copies::{Fleet, with};
 
 const LEASE: Duration = Duration::from_secs(60);
+/// Among a thousand busy workers, one is now and then silent for seconds. So each is waited for a second for so many of
+/// the rows that it has spooled, which is less than making them again would take.
+const ROWS_WORTH_A_SECOND: u64 = 500_000;
 
 /// Each partition's part of some spools.
 pub(crate) type Shares = Vec<(Option<PartitionId>, SpooledRows)>;
@@ -127,18 +130,29 @@ impl Coordinator {
         tracing::info!(table.name, shares = shares.len(), "the rows are spooled");
         let addresses: HashSet<_> = shares.iter().flat_map(|(_, share)| share.addresses()).collect();
         let holders = snapshot.workers.values().filter(|it| addresses.contains(&it.address)).collect_vec();
+        let rows: u64 = shares.iter().map(|(_, share)| share.rows()).sum();
+        let patience = Duration::from_secs(rows / holders.len().max(1) as u64 / ROWS_WORTH_A_SECOND);
         tokio::select! {
             built = build(shares, table, snapshot.partitions, delivery) => built,
             // Builders would wait for its spools far longer than it takes to make them again.
-            error = self.first_loss(&holders, lease) => Err(error),
+            error = self.first_loss(&holders, lease, patience) => Err(error),
         }
     }
 
-    async fn first_loss(&self, holders: &[&Worker], lease: u128) -> Error {
+    async fn first_loss(&self, holders: &[&Worker], lease: u128, patience: Duration) -> Error {
         let hold = HoldSpools { lease, is_over: false };
+        let ask = async |worker: &Worker| {
+            let began = Instant::now();
+            loop {
+                match self.call(worker, &hold).await {
+                    Err(_) if began.elapsed() < patience => sleep(LEASE / 60).await,
+                    outcome => return outcome,
+                }
+            }
+        };
         loop {
             sleep(LEASE / 60).await;
-            if let Err(error) = try_join_all(holders.iter().map(|worker| self.call(worker, &hold))).await {
+            if let Err(error) = try_join_all(holders.iter().copied().map(&ask).collect_vec()).await {
                 return error.during("a worker was lost with the rows that it had read");
             }
         }

@@ -17,6 +17,7 @@ use ballpark_transport::{Request, Router};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::lookup::{Lookup, Partners, all_valid};
@@ -32,6 +33,10 @@ const AMPLE_BYTES: usize = 3 << 30;
 const ROW_BYTES: usize = 256;
 /// So few rows are a load that somebody waits for.
 const URGENT_ROWS: u64 = 256 << 10;
+/// For each worker. A slow one then does less than its share, and one that fails loses little.
+const ORDERS_EACH: u64 = 4;
+const ORDERS_AT_ONCE: usize = 2;
+const ATTEMPTS: usize = 3;
 
 /// A projection's joins, with columns by number. A column is a source, and its place among what that source gives.
 #[derive(Serialize, Deserialize)]
@@ -130,34 +135,60 @@ impl Joins {
 }
 
 impl Coordinator {
-    /// Has each segment joined by one of its holders.
+    /// Has each segment joined by whichever of its holders is free first. One that fails leaves its own to the others.
     pub(super) async fn join_segments(
         &self,
         (joins, segments): (Joins, &[Arc<Stored>]),
         snapshot: &Snapshot,
         destination: &Destination,
     ) -> Result<Shares> {
-        let mut hands: HashMap<&String, (u64, Vec<Located>)> = HashMap::new();
-        for stored in segments {
-            let holders = stored.holders.iter().filter_map(|name| snapshot.workers.get(name));
-            let burden = |it: &&Worker| (self.is_silent(it), hands.get(&it.address).map(|hand| hand.0));
-            let holder = holders.min_by_key(burden);
-            let holder = holder.ok_or_else(|| Error::transient("unreachable", "a segment has no holder"))?;
-            let (rows, hand) = hands.entry(&holder.address).or_default();
-            *rows += stored.info.rows;
-            hand.push(Located::of(stored, snapshot));
-        }
-        let priority = match hands.values().map(|hand| hand.0).sum::<u64>() <= URGENT_ROWS {
-            true => Priority::FIRST,
-            false => Priority::Background,
+        let held = (0..).zip(segments).flat_map(|(at, it)| it.holders.iter().map(move |name| (name, at)));
+        let held: HashMap<&String, Vec<usize>> = held.into_group_map();
+        let rows: u64 = segments.iter().map(|stored| stored.info.rows).sum();
+        let priority = if rows <= URGENT_ROWS { Priority::FIRST } else { Priority::Background };
+        let enough = (rows / (ORDERS_EACH * held.len().max(1) as u64)).max(URGENT_ROWS);
+        let (joins, is_taken) = (Arc::new(joins), Mutex::new(vec![false; segments.len()]));
+        let take = |own: &[usize]| {
+            let (mut is_taken, mut taken, mut rows) = (is_taken.lock(), Vec::new(), 0);
+            for &at in own {
+                if rows < enough && !std::mem::replace(&mut is_taken[at], true) {
+                    taken.push(at);
+                    rows += segments[at].info.rows;
+                }
+            }
+            Some(taken).filter(|taken| !taken.is_empty())
         };
-        let joins = Arc::new(joins);
-        let calls = hands.into_iter().map(|(address, (_, segments))| {
-            let order =
-                JoinSegments { joins: joins.clone(), segments, destination: destination.clone(), priority };
-            async move { self.peers.call(address, &order).await }
-        });
-        Ok(try_join_all(calls.collect_vec()).await?.concat())
+
+        let shares = Mutex::new(Shares::new());
+        let failure = Mutex::new(Error::transient("unreachable", "no holder of a segment answers"));
+        let work = async |worker: &Worker| {
+            while let Some(taken) = take(&held[&worker.name]) {
+                let located = taken.iter().map(|&at| Located::of(&segments[at], snapshot)).collect();
+                let (joins, destination) = (joins.clone(), destination.clone());
+                match self
+                    .call(worker, &JoinSegments { joins, segments: located, destination, priority })
+                    .await
+                {
+                    Ok(more) => shares.lock().extend(more),
+                    Err(error) if error.is_transient() => {
+                        taken.into_iter().for_each(|at| is_taken.lock()[at] = false);
+                        *failure.lock() = error;
+                        break;
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(())
+        };
+        for _ in 0..ATTEMPTS {
+            let holders = held.keys().filter_map(|&name| snapshot.workers.get(name));
+            let holders = holders.filter(|worker| !self.is_silent(worker)).collect_vec();
+            try_join_all(holders.repeat(ORDERS_AT_ONCE).into_iter().map(&work).collect_vec()).await?;
+            if !is_taken.lock().contains(&false) {
+                return Ok(shares.into_inner());
+            }
+        }
+        Err(failure.into_inner())
     }
 }
 
@@ -192,7 +223,8 @@ impl WorkerNode {
         };
         // One block can wait for its partners while others compute.
         let blocks = stream::iter(blocks(&segments, (bytes / joins.row_bytes).max(1))).map(join);
-        let joined: Result<()> = blocks.buffer_unordered(pool.threads() + 1).try_collect().await;
+        let joined: Result<()> =
+            blocks.buffer_unordered((pool.threads() + 1).div_ceil(ORDERS_AT_ONCE)).try_collect().await;
         if joined.as_ref().is_err_and(|error| error.code == "corrupt") {
             self.distrust(&ids).await;
         }
