@@ -114,14 +114,14 @@ class Client:
     def cancel(self, at: float, queries: int) -> None:
         """Fills the cluster with runs to exact, and leaves them all `at` that Unix time. See `quiet`."""
 
-        def follow(number: int) -> bool:
+        def follow(number: int) -> str:
             request = {"sql": HEADLINE.format(day=1 + number % 30), "max_rows": 1}
             with self.plan.send("/v1/query", request, number) as reply:
                 # A line may take a second to come.
                 lines = itertools.takewhile(lambda _: time.time() < at - 1, reply)
-                is_running = all(json.loads(line)["state"] == "running" for line in lines)
+                states = [json.loads(line)["state"] for line in lines]
                 time.sleep(max(0, at - time.time()))
-                return is_running
+                return states[-1]
 
         with ThreadPoolExecutor(queries) as pool:
-            print(f"{sum(pool.map(follow, range(queries)))} of {queries} queries were running when they were left")
+            print("the queries were left in these states:", dict(Counter(pool.map(follow, range(queries)))))

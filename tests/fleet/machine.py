@@ -13,6 +13,8 @@ from pathlib import Path
 from plan import CATALOG_PORT, CLIENTS_PORT, COORDINATOR_PORT, STORE_PORT, WORKER_PORT, Plan, interface
 
 HERE = Path(__file__).parent
+# Few of a machine's workers own ranges of shuffles, which is what takes most memory.
+OVERCOMMITTED = 1.5
 # As in the fault suite: from two seconds after a cancel, a node uses less than a tenth of a core.
 CANCEL_SECONDS, IDLE_CORES = 2, 0.1
 
@@ -118,7 +120,8 @@ class Machine:
         if self.plan.workers_each == 1:
             return {}
         mib = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
-        return {"threads": 1, "crowded": True, "cache_dir": self.data / "cache", "memory": mib // self.plan.workers_each}
+        mib = int(OVERCOMMITTED * mib / self.plan.workers_each)
+        return {"threads": 1, "crowded": True, "cache_dir": self.data / "cache", "memory": mib}
 
     def _node(self, name: str, **settings) -> None:
         own = _flags(name=f"{name}-{self.name}", data_dir=self.data / name, credentials=self.plan.credentials)
