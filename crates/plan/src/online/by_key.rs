@@ -124,6 +124,10 @@ impl ByKey {
     /// range over the key's rows.
     fn by_row(&self, value: &Expr, scope: &Scope) -> Expr {
         let by_row = |value| self.by_row(value, scope);
+        // Such a factor is the same for all of a key's rows.
+        let is_stored = |factor: &Expr| {
+            factor.column_refs().into_iter().all(|it| scope.stored(&it.clone().into()).is_some())
+        };
         match (value, arithmetic(value)) {
             (Expr::Column(_), _) if let Some(each) = self.summed_in(value, scope) => or_zero(each),
             (Expr::Cast(it), _)
@@ -139,10 +143,10 @@ impl ByKey {
             (_, Some((left, op @ (Operator::Plus | Operator::Minus), right))) => {
                 binary_expr(by_row(left), op, by_row(right))
             }
-            (_, Some((left, op @ (Operator::Multiply | Operator::Divide), right @ Expr::Literal(..))))
-            | (_, Some((right @ Expr::Literal(..), op @ Operator::Multiply, left))) => {
+            (_, Some((left, op @ (Operator::Multiply | Operator::Divide), right))) if is_stored(right) => {
                 binary_expr(by_row(left), op, right.clone())
             }
+            (_, Some((left, Operator::Multiply, right))) if is_stored(left) => by_row(right) * left.clone(),
             _ => self.of_one_row(value, scope),
         }
     }

@@ -165,7 +165,11 @@ impl Reckoner<'_> {
             Operator::Divide if a >= 0.0 && c >= 0.0 && d.is_infinite() => hull([a * c, d]),
             Operator::Multiply if left == right && a < 0.0 && b > 0.0 => (0.0, size((a, b)).powi(2)),
             Operator::Multiply | Operator::Divide => hull([a * c, a * d, b * c, b * d]),
-            Operator::Modulo => (a.min(0.0).max(-size((c, d))), b.max(0.0).min(size((c, d)))),
+            Operator::Modulo => {
+                let is_whole = [left, right].iter().all(|side| self.scope.type_of(side).is_integer());
+                let most = (size((c, d)) - f64::from(is_whole)).max(0.0);
+                (a.min(0.0).max(-most), b.max(0.0).min(most))
+            }
             _ => UNBOUNDED,
         }
     }
@@ -241,7 +245,7 @@ impl Reckoner<'_> {
         let time = self.duration_in(time);
         let seconds = || self.seconds_in_a_unit(time).map(|unit| map(self.ends(time), |end| end * unit));
         let is_moment = matches!(self.scope.type_of(time), DataType::Date32 | DataType::Timestamp(..));
-        let most = match part.as_literal()?.try_as_str()??.to_lowercase().trim_end_matches('s') {
+        Some(match part.as_literal()?.try_as_str()??.to_lowercase().trim_end_matches('s') {
             "epoch" => return seconds(),
             "day" if !is_moment => return Some(map(seconds()?, |end| end / 86_400.0)),
             "hour" | "minute" | "second" if !is_moment => return Some((-60.0, 60.0)),
@@ -250,16 +254,18 @@ impl Reckoner<'_> {
                 return Some((first - YEARS_IN_A_WEEK, last + YEARS_IN_A_WEEK));
             }
             _ if !is_moment => return None,
-            "quarter" => 4.0,
-            "dow" | "isodow" => 7.0,
-            "month" => 12.0,
-            "hour" => 24.0,
-            "day" => 31.0,
-            "week" | "minute" | "second" => 60.0,
-            "doy" => 366.0,
+            "quarter" => (1.0, 4.0),
+            "dow" => (0.0, 6.0),
+            "isodow" => (1.0, 7.0),
+            "month" => (1.0, 12.0),
+            "hour" => (0.0, 23.0),
+            "day" => (1.0, 31.0),
+            "week" => (1.0, 53.0),
+            "minute" => (0.0, 59.0),
+            "second" => (0.0, 60.0),
+            "doy" => (1.0, 366.0),
             _ => return None,
-        };
-        Some((0.0, most))
+        })
     }
 
     /// The most bytes of a stored text, or of a part of one.

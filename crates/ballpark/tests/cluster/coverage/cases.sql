@@ -407,6 +407,10 @@ SELECT month, total - LAG(total) OVER w AS change, total / LAG(total, 12) OVER w
   AVG(total) OVER (ORDER BY month ROWS 2 PRECEDING) AS moving
 FROM (SELECT date_trunc('month', day)::DATE AS month, SUM(price) AS total FROM ledger GROUP BY 1) t WINDOW w AS (ORDER BY month)
 
+-- Each month of the year against all twelve; keys 1
+SELECT month(day) AS month, AVG(price) - AVG(AVG(price)) OVER () AS "above the mean of means", SUM(claim) / MAX(SUM(claim)) OVER () AS "share of the greatest"
+FROM ledger GROUP BY 1
+
 -- Windows over groups of which many are unseen; keys 1
 SELECT customer, LAG(n) OVER w AS "row before", SUM(n) OVER w AS running, SUM(n) OVER (ORDER BY customer DESC) AS "from the far end", AVG(n) OVER () AS mean
 FROM (SELECT customer, COUNT(*) AS n FROM ledger GROUP BY 1) t WINDOW w AS (ORDER BY customer)
@@ -479,8 +483,8 @@ FROM (SELECT id, COUNT(*) AS n, SUM(amount) AS total FROM baskets GROUP BY id HA
 SELECT g, MEDIAN(total) AS median, QUANTILE_CONT(total, 0.9) AS "90th" FROM (SELECT id, g, SUM(amount) AS total FROM baskets GROUP BY id, g) t GROUP BY g
 
 -- Rows joined to their keys' totals, of which some are hot: for each (
-SELECT o.g, AVG(t.total) AS "mean total", SUM(COALESCE(t.total, 0) - o.cost) AS margin, AVG(t.mean) AS "mean of means", COUNT(*) AS count
-FROM orders o LEFT JOIN (SELECT id, SUM(amount) AS total, AVG(amount) AS mean FROM items GROUP BY id) t ON t.id = o.id GROUP BY o.g
+SELECT o.g, AVG(t.total) AS "mean total", SUM(COALESCE(t.total, 0) - o.cost) AS margin, AVG(t.mean) AS "mean of means", COUNT(*) AS count,
+  SUM(t.total * o.cost) AS weighted FROM orders o LEFT JOIN (SELECT id, SUM(amount) AS total, AVG(amount) AS mean FROM items GROUP BY id) t ON t.id = o.id GROUP BY o.g
 
 -- Rows above their own key's mean: for each (
 SELECT g, COUNT(*) AS count, SUM(amount) AS total FROM baskets a WHERE amount > (SELECT AVG(amount) FROM baskets b WHERE b.id = a.id) GROUP BY g
