@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{FunctionalDependencies, Result};
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
+use itertools::Itertools;
 
 use super::null_keys::NullKeys;
 
@@ -39,6 +40,7 @@ pub fn all() -> Optimizer {
     let guarded = |rule: Arc<dyn OptimizerRule + Send + Sync>| -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
         match rule.name() {
             "extract_equijoin_predicate" => vec![Arc::new(NullKeys), rule],
+            "common_sub_expression_eliminate" => vec![Arc::new(UnlessWindowsRepeat(rule))],
             "push_down_filter" => vec![Arc::new(FilterAfterTotals)],
             "replace_distinct_aggregate"
             | "eliminate_join"
@@ -74,6 +76,33 @@ impl OptimizerRule for FilterAfterTotals {
                 Ok(Transformed::no(plan))
             }
             _ => PushDownFilter::new().rewrite(plan, config),
+        }
+    }
+}
+
+/// Two window calls that have been simplified to the same would be shared like any expression, in a step that cannot
+/// compute them.
+#[derive(Debug)]
+struct UnlessWindowsRepeat(Arc<dyn OptimizerRule + Send + Sync>);
+
+impl OptimizerRule for UnlessWindowsRepeat {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let found = plan.apply_with_subqueries(|node| match node {
+            LogicalPlan::Window(it)
+                if !it.window_expr.iter().map(|it| it.clone().unalias_nested().data).all_unique() =>
+            {
+                Ok(TreeNodeRecursion::Stop)
+            }
+            _ => Ok(TreeNodeRecursion::Continue),
+        })?;
+        if found == TreeNodeRecursion::Stop {
+            Ok(Transformed::no(plan))
+        } else {
+            self.0.rewrite(plan, config)
         }
     }
 }

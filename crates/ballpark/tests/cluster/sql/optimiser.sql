@@ -73,3 +73,7 @@ SELECT -id AS id FROM products ORDER BY id + 0 LIMIT 3;
 SELECT COUNT(n.*) FROM products p LEFT JOIN nothing n ON n.id = p.id;
 -- error: lower case
 SELECT * REPLACE (id + 1 AS ID) FROM products;
+
+-- Two windows that are simplified to the same.
+-- nested
+SELECT n / SUM(n) OVER (), n / SUM(COALESCE(n, 0)) OVER () FROM (SELECT COUNT(*) AS n FROM products GROUP BY kind);
