@@ -171,7 +171,8 @@ def bench(cluster: LocalCluster, disk: Disk, options: argparse.Namespace) -> Non
 
         def cold(**fields) -> dict[str, float]:
             evict(cluster)
-            return measure(cluster, disk, sql, **fields)
+            # A seed fixes an order that is the query's own.
+            return measure(cluster, disk, sql, **fields | ({"seed": None} if options.shared else {}))
 
         updates = cluster.updates(sql, seed=0, max_step=options.share / 2, without=["focus"])
         until = next(it["relative_error"] for it in updates if min(it["inputs"].values(), default=0) >= options.share)
@@ -193,6 +194,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--events", default="100e6")
     parser.add_argument("--wide", action="store_true", help="rows of 60 columns and 1.4 KB")
     parser.add_argument("--at-random", action="store_true", help="no shard key, and so no joins")
+    parser.add_argument("--shared", action="store_true", help="read by zones; it takes 16 partitions")
     parser.add_argument("--share", type=float, default=0.08, help="about how much of its rows a run reads")
     parser.add_argument("--read-ahead-kb", type=int, default=128)
     parser.add_argument("--iops", type=int, default=3000)
@@ -204,6 +206,7 @@ def parse() -> argparse.Namespace:
 if __name__ == "__main__":
     options = parse()
     os.environ.setdefault("BALLPARK_LAYOUT", "fixed")
+    os.environ["BALLPARK_SHARE_READS"] = str(options.shared).lower()
     with own_disk(options.read_ahead_kb) as disk, LocalCluster(options.cluster) as cluster:
         load(cluster, options)
         bench(cluster, disk, options)

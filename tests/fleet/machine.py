@@ -77,11 +77,7 @@ class Machine:
                 time.sleep(0.1)
         # Pages that are cached already are charged to some other group, and would be free.
         segments = [*self.data.rglob("*.segment"), *self.data.rglob("*.cached")]
-        for path in segments:
-            with path.open() as file:
-                os.fsync(file)
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        if any(map(int, subprocess.check_output(["fincore", "-bno", "RES", *segments]).split())):
+        if not any(_evict(segments) for _ in range(30)):
             sys.exit("some segments stay in memory")
         (self.data / "confined").write_text(f"{mib} {group}")
         self.start()
@@ -147,6 +143,16 @@ class Machine:
             pid = int((self.data / f"{name}.pid").read_text())
             return pid if os.readlink(f"/proc/{pid}/exe") else None
         return None
+
+
+def _evict(files: list[Path]) -> bool:
+    """It fails while a process that is ending still has them mapped."""
+    time.sleep(0.5)
+    for path in files:
+        with path.open() as file:
+            os.fsync(file)
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return not any(map(int, subprocess.check_output(["fincore", "-bno", "RES", *files]).split()))
 
 
 def _flags(**settings) -> list[str]:
