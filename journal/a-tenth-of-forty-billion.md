@@ -21,7 +21,7 @@ Core-seconds for one query alone, at 4 billion events.
 
 A busy worker's machine in rehearsal 2 spent 61% of its time in threads that compute, 14% in network threads, 15% in the tunnels and 5% in the kernel's search for idle pages.
 No function had over 8%. About 8% was the design of the events' own partitions (`heavy_keys`, `rows_of_each`), which every small load made the workers forget. `f48cbe4` keeps it.
-Rehearsal 3 was to measure that, and had one half-minute before it lost its data. That was no better than rehearsal 2's first, on 36 machines that lacked the quickest four.
+Rehearsal 3 was to measure that, and had one half-minute before it lost its data. That was no better than rehearsal 2's first, on 36 machines.
 
 ## The bound of a shuffle
 

@@ -30,7 +30,7 @@ Each worker was given its whole share of a step as one order. With 10 billion ev
 
 Orders are now a quarter of a share, and are taken from a queue by whichever holder is free. One that fails goes to another holder. A worker with
 spooled rows is waited for in proportion to them. **This has not been shown to help** (`e13ce37`). The next run on 1,000 workers lost six machines for good before its first step ended.
-On 40 machines the build outlived the loss of four and lost one step, but a step took 42 s where it had taken 32, on a day when loading was a quarter slower too.
+On 40 machines the build outlived the loss of four and lost one step, but a step took 42 s where it had taken 32, in a run whose loading was a quarter slower too.
 
 ## A load must wait for its refresh
 
