@@ -214,6 +214,15 @@ fn a_query_that_has_shown_nothing_turns_to_its_projection_once_that_is_built() -
     Ok(())
 }
 
+/// Only the table can count its ids. So the accounts are measured, and then the projection is weighed again.
+#[test]
+fn what_a_pilot_finds_of_a_partner_does_not_upset_a_plan_that_has_absorbed_it() -> Result<()> {
+    let (harness, partner) = (start("")?, "JOIN accounts a ON a.id = o.account");
+    run(&harness, &format!("CREATE PROJECTION p AS SELECT o.id, w FROM orders o LEFT {partner}"))?;
+    until_current(&harness)?;
+    harness.check(&format!("SELECT COUNT(DISTINCT o.id) FROM orders o {partner} WHERE w % 7 = 1"))
+}
+
 #[test]
 fn two_projections_with_one_shard_key_align_a_join_of_many_to_many() -> Result<()> {
     let harness = start("")?;

@@ -193,7 +193,8 @@ impl OnlinePlan {
 pub(super) fn apply(scope: &mut Scope) {
     for Measured { input, table, rows, ranges } in scope.measured.clone() {
         let facts = scope.facts_mut(input);
-        if facts.table.name != table {
+        // In this plan a projection may stand for the table, or have absorbed it and left it no columns.
+        if facts.table.name != table || facts.columns.is_empty() {
             continue;
         }
         facts.passing = Some(rows);
