@@ -220,7 +220,7 @@ pub enum Source {
     Gathered,
     /// It stays large. Each range of its keys is indexed by one worker, to which tasks send the keys that they seek.
     Partitioned,
-    /// It stays large. It is sampled like the driver, and both meet at the owners of their keys.
+    /// It stays large, and has many rows for a key. It is sampled like the driver, and both meet at the owners of their keys.
     Shuffled,
 }
 

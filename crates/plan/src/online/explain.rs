@@ -30,11 +30,7 @@ fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<St
     lines.extend(chain.fold.iter().map(|fold| format!("  {}", folding(fold))));
     for link in &chain.links {
         lines.extend(link.left_fold.iter().map(folding));
-        let verb = if matches!(link.shape, Shape::Aligned | Shape::Lookup(Source::Shuffled)) {
-            verb
-        } else {
-            "read"
-        };
+        let verb = if is_sampled(link) { verb } else { "read" };
         let lookup = recipe.lookups.iter().position(|it| it.rows.driver() == link.right.driver);
         lines.push(heading(link, lookup, recipe));
         let is_local = |at: usize| matches!(recipe.lookups[at].source, Source::Cached | Source::Sought);
@@ -52,29 +48,37 @@ fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<St
     lines
 }
 
-fn folding(Fold { keys, sums, .. }: &Fold) -> String {
-    let sums = if sums.is_empty() { "one row".into() } else { sums.iter().map(|sum| &sum.0).join(", ") };
-    format!("fold into {sums} by ({})", keys.iter().map(|key| &key.0).join(", "))
+/// Whether a row has no partner cannot be told from a sample of a shuffled side.
+fn is_sampled(link: &Link) -> bool {
+    link.shape == Shape::Aligned || link.shape == Shape::Lookup(Source::Shuffled) && link.kind == JoinKind::Inner
 }
 
-fn shape(lookup: usize, recipe: &Recipe) -> String {
+fn folding(Fold { keys, sums, .. }: &Fold) -> String {
+    let sums = if sums.is_empty() { "one row".into() } else { sums.iter().map(|sum| &sum.0).join(", ") };
+    format!("partial aggregation: {sums} by ({})", keys.iter().map(|key| &key.0).join(", "))
+}
+
+fn shape(link: &Link, lookup: usize, recipe: &Recipe) -> String {
     let (of, rows) = (&recipe.lookups[lookup], recipe.lookups[lookup].expected_rows);
     let how = match of.source {
-        Source::Cached => "hash lookup: cached on each worker".into(),
-        Source::Sought => "index lookup: sought by key in each worker's copy".into(),
+        Source::Cached => "hash lookup: a replicated table, cached on each worker".into(),
+        Source::Sought => "index lookup: a replicated table, sought by its shard key".into(),
         Source::Gathered => format!("broadcast: about {rows} rows gathered and sent to each worker"),
         Source::Partitioned => format!(
             "partitioned lookup: keys are sent to the owners of {} ranges, which index about {rows} rows for {}",
             of.ranges(recipe.partitions),
             if recipe.is_reusable(lookup) { "all queries" } else { "this query" },
         ),
-        Source::Shuffled => return "shuffled ripple: both sides are sampled and meet by key".into(),
+        Source::Shuffled => {
+            let sides = if is_sampled(link) { "two samples" } else { "a sample with a whole side" };
+            return format!("shuffled ripple: a repartitioned hash join of {sides}");
+        }
     };
     format!("lookup ripple, by {how}")
 }
 
 fn heading(link: &Link, lookup: Option<usize>, recipe: &Recipe) -> String {
-    let shape = lookup.map_or("aligned ripple: no row moves".into(), |lookup| shape(lookup, recipe));
+    let shape = lookup.map_or("aligned ripple: a co-located hash join, in which no row moves".into(), |lookup| shape(link, lookup, recipe));
     let kind = match link.kind {
         JoinKind::Inner => "join",
         JoinKind::Left => "left join",

@@ -255,6 +255,10 @@ SELECT o.g, SUM(i.amount - o.cost) AS total, AVG(i.amount - o.cost) AS mean FROM
 -- Cached lookup: cached
 SELECT t.zone, SUM(s.price * t.fee) AS total, AVG(t.fee) AS mean FROM skewed s JOIN tariffs t ON t.tariff = s.tariff GROUP BY t.zone
 
+-- A lookup's filter, measured and carried to the sampled table: narrowed by a join
+SELECT s.stars, SUM(s.price * t.fee) AS total, AVG(t.odd_fee) AS mean FROM skewed s JOIN tariffs t ON t.tariff = s.tariff
+WHERE t.tariff % 30000 < 4000 GROUP BY s.stars
+
 -- An extreme value in a lookup: cached
 SELECT s.stars, SUM(t.odd_fee) AS total, AVG(t.odd_fee) AS mean FROM skewed s JOIN tariffs t ON t.tariff = s.tariff GROUP BY s.stars
 
@@ -324,6 +328,9 @@ SELECT COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids 
 
 -- Shuffled join, sparse with Zipf keys: shuffled
 SELECT COUNT(*) AS count, AVG(t.amount * b.cost) AS mean FROM trips t JOIN bids b ON b.parcel + 1 = t.hot_parcel
+
+-- Shuffled join, sparse with wide rows that wait behind key filters: shuffled
+SELECT COUNT(*) AS count, AVG(GREATEST(t.amount, b.cost)) AS mean FROM trips t JOIN bids b ON b.parcel + 1 = t.warm_parcel AND t.toll <> b.cost
 
 -- Shuffled join, groups that are mostly one hot key: shuffled
 SELECT w.g, COUNT(*) AS count, AVG(w.amount * b.cost) AS mean, AVG(w.unsteady) AS "mean, unsteady in the key"

@@ -17,7 +17,7 @@ SELECT COUNT(*) FROM lines l LEFT JOIN orders o ON o.id = l.order_id JOIN visits
 SELECT COUNT(DISTINCT mode), AVG(CASE WHEN price > weight THEN price ELSE 0 END) FROM lines;
 
 -- A hot key met all its partners before anything was folded.
--- online: fold into count(c)
+-- online: partial aggregation: count(c)
 SELECT SUM(c.weight) FROM lines c JOIN payments b ON b.order_id = c.order_id WHERE c.quantity = 1 AND c.mode = 'air';
 
 -- Every pair was listed before a small table dropped nearly all of them.

@@ -18,7 +18,7 @@ SELECT COUNT(*), SUM(price) FROM lines WHERE order_id IN (SELECT order_id FROM p
 SELECT COUNT(*) FROM orders WHERE id NOT IN (SELECT order_id FROM payments);
 WITH net AS (SELECT order_id AS k, price * quantity AS value FROM lines WHERE NOT returned), dear AS (SELECT * FROM orders WHERE fee > 25) SELECT mode, AVG(value - fee) FROM net JOIN dear ON k = id GROUP BY 1;
 
--- online: fold into count(l), sum(l.price) by
+-- online: partial aggregation: count(l), sum(l.price) by
 SELECT o.mode, AVG(l.price) FROM lines l JOIN orders o ON o.id = l.order_id WHERE l.price > -100 GROUP BY 1;
 
 -- online: sum(l.price)
