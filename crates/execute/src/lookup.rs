@@ -22,6 +22,7 @@ use crate::partitioned::Remote;
 use crate::perfect::PerfectTable;
 use crate::sample::{Batch, HeavyKeys, OutlierKeys, Sizer, large_keys};
 use crate::sieve::Sieve;
+use crate::steps::Sink;
 use crate::{Counts, Program, Segments};
 
 /// A gathered partition is read in pieces of about this many rows, which bounds its aligned joins' memory.
@@ -243,40 +244,37 @@ impl Program {
                 .map(Bytes::from)
                 .map_err(Error::bug);
         }
-        let (columns, rows) = self.read_partitions(&of.rows, partitions, which, segments, stop)?;
+        let read = |sink: Sink| self.read_partitions(&of.rows, (partitions, which), (segments, stop), sink);
+        let (columns, rows) = self.runner(segments, stop).collect(&of.rows, read)?;
         pack(&columns, rows)
     }
 
-    /// All that a tree yields in some partitions, and how many rows that is.
+    /// All that a tree yields in some of so many partitions.
     pub(crate) fn read_partitions(
         &self,
         step: &Step,
-        partitions: u32,
-        which: &[u32],
-        segments: &Segments,
-        stop: Stop,
-    ) -> Result<(Vec<ArrayRef>, usize)> {
+        (partitions, which): (u32, &[u32]),
+        (segments, stop): (&Segments, Stop),
+        sink: Sink,
+    ) -> Result<()> {
         let runner = self.runner(segments, stop);
-        runner.collect(step, |sink| {
-            for &partition in which {
-                let all = step.aligned_inputs().into_iter().flat_map(|input| &segments[input]);
-                let rows: u64 = all
-                    .map(|segment| segment.info())
-                    .filter(|info| info.overlaps(PartitionId::new(partition, partitions)))
-                    .map(|info| {
-                        info.rows * u64::from(info.partition.map_or(1, |own| own.of)) / u64::from(partitions)
-                    })
-                    .sum();
-                let pieces = (rows / GATHER_ROWS).next_power_of_two() as u32;
-                for piece in 0..pieces {
-                    let positions = positions_of_partition(partition * pieces + piece, partitions * pieces);
-                    let batch =
-                        Batch::at(step, segments, Some(positions)).of(step.driver(), Vec::new(), None)?;
-                    runner.run(step, &batch, sink)?;
-                }
+        for &partition in which {
+            let all = step.aligned_inputs().into_iter().flat_map(|input| &segments[input]);
+            let rows: u64 = all
+                .map(|segment| segment.info())
+                .filter(|info| info.overlaps(PartitionId::new(partition, partitions)))
+                .map(|info| {
+                    info.rows * u64::from(info.partition.map_or(1, |own| own.of)) / u64::from(partitions)
+                })
+                .sum();
+            let pieces = (rows / GATHER_ROWS).next_power_of_two() as u32;
+            for piece in 0..pieces {
+                let positions = positions_of_partition(partition * pieces + piece, partitions * pieces);
+                let batch = Batch::at(step, segments, Some(positions)).of(step.driver(), Vec::new(), None)?;
+                runner.run(step, &batch, sink)?;
             }
-            Ok(())
-        })
+        }
+        Ok(())
     }
 
     pub(crate) fn of_gathered_outliers(&self, pieces: &[Bytes]) -> Result<Prepared> {

@@ -1,5 +1,6 @@
 //! From a side's partitions to the indexes of its ranges, and what all workers must know of those.
 
+use std::mem::take;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, UInt32Array};
@@ -13,7 +14,7 @@ use super::routing::{route, within_range};
 use super::{Found, Partners, Probe, Remote};
 use crate::dictionary::{is_integer, key_hashes, key_integers};
 use crate::fold::merge_pieces;
-use crate::frame::{Frame, key_of, take_all};
+use crate::frame::{Frame, concatenate, key_of, take_all};
 use crate::join::{Index, rows_by_id};
 use crate::lineage::{count_columns, returned_columns};
 use crate::perfect::{Format, PerfectTable};
@@ -23,6 +24,8 @@ use crate::{Counts, Prepared, Program, Segments};
 
 /// Every worker is told of a side's heavy keys, but of no more than this. Lighter ones then count as usual.
 const MOST_HEAVY_KEYS: usize = 2 << 20;
+/// A partition is split whenever there are so many rows for each range, while they are still in the processor's cache.
+const PARCEL_ROWS: usize = 2048;
 /// Rows are put in the order of their keys if those fill one in so many of the places that they span.
 const SPARSEST: u64 = 8;
 
@@ -66,13 +69,29 @@ impl Program {
         if of.is_of_outliers {
             return Ok(vec![self.gather(lookup, partitions, &[partition], segments, stop)?]);
         }
-        let (columns, rows) = self.read_partitions(&of.rows, partitions, &[partition], segments, stop)?;
-        let keys = of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?;
-        let piece = |rows: &UInt32Array| {
-            stop()?;
-            encode(&Parcel::of(&Frame::new(take_all(&columns, rows)?, vec![0; rows.len()]), true)?)
+        let (ranges, types) = (of.ranges(partitions), of.rows.types(self.recipe()));
+        let mut pieces = vec![Vec::new(); ranges as usize];
+        let mut flush = |frames: Vec<Vec<ArrayRef>>, rows: usize| -> Result<()> {
+            let columns = concatenate(&frames, &types)?;
+            let keys: Vec<_> = of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?;
+            let routed = pieces.iter_mut().zip(route(&keys, rows, ranges)?);
+            for (piece, rows) in routed.filter(|(_, rows)| !rows.is_empty()) {
+                piece.push(Parcel::of(&Frame::new(take_all(&columns, &rows)?, vec![0; rows.len()]), true)?);
+            }
+            Ok(())
         };
-        route(keys, rows, of.ranges(partitions))?.rows.iter().map(piece).collect()
+        let (mut frames, mut rows) = (Vec::new(), 0);
+        self.read_partitions(&of.rows, (partitions, &[partition]), (segments, stop), &mut |frame| {
+            rows += frame.rows();
+            frames.push(frame.columns);
+            if rows < PARCEL_ROWS * ranges as usize {
+                Ok(())
+            } else {
+                flush(take(&mut frames), take(&mut rows))
+            }
+        })?;
+        flush(frames, rows)?;
+        pieces.iter().map(encode).collect()
     }
 
     /// Indexes one range, given its piece of every partition in any order.
@@ -86,8 +105,9 @@ impl Program {
             let synopsis = Synopsis { usual: heavy.usual, excess, counts, ..Synopsis::default() };
             return RangeIndex::new(Table::Hashed(index.into(), Vec::new()), &synopsis);
         }
-        let open = |piece: &Bytes| stop().and_then(|()| decode::<Parcel>(piece)?.open());
-        let (mut columns, rows) = merge_pieces(recipe, &of.rows, pieces.iter().map(open))?;
+        let parcels = pieces.iter().map(|piece| decode::<Vec<Parcel>>(piece)).flatten_ok();
+        let open = |parcel: Result<Parcel>| stop().and_then(|()| parcel?.open());
+        let (mut columns, rows) = merge_pieces(recipe, &of.rows, parcels.map(open))?;
         let width = columns.len();
         columns.extend(within_range(
             of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?,

@@ -13,7 +13,7 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::{Join, Recipe};
 use itertools::{Itertools, izip};
 
-use super::routing::{Routed, route};
+use super::routing::{route, within_range};
 use super::{Found, Owners, Partners, Probe};
 use crate::dictionary::{ABSENT, Keys, key_hashes};
 use crate::frame::{Frame, concatenate, pick, take_all};
@@ -132,7 +132,8 @@ impl Remote {
 
     /// For each range that was asked, the rows whose keys it was sent, and its answer.
     fn ask(&self, lookup: usize, keys: Vec<ArrayRef>, count: usize, owners: &dyn Owners) -> Result<Answers> {
-        let Routed { rows, keys } = route(keys, count, self.filters.len() as u32)?;
+        let ranges = self.filters.len() as u32;
+        let (rows, keys) = (route(&keys, count, ranges)?, within_range(keys, ranges)?);
         let is_filtering = self.mostly_misses.load(Relaxed);
         let wasted = BYTES_PER_KEY_SENT * self.misses.load(Relaxed) as f64;
         let filters_pay = is_filtering && wasted >= KeySummary::BYTES_PER_KEY * self.rows as f64;

@@ -11,21 +11,14 @@ use ballpark_error::Result;
 
 use crate::dictionary::{is_integer, key_hashes, key_integers, nulls_of};
 
-pub struct Routed {
-    /// For each range, its rows in order. A row with a NULL in its key matches nothing, and is in none.
-    pub rows: Vec<UInt32Array>,
-    /// Each row's key, as its range knows it.
-    pub keys: Vec<ArrayRef>,
-}
-
-/// `ranges` is a power of two.
-pub fn route(keys: Vec<ArrayRef>, rows: usize, ranges: u32) -> Result<Routed> {
+/// For each of a power of two of ranges, its rows in order. A row with a NULL in its key matches nothing, and is in none.
+pub fn route(keys: &[ArrayRef], rows: usize, ranges: u32) -> Result<Vec<UInt32Array>> {
     let mut lists: Vec<_> = (0..ranges).map(|_| Vec::with_capacity(rows / ranges as usize * 9 / 8)).collect();
     let mut add = |row: usize, range: u64| lists[(range & u64::from(ranges - 1)) as usize].push(row as u32);
-    if let [key] = &keys[..]
+    if let [key] = keys
         && is_integer(key.data_type())
     {
-        let (nulls, shift) = (nulls_of(&keys), ranges.ilog2());
+        let (nulls, shift) = (nulls_of(keys), ranges.ilog2());
         for (row, &key) in key_integers(key)?.iter().enumerate() {
             if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
                 let start = ((key >> shift) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 44;
@@ -34,12 +27,13 @@ pub fn route(keys: Vec<ArrayRef>, rows: usize, ranges: u32) -> Result<Routed> {
         }
     } else {
         // A key filter uses the lower half of the hash.
-        let hashes = key_hashes(&keys, rows)?.into_iter().enumerate();
+        let hashes = key_hashes(keys, rows)?.into_iter().enumerate();
         hashes.for_each(|(row, hash)| hash.into_iter().for_each(|hash| add(row, hash >> 32)));
     }
-    Ok(Routed { rows: lists.into_iter().map(UInt32Array::from).collect(), keys: within_range(keys, ranges)? })
+    Ok(lists.into_iter().map(UInt32Array::from).collect())
 }
 
+/// Each row's key, as its range knows it.
 pub fn within_range(keys: Vec<ArrayRef>, ranges: u32) -> Result<Vec<ArrayRef>> {
     match &keys[..] {
         [key] if is_integer(key.data_type()) => {
@@ -60,8 +54,8 @@ mod tests {
     fn integers_of_any_stride_are_spread_evenly_and_stay_distinct() {
         for stride in [1, 2, 16, 1000, 1 << 20, -7] {
             let keys: ArrayRef = Arc::new(Int64Array::from_iter_values((-8000..8000).map(|n| n * stride)));
-            let Routed { rows, keys } = route(vec![keys], 16_000, 16).unwrap();
-            let keys = key_integers(&keys[0]).unwrap();
+            let rows = route(std::slice::from_ref(&keys), 16_000, 16).unwrap();
+            let keys = key_integers(&within_range(vec![keys], 16).unwrap()[0]).unwrap();
             for rows in rows {
                 assert!((800..1200).contains(&rows.len()), "{} keys with a stride of {stride}", rows.len());
                 assert!(rows.values().iter().map(|&row| keys[row as usize]).all_unique());

@@ -50,7 +50,8 @@ fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<St
 
 /// Whether a row has no partner cannot be told from a sample of a shuffled side.
 fn is_sampled(link: &Link) -> bool {
-    link.shape == Shape::Aligned || link.shape == Shape::Lookup(Source::Shuffled) && link.kind == JoinKind::Inner
+    link.shape == Shape::Aligned
+        || link.shape == Shape::Lookup(Source::Shuffled) && link.kind == JoinKind::Inner
 }
 
 fn folding(Fold { keys, sums, .. }: &Fold) -> String {
@@ -78,7 +79,10 @@ fn shape(link: &Link, lookup: usize, recipe: &Recipe) -> String {
 }
 
 fn heading(link: &Link, lookup: Option<usize>, recipe: &Recipe) -> String {
-    let shape = lookup.map_or("aligned ripple: a co-located hash join, in which no row moves".into(), |lookup| shape(link, lookup, recipe));
+    let shape = lookup
+        .map_or("aligned ripple: a co-located hash join, in which no row moves".into(), |lookup| {
+            shape(link, lookup, recipe)
+        });
     let kind = match link.kind {
         JoinKind::Inner => "join",
         JoinKind::Left => "left join",
