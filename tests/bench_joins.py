@@ -126,7 +126,7 @@ def selective(bench: Bench) -> None:
         bench.load_partners(table, rows, f"CASE WHEN i % {every} = 0 THEN i // {every} * 100 ELSE -i END")
         plain, packed, sifted = (
             bench.ask(joined(table), SHAPES["shuffled"] + without).moved
-            for without in (["key_summaries", "parcel_packing"], ["key_summaries"], [])
+            for without in (["key_filters", "parcel_packing"], ["key_filters"], [])
         )
         shares = f"{sifted / plain:.1%}", f"{sifted / packed:.1%}"
         row(f"{rows:,}", f"{1 / every:.0%}", mb(plain), mb(packed), mb(sifted), *shares)
@@ -139,12 +139,12 @@ def false_positives(bench: Bench) -> None:
         bench.load_partners(f"strangers_{keys}", keys, "-1 - i")
         # Computed keys, or the planner would see from their ranges that nothing can match.
         analysis = bench.analysis(joined(f"strangers_{keys}", key="p.k * 3 = e.k * 3"), SHAPES["shuffled"])
-        ranges, passed, asked = map(int, re.search(r"(\d+) key ranges.*key summaries: (\d+) of (\d+) rows", analysis).groups())
+        ranges, passed, asked = map(int, re.search(r"(\d+) key ranges.*key filters: (\d+) of (\d+) rows", analysis).groups())
         row(f"{keys:,}", "a query", ranges, f"{passed / asked:.2%}")
         require(passed < 0.02 * asked, f"false positives at {keys} keys")
     alone = [ROOT / "target/release/examples/false_positives", *(str(10**power) for power in (3, 5, 7, 8, 9))]
     for keys, ranges, share, _ in map(str.split, subprocess.check_output(alone, text=True).splitlines()):
-        row(f"{int(keys):,}", "summaries alone", ranges, f"{float(share):.2%}")
+        row(f"{int(keys):,}", "filters alone", ranges, f"{float(share):.2%}")
         require(float(share) < 0.02, f"false positives at {keys} keys")
 
 
@@ -176,7 +176,7 @@ def crowded(bench: Bench) -> None:
     heading("Queries at once", "MB moved", "Most memory, MB", "CPU, s")
     for at_once in (1, 8):
         bench.restart()
-        run = bench.ask(joined("rivals"), SHAPES["shuffled"] + ["key_summaries", "parcel_packing"], at_once)
+        run = bench.ask(joined("rivals"), SHAPES["shuffled"] + ["key_filters", "parcel_packing"], at_once)
         row(at_once, mb(run.moved), mb(run.memory), f"{run.cpu:.1f}")
         require(run.memory < SHUFFLE_MEMORY << 20, f"no worker passes its memory limit ({at_once} at once)")
 

@@ -1,8 +1,8 @@
-//! Measures key summaries at sizes that one machine could not load as a table: `false_positives KEYS...`.
+//! Measures key filters at sizes that one machine could not load as a table: `false_positives KEYS...`.
 //!
-//! The keys are cut into ranges as coarsely as a shuffled join ever cuts them, and each range's summary is made and asked in turn.
+//! The keys are cut into ranges as coarsely as a shuffled join ever cuts them, and each range's filter is made and asked in turn.
 
-use ballpark_execute::shuffle::{KeySummary, Routing};
+use ballpark_execute::shuffle::{KeyFilter, Routing};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -17,10 +17,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let (mut passed, mut bytes) = (0, 0);
         for _ in 0..ranges {
             let held: Vec<u32> = (0..keys / ranges).map(|_| random.random()).collect();
-            let summary = KeySummary::of(held.clone());
-            assert!(held.iter().all(|&key| summary.may_hold(key)), "a key was lost");
-            passed += (0..asked).filter(|_| summary.may_hold(random.random())).count();
-            bytes += postcard::to_stdvec(&summary)?.len();
+            let filter = KeyFilter::of(held.clone());
+            assert!(held.iter().all(|&key| filter.may_hold(key)), "a key was lost");
+            passed += (0..asked).filter(|_| filter.may_hold(random.random())).count();
+            bytes += postcard::to_stdvec(&filter)?.len();
         }
         println!("{keys} {ranges} {} {bytes}", passed as f64 / (asked * ranges) as f64);
     }

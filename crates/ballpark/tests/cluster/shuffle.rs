@@ -109,7 +109,7 @@ fn a_hot_key_on_either_side_floods_no_owner() -> Result<()> {
         // For the fullest range and then the busiest worker, how many times the mean it has.
         let imbalance = |without: &[&str]| {
             let analysis =
-                check(&harness, request(&sql, &[without, &["key_summaries", "parcel_packing"]].concat()))?;
+                check(&harness, request(&sql, &[without, &["key_filters", "parcel_packing"]].concat()))?;
             let number = |words| number_after(words, &analysis);
             let of_a_range = number("fullest joined")? / number("a range averages")?;
             // A worker that is slow for a moment loses its range to a neighbour, which then has two.
@@ -132,11 +132,11 @@ fn rows_without_a_partner_stay_at_home() -> Result<()> {
     let harness = start("--workers 3")?;
     // Right rows are deferred only while the rounds are few, and once that side is whole.
     let cases = [
-        ("JOIN", "b.id < 1000", 0.1, "key summaries:"),
-        ("JOIN", "b.id % 200 = 0", 0.1, "key summaries:"),
-        ("LEFT JOIN", "t.id % 1000 = 0", 0.25, "summaries of the sample:"),
+        ("JOIN", "b.id < 1000", 0.1, "key filters:"),
+        ("JOIN", "b.id % 200 = 0", 0.1, "key filters:"),
+        ("LEFT JOIN", "t.id % 1000 = 0", 0.25, "filters of the sample:"),
     ];
-    for (join, filter, step, summaries) in cases {
+    for (join, filter, step, filters) in cases {
         let sql = format!(
             "SELECT SUM(t.v - b.v) FROM trips t {join} bids b ON b.k = t.k AND b.name < t.name WHERE {filter}"
         );
@@ -145,11 +145,11 @@ fn rows_without_a_partner_stay_at_home() -> Result<()> {
             request["max_step"] = json!(step);
             check(&harness, request)
         };
-        let (sifted, plain) = (analysis(&[])?, analysis(&["key_summaries"])?);
-        let passed = number_after(summaries, &sifted)?;
+        let (sifted, plain) = (analysis(&[])?, analysis(&["key_filters"])?);
+        let passed = number_after(filters, &sifted)?;
         let asked = number_after(&format!("{passed} of"), &sifted)?;
         ensure!(asked > 100_000.0 && passed < 0.03 * asked, "{sifted}");
-        ensure!(!plain.contains("summaries"), "{plain}");
+        ensure!(!plain.contains("key filters") && !plain.contains("filters of the sample"), "{plain}");
         ensure!(
             2.0 * number_after("the mean is", &sifted)? < number_after("the mean is", &plain)?,
             "{sifted}\n{plain}"
@@ -174,7 +174,7 @@ fn rows_stay_at_home_while_both_sides_are_sampled_and_no_estimate_changes() -> R
         let moved = first.extra["bytes_moved"].as_f64().context("no bytes")?;
         anyhow::Ok((cell("value")?, cell("high")? - cell("value")?, moved))
     };
-    let (sifted, plain) = (first(&[])?, first(&["key_summaries"])?);
+    let (sifted, plain) = (first(&[])?, first(&["key_filters"])?);
     let is_the_same = |a: f64, b: f64| (a - b).abs() <= 1e-6 * b.abs();
     ensure!(is_the_same(sifted.0, plain.0) && is_the_same(sifted.1, plain.1), "{sifted:?} and {plain:?}");
     ensure!(2.0 * sifted.2 < plain.2, "{sifted:?} and {plain:?}");
@@ -195,7 +195,7 @@ fn a_join_that_spills_goes_on_estimating_and_ends_exact() -> Result<()> {
 }
 
 /// Every worker both sends and owns. An inner join loses one while both sides are partly read and parcels are
-/// everywhere, and another once the right side is whole and its summaries are out.
+/// everywhere, and another once the right side is whole and its filters are out.
 fn survive(harm: impl Fn(&Harness, &str) -> Result<()>) -> Result<()> {
     let harness = start("--workers 4 --copies 3")?;
     let sql = SQL.replace("GROUP BY", "WHERE b.id % 5 = 0 GROUP BY");
@@ -207,7 +207,7 @@ fn survive(harm: impl Fn(&Harness, &str) -> Result<()>) -> Result<()> {
     ensure!(early.inputs["b"] < 0.5 && late.inputs["t"] < 0.9, "at {:?} and {:?}", early.inputs, late.inputs);
     harness.question("gaps", &sql)?.must_be_exact(&updates.finish()?)?;
     let analysis = harness.client().query(in_small_rounds(&format!("EXPLAIN ANALYZE {sql}")))?.finish()?;
-    ensure!(json!(analysis.table.rows).to_string().contains("key summaries"), "it used no summaries");
+    ensure!(json!(analysis.table.rows).to_string().contains("key filters"), "it used no filters");
 
     // An outer join, whose hot key on the right is split, so that its owners' verdicts must survive too.
     let harness = start("--workers 4 --copies 3")?;

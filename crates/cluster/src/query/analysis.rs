@@ -67,8 +67,7 @@ impl Analysis {
                 owners.moves
             ),
         ];
-        for (name, [asked, passed]) in ["key summaries", "summaries of the sample"].iter().zip(traffic.sifted)
-        {
+        for (name, [asked, passed]) in ["key filters", "filters of the sample"].iter().zip(traffic.sifted) {
             if asked > 0 {
                 let rate = 100.0 * passed as f64 / asked as f64;
                 self.shuffle.push(format!("{name}: {passed} of {asked} rows passed ({rate:.2}%)"));

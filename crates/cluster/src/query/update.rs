@@ -41,7 +41,7 @@ pub enum Technique {
     Estimates,
     Focus,
     Projections,
-    KeySummaries,
+    KeyFilters,
     ParcelPacking,
     HotKeySplitting,
     CachedLookups,

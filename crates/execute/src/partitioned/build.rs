@@ -19,7 +19,7 @@ use crate::join::{Index, rows_by_id};
 use crate::lineage::{count_columns, returned_columns};
 use crate::perfect::{Format, PerfectTable};
 use crate::sample::HeavyKeys;
-use crate::shuffle::{KeySummary, Parcel, fingerprint};
+use crate::shuffle::{KeyFilter, Parcel, fingerprint};
 use crate::{Counts, Prepared, Program, Segments};
 
 /// Every worker is told of a side's heavy keys, but of no more than this. Lighter ones then count as usual.
@@ -32,7 +32,7 @@ const SPARSEST: u64 = 8;
 /// One range of a partitioned lookup, at its owner.
 pub struct RangeIndex {
     table: Table,
-    filter: OnceLock<KeySummary>,
+    filter: OnceLock<KeyFilter>,
     /// A [`Synopsis`], as it travels.
     pub synopsis: Bytes,
 }
@@ -207,7 +207,7 @@ impl RangeIndex {
     }
 
     /// Few joins ever want one, so it is made when one does.
-    fn filter(&self) -> Result<KeySummary> {
+    fn filter(&self) -> Result<KeyFilter> {
         if let Some(filter) = self.filter.get() {
             return Ok(filter.clone());
         }
@@ -216,7 +216,7 @@ impl RangeIndex {
             Table::Hashed(_, keys) => keys.clone(),
         };
         let hashes = key_hashes(&keys, keys.first().map_or(0, |key| key.len()))?;
-        let make = || KeySummary::of(hashes.into_iter().flatten().map(fingerprint).collect());
+        let make = || KeyFilter::of(hashes.into_iter().flatten().map(fingerprint).collect());
         Ok(self.filter.get_or_init(make).clone())
     }
 }

@@ -28,7 +28,7 @@ use crate::Program;
 use crate::lineage::returned_columns;
 use crate::perfect::{Format, Plane};
 use crate::sample::Sizer;
-use crate::shuffle::{KeySummary, Parcel};
+use crate::shuffle::{KeyFilter, Parcel};
 
 /// How a task reaches the owners. It is the one thing that a step ever waits for.
 pub trait Owners: Send + Sync {
@@ -50,7 +50,7 @@ pub struct Probe {
 #[derive(Serialize, Deserialize)]
 pub struct Partners {
     rows: Found,
-    filter: Option<KeySummary>,
+    filter: Option<KeyFilter>,
 }
 
 /// With only the columns that the join reads.

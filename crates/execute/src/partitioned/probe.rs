@@ -19,7 +19,7 @@ use crate::dictionary::{ABSENT, Keys, key_hashes};
 use crate::frame::{Frame, concatenate, pick, take_all};
 use crate::join::{Index, in_place};
 use crate::perfect::{Format, Words};
-use crate::shuffle::{KeySummary, Parcel, fingerprint};
+use crate::shuffle::{KeyFilter, Parcel, fingerprint};
 use crate::steps::Sink;
 
 /// Where a key may have more rows than this, it is sent only once however many rows have it.
@@ -37,7 +37,7 @@ pub struct Remote {
     rows: u64,
     most_rows_of_a_key: u32,
     /// For each range, whether its filter has been asked for, and the filter.
-    filters: Vec<(AtomicBool, OnceLock<KeySummary>)>,
+    filters: Vec<(AtomicBool, OnceLock<KeyFilter>)>,
     /// How many keys have found nothing, and whether most of the latest did.
     misses: AtomicU64,
     mostly_misses: AtomicBool,
@@ -136,7 +136,7 @@ impl Remote {
         let (rows, keys) = (route(&keys, count, ranges)?, within_range(keys, ranges)?);
         let is_filtering = self.mostly_misses.load(Relaxed);
         let wasted = BYTES_PER_KEY_SENT * self.misses.load(Relaxed) as f64;
-        let filters_pay = is_filtering && wasted >= KeySummary::BYTES_PER_KEY * self.rows as f64;
+        let filters_pay = is_filtering && wasted >= KeyFilter::BYTES_PER_KEY * self.rows as f64;
         let (mut sent, mut probes) = (Vec::new(), Vec::new());
         for (range, mut rows, (is_asked_for, filter)) in izip!(0.., rows, &self.filters) {
             if let Some(filter) = filter.get().filter(|_| is_filtering) {
@@ -190,7 +190,7 @@ fn beside_the_point() -> Error {
     Error::bug("an owner answered another question")
 }
 
-fn passing(filter: &KeySummary, keys: &[ArrayRef], rows: &UInt32Array) -> Result<UInt32Array> {
+fn passing(filter: &KeyFilter, keys: &[ArrayRef], rows: &UInt32Array) -> Result<UInt32Array> {
     let hashes = key_hashes(&take_all(keys, rows)?, rows.len())?;
     let passes = |hash: Option<u64>| hash.is_some_and(|hash| filter.may_hold(fingerprint(hash)));
     Ok(rows.values().iter().zip(hashes).filter(|(_, hash)| passes(*hash)).map(|(&row, _)| row).collect())

@@ -8,9 +8,9 @@
 //! routing    which range a row goes to, and which keys are too hot for one
 //! send       slices to parcels
 //! parcel     rows as they travel
-//! overlap    a sample of each side's keys, which tells whether a summary would pay
-//! summary    the keys that an owner has
-//! sift       the rows of some parcels that pass a summary
+//! overlap    a sample of each side's keys, which tells whether a filter would pay
+//! key_filter the keys that an owner has
+//! sift       the rows of some parcels that pass a filter
 //! marking    what rows remember of their slices, once they are opened
 //! meet       parcels to totals
 //! ```
@@ -18,6 +18,7 @@
 //! All of it is pure, down to the order of rows, so a lost parcel or a lost owner is simply computed again.
 //! No step holds more rows open at once than its caller allows.
 
+mod key_filter;
 mod marking;
 mod meet;
 mod overlap;
@@ -25,18 +26,17 @@ mod parcel;
 mod routing;
 mod send;
 mod sift;
-mod summary;
 
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Join, JoinKind, Lookup, Scalar, Side, Step};
 
+pub use self::key_filter::KeyFilter;
+pub(crate) use self::key_filter::fingerprint;
 pub use self::meet::{Arrivals, Border, Encounter, Partners, Verdicts};
 pub use self::overlap::KeySample;
 pub use self::parcel::Parcel;
 pub use self::routing::{Routing, Survey};
 pub use self::send::{Consignment, Sent};
-pub use self::summary::KeySummary;
-pub(crate) use self::summary::fingerprint;
 use crate::dictionary::key_hashes;
 use crate::frame::{Frame, concatenate};
 use crate::steps::Runner;

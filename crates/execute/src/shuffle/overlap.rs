@@ -1,4 +1,4 @@
-//! A sample of one side's keys, from which the coordinator learns whether a summary would pay before it has
+//! A sample of one side's keys, from which the coordinator learns whether a filter would pay before it has
 //! one made.
 //!
 //! It holds the keys with the least fingerprints. Both sides sample the same fingerprints, so a key of one

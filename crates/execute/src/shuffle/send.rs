@@ -8,8 +8,8 @@ use ballpark_memory::compact;
 use ballpark_plan::{Reach, Scalar, Side, Step};
 use serde::{Deserialize, Serialize};
 
-use super::summary::fingerprint;
-use super::{KeySample, KeySummary, Parcel, Routing, Shuffle, Survey};
+use super::key_filter::fingerprint;
+use super::{KeyFilter, KeySample, Parcel, Routing, Shuffle, Survey};
 use crate::dictionary::Dictionary;
 use crate::fold::{self, HashFold};
 use crate::frame::{FRAME_ROWS, Frame};
@@ -47,7 +47,7 @@ pub struct Consignment {
 pub struct Sent {
     /// For each input, and each partition.
     pub counts: Vec<Vec<Counts>>,
-    /// Rows that a summary was asked about, and that it let through.
+    /// Rows that a filter was asked about, and that it let through.
     pub sifted: [u64; 2],
     /// Of the rows that are in parcels.
     pub keys: KeySample,
@@ -60,12 +60,12 @@ impl Shuffle<'_> {
     /// About the most memory that sending takes, with a frame, a batch's fold and the rows that wait.
     pub const SENDING_BYTES: usize = 4 * MOST_WAITING;
 
-    /// Reads one partition into parcels. A range that has a summary gets only the rows that pass it.
+    /// Reads one partition into parcels. A range that has a filter gets only the rows that pass it.
     pub fn send(
         self,
         consignment: &Consignment,
         partition: u32,
-        summaries: &[Option<Arc<KeySummary>>],
+        filters: &[Option<Arc<KeyFilter>>],
         sent: &mut Sent,
         ship: Ship,
     ) -> Result<()> {
@@ -100,9 +100,9 @@ impl Shuffle<'_> {
                 let routed = routing.route(side, &hashes, self.keeps_unmatched(side), &mut turn);
                 for (range, mut rows) in routed.into_iter().enumerate() {
                     let key = |row: &u32| hashes[*row as usize].map(fingerprint);
-                    if let Some(Some(summary)) = summaries.get(range) {
+                    if let Some(Some(filter)) = filters.get(range) {
                         sent.sifted[0] += rows.len() as u64;
-                        rows.retain(|row| key(row).is_some_and(|key| summary.may_hold(key)));
+                        rows.retain(|row| key(row).is_some_and(|key| filter.may_hold(key)));
                         sent.sifted[1] += rows.len() as u64;
                     }
                     if !rows.is_empty() {

@@ -1,9 +1,9 @@
-//! Summaries from parcels, and parcels through summaries.
+//! Filters from parcels, and parcels through filters.
 //!
-//! A summary of the whole right side rules a left row out for good. A summary of a sample only *defers* a row: it
+//! A filter of the whole right side rules a left row out for good. A filter of a sample only *defers* a row: it
 //! stays in its parcel, and is sifted again in the next round.
 //!
-//! An owner that defers rows still needs two things of all of them: their keys, to summarise, and the most that any
+//! An owner that defers rows still needs two things of all of them: their keys, to make a filter of, and the most that any
 //! key weighs, since an interval must allow for keys that the other side's sample has not met. So it is sent *keys
 //! alone*: sorted fingerprints, as the gaps between them, each with its weight.
 
@@ -14,34 +14,34 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::Side;
 use itertools::Itertools;
 
+use super::key_filter::fingerprint;
 use super::marking::size_of_row;
-use super::summary::fingerprint;
-use super::{KeySummary, Parcel, Shuffle};
+use super::{KeyFilter, Parcel, Shuffle};
 use crate::frame::Frame;
 use crate::lineage::count_columns;
 use crate::numbers::Numbers;
 
 impl Shuffle<'_> {
     /// For each parcel, the rows that may have a partner.
-    pub fn sift(self, side: Side, parcels: &[Parcel], summary: &KeySummary) -> Result<Vec<Parcel>> {
+    pub fn sift(self, side: Side, parcels: &[Parcel], filter: &KeyFilter) -> Result<Vec<Parcel>> {
         let sift = |parcel| {
             let frame = self.open(parcel)?;
-            let passing = self.fingerprints(side, &frame)?.map(|key| summary.may_hold(key)).collect();
+            let passing = self.fingerprints(side, &frame)?.map(|key| filter.may_hold(key)).collect();
             Parcel::of(&frame.filter(&passing)?, true)
         };
         parcels.iter().map(sift).collect()
     }
 
-    /// The summary of the keys in some parcels of rows, and in some of keys alone.
-    pub fn summarize(self, side: Side, rows: &[Parcel], keys_alone: &[Parcel]) -> Result<KeySummary> {
-        self.keys_in(side, rows, keys_alone).map(KeySummary::of)
+    /// The filter of the keys in some parcels of rows, and in some of keys alone.
+    pub fn filter_of(self, side: Side, rows: &[Parcel], keys_alone: &[Parcel]) -> Result<KeyFilter> {
+        self.keys_in(side, rows, keys_alone).map(KeyFilter::of)
     }
 
-    /// The summary of the keys that both sides have. Each brings some parcels of rows, and some of keys alone.
-    pub fn summarize_matches(self, rows: &[Vec<Parcel>; 2], keys: &[Vec<Parcel>; 2]) -> Result<KeySummary> {
+    /// The filter of the keys that both sides have. Each brings some parcels of rows, and some of keys alone.
+    pub fn filter_of_matches(self, rows: &[Vec<Parcel>; 2], keys: &[Vec<Parcel>; 2]) -> Result<KeyFilter> {
         let sorted = |side| self.keys_in(side, &rows[side], &keys[side]).map(|it| it.into_iter().sorted());
         let both = sorted(Side::Left)?.dedup().merge_join_by(sorted(Side::Right)?.dedup(), u32::cmp);
-        Ok(KeySummary::of(both.filter_map(|key| Some(key.both()?.0)).collect()))
+        Ok(KeyFilter::of(both.filter_map(|key| Some(key.both()?.0)).collect()))
     }
 
     /// Most keys weigh 1, and have a parcel to themselves in which that takes no bits.

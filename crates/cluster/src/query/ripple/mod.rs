@@ -92,7 +92,7 @@ impl Ripple {
         let sides = [(&join.left, &join.left_keys), (&lookup.rows, &lookup.keys)];
         let surveys = if may_flood(sides) { survey(query, rows).await? } else { Default::default() };
 
-        let summaries = query.run.request.uses(Technique::KeySummaries);
+        let filters = query.run.request.uses(Technique::KeyFilters);
         let drops_unmatched = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
         // A folded side is small once it is whole.
         let is_unfolded = !matches!(lookup.rows, Step::Fold { .. });
@@ -111,7 +111,7 @@ impl Ripple {
             owners: Owners::new(workers, ranges as usize, seed as u16 as usize),
             consignments: Vec::new(),
             receipts: Vec::new(),
-            sifting: Sifting::new(senders, [drops_unmatched, is_unfolded].map(|may| may && summaries)),
+            sifting: Sifting::new(senders, [drops_unmatched, is_unfolded].map(|may| may && filters)),
         }))
     }
 

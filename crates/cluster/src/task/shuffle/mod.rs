@@ -75,7 +75,7 @@ pub struct Sending {
     /// A query's consignments are numbered as they are made.
     pub number: u32,
     pub consignment: Consignment,
-    /// Leave out the rows that the right side's summaries rule out, where those are at hand.
+    /// Leave out the rows that the right side's filters rule out, where those are at hand.
     pub sift: bool,
 }
 
@@ -101,7 +101,7 @@ pub struct Meeting {
     pub first_new: u32,
     /// For each side, whether some of it is still unread.
     pub sampled: [bool; 2],
-    /// For each side, whether its rows must pass a summary of the other's keys before they move.
+    /// For each side, whether its rows must pass a filter of the other's keys before they move.
     pub sift: [bool; 2],
     /// It is the first round in which right rows are deferred, and an estimate will be made of it.
     pub weigh: bool,
@@ -125,7 +125,7 @@ pub struct Findings {
 /// What the senders and owners of a shuffled join saw.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
-    /// For each side, the rows that a key summary was asked about, and that it let through.
+    /// For each side, the rows that a key filter was asked about, and that it let through.
     pub sifted: [[u64; 2]; 2],
     pub spilled_bytes: u64,
     /// In the round in which each was new.

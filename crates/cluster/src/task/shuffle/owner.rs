@@ -1,21 +1,21 @@
-//! One range's meeting: its parcels are pulled, behind summaries where the coordinator has asked for those,
+//! One range's meeting: its parcels are pulled, behind filters where the coordinator has asked for those,
 //! and joined.
 //!
 //! | Sifted | The owner pulls |
 //! |---|---|
 //! | Neither side | The right rows, and the left rows |
-//! | The left | The right rows, and the left rows that pass their summary |
-//! | The right | The left rows, and the right rows that pass their summary |
-//! | Both | Only the right *keys*, the left rows that pass their summary, and the right rows that pass *theirs* |
-//! | Both, while both are sampled | The keys of both, and the rows of either that pass a summary of the keys they share |
+//! | The left | The right rows, and the left rows that pass their filter |
+//! | The right | The left rows, and the right rows that pass their filter |
+//! | Both | Only the right *keys*, the left rows that pass their filter, and the right rows that pass *theirs* |
+//! | Both, while both are sampled | The keys of both, and the rows of either that pass a filter of the keys they share |
 //!
-//! The common range is never sifted, and its keys are in every summary.
+//! The common range is never sifted, and its keys are in every filter.
 
 use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
 use ballpark_execute::Partial;
-use ballpark_execute::shuffle::{Arrivals, Border, Encounter, KeySummary, Parcel, Shuffle};
+use ballpark_execute::shuffle::{Arrivals, Border, Encounter, KeyFilter, Parcel, Shuffle};
 use ballpark_plan::Side;
 use ballpark_plan::Side::{Left, Right};
 
@@ -26,8 +26,8 @@ use crate::task::worker::thread_time;
 
 /// What a meeting takes besides its index: a few frames, and the totals.
 const JOINING_BYTES: usize = 16 << 20;
-/// What making a summary takes for each row.
-const SUMMARY_BYTES_PER_ROW: usize = 32;
+/// What making a filter takes for each row.
+const FILTER_BYTES_PER_ROW: usize = 32;
 
 type Parcels = Vec<(usize, Parcel)>;
 
@@ -118,14 +118,14 @@ impl Workplace {
         let of_sample = Topic { range, round: Some(first_new) };
         if sampled[Right] {
             let (mut right, mut wanted) = (common(Right).await?, Form::Rows);
-            if meeting.sift[Left] && self.can_summarize(likely(Left) + likely(Right)) {
+            if meeting.sift[Left] && self.can_filter(likely(Left) + likely(Right)) {
                 let keys = [pull(Left, range, Form::Keys).await?, pull(Right, range, Form::Keys).await?];
                 let (rows, keys) = ([common_left, right.clone()].map(bare), keys.map(bare));
                 let count = rows.iter().chain(&keys).flatten().map(Parcel::rows).sum();
-                if self.can_summarize(count) {
+                if self.can_filter(count) {
                     border.keys.clone_from(&keys);
                 }
-                wanted = self.passing(of_sample, count, move |it| it.summarize_matches(&rows, &keys)).await?;
+                wanted = self.passing(of_sample, count, move |it| it.filter_of_matches(&rows, &keys)).await?;
             }
             right.extend(pull(Right, range, wanted.clone()).await?);
             (border.left, border.right) = (by_age(pull(Left, range, wanted).await?), by_age(right));
@@ -133,12 +133,12 @@ impl Workplace {
         }
 
         let of_right = Topic { range, round: None };
-        let known = self.shelf.summary(of_right);
-        let mut sift = meeting.sift.map(|sift| sift && self.can_summarize(likely(Right)));
+        let known = self.shelf.filter(of_right);
+        let mut sift = meeting.sift.map(|sift| sift && self.can_filter(likely(Right)));
         let mut keys = Vec::new();
         if sift[Right] && (meeting.weigh || (sift[Left] && known.is_none())) {
             keys = pull(Right, range, Form::Keys).await?;
-            if !self.can_summarize(keys.iter().map(|(_, keys)| keys.rows()).sum()) {
+            if !self.can_filter(keys.iter().map(|(_, keys)| keys.rows()).sum()) {
                 (sift[Right], keys) = (false, Vec::new());
             }
         }
@@ -165,32 +165,32 @@ impl Workplace {
         Ok(border)
     }
 
-    /// Keys are summarised and weighed all at once, and not in portions.
-    fn can_summarize(&self, rows: usize) -> bool {
-        SUMMARY_BYTES_PER_ROW * rows <= self.room().portion()
+    /// Keys are put in a filter and weighed all at once, and not in portions.
+    fn can_filter(&self, rows: usize) -> bool {
+        FILTER_BYTES_PER_ROW * rows <= self.room().portion()
     }
 
-    /// The request for the other side's rows that pass a summary of these.
+    /// The request for the other side's rows that pass a filter of these.
     async fn partners_of(&self, side: Side, topic: Topic, rows: Parcels, keys: Parcels) -> Result<Form> {
         let (rows, keys) = (bare(rows), bare(keys));
         let count = rows.iter().chain(&keys).map(Parcel::rows).sum();
-        self.passing(topic, count, move |shuffle| shuffle.summarize(side, &rows, &keys)).await
+        self.passing(topic, count, move |shuffle| shuffle.filter_of(side, &rows, &keys)).await
     }
 
-    /// Makes a summary from so many keys, and the request for the rows that pass it.
+    /// Makes a filter from so many keys, and the request for the rows that pass it.
     async fn passing(
         &self,
         topic: Topic,
         count: usize,
-        summarize: impl FnOnce(Shuffle) -> Result<KeySummary> + Send + 'static,
+        make: impl FnOnce(Shuffle) -> Result<KeyFilter> + Send + 'static,
     ) -> Result<Form> {
-        if !self.can_summarize(count) {
+        if !self.can_filter(count) {
             return Ok(Form::Rows);
         }
-        let summary = Arc::new(self.compute(SUMMARY_BYTES_PER_ROW * count, |_, it| summarize(it)).await?);
+        let filter = Arc::new(self.compute(FILTER_BYTES_PER_ROW * count, |_, it| make(it)).await?);
         // With no room even for that, rows had better come unsifted.
-        let is_kept = self.shelf.keep_summary(self.room(), topic, &summary);
-        Ok(if is_kept { Form::Passing(topic, Some(summary)) } else { Form::Rows })
+        let is_kept = self.shelf.keep_filter(self.room(), topic, &filter);
+        Ok(if is_kept { Form::Passing(topic, Some(filter)) } else { Form::Rows })
     }
 }
 

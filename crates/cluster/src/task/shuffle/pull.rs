@@ -108,15 +108,15 @@ impl Workplace {
             let page = self.page(&pull).await?;
             return if matches!(pull.form, Form::Rows) { Ok(page) } else { self.keep(page).await };
         };
-        if let Form::Passing(topic, summary) = &mut pull.form {
-            summary.take_if(|_| self.shelf.has_told(*topic, sender));
+        if let Form::Passing(topic, filter) = &mut pull.form {
+            filter.take_if(|_| self.shelf.has_told(*topic, sender));
         }
         let _door = self.room().door(pull.page_bytes, self.priority).await?;
         let page = self.ask(sender, &pull).await?;
         if let Some(page) = &page {
             *self.effort.lock() += Effort { bytes_moved: size(&pull) + size(page), ..page.effort };
             if let Form::Passing(topic, _) = pull.form {
-                self.shelf.set_told(topic, sender, page.keeps_summary);
+                self.shelf.set_told(topic, sender, page.keeps_filter);
             }
         }
         self.keep(page).await

@@ -2,7 +2,7 @@
 //!
 //! | Share | For | When it is used up |
 //! |---|---|---|
-//! | Shelves | Parcels, summaries and indexes that are kept | Parcels spill; the others are not kept |
+//! | Shelves | Parcels, filters and indexes that are kept | Parcels spill; the others are not kept |
 //! | Desks | A job that computes: rows on their way into parcels, an index, totals | The job waits |
 //! | Doors | A page of parcels on its way in | The pull waits |
 //!

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
 
-use ballpark_execute::shuffle::{KeySummary, Parcel, Sent, Shuffle};
+use ballpark_execute::shuffle::{KeyFilter, Parcel, Sent, Shuffle};
 use ballpark_plan::Side;
 use ballpark_transport::{Lease, Request};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::pool::Priority;
 use crate::task::Effort;
 use crate::task::worker::thread_time;
 
-/// Asks for the next page of the parcels with some labels. They are of one side, and if a summary is to sift them,
+/// Asks for the next page of the parcels with some labels. They are of one side, and if a filter is to sift them,
 /// of one range.
 #[derive(Serialize, Deserialize)]
 pub struct Pull {
@@ -35,8 +35,8 @@ pub struct Pull {
 pub(super) enum Form {
     Rows,
     Keys,
-    /// The rows that pass a summary, which is sent once. A sender that has lost it lets every row through.
-    Passing(Topic, Option<Arc<KeySummary>>),
+    /// The rows that pass a filter, which is sent once. A sender that has lost it lets every row through.
+    Passing(Topic, Option<Arc<KeyFilter>>),
 }
 
 /// A place among the parcels of a label.
@@ -52,7 +52,7 @@ pub struct Page {
     pub(super) parcels: Vec<(usize, Parcel)>,
     /// The label and the parcel at which the next page begins, if there is one.
     pub(super) next: Option<(usize, Bookmark)>,
-    pub(super) keeps_summary: bool,
+    pub(super) keeps_filter: bool,
     pub(super) effort: Effort,
 }
 
@@ -97,12 +97,12 @@ impl Workplace {
     fn shelve(&self, shuffle: Shuffle, sending: &Sending, partitions: &[u32]) -> Result<Findings> {
         let Sending { number, consignment, sift } = sending;
         let (side, ranges) = (consignment.side, consignment.routing.ranges());
-        let summary = |range| self.shelf.summary(Topic { range, round: None }).filter(|_| *sift);
-        let summaries: Vec<_> = (0..=ranges).map(summary).collect();
+        let filter = |range| self.shelf.filter(Topic { range, round: None }).filter(|_| *sift);
+        let filters: Vec<_> = (0..=ranges).map(filter).collect();
         let (mut sent, mut findings) = (Sent::default(), Findings::default());
         for &partition in partitions {
-            let mut stocks = vec![Vec::new(); summaries.len()];
-            shuffle.send(consignment, partition, &summaries, &mut sent, &mut |mut parcels| {
+            let mut stocks = vec![Vec::new(); filters.len()];
+            shuffle.send(consignment, partition, &filters, &mut sent, &mut |mut parcels| {
                 let spilled_bytes = self.room().keep(&mut parcels)?;
                 self.note(Traffic { spilled_bytes, ..Traffic::default() });
                 parcels.into_iter().for_each(|(range, parcel)| stocks[range].push(parcel));
@@ -117,7 +117,7 @@ impl Workplace {
                 bytes: stocks.iter().flatten().map(|parcel| parcel.bytes.len() as u64).sum(),
             };
             for (range, parcels) in (0..).zip(stocks) {
-                self.shelf.put(receipt.label(range), parcels, summaries[range as usize].is_some());
+                self.shelf.put(receipt.label(range), parcels, filters[range as usize].is_some());
             }
             findings.receipts.push(receipt);
         }
@@ -137,13 +137,13 @@ impl Workplace {
                 page.parcels = keys.await?.into_iter().map(|keys| (0, keys)).collect();
             }
             Form::Passing(topic, given) => {
-                let kept = self.shelf.summary(*topic);
-                page.keeps_summary = kept.is_some()
-                    || given.as_ref().is_some_and(|it| self.shelf.keep_summary(self.room(), *topic, it));
-                if let Some(summary) = kept.or(given.clone()).filter(|_| !is_sifted) {
+                let kept = self.shelf.filter(*topic);
+                page.keeps_filter = kept.is_some()
+                    || given.as_ref().is_some_and(|it| self.shelf.keep_filter(self.room(), *topic, it));
+                if let Some(filter) = kept.or(given.clone()).filter(|_| !is_sifted) {
                     let rows = |parcels: &[Parcel]| parcels.iter().map(|parcel| parcel.rows() as u64).sum();
                     let asked = rows(&parcels);
-                    let passed = self.compute(desk, move |_, it| it.sift(side, &parcels, &summary)).await?;
+                    let passed = self.compute(desk, move |_, it| it.sift(side, &parcels, &filter)).await?;
                     self.note(Traffic::sifted(side, [asked, rows(&passed)]));
                     page.parcels = places.into_iter().zip(passed).filter(|(_, it)| it.rows() > 0).collect();
                 }
@@ -156,7 +156,7 @@ impl Workplace {
     /// The next page as it is on the shelf, and whether all of it was sifted when it was made.
     fn next_parcels(&self, Pull { labels, from, page_bytes, .. }: &Pull) -> Option<(Page, bool)> {
         let mut page =
-            Page { parcels: Vec::new(), next: None, keeps_summary: false, effort: Effort::default() };
+            Page { parcels: Vec::new(), next: None, keeps_filter: false, effort: Effort::default() };
         let (mut bytes, mut is_sifted, mut from) = (0, true, *from);
         for (at, label) in labels.iter().enumerate() {
             let stock = self.shelf.stock(label)?;

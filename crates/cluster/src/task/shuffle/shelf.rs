@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use ballpark_execute::shuffle::{KeySummary, Parcel, Partners};
+use ballpark_execute::shuffle::{KeyFilter, Parcel, Partners};
 use ballpark_plan::Side;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -25,11 +25,11 @@ pub struct Stock {
     /// Random. Rows that are made again may be cut into other parcels.
     pub edition: u64,
     pub parcels: Vec<Parcel>,
-    /// The rows have passed the right side's summary.
+    /// The rows have passed the right side's filter.
     pub is_sifted: bool,
 }
 
-/// Names a summary.
+/// Names a filter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Topic {
     pub range: u32,
@@ -44,8 +44,8 @@ pub struct Shelf(Mutex<Contents>);
 struct Contents {
     stocks: HashMap<Label, Arc<Stock>>,
     /// An owner's own, and those that a sender has been given.
-    summaries: HashMap<Topic, (Arc<KeySummary>, Arc<Claim>)>,
-    /// The senders that are keeping one of this owner's summaries.
+    filters: HashMap<Topic, (Arc<KeyFilter>, Arc<Claim>)>,
+    /// The senders that are keeping one of this owner's filters.
     told: HashSet<(Topic, Address)>,
     /// By range: the indexes of a whole right side.
     partners: HashMap<u32, KeptPartners>,
@@ -64,14 +64,14 @@ impl Shelf {
         self.0.lock().stocks.entry(label).or_insert_with(stock);
     }
 
-    pub(super) fn summary(&self, topic: Topic) -> Option<Arc<KeySummary>> {
-        self.0.lock().summaries.get(&topic).map(|(summary, _)| summary.clone())
+    pub(super) fn filter(&self, topic: Topic) -> Option<Arc<KeyFilter>> {
+        self.0.lock().filters.get(&topic).map(|(filter, _)| filter.clone())
     }
 
     /// Whether there was room for it.
-    pub(super) fn keep_summary(&self, room: &Arc<Room>, topic: Topic, summary: &Arc<KeySummary>) -> bool {
-        let kept = room.claim(summary.bytes()).map(|claim| (summary.clone(), claim));
-        kept.map(|kept| self.0.lock().summaries.insert(topic, kept)).is_some()
+    pub(super) fn keep_filter(&self, room: &Arc<Room>, topic: Topic, filter: &Arc<KeyFilter>) -> bool {
+        let kept = room.claim(filter.bytes()).map(|claim| (filter.clone(), claim));
+        kept.map(|kept| self.0.lock().filters.insert(topic, kept)).is_some()
     }
 
     pub(super) fn has_told(&self, topic: Topic, sender: &Address) -> bool {
@@ -94,10 +94,10 @@ impl Shelf {
     /// Drops the left parcels of earlier consignments, which have met all that they ever will, and what was
     /// said of them.
     pub(super) fn clear_left_before(&self, consignment: u32) {
-        let Contents { stocks, summaries, told, .. } = &mut *self.0.lock();
+        let Contents { stocks, filters, told, .. } = &mut *self.0.lock();
         let is_wanted = |topic: &Topic| topic.round.is_none_or(|round| round >= consignment);
         stocks.retain(|label, _| label.side == Side::Right || label.consignment >= consignment);
-        summaries.retain(|topic, _| is_wanted(topic));
+        filters.retain(|topic, _| is_wanted(topic));
         told.retain(|(topic, _)| is_wanted(topic));
     }
 

@@ -1,6 +1,6 @@
 //! What an owner tells senders about the keys that it has, so that rows with no partner stay at home.
 //!
-//! There is one summary for each range, sized from the keys in it, so it is as sharp at a billion keys as at
+//! There is one filter for each range, sized from the keys in it, so it is as sharp at a billion keys as at
 //! a thousand. It holds *fingerprints*: the 32 bits of a key's hash that play no part in choosing its range.
 
 use bytes::Bytes;
@@ -17,12 +17,12 @@ pub(crate) fn fingerprint(hash: u64) -> u32 {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum KeySummary {
+pub enum KeyFilter {
     Listed(Vec<u32>),
     Bloom(Bloom),
 }
 
-impl KeySummary {
+impl KeyFilter {
     pub const BYTES_PER_KEY: f64 = BITS_PER_KEY / 8.0;
     /// The share of rows without a partner that pass all the same.
     pub const FALSE_POSITIVES: f64 = 0.01;
@@ -99,11 +99,11 @@ mod tests {
         let mut in_one_range = |keys: usize| (0..keys).map(|_| random.random()).collect::<Vec<u32>>();
         for keys in [0, 500, 1000, 100_000, 4_000_000] {
             let held = in_one_range(keys);
-            let sent = postcard::to_stdvec(&KeySummary::of(held.clone())).unwrap();
-            let summary: KeySummary = postcard::from_bytes(&sent).unwrap();
-            assert!(held.iter().all(|&key| summary.may_hold(key)));
-            let strangers = in_one_range(100_000).into_iter().filter(|&key| summary.may_hold(key)).count();
-            assert!(strangers < 2000, "{strangers} in 100,000 pass a summary of {keys}");
+            let sent = postcard::to_stdvec(&KeyFilter::of(held.clone())).unwrap();
+            let filter: KeyFilter = postcard::from_bytes(&sent).unwrap();
+            assert!(held.iter().all(|&key| filter.may_hold(key)));
+            let strangers = in_one_range(100_000).into_iter().filter(|&key| filter.may_hold(key)).count();
+            assert!(strangers < 2000, "{strangers} in 100,000 pass a filter of {keys}");
         }
     }
 }
