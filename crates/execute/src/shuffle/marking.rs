@@ -35,9 +35,14 @@ impl Marking {
     }
 }
 
-/// What a row adds to the weight of its key. The right side's outliers are known beforehand, and are not counted again.
-pub(super) fn size_of_row(side: Side, mark: u32) -> f64 {
-    if side == Side::Left { Mark(mark).class(side as usize).size() } else { 1.0 }
+/// What a row adds to the weight of its key, as a whole number. That weight will be scaled up as if all rows were ordinary,
+/// though one that is `n` times as large was up to `n` times as likely to be read. The right side's outliers are known
+/// beforehand, and are not counted again.
+pub(super) fn weight_of_row(side: Side, mark: u32, left_fraction: f64) -> f64 {
+    match side {
+        Side::Left => (Mark(mark).class(side as usize).size() * left_fraction).max(1.0).ceil(),
+        Side::Right => 1.0,
+    }
 }
 
 impl Shuffle<'_> {

@@ -13,7 +13,7 @@ use ballpark_plan::{JoinKind, Polynomial, Scalar, Side, Step};
 use itertools::Either;
 use serde::{Deserialize, Serialize};
 
-use super::marking::{Marking, size_of_row};
+use super::marking::{Marking, weight_of_row};
 use super::parcel::portions;
 use super::{Parcel, Shuffle};
 use crate::frame::Frame;
@@ -41,6 +41,8 @@ pub struct Border {
     pub keys: [Vec<Parcel>; 2],
     /// For each side, whether some of it is still unread. Only then does it have margins.
     pub sampled: [bool; 2],
+    /// The least chance that an ordinary left unit has had of being read.
+    pub left_fraction: f64,
 }
 
 /// A portion of the right side, ready for left rows to be looked up in.
@@ -247,7 +249,7 @@ impl<'a> Encounter<'a> {
             let frames = parcels.iter().map(|parcel| shuffle.open(parcel)).collect::<Result<_>>()?;
             let index =
                 Index::marked(shuffle.joined_up(Left, frames)?, &shuffle.join.left_keys, shuffle.stop)?;
-            heaviest += heaviest_key(shuffle, Left, &index)?;
+            heaviest += heaviest_key(shuffle, Left, &index, border.left_fraction)?;
         }
         self.note(Left, heaviest);
         Ok(())
@@ -264,9 +266,12 @@ impl<'a> Encounter<'a> {
     }
 }
 
-fn heaviest_key(shuffle: Shuffle, side: Side, index: &Index) -> Result<f32> {
+fn heaviest_key(shuffle: Shuffle, side: Side, index: &Index, left_fraction: f64) -> Result<f32> {
     let counts = count_columns(shuffle.program.recipe(), shuffle.rows(side));
-    Ok(index.weights(&counts, |mark| size_of_row(side, mark))?.into_iter().fold(0.0, f32::max))
+    Ok(index
+        .weights(&counts, |mark| weight_of_row(side, mark, left_fraction))?
+        .into_iter()
+        .fold(0.0, f32::max))
 }
 
 impl Border {
@@ -292,7 +297,7 @@ impl Border {
 
 impl Partners {
     fn new(shuffle: Shuffle, indexes: Vec<(Index, u32)>) -> Result<Self> {
-        Ok(Self { key_rows: heaviest_key(shuffle, Right, &indexes[0].0)?, indexes })
+        Ok(Self { key_rows: heaviest_key(shuffle, Right, &indexes[0].0, 1.0)?, indexes })
     }
 
     pub fn bytes(&self) -> usize {

@@ -15,7 +15,7 @@ use ballpark_plan::Side;
 use itertools::Itertools;
 
 use super::key_filter::fingerprint;
-use super::marking::size_of_row;
+use super::marking::weight_of_row;
 use super::{KeyFilter, Parcel, Shuffle};
 use crate::frame::Frame;
 use crate::lineage::count_columns;
@@ -45,11 +45,12 @@ impl Shuffle<'_> {
     }
 
     /// Most keys weigh 1, and have a parcel to themselves in which that takes no bits.
-    pub fn keys_alone(self, side: Side, parcels: &[Parcel]) -> Result<Vec<Parcel>> {
+    pub fn keys_alone(self, side: Side, parcels: &[Parcel], left_fraction: f64) -> Result<Vec<Parcel>> {
         let (counts, mut keys) = (count_columns(self.program.recipe(), self.rows(side)), Vec::new());
         for parcel in parcels {
             let frame = self.open(parcel)?;
-            let mut weights = frame.draws.iter().map(|&mark| size_of_row(side, mark)).collect_vec();
+            let mut weights =
+                frame.draws.iter().map(|&mark| weight_of_row(side, mark, left_fraction)).collect_vec();
             for &at in &counts {
                 let counts = Numbers::of(&frame.columns[at])?;
                 weights.iter_mut().zip(&*counts.floats()).for_each(|(weight, count)| *weight *= count);

@@ -156,8 +156,18 @@ impl Ripple {
         let sift = self.sifting.decide(self.outlook(query, to));
         let weigh = sift[Right] && sampled[Left] && !has_deferred;
         let (routing, receipts) = (self.routing.clone(), Arc::default());
-        let mut meeting =
-            Meeting { range: 0, routing, receipts, first_new, sampled, sift, weigh, verdicts: None };
+        let left_fraction = f64::from(to.pairs) / f64::from(self.sampling[Left].pairs());
+        let mut meeting = Meeting {
+            range: 0,
+            routing,
+            receipts,
+            first_new,
+            sampled,
+            left_fraction,
+            sift,
+            weigh,
+            verdicts: None,
+        };
         let verdicts = self.meet(query, (0..self.routing.ranges()).collect(), &meeting).await?;
         if self.kind != JoinKind::Inner && self.routing.has_common(Left) {
             meeting.verdicts = Some(verdicts);

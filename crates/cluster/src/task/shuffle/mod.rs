@@ -101,6 +101,8 @@ pub struct Meeting {
     pub first_new: u32,
     /// For each side, whether some of it is still unread.
     pub sampled: [bool; 2],
+    /// The least chance that an ordinary left unit has had of being read.
+    pub left_fraction: f64,
     /// For each side, whether its rows must pass a filter of the other's keys before they move.
     pub sift: [bool; 2],
     /// It is the first round in which right rows are deferred, and an estimate will be made of it.

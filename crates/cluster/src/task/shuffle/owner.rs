@@ -91,7 +91,7 @@ impl Workplace {
     }
 
     async fn collect(&self, meeting: &Meeting, is_indexed: bool) -> Result<Border, Setback> {
-        let &Meeting { range, sampled, first_new, ref routing, .. } = meeting;
+        let &Meeting { range, sampled, left_fraction, first_new, ref routing, .. } = meeting;
         let pull = async |side, range, form| {
             self.pull(meeting, (side, range), form).await?.map_err(Setback::Missing)
         };
@@ -105,7 +105,8 @@ impl Workplace {
             Arrivals { old: bare(old), new: bare(new) }
         };
         let common_left = common(Left).await?;
-        let mut border = Border { common_left: by_age(common_left.clone()), sampled, ..Border::default() };
+        let mut border =
+            Border { common_left: by_age(common_left.clone()), sampled, left_fraction, ..Border::default() };
         if meeting.verdicts.is_some() {
             return Ok(border);
         }
@@ -119,7 +120,10 @@ impl Workplace {
         if sampled[Right] {
             let (mut right, mut wanted) = (common(Right).await?, Form::Rows);
             if meeting.sift[Left] && self.can_filter(likely(Left) + likely(Right)) {
-                let keys = [pull(Left, range, Form::Keys).await?, pull(Right, range, Form::Keys).await?];
+                let keys = [
+                    pull(Left, range, Form::Keys { left_fraction }).await?,
+                    pull(Right, range, Form::Keys { left_fraction }).await?,
+                ];
                 let (rows, keys) = ([common_left, right.clone()].map(bare), keys.map(bare));
                 let count = rows.iter().chain(&keys).flatten().map(Parcel::rows).sum();
                 if self.can_filter(count) {
@@ -137,7 +141,7 @@ impl Workplace {
         let mut sift = meeting.sift.map(|sift| sift && self.can_filter(likely(Right)));
         let mut keys = Vec::new();
         if sift[Right] && (meeting.weigh || (sift[Left] && known.is_none())) {
-            keys = pull(Right, range, Form::Keys).await?;
+            keys = pull(Right, range, Form::Keys { left_fraction }).await?;
             if !self.can_filter(keys.iter().map(|(_, keys)| keys.rows()).sum()) {
                 (sift[Right], keys) = (false, Vec::new());
             }

@@ -34,7 +34,10 @@ pub struct Pull {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Form {
     Rows,
-    Keys,
+    /// Each with its weight, which depends on how much has been read.
+    Keys {
+        left_fraction: f64,
+    },
     /// The rows that pass a filter, which is sent once. A sender that has lost it lets every row through.
     Passing(Topic, Option<Arc<KeyFilter>>),
 }
@@ -132,8 +135,9 @@ impl Workplace {
         let Some(&Label { side, .. }) = pull.labels.first() else { return Ok(Some(page)) };
         let desk = parcels.iter().map(Parcel::working_bytes).sum::<usize>() / 2;
         match &pull.form {
-            Form::Keys if !parcels.is_empty() => {
-                let keys = self.compute(desk, move |_, shuffle| shuffle.keys_alone(side, &parcels));
+            &Form::Keys { left_fraction } if !parcels.is_empty() => {
+                let keys =
+                    self.compute(desk, move |_, shuffle| shuffle.keys_alone(side, &parcels, left_fraction));
                 page.parcels = keys.await?.into_iter().map(|keys| (0, keys)).collect();
             }
             Form::Passing(topic, given) => {
@@ -148,7 +152,7 @@ impl Workplace {
                     page.parcels = places.into_iter().zip(passed).filter(|(_, it)| it.rows() > 0).collect();
                 }
             }
-            Form::Keys | Form::Rows => {}
+            Form::Keys { .. } | Form::Rows => {}
         }
         Ok(Some(page))
     }
