@@ -24,14 +24,33 @@ A probe waited for memory once for its key, and once for each column.
 
 The same table serves a hash lookup and a broadcast. A quote's cost and tariff take 6 bytes, where they took 28.
 
-RESULTS
+## The result
+
+400 million events, six workers, `--layout fixed`, on a host with a load of 50 to 300. These are the queries and the verdicts of the acceptance check, with three fixed draws of the literals.
+DuckDB was timed once, with 16 threads. Each figure is the median of three, after a cold asking. "Before" is `f8a2a62` as it stood before it was rebased, and "after" is `a8aba28` likewise, so
+what lies between includes faster sums too.
+
+| Layout | Mix, less CPU than DuckDB: to usable | To exact | Headline, core-seconds: DuckDB | Usable | Exact | Usable, cold |
+|---|---|---|---|---|---|---|
+| by own key, before | 19.8x | 1.22x | 37.7 | 1.65 | 30.5 | 12.4 |
+| by own key | 25.0x | 1.88x | 37.7 | 1.34 | 18.7 | 4.9 |
+| by business key, at `f3a5cec` | 20.6x | 2.20x | 37.7 | 1.45 | 15.4 | 7.0 |
+| undeclared | 25.9x | 1.86x | 37.7 | 1.26 | 19.7 | 5.6 |
+| by join key | 14.9x | 6.13x | 37.7 | 2.13 | 5.7 | 3.8 |
+
+A cold asking builds the index, and searches the events for the outliers' keys. A fifth of it went on joining up a whole partition only to take it apart by range,
+so partitions are now split as they are read.
+
+**The 200 analysts under faults failed by business key**, at `f3a5cec`: 2.7 queries a second, and nearly half timed out. The host had a load of 130 and ran out of memory, and each worker
+got about 0.55 of a core, where the mix needs 13 cores in all. So that run says nothing of the target. The intervals of the answers that came covered 96% or more. Asked one at a time on the same host,
+the headline took 0.7 s when calm, 2.2 s just after an owner was paused, 1.2 s after one was killed, and 2.0 s after it came back.
 
 ## Which shapes stay
 
 Each was asked to justify itself, by [the same query forced into each](../docs/joins.md#the-shapes-of-an-unaligned-join).
 
 - **The shuffle stays**, for sides with many rows for a key. `price_against_market` is usable in 3.0 core-seconds with it, and 4.8 by a partitioned
-  lookup, whose folded side must be read whole by every query. For a unique key it loses, and the planner takes it there only if the side is too large to index.
-- **Seeking keys in a copy is no longer a choice.** It loses to a partitioned lookup at every size. The code stays for one case: an index lookup whose key turns out to repeat.
+  lookup, whose folded side must be read whole by every query. For a unique key it loses by up to 20 times where the index can be kept, and wins by up to two where a filter prevents that. The planner takes it there only if the side is too large to index.
+- **Seeking keys in a copy is no longer a choice.** It takes more CPU than a partitioned lookup at every size, though it moves less. The code stays for one case: an index lookup whose key turns out to repeat.
 - **The index lookup stays**, though a perfect hash table is more general. It can be filled by tasks that are stopped half way, and inherited across a load, which
   [large dimensions needed](a-lookup-too-large-to-cache.md). Giving the perfect table those two would retire it, and is not done.
