@@ -29,3 +29,28 @@ answer's work, so the estimate would come after the answer could have. Not built
 | Reading | After a left join to groups that pass a `HAVING`, `COALESCE(total, 0)` took a group that had failed by luck for one with no rows. Such columns now have no interval. |
 | TPC-DS 9 | A counting subquery had no interval, and a CASE over it showed the wrong branch. |
 | The coverage table | Regressions were 10 to 28 times too wide. Summed about the middle of each column's ordinary values, they are 2 to 13 times. |
+
+## Measured
+
+With the changes up to 6904bb7, on four workers of a shared host at a load of 60 to 250, with one timed run of each query. DuckDB 1.5.5 has 32 threads.
+
+| Scale 10 | Equal | An interval before exact | Wanted | CPU to exact, over DuckDB's | Wanted | The worst query |
+|---|---|---|---|---|---|---|
+| TPC-H | 22 of 22 | 14 | 16 | 0.93 | 1 | 3.1 |
+| TPC-DS | 99 of 99 | 47 | 45 | 1.17 | 1.5 | 5.8 |
+
+- TPC-H misses its count. 2 and 20 list rows, and 17 is exact only. 10, 11, 15, 16 and 21 pick among groups of a few dozen rows at most, whose intervals are wider than their values.
+- A third of DuckDB's time in TPC-DS is query 22. Without it, the ratio is 1.74.
+- TPC-DS 67 was equal, but when asked again with `max_step` it was refused with `out_of_memory`, while the host was short of memory. It was not tried on a quiet one.
+- In TPC-H 3 and 18, and five of TPC-DS, the intervals are of groups that lie within one shard key. Those are certain once they are met, so they are the rows found so far.
+
+Coverage was measured at scale 1. With 100 seeds, the 15 queries of TPC-H that state an interval cover 93.0% (query 4, of 500 cells) to 100%, and the median one is 1.2 times as wide
+as needed. Of TPC-DS, 29 nested queries had 40 seeds at an earlier commit: the 22 whose rows can be told apart cover 94.5% to 100%, and the median one is 1.35 times as wide.
+Queries 5, 47 and 57, with small groups, are 7 to 10 times.
+
+## Not built
+
+- The exact-only path itself reads no projection. Only the aggregations in such a query do.
+- A filter on a calendar table prunes no segments of a sampled table. It does on the exact-only path.
+- A key of text is never known to have shown all its values, so a mean or the greatest mean over such groups seldom has an interval.
+- `MIN` and `MAX` for each shard key; `COUNT(DISTINCT)` by a shuffle; `EXISTS` under an OR; `UNION`, `INTERSECT` and `EXCEPT`; a focus on a nested query.
