@@ -47,6 +47,7 @@ const ROWS_WORTH_A_SECOND: u64 = 25_000_000;
 const CARRIED_WITHIN_SECONDS: (u64, u64) = (4, 60);
 /// A step that has failed is tried again with half the rows, since it must fit between two faults.
 const MOST_HALVINGS: u32 = 4;
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(60);
 /// Queries wait for a projection that is less than this share behind: a second for each so many of its rows, at most so long.
 const NEARLY_CURRENT: u64 = 16;
 const ROWS_WORTH_WAITING_A_SECOND: f64 = 100e6;
@@ -230,16 +231,14 @@ impl Coordinator {
                 if builds != is_being_built(projection, &snapshot) || Instant::now() < *next {
                     continue;
                 }
-                match self
-                    .take_step(&projection.name, (STEP_ROWS * workers) >> MOST_HALVINGS.min(*failed))
-                    .await
-                {
-                    Ok(()) => *failed = failed.saturating_sub(1).min(MOST_HALVINGS),
+                match self.take_step(&projection.name, (STEP_ROWS * workers) >> *failed).await {
+                    Ok(()) => *failed = failed.saturating_sub(1),
                     Err(error) if error.code == "conflict" => {}
                     Err(error) => {
                         tracing::warn!(projection.name, %error, "a refresh will be tried again");
-                        *failed += if error.code == NO_ROOM { 2 * MOST_HALVINGS } else { 1 };
-                        *next = Instant::now() + LOOK_EVERY * 2_u32.pow(10.min(*failed));
+                        *failed = (*failed + 1).min(MOST_HALVINGS);
+                        let backoff = LOOK_EVERY * 2_u32.pow(*failed);
+                        *next = Instant::now() + if error.code == NO_ROOM { WAIT_FOR_ROOM } else { backoff };
                     }
                 }
             }
