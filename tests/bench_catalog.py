@@ -101,6 +101,8 @@ def main() -> None:
                 subprocess.run([PHANTOMS, "events", options.segments, options.bytes, *catalog], check=True)
             print("With production's segments:" if is_large else "With one segment in each partition:")
             start(cluster)
+            # The witnesses have yet to be sent the checkpoint, and a load waits for that.
+            cluster.run("load", "events", small_load)
             measure(cluster, small_load)
 
 

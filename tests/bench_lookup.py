@@ -1,7 +1,8 @@
 """What it costs many workers to get a table that all of them look up: `bench_lookup.py ROWS CLUSTER_FLAGS...`.
 
 The table comes in 16 loads, as from that many machines. One join is timed to its exact answer: first with no worker
-having fetched anything, then warm, after a small load, after a compaction, and after every node has been stopped and started.
+having fetched anything, then warm, after a small load, after a compaction, after a
+growth that rewrites it all, and after every node has been stopped and started.
 """
 
 import sys
@@ -48,6 +49,10 @@ if __name__ == "__main__":
                 ask(cluster, "after a small load")
         print(f"{settled_segments(cluster)} segments")
         ask(cluster, "after a compaction")
+        cluster.run("grow", str(2 * cluster.status()["partitions"]))
+        while cluster.status()["segments_to_split"]:
+            time.sleep(1)
+        ask(cluster, "after every segment was split")
         cluster.manage("down")
         cluster.manage("up")
         ask(cluster, "after a restart")

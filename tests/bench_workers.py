@@ -1,5 +1,7 @@
 """The same data on few workers and on very many, all on this machine: `bench_workers.py EVENTS WORKERS...`.
 
+Partitions follow the data, so little of it leaves most of many workers idle. BALLPARK_PARTITIONS fixes their number.
+
 For each number of workers it prints what the headline costs until it is usable, checks five exact answers against
 the generator, cancels a full load, and watches the memory of all nodes. A missed target fails the run.
 """
@@ -68,6 +70,8 @@ def measure(events: str, workers: int) -> tuple[float, dict[str, bool]]:
             to_usable(cluster, WARM_UPS)
             cpu, seconds = to_usable(cluster, RUNS)
             print(f"{workers} workers: usable in {seconds:.2f} s ({cold:.2f} s cold) for {cpu:.2f} core-s", flush=True)
+            status = cluster.status()
+            print(f"  {status['partitions']} partitions, on {sum(it['segments'] > 0 for it in status['workers'])} workers")
             cluster.run("verify", "--events", events)
             busy, after = cancel(cluster)
             print(f"  exact answers are right; {busy:.1f} cores busy, and {after:.2f} from 2 s after a cancel", flush=True)
@@ -83,7 +87,7 @@ def measure(events: str, workers: int) -> tuple[float, dict[str, bool]]:
 if __name__ == "__main__":
     events, *sizes = sys.argv[1:]
     costs, verdicts = zip(*(measure(events, int(workers)) for workers in sizes))
-    print(f"CPU to usable grew {costs[-1] / costs[0]:.1f}x")
+    print(f"CPU to usable grew {costs[-1] / costs[0]:.2f}x")
     missed = {target for verdict in verdicts for target, is_met in verdict.items() if not is_met}
-    missed |= {"growth"} if costs[-1] >= 3 * costs[0] else set()
+    missed |= {"growth"} if costs[-1] > 1.5 * costs[0] else set()
     sys.exit(f"missed: {', '.join(sorted(missed))}" if missed else 0)

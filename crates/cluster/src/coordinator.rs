@@ -22,6 +22,8 @@ use crate::{exact, load, membership, projection, query, reachability, upkeep, wi
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
+/// For each segment, so that checkpoints take about a megabyte a second. etcd keeps old ones for some minutes.
+const CHECKPOINT_PAUSE: Duration = Duration::from_micros(1500);
 
 pub struct CoordinatorOptions {
     pub name: String,
@@ -209,7 +211,9 @@ impl Coordinator {
     /// so the others step in only for a leader that keeps restarting, and so never learns how old its history is.
     async fn bound_history(&self) {
         loop {
-            sleep(self.history / 8).await;
+            let segments: usize =
+                self.catalog.known().stored_tables().map(|table| table.segments.len()).sum();
+            sleep((CHECKPOINT_PAUSE * segments as u32).clamp(self.history / 8, self.history * 2 / 3)).await;
             let age = if self.upkeep.leads() { self.history } else { 2 * self.history };
             if let Err(error) = self.catalog.forget_older_than(age).await {
                 tracing::warn!(%error, "could not checkpoint the catalog");

@@ -32,6 +32,7 @@ pub struct Tail {
     /// The last entry's version, or 0.
     pub end: u64,
     /// Only for a reader that is behind it.
+    #[serde(with = "serde_bytes")]
     pub checkpoint: Option<Vec<u8>>,
     /// The next entries, in order, with their versions.
     pub entries: Vec<(u64, Vec<u8>)>,

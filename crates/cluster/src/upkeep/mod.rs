@@ -191,8 +191,7 @@ impl Coordinator {
             if is_certain { steward.sweep(grace, self.in_use()).await } else { Ok(()) }
         };
         let mirror = || async {
-            let snapshot = self.catalog.known();
-            if snapshot.workers.is_empty() { Ok(()) } else { self.witness(snapshot.version).await }
+            if self.catalog.known().workers.is_empty() { Ok(()) } else { self.tend_mirrors().await }
         };
         tokio::join!(
             repeat("mirroring", TICK, mirror),

@@ -10,6 +10,7 @@
 mod hearing;
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -215,6 +216,16 @@ impl Coordinator {
 
     /// Has the witnesses mirror the log as far as `version`. One that fails is replaced by the next host in line.
     pub(crate) async fn witness(&self, version: u64) -> Result<()> {
+        self.mirror(0..=version).await
+    }
+
+    /// The same for the whole log, and has them drop the entries that a checkpoint has replaced. That takes sending
+    /// the checkpoint, which is as large as the catalog, so it is upkeep's work and no load's.
+    pub(crate) async fn tend_mirrors(&self) -> Result<()> {
+        self.mirror(self.catalog.oldest()..=self.catalog.known().version).await
+    }
+
+    async fn mirror(&self, versions: RangeInclusive<u64>) -> Result<()> {
         let snapshot = self.catalog.known();
         let mut failures = HashMap::<&str, Error>::new();
         loop {
@@ -229,7 +240,8 @@ impl Coordinator {
                     cause.map_or(Error::transient("too_few_copies", message), |cause| cause.during(message))
                 );
             }
-            let outcomes = join_all(witnesses.iter().map(|worker| self.mirror_on(worker, version))).await;
+            let outcomes =
+                join_all(witnesses.iter().map(|worker| self.mirror_on(worker, versions.clone()))).await;
             if outcomes.iter().all(Result::is_ok) {
                 return Ok(());
             }
@@ -242,7 +254,8 @@ impl Coordinator {
         }
     }
 
-    async fn mirror_on(&self, worker: &Worker, version: u64) -> Result<()> {
+    async fn mirror_on(&self, worker: &Worker, versions: RangeInclusive<u64>) -> Result<()> {
+        let (checkpoint, version) = versions.into_inner();
         let start = (worker.name.clone(), worker.joined);
         let mut reach = self.witnesses.reaches.lock().get(&start).copied();
         loop {
@@ -250,7 +263,7 @@ impl Coordinator {
                 None => version - 1,
                 Some(Reach { end, .. }) if end < version => end,
                 // Only a checkpoint lets it drop the entries before.
-                Some(Reach { oldest, .. }) if oldest < self.catalog.oldest() => oldest,
+                Some(Reach { oldest, .. }) if oldest < checkpoint => oldest,
                 Some(_) => return Ok(()),
             };
             reach = match self.order(worker, self.catalog.excerpt(after).await?).await {
