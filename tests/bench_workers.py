@@ -60,7 +60,7 @@ def watch_memory(cluster: LocalCluster, done: threading.Event) -> int:
 
 def measure(events: str, workers: int) -> tuple[float, dict[str, bool]]:
     """The headline's core-seconds to usable, and whether each target is met."""
-    flags = f"--workers {workers} --hosts {min(workers, 100)} --copies 2"
+    flags = f"--workers {workers} --hosts {min(workers, 100)} --copies 2 --layout fixed"
     done = threading.Event()
     with LocalCluster(flags) as cluster, ThreadPoolExecutor(1) as watcher:
         peak = watcher.submit(watch_memory, cluster, done)
