@@ -36,7 +36,7 @@ pub use self::focus::{Extent, Focus, MOST_VALUES};
 pub use self::heavy::{HeavyKeys, OutlierKeys};
 pub use self::sizes::{Remembered, Sizer};
 pub use self::strata::{Strata, large_keys};
-use self::stretch::{Order, Piece, Unit, without};
+use self::stretch::{Order, Piece, Singles, Unit, without};
 
 /// A batch of blocks has about this many rows at most, which bounds the memory of its tally.
 const BATCH_ROWS: u64 = 256 << 10;
@@ -114,7 +114,7 @@ pub struct Sample {
     order: Order,
     /// That of its ranges of positions, if it is not that of its stretches.
     zoned: Option<Vec<u32>>,
-    /// For each of the driver's segments, the pieces of its short stretches, by the pair that they are read with.
+    /// For each of the driver's segments, its singles and its short stretches' pieces, by the pair that they are read with.
     pieces: Vec<Vec<Piece>>,
 }
 
@@ -132,19 +132,21 @@ impl Sample {
     /// Where there are zones, a large key is drawn in the one that it lies in. It would otherwise cost a request of its own.
     fn short_pieces(&self, share: &strata::Share, pairs: &Range<u32>) -> Result<Vec<Piece>> {
         let (width, mut zones, mut pieces) = (self.sampling.zone_pairs(), Vec::new(), Vec::new());
-        for first in
-            (0..self.sampling.pairs()).step_by(width as usize).filter(|_| !share.stretches.is_empty())
-        {
+        for first in (0..self.sampling.pairs()).step_by(width as usize).filter(|_| !share.away.is_empty()) {
             if let Some(positions) = self.zone_of(first) {
                 zones.push((share.segment.rows_of_slice(&positions)?, 2 * first..2 * (first + width)));
             }
         }
         zones.sort_unstable_by_key(|(rows, _)| (rows.start, rows.end));
-        for stretch in share.stretches.iter().filter(|stretch| self.order.is_short(stretch)) {
+        let (zoned, ranked): (Vec<_>, Vec<_>) =
+            share.singles.iter().partition(|it| !zones.is_empty() && !it.is_split);
+        ranked.into_iter().for_each(|singles| self.order.list_singles(singles, pairs, &mut pieces));
+        let short = share.stretches.iter().filter(|stretch| self.order.is_short(stretch)).cloned();
+        for stretch in short.chain(zoned.into_iter().flat_map(Singles::as_keys)) {
             let zone = zones.get(zones.partition_point(|(rows, _)| rows.end <= stretch.rows.start));
             match zone.filter(|_| stretch.unit == Unit::Key) {
-                Some((_, places)) => pieces.extend(self.order.draw_among(stretch, places, pairs)),
-                None => self.order.list(stretch, pairs, &mut pieces),
+                Some((_, places)) => pieces.extend(self.order.draw_among(&stretch, places, pairs)),
+                None => self.order.list(&stretch, pairs, &mut pieces),
             }
         }
         pieces.sort_unstable_by_key(|(_, draw)| draw.read_with());

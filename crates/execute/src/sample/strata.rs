@@ -25,7 +25,7 @@ use itertools::{Itertools, izip};
 
 use super::batch::Partners;
 use super::sizes::{Sizer, Sizes, combined, digest};
-use super::stretch::{Stretch, Unit, merged, mix};
+use super::stretch::{Singles, Stretch, Unit, merged, mix};
 use crate::lineage::{multiplying_inputs, needs_whole_keys};
 use crate::{Counts, Segments};
 
@@ -60,10 +60,18 @@ pub(super) struct Share {
 pub(super) struct Cut {
     /// Those with the most pieces first.
     pub stretches: Vec<Stretch>,
+    pub singles: Vec<Singles>,
     /// The rows of more than ordinary size, if there is an ordinary stretch to leave them out of.
     pub large: Vec<Range<u32>>,
     /// The rows of all stretches.
     pub away: Vec<Range<u32>>,
+}
+
+impl Cut {
+    fn bytes(&self) -> usize {
+        let singles: usize = self.singles.iter().map(|singles| size_of_val(&*singles.rows)).sum();
+        singles + size_of_val(&*self.stretches) + size_of_val(&*self.large) + size_of_val(&*self.away)
+    }
 }
 
 impl std::ops::Deref for Share {
@@ -339,10 +347,7 @@ impl Designer<'_> {
             }
             cuts.push(Arc::new(cutter.finish()));
         }
-        let bytes = cuts
-            .iter()
-            .map(|cut| size_of_val(&*cut.stretches) + size_of_val(&*cut.large) + size_of_val(&*cut.away))
-            .sum();
+        let bytes = cuts.iter().map(|cut| cut.bytes()).sum();
         Ok((Design { keeps_keys, block_rows: block_rows as u32, cuts, counts }, bytes))
     }
 
@@ -429,7 +434,7 @@ impl Cutter<'_> {
                 self.add(rows.clone(), *size, Unit::Row, self.salt(rows, *size));
             } else {
                 for row in rows.clone().map(|row| row..row + 1) {
-                    self.add(row.clone(), *size, Unit::Key, self.salt(&row, *size));
+                    self.add(row.clone(), *size, Unit::Lone, self.salt(&row, *size));
                 }
             }
         }
@@ -476,8 +481,9 @@ impl Cutter<'_> {
             merged(stretches.iter().filter(is_wanted).map(|it| it.rows.clone())).as_slice().to_vec()
         };
         let (large, away) = (rows_of(&|it| has_ordinary && it.class != Class::ORDINARY), rows_of(&|_| true));
+        let singles = Singles::take_from(&mut stretches);
         stretches.sort_by_key(|stretch| std::cmp::Reverse(stretch.cut_rows()));
         stretches.shrink_to_fit();
-        Cut { stretches, large, away }
+        Cut { stretches, singles, large, away }
     }
 }

@@ -21,13 +21,61 @@ pub struct Stretch {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Unit {
-    /// It is one key's rows in this segment, or a row that is a key by itself. They stay together.
+    /// It is one key's rows in this segment. They stay together.
     Key,
+    /// It is a row that is a key by itself.
+    Lone,
     /// It is cut into blocks.
     Block,
     /// Its rows were shuffled when they were loaded. Any piece is then a random sample of single rows, so once it
     /// has strata enough, its pieces may be longer than a block.
     Row,
+}
+
+impl Unit {
+    fn is_split(self) -> bool {
+        matches!(self, Self::Block | Self::Row)
+    }
+}
+
+/// The large rows of one class that are each a unit. There may be one for every few hundred rows of a table, so a round
+/// must find those that it reads without looking at the rest.
+pub struct Singles {
+    pub rows: Box<[u32]>,
+    class: Class,
+    pub is_split: bool,
+    salt: u64,
+}
+
+impl Singles {
+    /// For drawing each by itself.
+    pub fn as_keys(&self) -> impl Iterator<Item = Stretch> {
+        let &Self { class, salt, .. } = self;
+        self.rows.iter().map(move |&row| Stretch {
+            rows: row..row + 1,
+            class,
+            unit: Unit::Key,
+            salt: mix(salt ^ u64::from(row)),
+        })
+    }
+
+    pub fn take_from(stretches: &mut Vec<Stretch>) -> Vec<Self> {
+        let is_single =
+            |it: &mut Stretch| it.rows.len() == 1 && it.class != Class::ORDINARY && it.unit != Unit::Key;
+        let mut singles = Vec::from_iter(stretches.extract_if(.., is_single));
+        let kind = |it: &Stretch| (it.class, it.unit.is_split());
+        singles.sort_by_key(kind);
+        let of = |alike: &[Stretch]| {
+            let (class, is_split) = kind(&alike[0]);
+            Self {
+                rows: alike.iter().map(|it| it.rows.start).collect(),
+                class,
+                is_split,
+                salt: alike[0].salt,
+            }
+        };
+        singles.chunk_by(|a, b| kind(a) == kind(b)).map(of).collect()
+    }
 }
 
 impl Stretch {
@@ -70,23 +118,50 @@ impl Order {
     /// Appends the pieces of a stretch that are read with these pairs, in order.
     pub fn list(&self, stretch: &Stretch, pairs: &Range<u32>, out: &mut Vec<Piece>) {
         let &Stretch { ref rows, class, unit, salt } = stretch;
-        let (grain, places) = (self.grain(), class.places(pairs, self.grain()));
         let pieces = self.pieces(stretch);
         // Rounded up, in 32 bits after the point, so that the last piece ends with the stretch.
         let length = ((rows.len() as u64) << 32).div_ceil(pieces.into());
         let edge = |piece: u32| rows.start + ((length * u64::from(piece)) >> 32) as u32;
+        self.each_due((pieces, self.grain()), (class, salt), pairs, |piece, stratum, place| {
+            out.push((edge(piece)..edge(piece + 1), Draw::new(class, stratum, place, unit.is_split())));
+        });
+    }
+
+    /// The same for single rows. Their strata are left three quarters empty. In a full one every row would be set against
+    /// another, and a few pairs that happen to agree would show no variance.
+    pub fn list_singles(&self, singles: &Singles, pairs: &Range<u32>, out: &mut Vec<Piece>) {
+        let &Singles { ref rows, class, is_split, salt } = singles;
+        self.each_due(
+            (rows.len() as u32, (self.grain() / 4).max(1)),
+            (class, salt),
+            pairs,
+            |at, stratum, place| {
+                let row = rows[at as usize];
+                out.push((row..row + 1, Draw::new(class, stratum, place, is_split)));
+            },
+        );
+    }
+
+    /// Of so many pieces, with so many in each stratum: the number, the stratum and the place of each that is read with
+    /// these pairs, in order.
+    #[inline]
+    fn each_due(
+        &self,
+        (pieces, width): (u32, u32),
+        (class, salt): (Class, u64),
+        pairs: &Range<u32>,
+        mut each: impl FnMut(u32, u32, u32),
+    ) {
+        let (grain, places) = (self.grain(), class.places(pairs, self.grain()));
         let (salt, mut due) = (mix(self.seed ^ salt), Vec::new());
-        for stratum in 0..pieces.div_ceil(grain) {
+        for stratum in 0..pieces.div_ceil(width) {
             let (first, mask) =
-                (stratum * grain, mix(salt.wrapping_add(stratum.into())) as u32 & (grain - 1));
+                (stratum * width, mix(salt.wrapping_add(stratum.into())) as u32 & (grain - 1));
             let (count, place_of) =
-                (grain.min(pieces - first), |slice: u32| self.places[(slice ^ mask) as usize]);
+                (width.min(pieces - first), |slice: u32| self.places[(slice ^ mask) as usize]);
             // One key may hold most of a group's variance, which then rests on as many squares as it has strata.
             let number = (salt >> 32) as u32 % Draw::STRATA + stratum;
-            let mut add = |slice: u32| {
-                let draw = Draw::new(class, number, place_of(slice), unit != Unit::Key);
-                out.push((edge(first + slice)..edge(first + slice + 1), draw));
-            };
+            let mut add = |slice: u32| each(first + slice, number, place_of(slice));
             if count <= places.len() as u32 {
                 (0..count).filter(|&slice| places.contains(&place_of(slice))).for_each(add);
                 continue;
@@ -185,6 +260,26 @@ mod tests {
             read.for_each(|row| times[row as usize] += 0.01);
             assert!(times.iter().all(|times: &f64| (times - chance).abs() < 1.2), "{size}, {len}: {times:?}");
         }
+    }
+
+    #[test]
+    fn so_has_each_single_row_and_none_is_read_twice() {
+        let single = |row: u32| Stretch {
+            rows: 3 * row..3 * row + 1,
+            class: Class::of(2.0),
+            unit: Unit::Lone,
+            salt: row.into(),
+        };
+        let singles = Singles::take_from(&mut (0..70).map(single).collect());
+        let mut times = [0.0; 70];
+        for seed in 0..3200 {
+            let (order, mut read) = (Order::new(Sampling::choose(seed, 1, 0, Some(0.04)), 0, 4), Vec::new());
+            order.list_singles(&singles[0], &(0..3), &mut read);
+            read.iter().for_each(|(rows, _)| times[rows.start as usize / 3] += 0.01);
+            order.list_singles(&singles[0], &(3..32), &mut read);
+            assert!(read.len() == 70 && merged(read.into_iter().map(|(rows, _)| rows)).len() == 70);
+        }
+        assert!(times.iter().all(|times: &f64| (times - 6.0).abs() < 1.0), "{times:?}");
     }
 
     proptest! {
