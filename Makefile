@@ -17,7 +17,7 @@ FUZZ_SECONDS ?= 3600
 
 .PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-faults
 .PHONY: test-superset test-monitoring bare-machine bare-wheel
-.PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-segments bench-trickle bench-workers fuzz
+.PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-rows bench-segments bench-trickle bench-workers fuzz
 
 build:
 	@scripts/install-tools build
@@ -113,6 +113,10 @@ bench-load: build tools
 
 bench-lookup: build tools
 	.tools/venv/bin/python tests/bench_lookup.py 5e6 --workers 64 --hosts 4 --partitions 512
+
+# Needs 20 GB of memory if TMPDIR is /dev/shm.
+bench-rows: build tools
+	.tools/venv/bin/python tests/bench_rows.py 1e8 1e9
 
 # Needs root, and 20 GB of memory.
 bench-segments: build tools
