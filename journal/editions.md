@@ -32,3 +32,11 @@ after a load. So is a witness, after any change.
 
 Three bugs were planted to try the test. It caught a directory that inherits from a later edition. It missed one that ignores repeated keys, since no
 order joined the one key that repeated; now 200 do, and it is caught. A copy to the wrong places did no harm: the count of keys came out wrong, and the table was sought.
+
+## Fetching ahead
+
+An index outlived a compaction, but every worker still fetched the new segments, in the middle of a query. Going on reading the old ones would not do: a row's size depends on its segment's
+list of outliers, so two copies of a partition that read different segments would draw different rows. So workers tell upkeep which tables they look up, and fetch a compaction's segments before it commits (`d1b56ca`).
+
+With `tests/bench_lookup.py 5e6 --workers 16 --hosts 16 --copies 2 --partitions 32 --layout fixed`, the join took 4.3 core-s cold, 0.4 warm, and 0.5 just after every segment of both tables had been rewritten.
+A worker that takes over 30 s is not waited for, and one that began to look the table up since the last survey is not told.

@@ -20,10 +20,11 @@ already fold them into partitions. So growing is one entry in the log, which cha
   dealt afresh. Had they all inherited, two workers would share as many partitions as the growth is large, and one's loss would fall on the other alone.
 - **The old holders keep reading until little is left to split.** A segment is fetched whole, so one that spans 16 partitions counts in full when a partition's
   holders are ranked. Otherwise, half way through, each of 16 new homes would fetch half of the old partition in the middle of a query.
-- **It is asked for, and not automatic**, since it cannot be undone and rewrites every table. `status` suggests it once some workers have no partition.
+- **It happens [as the data grows](partitions-follow-the-data.md), or when an admin asks.** Workers that join do not bring it about, since it cannot be undone and rewrites every table.
 
 **What it costs.** Each part's builder fetches the segments that it splits, so growing 16 times moves each byte 16 times, and once more for each copy. Until a
 partition is wholly split its segments have not counted each other's keys, so queries do that, as they do after loads that ran at once.
 
 **How it is checked.** The simulation of loads and upkeep runs its 2,000 schedules again with a growth at some step of the storm. `tests/cluster/growing.rs`
 goes from 2 workers and 2 partitions to 6 and 32, and checks every shape of join against DuckDB on the way, with nodes killed, and coverage before any split.
+The placement of 4 workers that become 400 is tested, but no cluster has really grown so far.
