@@ -15,7 +15,17 @@ By arithmetic, production's checkpoint would have been near 3 GB: more than etcd
 
 `make bench-catalog`: 400 workers and 1,024 partitions on one very busy host, and etcd. The newest segments are real, and the rest are only listed. Milliseconds of the coordinator, one run each.
 
-RESULTS
+| | 1,024 segments | 400,000 | The same two at `f48cbe4` |
+|---|---|---|---|
+| A first answer, with a new literal | 27 | 40 | 40, 48 |
+| A resume | 28 | 44 | 37, 43 |
+| A small load | 12 | 92 | 21, 1,141 |
+| Both a small load and a first answer | 49 | 114 | 80, 102 |
+| From its start until it serves | 0.8 s | **4.8 s** | 0.7 s, 4.6 s |
+| Its memory | 87 MiB | 1,049 MiB | 89, 2,022 |
+
+The last column is from before checkpoints were left to upkeep, and before the benchmark made one load first. The 92 ms probably still include upkeep's sending of one, which is not done on its own thread: with the
+embedded catalog a small load took 9 and 13 ms, and a start 3.5 s. In a third run, with five times as many runnable threads as cores, a start took **more than 5 s**. So that aim is met with nothing to spare.
 
 **What this does not show.** The queries rule the listed segments out, so no worker opens 400 segments of a partition. Upkeep takes them for lost, so its cost on a sound cluster of this size is not measured.
 

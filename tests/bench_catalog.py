@@ -73,8 +73,10 @@ def stop(cluster: LocalCluster) -> None:
 
 
 def start(cluster: LocalCluster) -> None:
-    began = time.monotonic()
+    began, starts = time.monotonic(), cluster.log(coordinator(cluster)).count('"ready"')
     cluster.manage("start", coordinator(cluster)["name"])
+    while cluster.log(coordinator(cluster)).count('"ready"') == starts:
+        time.sleep(0.05)
     seconds, cpu = time.monotonic() - began, coordinators_cpu(cluster)[0]
     print(f"  a coordinator serves after {seconds:.1f} s, and {cpu:.1f} core-s", flush=True)
 
