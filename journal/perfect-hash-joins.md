@@ -45,6 +45,10 @@ so partitions are now split as they are read.
 got about 0.55 of a core, where the mix needs 13 cores in all. So that run says nothing of the target. The intervals of the answers that came covered 96% or more. Asked one at a time on the same host,
 the headline took 0.7 s when calm, 2.2 s just after an owner was paused, 1.2 s after one was killed, and 2.0 s after it came back.
 
+**They failed by own key too**, with the later build: a p99 of 48 s, at 5.1 queries a second. Every exact answer was right, and the intervals covered 95.9% or more. The waits followed the host's load:
+the p99 was 0.9 s in the first minute, at a load of 40, a minute at 150, and 8 s at 70. Six headline queries failed for want of memory, with nodes held to 8,000 MiB on a crowded host. About
+fifteen attempts were made on the exact-only path by queries that had been refused memory, which costs far more just when there is least to spare. The target is unmet until it is run on a quiet host.
+
 ## Which shapes stay
 
 Each was asked to justify itself, by [the same query forced into each](../docs/joins.md#the-shapes-of-an-unaligned-join).
