@@ -52,3 +52,9 @@ a meeting while their partition waits, and did not get to show it.
   since the fetch falls on the slow holders. The scenario `every_copy_slow` would then need another way to keep every copy slow. Three copies do as well, for half as much disk again.
 - **Another copy for a task that finds its worker out of memory.** The error counts as the user's, so one crowded owner failed queries that needed little.
 - **Owners that grow with the cluster.** There are 64 at most.
+
+## A false premise in that bound
+
+A reviewer found that it took a row's size from its *unit's* class. But a key's class is its rows' sizes over the usual number of rows, so an outlier in a short shard key may be 64 times its class.
+The overcounting had hidden that. In a model of the rule, with keys of 16 rows and 200 outliers on one join key, coverage fell from 100% to 32%.
+Multiplying by the usual number would have given the gain back. So on a shuffle's left side, a key is now classed by its largest row too. The coverage table has the case.

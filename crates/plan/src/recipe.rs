@@ -68,6 +68,8 @@ pub struct Units {
     pub are_rows: bool,
     /// A group may be taken to lie within one key, so that key's rows in small loads are drawn with its others.
     pub span_loads: bool,
+    /// A row's class is taken to bound that row's own size, so a key's class is at least that of its largest row.
+    pub bound_each_row: bool,
 }
 
 /// A lookup that knows which of its keys outweigh the rest.

@@ -363,12 +363,13 @@ impl Designer<'_> {
     /// those with a large row can.
     fn heavy_keys(
         &self,
-        (_, segments): &Table,
+        (input, segments): &Table,
         sizes: &[Sizes],
         long: BTreeSet<Position>,
         usual: u64,
     ) -> Result<BTreeMap<Position, f32>> {
         let mut weights: BTreeMap<Position, f64> = long.into_iter().map(|key| (key, 0.0)).collect();
+        let mut largest_rows = BTreeMap::new();
         for ((segment, _), sizes) in segments.iter().zip(sizes) {
             let mut rows = Rows::new();
             rows.push_labelled(
@@ -376,9 +377,14 @@ impl Designer<'_> {
                 &Vec::from_iter(sizes.iter().map(|(rows, size)| (rows.clone(), size.to_bits()))),
             );
             let each = rows.positions()?.into_iter().zip(rows.labels());
-            for (key, rows) in &each.chunk_by(|&(key, _)| key) {
-                *weights.entry(key).or_default() +=
-                    rows.map(|(_, size)| f64::from(f32::from_bits(size)) - 1.0).sum::<f64>();
+            for (key, size) in each.map(|(key, size)| (key, f32::from_bits(size))) {
+                *weights.entry(key).or_default() += f64::from(size) - 1.0;
+                if self.units.bound_each_row && *input == self.driver.0 {
+                    largest_rows
+                        .entry(key)
+                        .and_modify(|most: &mut f32| *most = most.max(size))
+                        .or_insert(size);
+                }
             }
         }
         let keys = weights.keys().copied().collect_vec();
@@ -390,6 +396,7 @@ impl Designer<'_> {
                 .for_each(|(weight, rows)| *weight += rows.len() as f64);
         }
         let sizes = weights.into_iter().map(|(key, weight)| (key, (weight / usual.max(1) as f64) as f32));
+        let sizes = sizes.map(|(key, size)| (key, largest_rows.get(&key).map_or(size, |row| size.max(*row))));
         Ok(sizes.filter(|&(_, size)| size > 1.0).collect())
     }
 

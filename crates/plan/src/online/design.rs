@@ -133,6 +133,8 @@ impl Design {
         }
         // Two tables may have the same shard keys. Slices of those would each meet only one slice of the other.
         shuffled.into_iter().for_each(|right| sizings[right.driver()].units.most_key_rows = 0);
+        // A join key's weight is known only from the classes of the rows that come to its owner.
+        sizings[recipe.rows.driver()].units.bound_each_row = shuffled.is_some();
         recipe.sizings = sizings;
         Ok(())
     }
@@ -156,6 +158,7 @@ fn units(facts: &Facts, step: &Step, groups_are_keys: bool, partitions: u32) -> 
         block_rows: (rows / ROWS_PER_BLOCK_ROW).clamp(*BLOCK_ROWS.start(), *BLOCK_ROWS.end()),
         are_groups: groups_are_keys && facts.table.shard_key.is_some_and(is_small),
         are_rows: facts.table.shard_key.is_none(),
+        bound_each_row: false,
         span_loads: false,
     }
 }

@@ -342,6 +342,9 @@ SELECT t.g % 4 AS kind, AVG(t.toll) AS "Pareto mean" FROM trips t JOIN bids b ON
 -- Shuffled join, a hub among right rows that are deferred: shuffled
 SELECT t.g % 4 AS kind, COUNT(*) AS count, SUM(b.cost) AS total FROM trips t LEFT JOIN bids b ON b.depot = t.depot WHERE t.id % 20 = 0 GROUP BY t.g % 4
 
+-- Shuffled join, outliers in short shard keys that share a join key with few partners: shuffled; cluster --partitions 1
+SELECT SUM(c.amount) AS total FROM convoys c JOIN bids b ON CASE WHEN b.id < 8 THEN -1 ELSE b.parcel END = c.parcel
+
 -- Shuffled join, extremes that only an expression makes: shuffled
 SELECT AVG(s.bell / NULLIF(s.hours, 0) * b.cost) AS quotient, AVG(EXP(s.growth) * b.cost) AS "EXP", SUM(s.price * s.quantity) AS product,
   AVG(CASE WHEN s.u < 0.0001 THEN 2000 ELSE 1 END * s.bell) AS "rare CASE" FROM spiky s JOIN bids b ON b.lane = s.lane AND b.parcel % 50 = s.g

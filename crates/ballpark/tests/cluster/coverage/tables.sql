@@ -245,6 +245,10 @@ SELECT i AS id, pick(i, 11, 1000) AS lane, pick(i, 11, 1000) // 2 AS region, exp
   IF(i % 1000 = 1, -1, pick(i, 14, 300000)) AS depot
 FROM range(310000) r(i)
 
+-- convoys --shard-key id
+SELECT IF(i < 200, -1 - i, i // 16) AS id, IF(i < 200, -1, pick(i, 1, 30000000)) AS parcel, IF(i < 200, 1024, 1) * (1 + uniform(i, 2)) AS amount
+FROM range(1200000) r(i)
+
 -- terms --shard-key id
 SELECT i AS id, DATE '2026-01-01' + pick(i, 1, 300) AS sent, 30 + pick(i, 2, 30) AS days, sent + pick(i, 3, 120) AS paid FROM range(400000) r(i)
 
