@@ -4,6 +4,7 @@ The cluster is filled with queries whose every task is long, so that work left r
 that stopped. All are then cancelled in one way, and the kernel says what each node used from two seconds on.
 """
 
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -42,6 +43,8 @@ WAYS = {
 }
 WINDOW = 1
 AFTERMATH_SECONDS, GLANCE = 10, 0.4
+# The contract has a build begin within 10 s of the fifth asking.
+ASKINGS, BUILD_BEGINS = 6, 12
 
 
 def run(scene: Scene) -> None:
@@ -63,14 +66,15 @@ def run(scene: Scene) -> None:
             cluster.start(cluster.names("worker"))
 
 
-def aftermath(scene: Scene) -> None:
+def aftermath(scene: Scene, layout: str) -> None:
     """A worker that has stopped must stay so. All the analysts' queries are cancelled, with two workers cut off."""
-    # The cluster would otherwise build projections for those queries, which from outside looks like their own work.
-    cluster = scene.start("--workers 7 --coordinators 2 --worker-flag=--threads=2 --layout fixed")
+    cluster = scene.start(f"--workers 7 --coordinators 2 --worker-flag=--threads=2 --layout {layout}")
     for name in cluster.names():
         cluster.equip(name)
     client, faults = Client(cluster, scene.record), Faults(cluster, scene.record, scene.dice)
     prepare(client, Data(scene.seed, []))
+    if layout == "auto":
+        _have_projections_built(client)
     workers = cluster.names("worker")
     for _ in range(4):
         queries = [ask(client, plan) for plan in SQL for _ in range(50)]
@@ -88,6 +92,28 @@ def aftermath(scene: Scene) -> None:
                     glances[round(after, 1)] = _cores(cluster, GLANCE)
         peaks = {name: max((cores[name], after) for after, cores in glances.items()) for name in workers}
         scene.record("aftermath_measured", peaks={name: dict(zip(("cores", "after"), it)) for name, it in peaks.items()})
+
+
+def _have_projections_built(client: Client) -> None:
+    """From outside, a build that the cancelled queries set off would look like their own work."""
+    for plan in SQL:
+        queries = [ask(client, plan) for _ in range(ASKINGS)]
+        with ThreadPoolExecutor(len(queries)) as pool:
+            for query in queries:
+                pool.submit(query.run)
+            time.sleep(3)
+            for query in queries:
+                query.hang_up()
+    time.sleep(BUILD_BEGINS)
+
+    def are_built() -> bool:
+        _, reply = client.call("coordinator-0", "POST", "/v1/query", json.dumps({"sql": "SHOW PROJECTIONS"}))
+        states = [row[1] for row in json.loads(reply.splitlines()[-1])["rows"]]
+        return bool(states) and not any(state.startswith("building") for state in states)
+
+    assert wait_for(are_built, 120), "no projection was built"
+    time.sleep(BUILD_BEGINS)
+    assert wait_for(are_built, 120), "a second build did not end"
 
 
 def prepare(client: Client, data: Data) -> None:

@@ -61,7 +61,8 @@ SCENARIOS = {
     "corrections": corrections.run,
     "projections": projections.run,
     "cancels": cancels.run,
-    "after_cancels": cancels.aftermath,
+    "after_cancels": partial(cancels.aftermath, layout="auto"),
+    "after_cancels_fixed": partial(cancels.aftermath, layout="fixed"),
     "overload": partial(overload.run, layout="auto"),
     "overload_fixed": partial(overload.run, layout="fixed"),
     "brief": storm.brief,
@@ -69,7 +70,7 @@ SCENARIOS = {
 FULL = [name for name in SCENARIOS if name != "brief"]
 SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "cancels"]
 # These use every core, or measure what their cores can do.
-ALONE = ("cancels", "after_cancels", "overload", "overload_fixed")
+ALONE = ("cancels", "after_cancels", "after_cancels_fixed", "overload", "overload_fixed")
 # A scenario is ended after so long, and so many times `--hold`.
 LIMIT_SECONDS, HOLDS = 900, 130
 
