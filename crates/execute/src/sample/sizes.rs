@@ -187,6 +187,8 @@ impl Sizer<'_> {
         let unlisted =
             found.iter().map(|&(_, excess)| excess).sorted_by(|a, b| b.total_cmp(a)).nth(most).unwrap_or(0.0);
         found.retain(|&(_, excess)| excess > unlisted);
+        // It is remembered, and may have had room for most of the segment's rows.
+        found.shrink_to_fit();
         for (_, size) in &mut found {
             *size = Class::of((heavy.usual + *size) / (heavy.usual + unlisted)).size() as f32;
         }
