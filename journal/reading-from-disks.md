@@ -49,3 +49,11 @@ rows. Processor time was 0.75x to 1.4x, on figures of 0.02 to 0.25 s that are re
 
 Warm, at 40 million events, to 3% and then to exact, the seven queries took 0.83x to 1.06x the processor time of `e42ad0b` on the tables, and 0.79x to 1.18x on projections (medians of five). The ratios above 1 are
 differences of 0.01 to 0.03 s. Other changes lie between the two commits, some of which made sums faster, so this does not isolate the cost of asking what is resident.
+
+## Wrong exact answers
+
+On separate machines 5 of 20 exact answers disagreed with the truth, the one that was shown by 1.5 parts in a million. A query chose where it joined the scan only as it left the panel, which was sound
+until large rows were drawn in the zones that they lie in. Those are read sooner, so the first round had already read some from beyond the panel, in an order that then changed. Some were counted twice, and others never.
+The test of shared reads began all its queries at once, so none found a scan to join. The order is now fixed before the first round, and a test has queries arrive in mid-scan: 24 of its 32 answers were wrong before, and none after.
+
+The same runs found that a search for heavy keys kept the room of every row that it had dropped (`b81041c`).

@@ -2,8 +2,8 @@
 //!
 //! Queries with independent orders read different rows, so each finds little of its sample in memory. Here a partition's
 //! slices form 16 *zones*. One zone, the *panel*, is read first by every query, and is drawn afresh every half minute,
-//! at another moment in each partition. A query that needs more then joins a circular scan of the zones, wherever that
-//! has got to. When the scan comes to its panel, it reads in its place the one zone that it would otherwise leave out:
+//! at another moment in each partition. A query that needs more then joins a circular scan of the zones, where that
+//! was as it began. When the scan comes to its panel, it reads in its place the one zone that it would otherwise leave out:
 //!
 //! ```text
 //! the scan, of 6 zones        4 0 5 1 3 2
@@ -28,7 +28,7 @@ const SCAN_SECONDS: u64 = 240;
 pub struct Rotation {
     /// When the query began, by any clock that its neighbours agree on. A wrong one costs only time.
     pub second: u64,
-    /// The stop at which it joins the scan. Until it has read the panel, that makes no difference.
+    /// The stop at which it joins the scan. It must not change once anything has been read.
     pub first_stop: u32,
 }
 

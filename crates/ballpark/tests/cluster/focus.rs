@@ -120,6 +120,26 @@ fn queries_that_share_their_reads_end_exact_and_are_resumed_where_they_were() ->
     Ok(())
 }
 
+/// Each begins while others are at any stop, and its first round, which is smaller than the panel, reads outliers from beyond it.
+#[test]
+fn queries_that_join_a_shared_scan_count_each_outlier_once() -> Result<()> {
+    let harness =
+        Harness::start("--workers 2 --partitions 16 --layout fixed --coordinator-flag=--share-reads=true")?;
+    let values = "SELECT (hash(i) % 100 * CASE WHEN i % 997 = 0 THEN 5 ELSE 1 END)::BIGINT AS v FROM range(3000000) r(i)";
+    harness.load("facts", values, "")?;
+    let (sql, client) = ("SELECT SUM(v), COUNT(*) FROM facts", harness.client());
+    let ask = || {
+        (0..8)
+            .map(|_| client.query(json!({"sql": sql, "max_step": 0.03}))?.finish())
+            .collect::<Result<Vec<_>>>()
+    };
+    let answers = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(ask)).map(|it| it.join().expect("a client panicked"))
+    });
+    let question = harness.question("shared", sql)?;
+    answers.into_iter().try_for_each(|answers| answers?.iter().try_for_each(|it| question.must_be_exact(it)))
+}
+
 /// The inner join is focused while its right side is still a sample.
 #[test]
 fn a_shuffled_join_is_focused_too() -> Result<()> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
+use ballpark_estimate::Rotation;
 use ballpark_execute::{Contender, Extent, Stop, Totals};
 use ballpark_plan::{Answer, OnlinePlan, Source};
 use ballpark_storage::PartitionId;
@@ -56,9 +57,15 @@ impl<'a> Online<'a> {
         let rows: Vec<u64> = plan.segments.iter().map(|segments| segments.rows()).collect();
         let bookmark = run.publisher.bookmark();
         let target = run.request.until.unwrap_or(USABLE);
+        let (id, driver) = (Uuid::new_v4(), &plan.recipe.inputs[plan.recipe.rows.driver()]);
+        let rider = run.coordinator.queries.scans.rider(id, &driver.table);
+        // Even the first round reads large rows beyond the panel, so the whole order is fixed before it.
+        let busiest = rider.busiest_stop().filter(|_| bookmark.route.is_empty());
+        let rotation =
+            bookmark.rotation.map(|it| Rotation { first_stop: busiest.unwrap_or(it.first_stop), ..it });
         let question = Question {
             seed: bookmark.seed,
-            rotation: bookmark.rotation,
+            rotation,
             partitions: run.snapshot.partitions,
             driver_rows: rows[plan.recipe.rows.driver()],
             sampled_rows: plan.recipe.rows.aligned_inputs().into_iter().map(|input| rows[input]).sum(),
@@ -68,10 +75,9 @@ impl<'a> Online<'a> {
             is_shuffled: plan.recipe.shuffled().is_some(),
             has_second_pass: plan.second_pass.is_some(),
         };
-        let (id, driver) = (Uuid::new_v4(), &plan.recipe.inputs[plan.recipe.rows.driver()]);
         Ok(Self {
             id,
-            rider: run.coordinator.queries.scans.rider(id, &driver.table),
+            rider,
             rounds: Rounds::new(question, bookmark.grain, bookmark.route.clone()),
             harvest: Harvest::new(&run.coordinator.queries.dispatcher, &plan.recipe)?,
             supplies: Arc::default(),
@@ -193,7 +199,7 @@ impl<'a> Online<'a> {
 
     /// Has the workers read a round from each extent to the next.
     async fn read_stage(&mut self, path: Vec<Extent>) -> Result<Effort> {
-        let stop = self.rounds.stop_of(&path[path.len() - 1], self.rider.busiest_stop());
+        let stop = self.rounds.stop_of(&path[path.len() - 1]);
         if let Some(stop) = stop.filter(|_| self.rounds.is_scanning()) {
             self.rider.come_to(stop, self.priority == Priority::Background).await;
         }

@@ -195,7 +195,7 @@ impl Publisher {
         true
     }
 
-    /// For whoever resumes from the next update, since a query finds out on its way where it joins a scan.
+    /// For whoever resumes from the next update, since where a query joins a scan is known only once it is planned.
     pub fn note_rotation(&mut self, rotation: Option<Rotation>) {
         self.bookmark.rotation = rotation;
     }

@@ -93,8 +93,6 @@ pub(super) struct Rounds {
     is_estimated: bool,
     /// Short of this, an estimate would be worse than one from before it began again.
     floor: Extent,
-    /// Whether it has named a round beyond the panel of its rotation, which fixes where it joins the scan.
-    has_left_panel: bool,
 }
 
 impl Question {
@@ -121,7 +119,6 @@ impl Rounds {
             costs: Costs::new(question.driver_rows, question.sampled_rows),
             at_hand: 0,
             is_estimated: true,
-            has_left_panel: replayed.furthest() > sampling.zone_pairs(),
             floor,
             question,
             sampling,
@@ -196,14 +193,9 @@ impl Rounds {
     }
 
     /// For a stage that is about to be read, the stop of the shared scan that it ends at, unless it stays in the panel.
-    /// The first that does not joins the scan at its `busiest` stop.
-    pub fn stop_of(&mut self, end: &Extent, busiest: Option<u32>) -> Option<u32> {
+    pub fn stop_of(&self, end: &Extent) -> Option<u32> {
         let zone = end.furthest().saturating_sub(1) / self.sampling.zone_pairs();
-        let rotation = self.sampling.rotation.as_mut().filter(|_| zone > 0)?;
-        if !std::mem::replace(&mut self.has_left_panel, true) {
-            rotation.first_stop = busiest.unwrap_or(rotation.first_stop);
-        }
-        Some(rotation.stop(zone))
+        self.sampling.rotation.filter(|_| zone > 0).map(|rotation| rotation.stop(zone))
     }
 
     /// Whether it is bound for the exact answer, either in the background or because nothing less will be usable.

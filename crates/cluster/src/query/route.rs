@@ -28,11 +28,6 @@ impl Route {
         self.0.last().map_or(0, |leg| leg.pairs)
     }
 
-    /// That any value has reached.
-    pub fn furthest(&self) -> u32 {
-        self.0.iter().map(Extent::furthest).max().unwrap_or(0)
-    }
-
     /// How many values its legs name, which is most of a token's size.
     pub fn values(&self) -> usize {
         self.0.iter().map(|leg| leg.ahead.len()).sum()
