@@ -34,7 +34,7 @@ class Trial:
             first = self.first_key(table, self.loads_left)
             layout = f"--shard-key={key}", f"--time-column={moment}"
             cluster.run("load", table, self.files / table, *layout, f"--where={key} < {first}")
-            cluster.duckdb.execute(f"CREATE TABLE {table} AS FROM '{self.files / table}/*' WHERE {key} >= {first}")
+            cluster.duckdb.execute(f"CREATE TABLE {table} AS FROM '{self.files / table}/*.parquet' WHERE {key} >= {first}")
 
     def first_key(self, table: str, loads_left: int) -> int:
         return int(self.events * GROWING[table][2] * (1 - loads_left * SHARE_OF_A_LOAD))
