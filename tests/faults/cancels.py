@@ -47,13 +47,15 @@ AFTERMATH_SECONDS, GLANCE = 10, 0.4
 ASKINGS, BUILD_BEGINS = 6, 12
 
 
-def run(scene: Scene) -> None:
-    cluster = scene.start("--workers 3 --coordinators 2 --catalog etcd")
+def run(scene: Scene, layout: str) -> None:
+    cluster = scene.start(f"--workers 3 --coordinators 2 --catalog etcd --layout {layout}")
     for name in cluster.names("worker") + cluster.names("coordinator") + cluster.names("catalog"):
         cluster.equip(name)
     client, data = Client(cluster, scene.record), Data(scene.seed, [])
     faults = Faults(cluster, scene.record, scene.dice)
     prepare(client, data)
+    if layout == "auto":
+        _have_projections_built(client)
     trials = [(way, list(SQL)) for way in ([NOT_AT_ALL, "through another", CUT_OFF] if scene.short else WAYS)]
     # Together, some shapes may be waiting their turn, and so have nothing to stop.
     trials += [] if scene.short else [(CUT_OFF, [plan]) for plan in SQL]

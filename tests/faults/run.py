@@ -60,7 +60,8 @@ SCENARIOS = {
     "clocks": clocks.run,
     "corrections": corrections.run,
     "projections": projections.run,
-    "cancels": cancels.run,
+    "cancels": partial(cancels.run, layout="fixed"),
+    "cancels_auto": partial(cancels.run, layout="auto"),
     "after_cancels": partial(cancels.aftermath, layout="auto"),
     "after_cancels_fixed": partial(cancels.aftermath, layout="fixed"),
     "overload": partial(overload.run, layout="auto"),
@@ -70,7 +71,7 @@ SCENARIOS = {
 FULL = [name for name in SCENARIOS if name != "brief"]
 SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "cancels"]
 # These use every core, or measure what their cores can do.
-ALONE = ("cancels", "after_cancels", "after_cancels_fixed", "overload", "overload_fixed")
+ALONE = ("cancels", "cancels_auto", "after_cancels", "after_cancels_fixed", "overload", "overload_fixed")
 # A scenario is ended after so long, and so many times `--hold`.
 LIMIT_SECONDS, HOLDS = 900, 130
 
