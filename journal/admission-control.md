@@ -55,6 +55,9 @@ With `--layout auto`, the capacity is measured before any projection is built, a
 `overload_fixed` was added for that reason. Seed 3 failed, because [its projections were dropped](a-steady-layout.md) 37 s into the overload.
 The queue then passed 256 with only 9 s to go, and was refusing queries until 25 s after.
 
+The five seeds were run once more at `b81041c`, on the same kind of machine. Seeds 1 to 4 passed. **Seed 5 failed again**, with 8.5 answers a second in one 10 s where the capacity was 12.2, which is 69.7%.
+So it is probably that seed's queries, and not the machine. Nothing has been mended for it. `rush` passed, with a p99 of 2.05 s, and so did `overload` with seed 3.
+
 ## Limits
 
 **If every query runs on to exact, few end at first.** Queries that are not yet usable go first, and leave the rest only their reserve until there are 256 of them. With a capacity of 4.3 exact answers a second,
