@@ -7,6 +7,8 @@ CARGO_FLAGS := --release --workspace --locked
 CORES := $(shell nproc)
 # Most tests start a whole cluster.
 TEST_THREADS ?= $(shell echo $$(($(CORES) < 8 ? 2 : $(CORES) / 4)))
+APART_THREADS ?= $(shell echo $$(($(CORES) < 10 ? 1 : $(CORES) / 5)))
+DEFECTS := .tools/venv/bin/python -m pytest --quiet --dist worksteal tests/defects
 # A large machine runs independent steps side by side.
 AT_ONCE := --no-print-directory $(shell [ $(CORES) -lt 16 ] || echo --jobs --output-sync)
 CARGO_TEST := cargo test $(CARGO_FLAGS) --tests --no-fail-fast -- --test-threads $(TEST_THREADS)
@@ -15,7 +17,7 @@ LONG_TESTS := coverage:: random:: sql::intervals::
 EVENTS ?= 40e6,400e6
 FUZZ_SECONDS ?= 3600
 
-.PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-faults
+.PHONY: build wheel tools lint test build-tests test-long test-short test-clients test-defects test-faults
 .PHONY: test-superset test-monitoring bare-machine bare-wheel
 .PHONY: faults coverage demo bench bench-arrivals bench-catalog bench-cold bench-fairness bench-import bench-joins bench-load bench-lookup bench-rows bench-segments bench-trickle bench-workers fuzz
 
@@ -37,13 +39,13 @@ lint:
 	cargo fmt --all --check
 	cargo clippy --workspace --locked --all-targets -- --deny warnings
 
-# The fault tests judge time limits, so they have the machine to themselves.
+# The tests of defects and of faults judge time limits, so they have the machine to themselves.
 test:
 	@scripts/install-tools build lint test
 	@echo "Building, and then testing. Steps that run side by side show their output when they end."
 	@$(MAKE) $(AT_ONCE) lint tools build-tests
 	@$(MAKE) $(AT_ONCE) --keep-going test-long test-short test-clients
-	@$(MAKE) --no-print-directory test-faults
+	@$(MAKE) --no-print-directory --keep-going test-defects test-faults
 
 # The steps of `make test`. Each expects those before it.
 build-tests:
@@ -57,6 +59,10 @@ test-short:
 
 test-clients:
 	.tools/venv/bin/python -m pytest --quiet tests/clients
+
+test-defects:
+	$(DEFECTS) --numprocesses $(TEST_THREADS) -m "not apart"
+	$(DEFECTS) --numprocesses $(APART_THREADS) -m apart
 
 test-faults:
 	.tools/venv/bin/python tests/faults/run.py --short

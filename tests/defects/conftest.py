@@ -1,0 +1,30 @@
+import os
+import shutil
+
+import pytest
+from harness import Cluster
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_cores():
+    """Tests that run side by side each keep to their share of the cores, so that one cannot make another miss a time limit."""
+    cores = sorted(os.sched_getaffinity(0))
+    runner = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    share = len(cores) // int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    if share >= 2:
+        os.sched_setaffinity(0, cores[runner * share : (runner + 1) * share])
+
+
+@pytest.fixture
+def up(tmp_path):
+    """`up("--workers 3", BALLPARK_X="1")` starts a cluster, which is stopped and removed after the test."""
+    clusters = []
+
+    def start(flags="--workers 3", **variables):
+        clusters.append(Cluster(tmp_path / str(len(clusters)), flags, **variables))
+        return clusters[-1]
+
+    yield start
+    for cluster in clusters:
+        cluster.down()
+    shutil.rmtree(tmp_path, ignore_errors=True)

@@ -1,0 +1,192 @@
+"""A throw-away cluster of real processes, driven only through its commands and HTTP, and a DuckDB beside it."""
+
+import datetime
+import decimal
+import json
+import math
+import os
+import signal
+import subprocess
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import duckdb
+
+BINARY = str(Path(os.environ.get("BALLPARK_BINARY", Path(__file__).parents[2] / "target/release/ballpark")).resolve())
+
+
+class Refused(Exception):
+    """A request that got a 4xx or 5xx status."""
+
+    def __init__(self, status, body):
+        super().__init__(f"{status} {body}")
+        self.status, self.body = status, body
+
+
+class Cluster:
+    """`flags` go to `ballpark cluster up`, and `variables` to every node."""
+
+    def __init__(self, folder, flags, **variables):
+        self.folder, self.variables = Path(folder), variables
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.dir = self.folder / "cluster"
+        self.duckdb = duckdb.connect(config={"threads": 2, "memory_limit": "4GB"})
+        self.duckdb.execute("SET enable_progress_bar = false")
+        self.files = 0
+        self.manage("up", *flags.split())
+
+    def manage(self, verb, *words):
+        command = [BINARY, "cluster", verb, "--dir", self.dir, *words]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=180, env={**os.environ, **self.variables})
+        assert done.returncode == 0, done.stderr
+        described = json.loads((self.dir / "cluster.json").read_text())
+        self.urls, self.token, self.tokens = described["urls"], described["token"], described["tokens"]
+        self.nodes = {node["name"]: node for node in described["nodes"]}
+
+    def down(self):
+        for name in self.nodes:
+            if self.alive(name):
+                self.resume(name)
+        self.manage("down")
+
+    # Faults
+
+    def alive(self, name):
+        try:
+            return Path(f"/proc/{self.nodes[name]['pid']}/stat").read_text().rsplit(")", 1)[1].split()[0] != "Z"
+        except OSError:
+            return False
+
+    def kill(self, name):
+        os.kill(self.nodes[name]["pid"], signal.SIGKILL)
+        eventually(lambda: not self.alive(name))
+
+    def pause(self, name):
+        os.kill(self.nodes[name]["pid"], signal.SIGSTOP)
+
+    def resume(self, name):
+        os.kill(self.nodes[name]["pid"], signal.SIGCONT)
+
+    def start(self, name):
+        self.manage("start", name)
+
+    def log(self, name):
+        return (self.dir / f"logs/{name}.log").read_text()
+
+    # Clients
+
+    def run(self, *words, token=None, check=True, timeout=300, **options):
+        """A client command of the binary. Returns the finished process."""
+        variables = {**os.environ, "BALLPARK_URL": ",".join(self.urls), "BALLPARK_TOKEN": token or self.token}
+        variables.update(options.pop("env", {}))
+        command = [BINARY, *map(str, words)]
+        done = subprocess.run(command, env=variables, capture_output=True, text=True, timeout=timeout, **options)
+        assert not check or done.returncode == 0, done.stderr
+        return done
+
+    def issue(self, user, role="reader"):
+        return self.run("token", user, "--role", role, "--file", self.dir / "credentials/tokens").stdout.strip()
+
+    def load(self, table, select, flags=""):
+        """Appends the rows of a DuckDB query to the table, in the cluster and in `self.duckdb`."""
+        self.files += 1
+        file = self.folder / f"{table}-{self.files}.parquet"
+        self.duckdb.execute(f"COPY ({select}) TO '{file}' (COMPRESSION zstd)")
+        self.run("load", table, file, *flags.split())
+        self.duckdb.execute(f"CREATE TABLE IF NOT EXISTS {table} AS FROM '{file}' LIMIT 0")
+        self.duckdb.execute(f"INSERT INTO {table} FROM '{file}'")
+        return file
+
+    def http(self, method, path, body=None, token=None, url=None, timeout=60):
+        data = json.dumps(body).encode() if isinstance(body, dict) else body
+        headers = {"Authorization": f"Bearer {token or self.token}"}
+        request = urllib.request.Request((url or self.urls[0]) + path, data, headers, method=method)
+        try:
+            return urllib.request.urlopen(request, timeout=timeout)
+        except urllib.error.HTTPError as error:
+            raise Refused(error.code, error.read().decode()) from None
+
+    def updates(self, sql, token=None, url=None, seconds=120, **fields):
+        """Each line of a query's stream. Leaving the loop cancels it; going on for over `seconds` is an error."""
+        deadline = time.monotonic() + seconds
+        with self.http("POST", "/v1/query", {"sql": sql, **fields}, token, url, timeout=seconds) as reply:
+            for line in reply:
+                yield json.loads(line)
+                assert time.monotonic() < deadline, f"no end after {seconds} s: {line[:400]}"
+
+    def last(self, sql, **options):
+        *_, update = self.updates(sql, **options)
+        return update
+
+    def sql(self, sql, **options):
+        """The rows of the exact answer."""
+        update = self.last(sql, **options)
+        assert update["state"] == "exact", update
+        return update["rows"]
+
+    def both(self, statement):
+        self.sql(statement)
+        self.duckdb.execute(statement)
+
+    def check(self, sql, ordered=False, **options):
+        """Fails unless the exact answer is DuckDB's."""
+        assert_same(self.sql(sql, **options), self.duckdb.execute(sql).fetchall(), ordered)
+
+
+def eventually(condition, seconds=60):
+    deadline = time.monotonic() + seconds
+    while not (outcome := condition()):
+        assert time.monotonic() < deadline, f"it did not come about in {seconds} s"
+        time.sleep(0.1)
+    return outcome
+
+
+def same_cell(got, wanted):
+    if got is None or wanted is None:
+        return got is wanted
+    try:
+        if isinstance(wanted, (bool, str)):
+            return got == wanted
+        if isinstance(wanted, float):
+            got = float(got)
+            return math.isnan(got) if math.isnan(wanted) else math.isclose(got, wanted, rel_tol=1e-9)
+        if isinstance(wanted, (int, decimal.Decimal)):
+            return decimal.Decimal(str(got)) == wanted
+        if isinstance(wanted, datetime.date):
+            return datetime.datetime.fromisoformat(got) == datetime.datetime.fromisoformat(wanted.isoformat())
+    except (ValueError, TypeError, decimal.InvalidOperation):
+        return False
+    return str(got) == str(wanted)
+
+
+def assert_same(got, wanted, ordered=False):
+    def rank(cell):
+        try:
+            number = float(cell)
+            return (1, float(f"{number:.7g}"), "") if number == number else (2, 0, "")
+        except (TypeError, ValueError):
+            return (0, 0, "") if cell is None else (3, 0, str(cell).replace("T", " ").removesuffix(" 00:00:00"))
+
+    def key(row):
+        return [rank(cell) for cell in row], [str(cell) for cell in row]
+
+    if not ordered:
+        got, wanted = sorted(got, key=key), sorted(wanted, key=key)
+    assert len(got) == len(wanted), f"{len(got)} rows, and DuckDB has {len(wanted)}: {got[:5]} against {wanted[:5]}"
+    for ours, theirs in zip(got, wanted):
+        assert len(ours) == len(theirs) and all(map(same_cell, ours, theirs)), f"{ours}, and DuckDB has {theirs}"
+
+
+def assert_covers(hits, runs, confidence=0.95):
+    """Fails if the share of independent runs whose interval held the truth is three standard errors short."""
+    floor = confidence - 3 * math.sqrt(confidence * (1 - confidence) / runs)
+    assert hits / runs >= floor, f"{hits} of {runs} intervals held the exact answer; {floor:.1%} is the least"
+
+
+def holds(cell, truth):
+    low = -math.inf if cell["low"] is None else float(cell["low"])
+    high = math.inf if cell["high"] is None else float(cell["high"])
+    slack = 1e-9 * abs(float(truth))
+    return low - slack <= float(truth) <= high + slack

@@ -1,0 +1,702 @@
+"""Acknowledged rows that are lost, counted twice or brought back."""
+
+import contextlib
+import http.client
+import http.server
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from harness import BINARY, Refused, eventually
+
+
+def parquet(cluster, name, select):
+    path = cluster.folder / name
+    path.parent.mkdir(parents=True, exist_ok=True)
+    cluster.duckdb.execute(f"COPY ({select}) TO '{path}'")
+    return path
+
+
+def ids(start, end):
+    return f"SELECT range AS id, hash(range) // 2 AS noise FROM range({start}, {end})"
+
+
+def count(cluster, table="t", **options):
+    """Reads every row, so that statistics cannot answer."""
+    return cluster.sql(f"SELECT COUNT(*) FROM {table} WHERE id % 7 <> 9", **options)[0][0]
+
+
+def count_or_none(cluster, table="t", seconds=10, **options):
+    """`None` unless an exact answer comes."""
+    try:
+        return count(cluster, table, seconds=seconds, **options)
+    except (Refused, AssertionError, OSError):
+        return None
+
+
+def status(cluster):
+    return json.load(cluster.http("GET", "/v1/status"))
+
+
+def data_dir(cluster, name):
+    return Path(cluster.nodes[name]["data_dir"])
+
+
+def destroy(cluster, name):
+    """The machine is lost, with its disk."""
+    cluster.kill(name)
+    shutil.rmtree(data_dir(cluster, name))
+
+
+def copies_by_segment(cluster):
+    """The workers on whose disks each segment's file is."""
+    found = {}
+    for name in cluster.nodes:
+        for file in data_dir(cluster, name).glob("segments/*.segment"):
+            found.setdefault(file.name, set()).add(name)
+    return found
+
+
+@contextlib.contextmanager
+def held(cluster, *words, at):
+    """Runs a client command through a relay, which holds back the first request for which `at(method, path)` is true.
+
+    Yields the process once it has got that far, and a function that passes the request on. With `reply=False`, the
+    cluster gets the request and the command never hears of it.
+    """
+    arrived, released, answered, wanted = threading.Event(), threading.Event(), threading.Event(), {"reply": True}
+
+    class Relay(http.server.BaseHTTPRequestHandler):
+        def relay(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if "chunked" in self.headers.get("Transfer-Encoding", ""):
+                while size := int(self.rfile.readline(), 16):
+                    body += self.rfile.read(size + 2)[:-2]
+                self.rfile.readline()
+            is_held = not arrived.is_set() and at(self.command, self.path)
+            if is_held:
+                arrived.set()
+                released.wait(120)
+            headers = {name: self.headers[name] for name in ("Authorization", "Content-Type") if name in self.headers}
+            with contextlib.suppress(OSError):
+                upstream = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=120)
+                upstream.request(self.command, self.path, body, headers)
+                reply = upstream.getresponse()
+                body = reply.read()
+                if is_held:
+                    answered.set()
+                    if not wanted["reply"]:
+                        return time.sleep(5)
+                self.send_response(reply.status)
+                self.send_header("Content-Length", len(body))
+                self.end_headers()
+                self.wfile.write(body)
+
+        do_GET = do_POST = do_PUT = do_DELETE = relay
+
+        def log_message(self, *_):
+            pass
+
+    def release(reply=True):
+        wanted["reply"] = reply
+        released.set()
+        assert answered.wait(80)
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    variables = {**os.environ, "BALLPARK_URL": f"http://127.0.0.1:{server.server_port}", "BALLPARK_TOKEN": cluster.token}
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    process = subprocess.Popen([BINARY, *map(str, words)], env=variables, **pipes)
+    try:
+        eventually(lambda: arrived.is_set() or process.poll() is not None)
+        assert arrived.is_set(), process.stdout.read()
+        yield process, release
+    finally:
+        process.kill()
+        process.communicate()
+        released.set()
+        server.shutdown()
+
+
+def publishing(method, path):
+    return path.endswith("/publish")
+
+
+@pytest.mark.xfail
+def test_D01_a_load_in_parts_is_acknowledged_only_while_its_rows_are_on_two_hosts(up):
+    """Two machines are destroyed after a `--replace` has staged its rows. It is acknowledged all the same, though some of
+    its rows are on no disk at all, and the table can never be read again. Any load in parts does this; with one machine
+    lost it is acknowledged on one host. Breaks docs/promises.md, promise 1. Cause: crates/cluster/src/load/publish.rs:54 and :61
+    ask no holder, and crates/catalog/src/revision.rs:133 counts the names in the catalog. Fails every time."""
+    cluster = up("--workers 4 --copies 2")
+    cluster.run("load", "t", parquet(cluster, "old.parquet", ids(0, 1000)), "--shard-key", "id")
+    before = copies_by_segment(cluster)
+    [spared] = before.values()
+    lost = {name for name in cluster.nodes if name.startswith("worker")} - spared
+
+    new = parquet(cluster, "new.parquet", ids(0, 1_000_000))
+    with held(cluster, "load", "t", new, "--replace", at=publishing) as (load, release):
+        staged = {file: holders for file, holders in copies_by_segment(cluster).items() if file not in before}
+        assert all(len(holders) == 2 for holders in staged.values()) and lost in staged.values()
+        for name in lost:
+            destroy(cluster, name)
+        time.sleep(4)
+        release()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            load.wait(30)
+        is_acknowledged = load.poll() == 0
+
+    gone = set(staged) - set(copies_by_segment(cluster))
+    rows = count_or_none(cluster)
+    assert rows == (1_000_000 if is_acknowledged else 1000), (
+        f"acknowledged: {is_acknowledged}, with {len(gone)} of its {len(staged)} segments on no disk; the count is {rows}"
+    )
+
+
+@pytest.mark.xfail
+def test_D02_a_retention_that_has_been_ended_deletes_nothing_more(up):
+    """A retention's DELETE is held up by two paused workers. The retention is set to NULL, and old rows are then loaded and
+    acknowledged. When the workers wake, the DELETE catches up on the new load, and its rows are gone for good.
+    Breaks docs/promises.md, promise 1, and docs/loading.md, Corrections ("NULL ends it"). Cause: crates/cluster/src/correct/
+    retention.rs:24 looks at the retention once, and crates/catalog/src/revision.rs:165 never does. Fails every time."""
+    cluster = up("--workers 4 --copies 2")
+    days = "SELECT range AS id, DATE '2024-01-01' + range::INT % {} AS day FROM range({}, {})"
+    cluster.load("t", days.format(365, 0, 1000), "--time-column day")
+    [holders] = copies_by_segment(cluster).values()
+
+    for name in holders:
+        cluster.pause(name)
+    cluster.sql("ALTER TABLE t SET (retention = '30 days')")
+    time.sleep(7)  # It is looked at every 5 s.
+    assert cluster.sql("ALTER TABLE t SET (retention = NULL)") == [["t keeps all its rows"]]
+    cluster.load("t", days.format(100, 1000, 1500))
+    for name in holders:
+        cluster.resume(name)
+    time.sleep(6)
+
+    assert cluster.sql("SELECT COUNT(*) FROM t WHERE id >= 1000") == [[500]]
+
+
+@pytest.mark.xfail
+def test_D03_a_backup_that_succeeds_can_be_restored_though_two_ran_at_once(up):
+    """A slow backup is overtaken by the next one into the same folder, as under cron. Both say "Backed up", and the folder
+    can then be restored to no snapshot, not even the one that it had before. Breaks deploy/README.md, Back up, and
+    docs/promises.md ("A backup is one snapshot"). Cause: crates/ballpark/src/client/backup.rs:45 takes no lock, so each
+    removes (:79) files that the other's list names. Fails every time."""
+    cluster = up()
+    folder = cluster.folder / "backup"
+    cluster.load("t", ids(0, 1000))
+    cluster.run("backup", folder)
+    cluster.load("t", ids(1000, 2000))
+
+    with held(cluster, "backup", folder, at=lambda _, path: path.startswith("/v1/backup/")) as (slow, release):
+        cluster.sql("UPDATE t SET noise = 0 WHERE id = 1")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            cluster.run("backup", folder, check=False, timeout=15)
+        release()
+        slow.wait(30)
+
+    cluster.sql("DROP TABLE t")
+    cluster.run("restore", folder)
+    assert count(cluster) == 2000
+
+
+@pytest.mark.xfail
+def test_D04_sync_loads_no_file_again_after_a_replacement_is_undone(up):
+    """A synced table is replaced by mistake, and `undo` brings its rows back, but not the record of their files. The next
+    `sync` loads every file again, so each row counts twice. Breaks docs/loading.md, Keeping a table in step ("each is
+    loaded once"). Cause: crates/cluster/src/correct/undo.rs:91 can only forget files; a Correction
+    (crates/catalog/src/revision.rs:70) has no way to remember those that the replacement forgot. Fails every time."""
+    cluster = up()
+    source = parquet(cluster, "source/a.parquet", ids(0, 1000)).parent
+    cluster.run("sync", "t", source)
+    cluster.run("sync", "t", source)
+    assert count(cluster) == 1000
+
+    cluster.run("load", "t", parquet(cluster, "wrong.parquet", ids(0, 5)), "--replace", "--load-id", "mistake")
+    cluster.run("undo", "t", "mistake")
+    assert count(cluster) == 1000
+    cluster.run("sync", "t", source, check=False)
+    assert count(cluster) == 1000
+
+
+@pytest.mark.xfail
+def test_D05_a_load_id_still_counts_once_after_a_restore(up):
+    """A job that is run again after a restore, or after an upgrade by backup and restore, loads its rows a second time under
+    the same id. Breaks docs/promises.md, promise 1 ("once however often it is retried") and docs/http.md, Commands. Only a comment
+    in the source admits it. Cause: crates/cluster/src/upkeep/backup.rs:31 keeps no receipts, and
+    crates/ballpark/src/client/backup.rs:155 gives the table one id of its own. Fails every time."""
+    old, new = up("--workers 2"), up("--workers 2")
+    file = parquet(old, "monday.parquet", ids(0, 1000))
+    for _ in range(2):
+        old.run("load", "t", file, "--load-id", "monday")
+    assert count(old) == 1000
+    old.run("backup", old.folder / "backup")
+    new.run("restore", old.folder / "backup")
+
+    new.run("load", "t", file, "--load-id", "monday", check=False)
+    assert count(new) == 1000
+
+
+@pytest.mark.xfail
+def test_D06_a_restore_adds_nothing_to_a_table_that_sync_has_made_meanwhile(up):
+    """A `sync` job makes its table again while a restore is on its way to it. The restore appends to that table, says
+    "Restored", and every row counts twice; `sync` then says that it is in step. Breaks docs/loading.md, Keeping a table in
+    step ("each is loaded once"). Cause: crates/ballpark/src/client/backup.rs:130 looks for the tables once, before all of
+    them, and :150 is an ordinary append, without `new_files_only`. Fails every time."""
+    cluster = up()
+    source, folder = parquet(cluster, "source/a.parquet", ids(0, 1000)).parent, cluster.folder / "backup"
+    cluster.run("sync", "t", source)
+    cluster.run("backup", folder)
+    cluster.sql("DROP TABLE t")
+
+    with held(cluster, "restore", folder, at=lambda _, path: "/tables/t/load" in path) as (restore, release):
+        cluster.run("sync", "t", source, check=False)
+        release()
+        restore.wait(30)
+    assert count(cluster) == 1000
+
+
+@pytest.mark.xfail
+def test_D07_a_long_load_that_is_interrupted_at_its_end_and_run_again_counts_once(up):
+    """A load in parts is killed while it waits for the answer to its last step, and is run again as the manual says. Every
+    row then counts twice. Breaks docs/loading.md, Long loads ("After any interruption, run the same command again") and
+    docs/promises.md, promise 1. Cause: crates/ballpark/src/client/load/mod.rs:122 draws a new id for each run, and parts.rs:103
+    looks only at the staging table, which has gone. Fails every time."""
+    cluster = up()
+    files = [parquet(cluster, f"source/{n}.parquet", ids(n * 150_000, (n + 1) * 150_000)) for n in range(2)]
+    command = ("load", "t", *files, "--checkpoint-every", 1)
+    with held(cluster, *command, at=publishing) as (load, release):
+        release(reply=False)
+        assert load.poll() is None
+
+    cluster.run(*command, check=False)
+    assert count(cluster) == 300_000
+
+
+@pytest.mark.xfail
+def test_D08_a_backup_of_a_wide_table_can_be_restored(up):
+    """A table of 300 short text columns loads and backs up, and the restore then fails with "a batch is over 256 MiB", which
+    no flag mends. The tables after it, and the views, are not restored either. Breaks deploy/README.md, Back up, and Upgrade.
+    Cause: crates/storage/src/segment.rs:24 makes batches of 65,536 rows however wide they are, crates/ballpark/src/client/
+    backup.rs:162 sends them whole, and crates/server/src/http/load/ipc.rs:26 refuses them. Fails every time."""
+    cluster = up("--workers 1 --partitions 1")
+    columns = ", ".join(f"['yes', 'no'][1 + (range + {n}) % 2] AS q{n}" for n in range(300))
+    cluster.run("load", "t", parquet(cluster, "wide.parquet", f"SELECT range AS id, {columns} FROM range(70000)"))
+    cluster.run("backup", cluster.folder / "backup")
+    cluster.sql("DROP TABLE t")
+
+    cluster.run("restore", cluster.folder / "backup")
+    assert count(cluster) == 70_000
+
+
+def keep_catalog(cluster):
+    """Copies the embedded catalog aside, once the workers have mirrored it. Returns a function that puts the copy back."""
+    time.sleep(1.5)
+    shutil.copytree(cluster.dir / "catalog", cluster.folder / "kept")
+
+    def put_back():
+        shutil.rmtree(cluster.dir / "catalog")
+        (cluster.folder / "kept").rename(cluster.dir / "catalog")
+
+    return put_back
+
+
+@pytest.mark.xfail(strict=False)
+def test_D09_a_rolled_back_catalog_catches_up_from_workers_that_joined_since(up):
+    """Three workers become twelve, a load is acknowledged, and the catalog is put back to before that. With every worker up,
+    the coordinator answers without the load, for good, and sweeps its copies off the old workers. Breaks docs/promises.md, promises 1
+    and 3, and deploy/README.md ("catches up by itself"). Cause: crates/cluster/src/witness/mod.rs:235 mirrors a Join only on
+    the witnesses that it makes, so hearing.rs:48 is certain on the word of those that it displaced. Two tries in three
+    fail, and there are five."""
+    for _ in range(5):
+        cluster = up("--workers 3 --coordinator-flag=--history-seconds=4")
+        cluster.load("t", ids(0, 1000), "--shard-key id")
+        put_back = keep_catalog(cluster)
+
+        # A coordinator that starts waits for the old workers. So the new ones join in one entry, and are always placed alike.
+        old = [name for name in cluster.nodes if name.startswith("worker")]
+        cluster.kill("coordinator-0")
+        for name in old:
+            cluster.pause(name)
+        command = [BINARY, "cluster", "add", "--dir", cluster.dir]
+        adding = [subprocess.Popen(command, stdout=subprocess.DEVNULL) for _ in range(9)]
+        cluster.start("coordinator-0")
+        for name in old:
+            cluster.resume(name)
+        assert [process.wait(60) for process in adding] == [0] * 9
+        cluster.manage("up")
+        cluster.load("t", ids(1000, 1_000_000))
+
+        cluster.kill("coordinator-0")
+        put_back()
+        cluster.start("coordinator-0")
+        assert count_or_none(cluster) in (1_000_000, None)
+        cluster.down()
+
+
+@pytest.mark.xfail
+def test_D10_an_emptied_catalog_takes_no_load_from_a_new_worker(up):
+    """The machine with the embedded catalog and one of three workers is replaced by an empty one. The new worker joins a new
+    cluster, the next load is acknowledged with one copy, and the table's exact count has only its rows. Copying a mirror back
+    then loses that load. Breaks docs/promises.md, promises 1 and 3, and docs/promises.md ("it refuses queries, and takes no load").
+    Cause: crates/catalog/src/catalog.rs:56 founds a cluster unasked, and running workers never join again. Fails every time."""
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    destroy(cluster, "coordinator-0")
+    destroy(cluster, "worker-0")
+    shutil.rmtree(cluster.dir / "catalog")
+    for name in ("coordinator-0", "worker-0"):
+        with contextlib.suppress(AssertionError):
+            cluster.start(name)
+
+    load = cluster.run("load", "t", parquet(cluster, "next.parquet", ids(1000, 1005)), check=False)
+    assert count_or_none(cluster) in (1005 if load.returncode == 0 else 1000, None), load.stdout
+
+
+@pytest.mark.xfail
+def test_D11_the_embedded_catalog_refuses_a_load_on_one_host_unless_that_is_allowed(up):
+    """Without --allow-one-host, and with three copies wanted, a load is acknowledged while only one host has joined. Breaks
+    docs/promises.md, promise 1, and deploy/README.md, Setting up ("Loads are refused until workers on two hosts have joined"); only
+    the flag's help admits it. Cause: crates/ballpark/src/node/coordinator.rs:168. Fails every time."""
+    outcomes = {}
+    for catalog in ("etcd", "embedded"):
+        cluster = up(f"--workers 1 --catalog {catalog}")
+        cluster.kill("coordinator-0")
+        described = json.loads((cluster.dir / "cluster.json").read_text())
+        for node in described["nodes"]:
+            node["flags"] = [flag for flag in node["flags"] if flag != "--allow-one-host"]
+        (cluster.dir / "cluster.json").write_text(json.dumps(described))
+        cluster.start("coordinator-0")
+        load = cluster.run("load", "t", parquet(cluster, "a.parquet", ids(0, 10)), check=False)
+        outcomes[catalog] = "acknowledged" if load.returncode == 0 else "refused"
+    assert outcomes == {"etcd": "refused", "embedded": "refused"}
+
+
+@pytest.mark.xfail
+def test_D12_a_drop_or_a_revoke_that_was_acknowledged_outlives_a_rollback(up):
+    """With two of three workers down, DROP TABLE and REVOKE succeed though no worker has mirrored them, not even the one that is
+    up. The catalog is put back, every worker answers, and the table and the grant are there again. SET (retention) and views go
+    the same way. Breaks docs/promises.md ("DROP TABLE is final") and docs/loading.md, Corrections ("as durable as a load").
+    Cause: crates/cluster/src/query/statement.rs:144 throws the witnesses' failure away. Fails every time."""
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    cluster.load("salaries", ids(0, 10))
+    reader = cluster.issue("mallory")
+    put_back = keep_catalog(cluster)
+    for name in ("worker-1", "worker-2"):
+        cluster.kill(name)
+    eventually(lambda: sum(worker["up"] for worker in status(cluster)["workers"]) == 1)
+
+    def is_acknowledged(statement):
+        with contextlib.suppress(Refused):
+            return cluster.last(statement)["state"] == "exact"
+
+    dropped, revoked = map(is_acknowledged, ["DROP TABLE t", "REVOKE SELECT ON salaries FROM PUBLIC"])
+    time.sleep(2)
+    cluster.kill("coordinator-0")
+    put_back()
+    cluster.manage("up")
+
+    assert count(cluster, "salaries") == 10
+    back = {"table": dropped and count_or_none(cluster), "grant": revoked and count_or_none(cluster, "salaries", token=reader)}
+    assert not any(back.values()), f"rows that can be read again: {back}"
+
+
+@pytest.mark.xfail
+def test_D13_a_coordinator_that_slept_through_a_rollback_gives_no_answer_without_the_load(up):
+    """One coordinator is paused while a load goes through another and the catalog is put back. It wakes, leads upkeep, talks to
+    the mirrors that have the load, and goes on answering without it. Breaks docs/promises.md, promises 1 and 3; journal/bugs-catalog.md
+    admits it. Cause: crates/cluster/src/witness/mod.rs:158 asks each worker once, and crates/catalog/src/mirror.rs:137 hides
+    from its reply that the mirror is longer than the catalog. Fails every time."""
+    cluster = up("--workers 3 --coordinators 2")
+    cluster.load("t", ids(0, 1000))
+    put_back = keep_catalog(cluster)
+    cluster.pause("coordinator-1")
+    cluster.run("load", "t", parquet(cluster, "next.parquet", ids(1000, 1005)), env={"BALLPARK_URL": cluster.urls[0]})
+    cluster.kill("coordinator-0")
+    put_back()
+    cluster.resume("coordinator-1")
+    time.sleep(8)
+    assert count_or_none(cluster, url=cluster.urls[1]) in (1005, None)
+
+
+@pytest.mark.xfail
+def test_D14_a_rolled_back_catalog_gives_no_answer_while_the_witnesses_of_a_load_are_down(up):
+    """A load is acknowledged with one worker down. The catalog is put back, and only that worker is up when the coordinator
+    starts. It answers without the load, as exact. Breaks docs/promises.md, promises 1 and 3, as docs/promises.md admits under "Where
+    the stricter reading is not met". Cause: crates/cluster/src/witness/hearing.rs:64 serves in doubt. Fails every time."""
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    put_back = keep_catalog(cluster)
+    cluster.kill("worker-0")
+    cluster.load("t", ids(1000, 1005))
+    for name in ("coordinator-0", "worker-1", "worker-2"):
+        cluster.kill(name)
+    put_back()
+    cluster.start("worker-0")
+    cluster.start("coordinator-0")
+    time.sleep(8)
+    assert count_or_none(cluster) in (1005, None)
+
+
+@pytest.mark.xfail
+def test_D15_an_emptied_catalog_catches_up_from_the_mirrors(up):
+    """The embedded catalog's folder is lost. Every row and three mirrors are in reach, and no query is answered until an operator
+    copies a folder by hand. Breaks docs/promises.md, promise 3 ("an uncancelled query does reach exact"), as docs/promises.md admits.
+    Cause: crates/catalog/src/catalog.rs:56 founds another cluster, and crates/cluster/src/membership.rs:63 turns away the
+    workers that could mend it. Fails every time."""
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    for name in cluster.nodes:
+        cluster.kill(name)
+    shutil.rmtree(cluster.dir / "catalog")
+    cluster.manage("up")
+    assert count(cluster) == 1000
+
+
+@contextlib.contextmanager
+def held_up(cluster, statement):
+    """Runs a statement that reads the table `source`, whose holders are paused for the length of the block. Yields its last
+    update, which is filled in afterwards."""
+    before = copies_by_segment(cluster)
+    cluster.load("source", ids(0, 1000))
+    [holders] = [holders for file, holders in copies_by_segment(cluster).items() if file not in before]
+    for name in holders:
+        cluster.pause(name)
+    updates, last = cluster.updates(statement), {}
+    assert next(updates)["state"] != "exact"
+    yield last
+    for name in holders:
+        cluster.resume(name)
+    last.update([*updates][-1])
+
+
+@pytest.mark.xfail
+def test_D16_an_insert_does_not_make_its_table_again(up):
+    """A table is renamed while an INSERT ... SELECT into it is reading. The INSERT says "inserted 1000 rows", but the table has
+    none of them: they are in a new one under the old name. After a DROP it brings the table back in the same way. Breaks
+    docs/loading.md, Corrections, and docs/promises.md ("DROP TABLE is final"). Cause: crates/cluster/src/query/write.rs:75
+    loads by name, and forgets which table the statement was planned for. Fails every time."""
+    cluster = up("--workers 4 --copies 2")
+    cluster.load("t", ids(0, 5))
+    with held_up(cluster, "INSERT INTO t SELECT * FROM source") as insert:
+        cluster.sql("ALTER TABLE t RENAME TO u")
+    rows = {table["name"]: table["rows"] for table in status(cluster)["tables"]}
+    assert rows == {"source": 1000, "u": 1005 if insert["state"] == "exact" else 5}, insert["rows"]
+
+
+@pytest.mark.xfail
+def test_D17_create_table_as_adds_nothing_to_a_table_that_another_has_made(up):
+    """A load creates a table while a CREATE TABLE AS of the same name is reading. That then says "created t with 1000 rows",
+    and has appended them to the other's table. Breaks docs/loading.md, Corrections ("Each is atomic"). Cause:
+    crates/cluster/src/query/write.rs:80 guards only against another CREATE TABLE AS, by a load id. Fails every time."""
+    cluster = up("--workers 4 --copies 2")
+    with held_up(cluster, "CREATE TABLE t AS SELECT * FROM source") as create:
+        cluster.load("t", ids(0, 5))
+    assert (create["state"], count(cluster)) == ("failed", 5), create["rows"]
+
+
+@pytest.mark.xfail
+def test_D18_a_replacement_can_be_undone_after_the_old_workers_have_retired(up):
+    """Rows are replaced, and the two workers that held them are retired in favour of two new ones. Within the 15 minutes of
+    history `undo` then fails, since the only copies of the old rows left with those workers. Breaks docs/loading.md,
+    Corrections ("It works for as long as history is kept"). Cause: crates/cluster/src/upkeep/repair.rs:126 and :265 look only
+    at the latest snapshot's segments. Fails every time."""
+    cluster = up("--workers 2 --copies 2")
+    cluster.load("t", ids(0, 1000))
+    cluster.run("load", "t", parquet(cluster, "empty.parquet", ids(0, 0)), "--replace", "--load-id", "mistake")
+    for name in ("worker-0", "worker-1"):
+        cluster.manage("add")
+        cluster.run("retire", name)
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: len(status(cluster)["workers"]) == 2, seconds=30)
+
+    cluster.run("undo", "t", "mistake")
+    assert count(cluster) == 1000
+
+
+def peak_mib(cluster, name, work):
+    """The most memory of its own, files aside, that a node has while `work` runs."""
+    seen, thread = [], threading.Thread(target=work)
+    thread.start()
+    while thread.is_alive():
+        described = Path(f"/proc/{cluster.nodes[name]['pid']}/status").read_text()
+        seen.append(int(described.split("RssAnon:")[1].split()[0]) >> 10)
+        time.sleep(0.01)
+    return max(seen)
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_D19_a_correction_keeps_a_worker_within_its_memory(up):
+    """A DELETE of 1% of a million rows of 1 KB takes a worker with --memory=768 to 2.4 GiB, or, about as often, to 1.2 GiB and
+    `out_of_memory`, though the same worker loaded those rows. It grows with the table, up to 4 million rows a partition. Breaks
+    deploy/README.md, Memory. Cause: crates/cluster/src/correct/mod.rs:193 groups segments by rows alone, and
+    crates/cluster/src/load/build.rs:65 reckons 16 bytes for any value, so the build is never cut. Fails every time."""
+    cluster = up("--workers 1 --partitions 1 --worker-flag=--memory=768 --coordinator-flag=--memory=1500")
+    rows = "SELECT range AS id, repeat(md5(range::VARCHAR), 32) AS body FROM range(1000000)"
+    file = parquet(cluster, "a.parquet", rows)
+    assert peak_mib(cluster, "worker-0", lambda: cluster.run("load", "t", file, "--shard-key", "id")) < 2 * 768
+    cluster.kill("worker-0")
+    cluster.start("worker-0")
+    assert count(cluster) == 1_000_000
+
+    last = {}
+    peak = peak_mib(cluster, "worker-0", lambda: last.update(cluster.last("DELETE FROM t WHERE id % 100 = 1")))
+    assert peak < 2 * 768 and last["state"] == "exact", (peak, last.get("error"))
+
+
+@pytest.mark.xfail
+def test_D20_a_join_that_was_given_up_does_not_take_a_worker_out_later(up):
+    """Two workers ask to join a coordinator that is still starting, are killed, and come back on other addresses through another.
+    When the first coordinator next admits anyone, it puts their old addresses back, and queries wait though every worker is up.
+    Breaks docs/promises.md, promise 3, and deploy/README.md ("may come back on other addresses"). Cause: crates/cluster/src/
+    membership.rs:70 leaves a dropped request in `waiting`, and :78 commits it with the next. Fails every time."""
+    cluster = up("--workers 4 --copies 2 --coordinators 2")
+    cluster.load("t", ids(0, 1_000_000), "--shard-key id")
+    workers = [name for name in cluster.nodes if name.startswith("worker")]
+
+    def mirrored(name):
+        return max((int(file.stem) for file in data_dir(cluster, name).glob("catalog/entries/*")), default=0)
+
+    moving = sorted(workers, key=mirrored)[:2]  # They are no witnesses.
+    for name in cluster.nodes:
+        cluster.kill(name)
+
+    for name in ("coordinator-1", *moving):
+        cluster.start(name)
+    time.sleep(2)
+    for name in moving:
+        cluster.kill(name)
+    time.sleep(1)
+    described = json.loads((cluster.dir / "cluster.json").read_text())
+    for node in described["nodes"]:
+        node["port"] = 0 if node["name"] in moving else node["port"]
+    (cluster.dir / "cluster.json").write_text(json.dumps(described))
+
+    cluster.pause("coordinator-1")  # Only so that all choose the other.
+    cluster.manage("up")
+    cluster.resume("coordinator-1")
+    assert eventually(lambda: count_or_none(cluster, url=cluster.urls[1])) == 1_000_000
+
+    cluster.kill("coordinator-0")
+    cluster.manage("add")
+    assert count_or_none(cluster, seconds=20, url=cluster.urls[1]) == 1_000_000
+
+
+@pytest.mark.xfail
+def test_D21_two_replacements_that_race_to_create_a_table_leave_the_rows_of_one(up):
+    """Two `load --replace` into a table that does not exist yet end together. Both are acknowledged, and the table has the rows of
+    both. Breaks docs/loading.md, Corrections ("That deletion and a load, in one step"). Cause: crates/cluster/src/load/
+    publish.rs:53 turns it into an append, which crates/catalog/src/rules.rs:82 lets into a table made since. Fails every time."""
+    cluster = up("--workers 2")
+    first, second = parquet(cluster, "a.parquet", ids(0, 10)), parquet(cluster, "b.parquet", ids(10, 110))
+    for table in "tuvwx":
+        with (
+            held(cluster, "load", table, first, "--replace", at=publishing) as (_, release_first),
+            held(cluster, "load", table, second, "--replace", at=publishing) as (_, release_second),
+        ):
+            beside = threading.Thread(target=release_first)
+            beside.start()
+            release_second()
+            beside.join()
+        assert count(cluster, table) in (10, 100)
+
+
+@pytest.mark.xfail
+def test_D22_a_load_can_be_undone_after_another_loads_row_was_deleted(up):
+    """Four small loads are compacted, and one row of the first is deleted. The fourth then "cannot be undone, since its rows have
+    been corrected since", which they have not. Breaks docs/loading.md, Corrections ("unless the load's rows have been
+    corrected since"). Cause: crates/cluster/src/correct/undo.rs:73 unwinds a merge only while all that it made, in every
+    partition, is untouched. Fails every time."""
+    cluster = up("--workers 2")
+    for n in range(4):
+        cluster.load("t", ids(n * 100, (n + 1) * 100), f"--load-id load-{n}")
+    eventually(lambda: status(cluster)["tables"][0]["segments"] == 1)
+    cluster.sql("DELETE FROM t WHERE id = 0")
+
+    cluster.run("undo", "t", "load-3")
+    assert count(cluster) == 299
+
+
+@pytest.mark.xfail
+def test_D23_the_history_of_queries_goes_on_after_its_columns_are_altered(up):
+    """An admin adds a column to `query_history`, or drops or renames one. That is accepted, and from then on nothing is added to
+    the table; queries of it answer as if nothing had been asked. Breaks docs/sharing.md, The history of queries ("a row for
+    each query"). Cause: crates/cluster/src/access/history.rs:210 loads a fixed list of columns. Fails every time."""
+    cluster = up("--workers 2")
+    recorded = lambda n: cluster.sql(f"SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT {n}'") == [[1]]
+    cluster.sql("SELECT 1")
+    eventually(lambda: recorded(1), seconds=10)
+    with contextlib.suppress(Refused):
+        cluster.last("ALTER TABLE query_history ADD COLUMN reviewed BOOLEAN")
+
+    cluster.sql("SELECT 2")
+    eventually(lambda: recorded(2), seconds=10)
+
+
+@pytest.mark.xfail
+def test_D24_a_backup_removes_none_of_the_users_own_files(up):
+    """A backup into a folder that has a subfolder named `unfinished` deletes that, with all that is in it, and says nothing.
+    deploy/README.md, Back up, does not ask for an empty folder. Cause: crates/ballpark/src/client/backup.rs:45 opens any folder
+    as a worker's, and crates/storage/src/store.rs:55 clears the name that it uses for drafts. Fails every time."""
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 10))
+    own = parquet(cluster, "work/unfinished/draft.parquet", ids(0, 10))
+    cluster.run("backup", cluster.folder / "work", check=False)
+    assert own.exists()
+
+
+@pytest.mark.apart
+@pytest.mark.xfail(strict=False)
+def test_D25_one_stuck_disk_holds_up_neither_loads_nor_repair(up):
+    """Reads hang on the disk of one worker of five, which still answers pings. Queries go round it. But the copies of another
+    machine that is then lost are not made again, and a load mostly hangs too. Breaks docs/promises.md, promise 1 ("copied again after a
+    loss"), and docs/promises.md ("Loads carry on"). Cause: crates/cluster/src/upkeep/repair.rs:204, and crates/cluster/src/load/
+    delivery.rs:204 and :255, wait for every worker for as long as it is alive. Fails every time."""
+    cluster = up("--workers 5 --coordinator-flag=--away-seconds=2")
+    cluster.load("t", ids(0, 1_000_000), "--shard-key id")
+    cluster.kill("worker-0")
+    for file in sorted(data_dir(cluster, "worker-0").glob("segments/*"))[:8]:
+        file.unlink()
+        os.mkfifo(file)  # Opening it never returns.
+    cluster.start("worker-0")
+    try:
+        assert count(cluster) == 1_000_000
+        destroy(cluster, "worker-1")
+        outcome = {"loaded": False}
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            more = parquet(cluster, "more.parquet", ids(0, 1_000_000))
+            outcome["loaded"] = cluster.run("load", "t", more, check=False, timeout=45).returncode == 0
+        with contextlib.suppress(AssertionError):
+            eventually(lambda: status(cluster)["tables"][0]["short_of_copies"] == 0, seconds=15)
+        outcome["segments short of copies"] = status(cluster)["tables"][0]["short_of_copies"]
+    finally:
+        cluster.kill("worker-0")
+    assert outcome == {"loaded": True, "segments short of copies": 0}
+
+
+@pytest.mark.xfail
+def test_D26_an_insert_that_may_have_taken_effect_says_so(up):
+    """The catalog cannot be read for a while, just after it has taken an INSERT. The INSERT fails with a plain `catalog_unavailable`,
+    yet its row is in the table, so running it again counts it twice. Breaks docs/loading.md, Corrections, and deploy/README.md,
+    which keep `outcome_unknown` for that. Cause: crates/cluster/src/load/delivery.rs:407 reports only the last attempt's
+    error, so crates/cluster/src/query/write.rs:94 gives no warning. Fails every time."""
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 1))
+    # Nothing looks at this entry until the one before it has been written. Then every read of the log fails.
+    unreadable = cluster.dir / f"catalog/entries/{status(cluster)['snapshot'] + 2}"
+    unreadable.mkdir()
+    last = cluster.last("INSERT INTO t (id) VALUES (1)")
+    unreadable.rmdir()
+
+    assert count(cluster) == 2
+    error = last.get("error")
+    assert last["state"] == "exact" or error["code"] == "outcome_unknown" or "may have" in error["message"], error

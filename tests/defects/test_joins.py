@@ -1,0 +1,286 @@
+"""Exact answers that are wrong, or never come, because of how rows are stored, cached and joined."""
+
+import contextlib
+import ctypes
+import http.client
+import json
+import socket
+import struct
+import time
+from pathlib import Path
+
+import pytest
+from harness import assert_same, eventually
+
+SMALL = "--worker-flag=--memory=2000 --worker-flag=--threads=2 --coordinator-flag=--memory=2000"
+
+
+def plan(cluster, sql, **options):
+    return "\n".join(line for (line,) in cluster.sql(f"EXPLAIN {sql}", **options))
+
+
+def until_built(cluster):
+    eventually(lambda: {row[1] for row in cluster.sql("SHOW PROJECTIONS")} == {"current"})
+
+
+@contextlib.contextmanager
+def cut_off(cluster, client):
+    """The client's socket drops all that comes to it, from when the coordinator has noticed until the block ends."""
+    attach_filter, detach_filter = 26, 27
+    noticed = lambda: cluster.log("coordinator-0").count("its client is out of reach")  # noqa: E731
+    before, drop_all = noticed(), ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    client.setsockopt(socket.SOL_SOCKET, attach_filter, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+    eventually(lambda: noticed() > before, 20)
+    yield
+    client.setsockopt(socket.SOL_SOCKET, detach_filter, 0)
+
+
+@pytest.mark.parametrize("shape, without", [("hash lookup", []), ("index lookup", ["cached_lookups"])])
+@pytest.mark.xfail
+def test_J01_a_projection_is_not_mistaken_for_its_table_after_a_delete(up, shape, without):
+    """After a DELETE, a join that looks up a projection is given the columns of its table, or the other way about, and
+    the answer is marked exact (docs/promises.md, promise 3). The DELETE gives the table and every projection that it spares the same
+    edition (crates/catalog/src/projection.rs:247), and workers know a cached index by edition, column numbers and types,
+    without the table's name (crates/execute/src/lookup.rs:118; likewise directory.rs:102). It fails every time.
+    """
+    cluster = up(f"--workers 2 {SMALL}")
+    sales = "SELECT i AS id, i % 400000 AS product_id, CAST(hash(i) AS DOUBLE) AS amount FROM range(1000000) r(i)"
+    cluster.load("sales", sales, "--shard-key id")
+    products = "SELECT i AS id, i % 100 AS brand_id, i % 7 AS weight, 1000 + i % 13 AS price FROM range(400000) r(i)"
+    cluster.load("products", products, "--shard-key id")
+    cluster.load("brands", "SELECT i AS id, i % 3 AS tier FROM range(100) r(i)", "--shard-key id")
+    cluster.sql(
+        "CREATE PROJECTION branded WITH (shard_key = id) AS "
+        "SELECT p.id, p.price, b.tier FROM products p LEFT JOIN brands b ON b.id = p.brand_id"
+    )
+    until_built(cluster)
+    joined = "FROM sales s JOIN products p ON p.id = s.product_id"
+    of_the_table = f"SELECT SUM(p.brand_id), SUM(p.weight) {joined}"
+    of_the_projection = f"SELECT SUM(p.price), SUM(b.tier) {joined} LEFT JOIN brands b ON b.id = p.brand_id"
+    planned = plan(cluster, of_the_projection, without=without)
+    assert "from projection" in planned and shape in planned
+    cluster.check(of_the_table, without=without)
+    cluster.check(of_the_projection, without=without)
+
+    cluster.both("DELETE FROM products WHERE id = 5")
+    cluster.check(of_the_table, without=without)
+    cluster.check(of_the_projection, without=without)
+
+
+@pytest.mark.xfail
+def test_J02_a_partitioned_lookup_is_right_after_the_partitions_grow(up):
+    """Just after `ballpark grow`, a join counts some 30% more rows than there are, and says exact (docs/promises.md, promise 3). A
+    holder remembers each partition's pieces by index and partition number, but not of how many partitions
+    (crates/cluster/src/task/partitioned/owner.rs:107), so a new owner is given 0 of 2 for 0 of 16, and keeps that index.
+    With integer keys the query fails instead: "an owner answered another question". It has failed every time.
+    """
+    cluster = up(f"--workers 3 --copies 1 --partitions 2 {SMALL}")
+    cluster.load("sales", "SELECT i AS id, 'q' || i % 400000 AS quote FROM range(900000) r(i)", "--shard-key id")
+    cluster.load("quotes", "SELECT i AS id, 'q' || i AS quote, i % 1000 AS cost FROM range(400000) r(i)", "--shard-key id")
+    sql = "SELECT COUNT(*), SUM(q.cost) FROM sales s JOIN quotes q ON q.quote = s.quote"
+    large = {"without": ["cached_lookups"]}  # As if there were over 8 million quotes.
+    assert "partitioned lookup" in plan(cluster, sql, **large)
+    cluster.check(sql, **large)
+
+    cluster.run("grow", 16)
+    for _ in range(12):
+        cluster.check(sql, **large)
+        time.sleep(0.5)
+
+
+@pytest.mark.xfail
+def test_J03_a_query_that_turned_to_a_projection_is_right_after_its_client_is_cut_off(up):
+    """The two sums come back swapped, and marked exact (docs/promises.md, promise 3). A query that has turned to a projection is
+    begun again on its first plan when its client comes back (crates/cluster/src/query/run.rs:137), but keeps the layouts of
+    the second, which are known only by the numbers of their inputs (crates/cluster/src/query/waiting.rs:112). So the
+    table's column numbers are read in the projection's segments. It fails every time.
+    """
+    cluster = up(f"--workers 2 --copies 1 --partitions 4 {SMALL}")
+    cluster.load("events", "SELECT i // 8 AS quote, i % 10 AS fee, 1000 + i % 7 AS revenue FROM range(800000) r(i)", "--shard-key quote")
+    sql = "SELECT SUM(fee), SUM(revenue) FROM events"
+    cluster.check(sql)
+
+    # A paused worker only sets the order of events: the projection is built before the query has shown a row.
+    cluster.pause("worker-1")
+    cluster.sql("CREATE PROJECTION dealt AS SELECT quote, revenue, fee FROM events")
+    connection = http.client.HTTPConnection(cluster.urls[0].removeprefix("http://"), timeout=60)
+    body = json.dumps({"sql": sql, "max_step": 0.002})
+    connection.request("POST", "/v1/query", body, {"Authorization": f"Bearer {cluster.token}"})
+    client = connection.sock
+    updates = map(json.loads, connection.getresponse())
+    with cut_off(cluster, client):
+        cluster.resume("worker-1")
+        until_built(cluster)
+    next(update for update in updates if update["rows"])
+    cluster.pause("worker-1")
+    with cut_off(cluster, client):
+        cluster.resume("worker-1")
+    *_, last = updates
+    assert last["state"] == "exact", last
+    assert_same(last["rows"], cluster.duckdb.execute(sql).fetchall())
+
+
+@pytest.mark.xfail(strict=False)
+def test_J04_a_shuffled_join_with_a_hot_key_is_right_after_a_worker_is_lost(up):
+    """One worker is killed, and the exact sum is off (docs/promises.md, promise 3; docs/architecture.md, "Why faults cost only
+    time"). A hot key's rows are dealt to the owners by their order (crates/execute/src/shuffle/routing.rs:118). But a
+    partitioned lookup lists a key's partners in the order that its pieces came (crates/cluster/src/task/partitioned/
+    owner.rs:181), so parcels that are made again hold other rows. About three kills in four give a wrong answer.
+    """
+    cluster = up(f"--workers 3 --copies 2 --partitions 8 --layout fixed {SMALL}")
+    tables = {
+        "events": "i % 200000 AS part, CASE WHEN i % 2 = 0 THEN 0 ELSE i % 150000 END AS lane FROM range(700000)",
+        "parts": "i % 200000 AS part, hash(i) % 1000 AS weight FROM range(400000)",
+        "quotes": "CASE WHEN i % 20000 = 0 THEN 0 ELSE i % 150000 END AS lane FROM range(450000)",
+    }
+    for table, rows in tables.items():
+        cluster.load(table, f"SELECT i AS id, {rows} r(i)", "--shard-key id")
+    sql = """SELECT COUNT(*), SUM(p.weight) FROM events e
+        JOIN parts p ON p.part = e.part AND p.id <> e.id JOIN quotes q ON q.lane = e.lane AND q.id <> e.id"""
+    assert "partitioned lookup" in plan(cluster, sql) and "shuffled" in plan(cluster, sql)
+    cluster.check(sql, max_step=0.05)
+
+    wanted = cluster.duckdb.execute(sql).fetchall()
+    for worker in ["worker-0", "worker-1", "worker-2"] * 2:
+        for update in cluster.updates(sql, max_step=0.05):
+            if update["inputs"]["e"] > 0.2 and cluster.alive(worker):
+                cluster.kill(worker)
+        assert update["state"] == "exact", update
+        assert_same(update["rows"], wanted)
+        cluster.start(worker)
+        time.sleep(2)
+
+
+@pytest.mark.xfail
+def test_J05_a_double_is_in_a_subquery_of_decimals_that_it_equals(up):
+    """`double IN (SELECT decimal ..)` loses one price in twenty, and NOT IN finds as many, marked exact (docs/promises.md, promise 3;
+    docs/sql.md, "Numbers": beside a float, a decimal becomes one). The operands of IN, ANY and ALL over a subquery are
+    never unified (crates/plan/src/dialect/adapt.rs:160 has only lists), so the double is cast to a decimal. Likewise a DATE
+    and a TIMESTAMP become nanoseconds, and 9999-12-31 fails the query. It fails every time, on both paths.
+    """
+    cluster = up(f"--workers 2 {SMALL}")
+    cluster.load("billed", "SELECT CAST(i * 0.01 AS DECIMAL(12, 2)) AS amount FROM range(200000) r(i)")
+    cluster.load("paid", "SELECT CAST(amount AS DOUBLE) AS amount FROM billed")
+    cluster.check("SELECT COUNT(*) FROM paid p WHERE EXISTS (SELECT 1 FROM billed b WHERE b.amount = p.amount)")
+    cluster.check("SELECT COUNT(*) FROM paid WHERE amount IN (SELECT amount FROM billed)")
+    cluster.check("SELECT COUNT(*) FROM paid WHERE amount NOT IN (SELECT amount FROM billed)")
+
+    cluster.load("contracts", "SELECT unnest([DATE '2026-01-01', DATE '9999-12-31']) AS ends")
+    cluster.load("runs", "SELECT TIMESTAMP '2026-01-01' AS began")
+    cluster.check("SELECT COUNT(*) FROM contracts WHERE ends IN (SELECT began FROM runs)")
+
+
+@pytest.mark.parametrize("on", ["p.amount = b.amount", "p.item = b.item AND p.amount <> b.amount"])
+@pytest.mark.xfail
+def test_J06_a_long_decimal_joins_the_double_that_it_equals(up, on):
+    """In a join, one DECIMAL(38, 18) in four is unequal to its own DOUBLE, and the count says exact (docs/promises.md, promise 3;
+    docs/sql.md, "Differences from DuckDB", excepts a decimal that is itself compared with a double). The keys of a join or a
+    fold are bound apart from their comparison (crates/plan/src/online/lower.rs:160 and 184, and fold.rs), so the cast never
+    becomes the exact one (crates/plan/src/dialect/floats.rs:36). It fails every time. The exact-only path is right.
+    """
+    cluster = up(f"--workers 2 {SMALL}")
+    rows = "SELECT i % 2000 AS item, CAST(1000 + i % 2000 * 0.01 AS {}) AS amount FROM range({}) r(i)"
+    cluster.load("paid", rows.format("DOUBLE", 200000))
+    cluster.load("billed", rows.format("DECIMAL(38, 18)", 20000))
+    sql = f"SELECT COUNT(*) FROM paid p JOIN billed b ON {on}"
+    cluster.check(sql, without=["estimates"])
+    cluster.check(sql)
+
+
+@pytest.mark.xfail
+def test_J07_a_deviation_reaches_exact_when_a_filter_drops_a_sentinel(up):
+    """The query fails with the internal error "this answer needs its second pass" (docs/promises.md,
+    promise 3: an uncancelled query does reach exact). After the pilot the filter moves above the join, and the column's
+    range is forgotten (crates/plan/src/online/source.rs:170), so the variance now needs a second pass. But the new plan is
+    given the first plan's, which is none (crates/plan/src/online/pilot.rs:188). It fails every time.
+    """
+    cluster = up(f"--workers 2 {SMALL}")
+    cluster.load("sales", "SELECT i AS id, i % 50000 AS product_id FROM range(600000) r(i)", "--shard-key id")
+    price = "CAST(CASE WHEN i = 7 THEN 999999999999.99 ELSE 1 + i % 500 END AS DECIMAL(18, 2))"
+    cluster.load("products", f"SELECT i AS id, {price} AS price FROM range(50000) r(i)", "--shard-key id")
+    sql = "SELECT STDDEV(p.price) FROM sales s JOIN products p ON p.id = s.product_id"
+    cluster.check(sql)
+    cluster.check(f"{sql} WHERE p.price < 1000000")
+
+
+@pytest.mark.xfail
+def test_J08_an_index_lookup_is_right_after_the_partitions_grow(up):
+    """Just after `ballpark grow`, a join counts some rows twice and others never, and says exact (docs/promises.md, promise 3).
+    Which keys of an index lookup are heavy depends on the number of partitions (crates/execute/src/lookup.rs:158), which is
+    no part of the key that it is kept under (lookup.rs:106). A warm worker and a cold one then cut a partition into
+    different slices, so it takes only a hedged task or a lost worker. It has failed every time.
+    """
+    cluster = up(f"--workers 2 --copies 2 --partitions 2 --layout fixed {SMALL}")
+    sales = "SELECT i AS id, CAST(hash(i) % 600000 AS BIGINT) AS item, i % 1000 AS price FROM range(1800000) r(i)"
+    cluster.load("sales", sales, "--shard-key id")
+    for first in (0, 300000):
+        # One item in 1,400 has from 4 to 31 rows.
+        items = f"""SELECT i AS item, i % 10 AS weight FROM range({first}, {first + 300000}) r(i), range(32) s(j)
+            WHERE j = 0 OR i % 1400 = 0 AND j < 4 + i // 1400 % 28"""
+        cluster.load("items", items, "--shard-key item")
+    sql = "SELECT COUNT(*), SUM(s.price), SUM(i.weight) FROM sales s JOIN items i ON i.item = s.item"
+    large = {"without": ["cached_lookups"], "max_step": 0.02}  # As if there were over 8 million items.
+    assert "index lookup" in plan(cluster, sql, **large)
+
+    def check_while_changing_over(warm, cold):
+        for update in cluster.updates(sql, **large):
+            if update["inputs"]["s"] > 0.2 and cluster.alive(warm):
+                cluster.kill(warm)
+                cluster.start(cold)
+        assert update["state"] == "exact", update
+        assert_same(update["rows"], cluster.duckdb.execute(sql).fetchall())
+
+    cluster.kill("worker-1")
+    check_while_changing_over("worker-0", "worker-1")
+    cluster.http("PUT", "/v1/partitions/16").close()
+    check_while_changing_over("worker-1", "worker-0")
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_J09_a_query_waits_when_a_whole_branch_of_the_merge_tree_is_held_up(up):
+    """On over 32 workers, a query that should say `waiting` fails with the internal error "a partial is of another query"
+    (docs/architecture.md, "Why faults cost only time": no copy answers). A merging node that got no reply answers with fresh
+    totals (crates/cluster/src/task/harvest.rs:231), and in the last round those do not fit the bare sums of another branch
+    (crates/execute/src/totals/mod.rs:148). It depends on which comes first: about one asking in three.
+    """
+    cluster = up(f"--workers 40 --copies 1 --partitions 64 --layout fixed {SMALL}")
+    sales = "SELECT i AS id, i % 100 AS shop, CASE WHEN i = 5 THEN 1000 ELSE 1 END AS price FROM range(900000) r(i)"
+    cluster.load("sales", sales, "--shard-key id")
+    workers = {name: Path(node["data_dir"]) for name, node in cluster.nodes.items() if node["role"] == "worker"}
+    segments = lambda name: {file for file in workers[name].rglob("*") if "segment" in str(file)}  # noqa: E731
+    before = {name: segments(name) for name in workers}
+    cluster.load("shops", "SELECT i AS shop, i % 7 AS region FROM range(100) r(i)", "--shard-key shop")
+    (holder,) = [name for name in workers if segments(name) != before[name]]
+    sql = "SELECT COUNT(*), SUM(region) FROM sales JOIN shops USING (shop)"
+    cluster.check(f"{sql} WHERE price = 1000")  # So just one worker has fetched the shops.
+
+    cluster.kill(holder)
+    for _ in range(25):
+        for update in cluster.updates(sql):
+            assert update["state"] != "failed", update["error"]
+            if update["elapsed_ms"] > 1000:
+                break
+    cluster.start(holder)
+    cluster.check(sql)
+
+
+@pytest.mark.xfail
+def test_J10_a_projection_does_not_outlive_its_key_and_hold_up_its_table(up):
+    """A key is dropped and added with another type, in one statement. The projection stays, fails to build for ever, and its
+    table is never again compacted or split (docs/projections.md: one that loses a column goes, and one that is behind
+    costs only time). Its columns are checked by name alone (crates/catalog/src/projection.rs:138), and pending segments
+    are never merged (crates/cluster/src/upkeep/compact.rs:97). It fails every time.
+    """
+    cluster = up(f"--workers 2 --partitions 2 {SMALL}")
+    for table in ("sales", "control"):
+        cluster.load(table, "SELECT i AS id, 'shop ' || i % 100 AS shop FROM range(600000) r(i)", "--shard-key id")
+    cluster.load("shops", "SELECT 'shop ' || i AS shop, i AS number, i % 7 AS region FROM range(100) r(i)")
+    cluster.sql("CREATE PROJECTION placed AS SELECT s.id, p.region FROM sales s LEFT JOIN shops p ON p.shop = s.shop")
+    until_built(cluster)
+    cluster.sql("ALTER TABLE shops DROP COLUMN shop, ADD COLUMN shop BIGINT")
+    cluster.sql("UPDATE shops SET shop = number")
+
+    cluster.run("grow", 8)
+    for table in ("control", "sales"):
+        eventually(lambda: "8 of 8 segments" in plan(cluster, f"SELECT SUM(id) FROM {table}", without=["projections"]), 30)

@@ -1,0 +1,836 @@
+"""Values and rows that go wrong on the way in or out: files, lakes, sync, the embedded cluster and the clients."""
+
+import contextlib
+import datetime
+import decimal
+import json
+import os
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
+import zoneinfo
+from pathlib import Path
+
+import adbc_driver_manager
+import boto3
+import deltalake
+import duckdb
+import numpy as np
+import pandas as pd
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from adbc_driver_flightsql import dbapi as flight_sql
+from harness import BINARY, eventually
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.typedef import Record
+from pyiceberg.types import LongType, StringType
+
+import ballpark
+
+SMALL = "--workers 2"
+
+
+def write(path, content):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(content, path) if isinstance(content, pa.Table) else path.write_text(content)
+    return path
+
+
+def accepts(cluster, *words):
+    """Whether a command succeeds. A refusal is a sound outcome wherever this is asked; a panic is not."""
+    done = cluster.run(*words, check=False)
+    assert done.returncode in (0, 1), done.stderr
+    return done.returncode == 0
+
+
+def column(cluster, sql):
+    return [row[0] for row in cluster.sql(sql)]
+
+
+def port(cluster):
+    return int(cluster.urls[0].rsplit(":", 1)[1])
+
+
+def postgres(cluster):
+    return psycopg.connect(host="127.0.0.1", port=port(cluster), user="u", password=cluster.token, autocommit=True)
+
+
+def flight(cluster):
+    header = {"adbc.flight.sql.authorization_header": f"Bearer {cluster.token}"}
+    return flight_sql.connect(f"grpc://127.0.0.1:{port(cluster)}", autocommit=True, db_kwargs=header)
+
+
+def iceberg(folder):
+    catalog = SqlCatalog("lake", uri=f"sqlite:///{folder}/catalog.db", warehouse=f"file://{folder}")
+    catalog.create_namespace("n")
+    return catalog
+
+
+def peak_mib(cluster, node):
+    status = Path(f"/proc/{cluster.nodes[node]['pid']}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) >> 10
+
+
+@pytest.fixture
+def embedded(tmp_path, monkeypatch):
+    """Runs `ballpark query` in `tmp_path` with no cluster. Gives the exact rows, or None for a refusal."""
+    for name in ("BALLPARK_URL", "BALLPARK_TOKEN"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("BALLPARK_HOME", str(tmp_path / "home"))
+    monkeypatch.setenv("BALLPARK_BINARY", BINARY)
+    monkeypatch.chdir(tmp_path)
+
+    def ask(sql):
+        done = subprocess.run([BINARY, "query", sql], capture_output=True, text=True, timeout=60)
+        return json.loads(done.stdout.splitlines()[-1])["rows"] if done.returncode == 0 else None
+
+    with ballpark.Client() as ask.client:
+        yield ask
+
+
+@pytest.fixture
+def store():
+    """An S3 server on loopback with the bucket `lake`: a client of it, and the variables that name it."""
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        at = free.getsockname()[1]
+    command = [sys.executable, "-m", "moto.server", "--host", "127.0.0.1", "--port", str(at)]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
+        try:
+            eventually(lambda: socket.socket().connect_ex(("127.0.0.1", at)) == 0)
+            url, keys = f"http://127.0.0.1:{at}", {"aws_access_key_id": "key", "aws_secret_access_key": "key"}
+            s3 = boto3.client("s3", endpoint_url=url, region_name="us-east-1", **keys)
+            s3.create_bucket(Bucket="lake")
+            yield s3, {name.upper(): value for name, value in keys.items()} | {"AWS_ENDPOINT_URL": url}
+        finally:
+            server.kill()
+
+
+@contextlib.contextmanager
+def losing_one_reply(cluster, request):
+    """The URL of a link that carries everything but the reply to the first request that has these bytes in it."""
+    lost = threading.Event()
+
+    def carry(source, sink, is_mute, is_request):
+        with contextlib.suppress(OSError):
+            while chunk := source.recv(1 << 16):
+                if is_request and request in chunk and not lost.is_set():
+                    lost.set(), is_mute.set()
+                if is_request or not is_mute.is_set():
+                    sink.sendall(chunk)
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def serve(listener):
+        with contextlib.suppress(OSError):
+            while True:
+                client, is_mute = listener.accept()[0], threading.Event()
+                server = socket.create_connection(("127.0.0.1", port(cluster)))
+                for ends in [(client, server, is_mute, True), (server, client, is_mute, False)]:
+                    threading.Thread(target=carry, args=ends, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=serve, args=(listener,), daemon=True).start()
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+        listener.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.mark.xfail
+def test_L01_a_write_through_flight_sql_that_returns_has_happened(up):
+    """ADBC's `cursor.execute("INSERT ...")` returns with no error, and the row is never stored. Nor is a table made.
+    Breaks promise 1 of docs/promises.md, and docs/loading.md, Corrections ("as durable as a load").
+    GetFlightInfo succeeds for a write that runs only inside DoGet, which the driver does not wait for and cancels with
+    its next statement (crates/server/src/flight.rs:92 and :122). Nearly every such write is lost, in every run.
+    """
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t (n INTEGER)")
+    returned = 0
+    with flight(cluster) as connection:
+        with connection.cursor() as cursor:
+            cursor.executescript("INSERT INTO t VALUES (-1)")
+        assert cluster.sql("SELECT COUNT(*) FROM t") == [[1]]
+        for n in range(20):
+            with contextlib.suppress(adbc_driver_manager.Error), connection.cursor() as cursor:
+                cursor.execute(f"INSERT INTO t VALUES ({n})")
+                returned += 1
+        time.sleep(2)
+    assert cluster.sql("SELECT COUNT(*) FROM t WHERE n >= 0") == [[returned]]
+
+
+@pytest.mark.parametrize("source", ["./events", "events/*", "./delta"])
+@pytest.mark.xfail
+def test_L02_an_embedded_query_sees_changes_inside_a_folder(embedded, tmp_path, source):
+    """After rows are added to a partitioned folder or a Delta table, the old sum still comes back, marked exact.
+    Breaks promise 3 of docs/promises.md, and docs/clients.md, With no cluster ("all loaded again when any of them changes").
+    The copy is named after the size and time of what the pattern matches, which here are folders, and not of the files
+    that the load then finds under them (crates/ballpark/src/client/files.rs:100). Fails every time.
+    """
+
+    def add(x):
+        write(tmp_path / f"events/year=2026/month=1/{x}.parquet", pa.table({"x": [x]}))
+        deltalake.write_deltalake(tmp_path / "delta", pa.table({"p": ["a"], "x": [x]}), partition_by="p", mode="append")
+
+    add(1)
+    assert embedded(f"SELECT SUM(x) FROM '{source}'") in ([[1]], None)
+    add(10)
+    assert embedded(f"SELECT SUM(x) FROM '{source}'") in ([[11]], None)
+
+
+@pytest.mark.parametrize("mistake", ["load --replace", "sync --follow-deletions"])
+@pytest.mark.xfail
+def test_L03_sync_loads_no_file_twice_after_a_replacement_is_undone(up, tmp_path, mistake):
+    """Undoing a replacement brings the old rows back, but not the record of their files, so `sync` adds them again.
+    Breaks docs/loading.md, Keeping a table in step ("each is loaded once").
+    The replacement forgot the files (crates/cluster/src/correct/mod.rs:99), and an undo can only forget more
+    (crates/cluster/src/correct/undo.rs:86-91). Fails every time.
+    """
+    cluster, folder = up(SMALL), tmp_path / "in"
+    write(folder / "a.csv", "file,n\na,1\n"), write(folder / "b.csv", "file,n\nb,1\n")
+    cluster.run("sync", "t", folder)
+    if mistake == "load --replace":
+        done = cluster.run("load", "t", write(tmp_path / "wrong.csv", "file,n\nwrong,1\n"), "--replace")
+    else:
+        write(folder / "b.csv", "file,n\nb,22\n")
+        done = cluster.run("sync", "t", folder, "--follow-deletions")
+    if accepts(cluster, "undo", "t", done.stdout.split()[-1].rstrip(".")):
+        assert sorted(column(cluster, "SELECT file FROM t")) == ["a", "b"]
+        accepts(cluster, "sync", "t", folder)
+        assert sorted(column(cluster, "SELECT file FROM t")) == ["a", "b"]
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_L04_one_bad_file_in_a_bucket_does_not_kill_the_workers(up, store):
+    """A Parquet file of 160 KB whose schema is 20,000 structs deep aborts each worker that is given it, one after another.
+    Breaks docs/loading.md ("or it refuses") and docs/architecture.md ("Why faults cost only time"): all queries stop.
+    The footer is decoded by recursion with no limit, and a stack overflow is not a panic that `guarded` can catch
+    (crates/lake/src/read/parquet.rs:45). The chunk is then dealt again (crates/cluster/src/load/import.rs:117). Fails every time.
+    """
+    s3, variables = store
+    cluster = up("--workers 3", BALLPARK_ALLOW_SOURCE="s3://lake", **variables)
+    # Thrift: a list of 20,002 schema elements, which are the root, the groups and one leaf. There are no rows.
+    root, group, leaf = b"\x48\x01r\x15\x02\x00", b"\x35\x02\x18\x01s\x15\x02\x00", b"\x15\x04\x25\x02\x18\x01x\x00"
+    footer = b"\x15\x02\x19\xfc\xa2\x9c\x01" + root + group * 20_000 + leaf + b"\x16\x00\x19\x0c\x00"
+    pq.write_table(pa.table({"x": [1]}), sound := pa.BufferOutputStream())
+    sound = sound.getvalue().to_pybytes()
+    for n in range(130):
+        s3.put_object(Bucket="lake", Key=f"in/{n:03}.parquet", Body=sound)
+    assert "workers read" in cluster.run("load", "sound", "s3://lake/in", env=variables).stdout
+    # The client looks into 64 of the files, and this is not among them.
+    s3.put_object(Bucket="lake", Key="in/001.parquet", Body=b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1")
+    assert cluster.run("load", "t", "s3://lake/in", env=variables, check=False).returncode == 1
+    assert [name for name in cluster.nodes if not cluster.alive(name)] == []
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_L05_a_small_frame_with_a_categorical_column_keeps_within_memory(up):
+    """Loading a DataFrame of 2 MB takes a coordinator with `--memory 1024` to 3 GiB. Longer labels take it further.
+    Breaks deploy/README.md, Memory (loading takes "half of a coordinator's, however large the loads").
+    Blocks are sized by the dictionary's bytes (crates/cluster/src/load/route.rs:148), and only then is every row given
+    its own copy of its text (crates/storage/src/schema.rs:145). Fails every time.
+    """
+    cluster, rows = up(f"{SMALL} --coordinator-flag=--memory=1024"), 200_000
+    terms = pd.Categorical.from_codes(np.arange(rows) % 3, [letter * 8000 for letter in "abc"])
+    with contextlib.suppress(ballpark.Error):
+        ballpark.Client(cluster.urls, cluster.token).load("t", pd.DataFrame({"n": range(rows), "terms": terms}))
+    assert peak_mib(cluster, "coordinator-0") < 1024
+
+
+@pytest.mark.xfail
+def test_L06_a_flight_parameter_with_a_zone_keeps_its_instant(up):
+    """12:00 in Oslo, bound through Flight SQL, is compared as 12:00 UTC. PostgreSQL's and Python's clients get it right.
+    Breaks promise 3 of docs/promises.md, and docs/clients.md (the same answers through every way in).
+    The value is written in its own zone and cast to TIMESTAMP, which ignores the offset (crates/server/src/flight.rs:257).
+    Fails every time.
+    """
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT TIMESTAMP '2026-04-01 08:30:00' + to_hours(i) AS ts FROM range(5) r(i)")
+    noon = datetime.datetime(2026, 4, 1, 12, tzinfo=zoneinfo.ZoneInfo("Europe/Oslo"))
+    with postgres(cluster) as connection:
+        assert connection.execute("SELECT COUNT(*) FROM t WHERE ts >= %s", [noon]).fetchall() == [(3,)]
+    with flight(cluster) as connection, connection.cursor() as cursor, contextlib.suppress(adbc_driver_manager.Error):
+        cursor.execute("SELECT COUNT(*) FROM t WHERE ts >= $1", (noon,))
+        assert cursor.fetchall() == [(3,)]
+
+
+@pytest.mark.xfail
+def test_L07_an_embedded_pattern_with_two_stars_counts_each_file_once(embedded, tmp_path):
+    """`FROM 'events/**/*'` counts a file once more for each folder above it: 321 where the sum is 111.
+    Breaks promise 3 of docs/promises.md. `ballpark load` with the same pattern is right.
+    The pattern also matches the folders, and each match is handed to the load as a source of its own
+    (crates/ballpark/src/client/files.rs:94 and :134). Fails every time.
+    """
+    for name, x in [("a", 1), ("2026/b", 10), ("2026/04/c", 100)]:
+        write(tmp_path / f"events/{name}.parquet", pa.table({"x": [x]}))
+    assert embedded("SELECT SUM(x) FROM 'events/**/*.parquet'") == [[111]]
+    assert duckdb.sql("SELECT SUM(x) FROM read_parquet('events/**/*')").fetchall() == [(111,)]
+    assert embedded("SELECT SUM(x) FROM read_parquet('events/**/*')") in ([[111]], None)
+
+
+@pytest.mark.parametrize("history", ["made again", "failed commit"])
+@pytest.mark.xfail
+def test_L08_an_iceberg_folder_loads_its_current_table(up, tmp_path, history):
+    """The folder of a table that was dropped and made again loads the dropped one. That of a Hadoop table loads a commit that failed.
+    Breaks docs/loading.md ("What it stores is what the files say, or it tells you the difference, or it refuses").
+    The name with the highest leading digits is taken for the newest, whatever `table-uuid` and `version-hint.text` say
+    (crates/lake/src/list/iceberg.rs:33). Fails every time.
+    """
+    cluster, catalog, wrong, right = up(SMALL), iceberg(tmp_path), pa.table({"n": [1]}), pa.table({"n": [7]})
+    table, metadata = catalog.create_table("n.t", wrong.schema), tmp_path / "n/t/metadata"
+    if history == "made again":
+        table.append(wrong), table.append(wrong)
+        catalog.drop_table("n.t")
+        catalog.create_table("n.t", right.schema).append(right)
+    else:
+        # Hadoop's catalog writes a commit under a random name, and then renames it to the next version.
+        table.append(right), table.append(wrong)
+        names = ["v1", "v2", "9834a2bc-5c1e-4f09-aa31-f0d2b7e44a1c"]
+        for file, name in zip(sorted(metadata.glob("*.metadata.json")), names, strict=True):
+            file.rename(metadata / f"{name}.metadata.json")
+        write(metadata / "version-hint.text", "2")
+    if accepts(cluster, "load", "t", tmp_path / "n/t"):
+        assert column(cluster, "SELECT n FROM t") == [7]
+
+
+@pytest.mark.xfail
+def test_L09_the_fields_of_an_iceberg_struct_are_matched_by_id(up, tmp_path):
+    """A field of a struct that was dropped and added again comes back with its deleted values. Swapped names swap values.
+    Breaks docs/loading.md (what it stores is what the table says, or it refuses).
+    Only top-level columns are matched by field id; those inside go by their names in the file
+    (crates/lake/src/read/parquet.rs:81-92, crates/lake/src/list/iceberg.rs:114). Fails every time.
+    """
+    cluster, rows = up(SMALL), pa.table({"n": [1], "address": [{"city": "Oslo", "zip": "0150"}]})
+    table = iceberg(tmp_path).create_table("n.t", rows.schema)
+    table.append(rows)
+    table.update_schema().delete_column("address.zip").commit()
+    table.update_schema().add_column(("address", "zip"), StringType()).commit()
+    assert table.scan().to_arrow()["address"].to_pylist() == [{"city": "Oslo", "zip": None}]
+    if accepts(cluster, "load", "t", tmp_path / "n/t"):
+        assert cluster.sql("SELECT address.city, address.zip FROM t") == [["Oslo", None]]
+
+
+@pytest.mark.parametrize("kind", ["hudi", "iceberg"])
+@pytest.mark.xfail
+def test_L10_the_files_of_a_table_are_refused_however_deep_they_lie(up, tmp_path, kind):
+    """A Hudi table with partitions like `americas/brazil`, or Iceberg's hashed layout, loads every old version of its rows.
+    Breaks docs/loading.md, Sources ("The files of a Delta, Iceberg or Hudi table are refused").
+    The table's root is sought only through folders that have `=` in their names (crates/lake/src/list/mod.rs:178).
+    Fails every time.
+    """
+    cluster, old, new = up(SMALL), pa.table({"n": [1]}), pa.table({"n": [7]})
+    if kind == "hudi":
+        source = tmp_path / "trips"
+        write(source / ".hoodie/hoodie.properties", "hoodie.table.type=COPY_ON_WRITE\n")
+        write(source / "americas/brazil/f-0_0-1-1_20260101000000.parquet", old)
+        write(source / "americas/brazil/f-0_0-2-2_20260102000000.parquet", new)
+    else:
+        source, layout = tmp_path / "n/t/data", {"write.object-storage.enabled": "true"}
+        table = iceberg(tmp_path).create_table("n.t", old.schema, properties=layout)
+        table.append(old), table.overwrite(new)
+    if accepts(cluster, "load", "t", source):
+        assert column(cluster, "SELECT n FROM t") == [7]
+
+
+@pytest.mark.parametrize("first, later", [("10001", "01234"), ("1.5", "9007199254740993")])
+@pytest.mark.xfail
+def test_L11_a_later_file_loses_no_more_than_the_first_would(up, tmp_path, first, later):
+    """The postcode 01234 is stored as 1234, and a long id is rounded, with no word, if they come in the second `sync`.
+    In one load with the first file, both are kept. Breaks docs/loading.md (stored as it is, or told, or refused).
+    The guards apply only while the type is `Guessed`, and it is `Given` once the table exists
+    (crates/lake/src/read/values.rs:56 and :62, crates/lake/src/survey/mod.rs:231). Fails every time.
+    """
+    cluster, folder = up(SMALL), tmp_path / "in"
+    write(folder / "a.csv", f"n,x\n1,{first}\n")
+    cluster.run("sync", "t", folder)
+    write(folder / "b.csv", f"n,x\n2,{later}\n")
+    cluster.run("load", "together", folder)
+    assert column(cluster, "SELECT x FROM together WHERE n = 2")[0].startswith(later)
+    done = cluster.run("sync", "t", folder, check=False)
+    if done.returncode == 0 and later not in done.stdout + done.stderr:
+        assert str(column(cluster, "SELECT x FROM t WHERE n = 2")[0]).startswith(later)
+
+
+@pytest.mark.xfail
+def test_L12_a_long_load_that_is_run_again_after_an_interruption_counts_once(up, tmp_path):
+    """If a load in parts is interrupted while it waits for its last reply, running the same command loads it all again.
+    Breaks docs/loading.md, Long loads ("After any interruption, run the same command again"), and promise 1 of docs/promises.md.
+    The staging table is the only state, and publishing removes it. The second run has a fresh id, and the first never
+    printed its own (crates/ballpark/src/client/load/mod.rs:122, load/parts.rs:103). Fails every time.
+    """
+    cluster, rows = up(SMALL), 200_000
+    for n in range(2):
+        write(tmp_path / f"in/{n}.parquet", pa.table({"n": np.random.default_rng(n).integers(0, 2**62, rows)}))
+    command = ["load", "t", str(tmp_path / "in"), "--checkpoint-every", "1"]
+    with losing_one_reply(cluster, b"/publish") as url:
+        variables = {**os.environ, "BALLPARK_URL": url, "BALLPARK_TOKEN": cluster.token}
+        with subprocess.Popen([BINARY, *command], env=variables, stdout=subprocess.PIPE) as first:
+            eventually(lambda: "t" in column(cluster, "SHOW TABLES"))
+            assert first.poll() is None
+            first.kill()
+    accepts(cluster, *command)
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[2 * rows]]
+
+
+@pytest.mark.xfail
+def test_L13_follow_deletions_deletes_nothing_when_no_file_has_changed_or_gone(up, tmp_path):
+    """The first `sync --follow-deletions` of a folder deletes the rows that were loaded from elsewhere, whose file is intact.
+    Without the flag it refuses, and advises the flag. Breaks docs/loading.md, Keeping a table in step (it replaces
+    "if a file that was loaded has changed or gone"). Every file that the table has ever had is expected in this one
+    source (crates/ballpark/src/client/load/sync.rs:66). Fails every time.
+    """
+    cluster = up(SMALL)
+    cluster.run("load", "t", write(tmp_path / "history/2025.csv", "year\n2025\n"))
+    accepts(cluster, "sync", "t", write(tmp_path / "incoming/2026.csv", "year\n2026\n").parent, "--follow-deletions")
+    assert 2025 in column(cluster, "SELECT year FROM t")
+
+
+@pytest.mark.xfail
+def test_L14_an_embedded_query_of_files_keeps_its_literals(embedded, tmp_path):
+    """In a query that names a file, the literal for two apostrophes becomes one, and other rows match.
+    Breaks promise 3 of docs/promises.md. The same condition on a table is right.
+    The statement is written out again by sqlparser, which does not double a quote that follows another
+    (crates/ballpark/src/client/files.rs:38). Fails every time.
+    """
+    write(tmp_path / "parts.parquet", pa.table({"n": [1, 2], "size": ["12''", "12'"]}))
+    embedded.client.load("parts", pq.read_table("parts.parquet"))
+    assert embedded("SELECT n FROM parts WHERE size = '12'''''") == [[1]]
+    assert embedded("SELECT n FROM 'parts.parquet' WHERE size = '12'''''") in ([[1]], None)
+
+
+@pytest.mark.xfail
+def test_L15_python_sends_the_embedded_cluster_the_sql_that_it_was_given(embedded):
+    """With no cluster, a carriage return in a literal becomes a line feed, so `replace(note, '\\r', '')` removes the wrong one.
+    Breaks promise 3 of docs/promises.md. The command line is right.
+    The SQL passes through a pipe that is read with universal newlines (python/ballpark/_embedded.py:50). Fails every time.
+    """
+    embedded.client.load("t", pa.table({"note": ["a\r\nb"]}))
+    sql = "SELECT replace(note, '\r', '') FROM t"
+    assert embedded(sql) == [["a\nb"]]
+    assert embedded.client.query(sql).exact().rows == [("a\nb",)]
+
+
+@pytest.mark.xfail
+def test_L16_a_result_that_is_called_exact_has_all_its_digits(up):
+    """With `until` set, psql is told "this result is exact" of a maximum id and a sum of cents that have been rounded.
+    Breaks promise 3 of docs/promises.md ("Decimals and integers are identical"). Flight SQL and Python's `until().to_arrow()` round alike.
+    Columns that could be estimated are cast to DOUBLE whatever the state (crates/server/src/whole.rs:194), and the notice
+    does not allow for it (:227). Fails every time.
+    """
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT 1234567890123456789 AS id, 90071992547409.93::DECIMAL(18, 2) AS amount")
+    notices = []
+    with postgres(cluster) as connection:
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        exact = connection.execute("SELECT MAX(id), SUM(amount) FROM t").fetchone()
+        assert exact == (1234567890123456789, decimal.Decimal("90071992547409.93"))
+        connection.execute("SET ballpark.until = '1%'")
+        row = connection.execute("SELECT MAX(id), SUM(amount) FROM t").fetchone()
+    if "this result is exact" in notices:
+        assert tuple(decimal.Decimal(str(cell)) for cell in row[:2]) == exact
+
+
+@pytest.mark.xfail
+def test_L17_nanoseconds_in_an_old_timestamp_are_not_cut_off_unasked(up, tmp_path):
+    """An INT96 timestamp, as Impala and Hive write it, loses its nanoseconds with no word. Any other is refused.
+    Breaks docs/loading.md, Columns and types (rounding, "as of nanoseconds, which are otherwise refused").
+    It is read in microseconds, before the check (crates/lake/src/read/parquet.rs:180). Fails every time.
+    """
+    cluster, rows = up(SMALL), pa.table({"ts": pa.array([1767225600123456789], pa.timestamp("ns"))})
+    assert not accepts(cluster, "load", "t", write(tmp_path / "new.parquet", rows))
+    pq.write_table(rows, tmp_path / "old.parquet", use_deprecated_int96_timestamps=True)
+    done = cluster.run("load", "t", tmp_path / "old.parquet", check=False)
+    assert done.returncode == 1 or "second" in done.stdout + done.stderr, cluster.sql("SELECT * FROM t")
+
+
+@pytest.mark.parametrize("value", ["90071992547409.93", "12345678901234567.00"])
+@pytest.mark.xfail
+def test_L18_a_guessed_double_loses_no_digit(up, tmp_path, value):
+    """An amount of 16 or 17 digits is guessed to be a DOUBLE, and comes back as ...409.94 or ...568.
+    Breaks docs/loading.md, and journal/loads-that-differ-from-their-files.md ("A wider type, or refused").
+    Up to 17 digits are assumed to fit, where only 15 are sure to (crates/lake/src/read/values.rs:112). Fails every time.
+    """
+    cluster = up(SMALL)
+    if accepts(cluster, "load", "t", write(tmp_path / "a.csv", f"n,amount\n1,{value}\n2,1.50\n")):
+        (stored,) = column(cluster, "SELECT amount FROM t WHERE n = 1")
+        assert decimal.Decimal(str(stored)) == decimal.Decimal(value)
+
+
+@pytest.mark.xfail
+def test_L19_a_column_of_numbers_that_begins_empty_is_not_made_text(up, tmp_path):
+    """A column whose first values come after row 65,536 is stored as text, so the maximum of 9 and 10 is 9.
+    Breaks docs/loading.md, Columns and types (a column of numbers is "never made text unasked").
+    No evidence gives VARCHAR, which every later value fits, so the file is never looked at whole
+    (crates/lake/src/survey/evidence.rs:156). Fails every time.
+    """
+    cluster = up(SMALL)
+    if accepts(cluster, "load", "t", write(tmp_path / "a.csv", "n,refund\n" + "1,\n" * 70_000 + "2,10\n3,9\n")):
+        assert cluster.sql("SELECT MAX(refund) FROM t") == [[10]]
+
+
+@pytest.mark.xfail
+def test_L20_postgres_clients_are_not_sent_an_error_as_a_value(up):
+    """A loaded `infinity` reaches psql and `\\copy` as the cell "ERROR: Cast error: Failed to convert...", in a query that succeeds.
+    Breaks promise 3 of docs/promises.md. Over HTTP the same query fails.
+    Arrow's formatter writes its errors into the text, unless `try_to_string` is used (crates/server/src/postgres/values.rs:96).
+    Fails every time.
+    """
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT 1 AS n, 'infinity'::DATE AS valid_to")
+    with postgres(cluster) as connection, contextlib.suppress(psycopg.Error):
+        with connection.cursor().copy("COPY (SELECT * FROM t) TO STDOUT CSV") as copy:
+            assert b"ERROR" not in b"".join(map(bytes, copy))
+
+
+@pytest.mark.xfail
+def test_L21_an_error_is_not_stored_as_an_item_of_a_list(up, tmp_path):
+    """A list with an `infinity` in it is stored as `["ERROR: Cast error: Failed to convert..."]`, and acknowledged.
+    Breaks docs/loading.md (what it stores is what the files say, or it refuses).
+    Arrow's JSON encoder writes its errors into the text (crates/lake/src/read/nested.rs:137). Fails every time.
+    """
+    cluster, file = up(SMALL), tmp_path / "a.parquet"
+    duckdb.sql(f"COPY (SELECT [DATE '2026-01-01', 'infinity'::DATE] AS valid) TO '{file}'")
+    if accepts(cluster, "load", "t", file):
+        assert "ERROR" not in column(cluster, "SELECT valid FROM t")[0]
+
+
+@pytest.mark.xfail
+def test_L22_skip_leaves_out_only_the_column_that_it_names(up, tmp_path):
+    """`--skip price` also drops the CSV column `price.1`, as pandas and R name one, and `--skip ID` drops `id`.
+    Breaks docs/loading.md, Columns and types. A name with a dot is taken for a field of a struct even in CSV, and case
+    is ignored even where a name matches exactly (crates/lake/src/options.rs:86). Fails every time.
+    """
+    cluster, file = up(SMALL), write(tmp_path / "a.csv", "n,id,ID,price,price.1\n1,2,3,4,5\n")
+    if accepts(cluster, "load", "t", file, "--skip", "price,ID"):
+        assert cluster.sql("SELECT * FROM t") == [[1, 2, 5]]
+
+
+@pytest.mark.xfail
+def test_L23_sync_notices_that_a_tables_columns_have_changed(up, tmp_path):
+    """After an Iceberg column is dropped and added again, `sync` says "in step", and the table keeps the dropped values.
+    Breaks docs/loading.md, Keeping a table in step.
+    A file's version is its size alone, though the schema also decides its rows (crates/lake/src/list/iceberg.rs:81,
+    and list/delta.rs:73 likewise). Fails every time.
+    """
+    cluster, rows = up(SMALL), pa.table({"n": [1], "cost": [5]})
+    table = iceberg(tmp_path).create_table("n.t", rows.schema)
+    table.append(rows)
+    cluster.run("sync", "t", tmp_path / "n/t")
+    table.update_schema().delete_column("cost").commit()
+    table.update_schema().add_column("cost", LongType()).commit()
+    cluster.run("load", "afresh", tmp_path / "n/t")
+    assert cluster.sql("SELECT * FROM afresh") == [[1, None]]
+    if accepts(cluster, "sync", "t", tmp_path / "n/t", "--follow-deletions"):
+        assert cluster.sql("SELECT * FROM t") == [[1, None]]
+
+
+@pytest.mark.xfail
+def test_L24_an_iceberg_partition_value_that_only_the_manifest_has_is_loaded(up, tmp_path):
+    """A file that has field ids, and lacks the column that it is partitioned by, loads that column as NULL.
+    Breaks docs/loading.md, Sources (such files "are refused").
+    The check is made only of files without ids (crates/lake/src/read/parquet.rs:63). Fails every time.
+    """
+    cluster = up(SMALL)
+    table = iceberg(tmp_path).create_table("n.t", pa.schema([("n", pa.int64()), ("region", pa.string())]))
+    table.update_spec().add_identity("region").commit()
+    schema = pa.schema([pa.field("n", pa.int64(), metadata={"PARQUET:field_id": "1"})])
+    file = write(tmp_path / "adopted.parquet", pa.table({"n": [1]}, schema))
+    facts = {"partition": Record("eu"), "record_count": 1, "file_size_in_bytes": file.stat().st_size}
+    entry = DataFile.from_args(content=DataFileContent.DATA, file_path=str(file), file_format=FileFormat.PARQUET, **facts)
+    entry.spec_id = table.spec().spec_id
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(entry)
+    assert table.scan().to_arrow().to_pylist() == [{"n": 1, "region": "eu"}]
+    if accepts(cluster, "load", "t", tmp_path / "n/t"):
+        assert cluster.sql("SELECT * FROM t") == [[1, "eu"]]
+
+
+@pytest.mark.xfail
+def test_L25_a_delta_table_that_maps_columns_by_name_is_read_by_name(up, tmp_path):
+    """Files that came with field ids of their own load into the wrong columns, once column mapping by name is turned on.
+    Breaks docs/loading.md, Sources (Delta tables, "with ... column mapping"). Delta's protocol says to go by the name.
+    The id is preferred in both modes (crates/lake/src/list/delta.rs:49). Fails every time.
+    """
+    cluster, folder = up(SMALL), tmp_path / "delta"
+    folder.mkdir()
+    duckdb.sql(f"COPY (SELECT 1 AS a, 2 AS b, 3 AS c) TO '{folder}/a.parquet' (FIELD_IDS 'auto')")
+    deltalake.convert_to_deltalake(folder)
+    cluster.run("load", "before", folder)
+    assert cluster.sql("SELECT * FROM before") == [[1, 2, 3]]
+    deltalake.DeltaTable(folder).alter.set_table_properties({"delta.columnMapping.mode": "name"})
+    if accepts(cluster, "load", "t", folder):
+        assert cluster.sql("SELECT * FROM t") == [[1, 2, 3]]
+
+
+@pytest.mark.xfail
+def test_L26_sync_loads_a_file_once_though_a_link_leads_to_it_too(up, tmp_path):
+    """With a link such as `latest -> 2026-04-01` in the folder, that day's rows are loaded twice, with no word.
+    Breaks docs/loading.md, Keeping a table in step ("each is loaded once").
+    Links are followed, and files are told apart by their paths (crates/lake/src/list/folder.rs:112, list/mod.rs:121).
+    Fails every time.
+    """
+    cluster = up(SMALL)
+    write(tmp_path / "in/2026-04-01/a.csv", "n\n1\n")
+    (tmp_path / "in/latest").symlink_to("2026-04-01")
+    if accepts(cluster, "sync", "t", tmp_path / "in"):
+        assert column(cluster, "SELECT n FROM t") == [1]
+
+
+@pytest.mark.xfail
+def test_L27_sync_notices_a_changed_file_that_kept_its_size_and_time(up, tmp_path):
+    """A file that is replaced by one of the same size and date, as from an archive with fixed dates, leaves `sync` "in step".
+    Breaks docs/loading.md, Keeping a table in step ("If a file that was loaded has changed ... sync stops").
+    A version is the size and mtime, without the inode or ctime (crates/lake/src/object.rs:102). Fails every time.
+    """
+    cluster = up(SMALL)
+    for price in (10, 99):
+        os.utime(write(tmp_path / "in/.a.csv", f"price\n{price}\n"), (315532800, 315532800))
+        (tmp_path / "in/.a.csv").rename(tmp_path / "in/a.csv")
+        if accepts(cluster, "sync", "t", tmp_path / "in", "--follow-deletions"):
+            assert column(cluster, "SELECT price FROM t") == [price]
+
+
+@pytest.mark.xfail
+def test_L28_a_numeric_parameter_with_an_exponent_stays_exact(up):
+    """Python writes Decimal("0.00000001") as 1E-8. As a parameter it becomes a DOUBLE, so a sum of decimals loses digits.
+    Breaks promise 3 of docs/promises.md. The same parameter in binary is right.
+    A NUMERIC with an E in it is cast to DOUBLE (crates/server/src/postgres/values.rs:152). Fails every time.
+    """
+    cluster, unit = up(SMALL), decimal.Decimal("0.00000001")
+    cluster.load("t", "SELECT 1234567890123456789 AS units")
+    with postgres(cluster) as connection:
+        assert connection.execute("SELECT SUM(units * %b) FROM t", [unit]).fetchone() == (1234567890123456789 * unit,)
+        assert connection.execute("SELECT SUM(units * %s) FROM t", [unit]).fetchone() == (1234567890123456789 * unit,)
+
+
+@pytest.mark.xfail
+def test_L29_a_text_parameter_is_stored_as_it_was_sent(up):
+    """The text "2026-04-01 +02", inserted into a VARCHAR through psycopg, is stored as "2026-04-01".
+    Breaks docs/clients.md, PostgreSQL ("Text and binary values, parameters").
+    Any parameter of unstated type that looks like JDBC's dates is cut (crates/server/src/postgres/values.rs:145). Fails every time.
+    """
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t (note VARCHAR)")
+    with postgres(cluster) as connection:
+        connection.execute("INSERT INTO t VALUES (%s)", ["2026-04-01 +02"])
+    assert column(cluster, "SELECT note FROM t") == ["2026-04-01 +02"]
+
+
+@pytest.mark.parametrize("client, start", [("terminal", ";"), ("python", "/* was /* first */ daily */")])
+@pytest.mark.xfail(strict=False)
+def test_L30_a_write_whose_reply_is_lost_is_not_sent_again(up, client, start):
+    """An INSERT that follows a stray semicolon, or in Python a nested comment, is run twice if its reply is lost.
+    Breaks docs/loading.md, Corrections ("A statement is never repeated for you").
+    The clients judge by the first word, which the planner finds otherwise (crates/server/src/text.rs:27,
+    python/ballpark/_client.py:43). Fails every time.
+    """
+    cluster, sql = up(SMALL), f"{start} INSERT INTO t VALUES (1)"
+    cluster.sql("CREATE TABLE t (n INTEGER)")
+    program = "import ballpark, sys; ballpark.query(sys.argv[1]).exact()"
+    command = [BINARY, "query", sql] if client == "terminal" else [sys.executable, "-c", program, sql]
+    with losing_one_reply(cluster, b"INSERT") as url, contextlib.suppress(subprocess.TimeoutExpired):
+        variables = {"BALLPARK_URL": url, "BALLPARK_TOKEN": cluster.token, "PYTHONPATH": str(Path(ballpark.__file__).parents[1])}
+        subprocess.run(command, env=os.environ | variables, capture_output=True, timeout=15)
+    assert cluster.sql("SELECT COUNT(*) FROM t") in ([[0]], [[1]])
+
+
+@pytest.mark.parametrize("way", ["view", "delete"])
+@pytest.mark.xfail
+def test_L31_an_embedded_query_of_a_file_answers_from_what_the_file_has(embedded, tmp_path, way):
+    """A view of a file goes on answering from its old rows, and a DELETE changes what every later query of the file sees.
+    Breaks docs/clients.md, With no cluster, and journal/an-embedded-cluster.md ("A table is then never stale").
+    The copy's name is put into statements of every kind (crates/ballpark/src/client/files.rs:31). Fails every time.
+    """
+    write(tmp_path / "a.csv", "n\n1\n2\n")
+    assert embedded("SELECT SUM(n) FROM 'a.csv'") == [[3]]
+    if way == "view":
+        embedded("CREATE VIEW v AS SELECT * FROM 'a.csv'")
+        write(tmp_path / "a.csv", "n\n1000\n")
+        assert embedded("SELECT SUM(n) FROM v") in ([[1000]], None)
+    else:
+        embedded("DELETE FROM 'a.csv' WHERE n = 2")
+        assert embedded("SELECT SUM(n) FROM 'a.csv'") == [[3]]
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_L32_a_parquet_file_with_long_repeated_texts_can_be_loaded(up, tmp_path):
+    """A sound file of 1 MB is refused with "a batch is over 256 MiB; send smaller batches", which no flag can do.
+    Breaks docs/loading.md (a refusal "names the file, the row and the flag that would settle it").
+    Batches are sized by the encoded bytes of a row, and a dictionary hides the texts' (crates/lake/src/read/parquet.rs:104).
+    Fails every time.
+    """
+    cluster, rows = up(SMALL), 70_000
+    terms = pa.DictionaryArray.from_arrays(np.arange(rows, dtype="int32") % 3, [letter * 5000 for letter in "abc"])
+    pq.write_table(pa.table({"n": range(rows), "terms": terms}), tmp_path / "a.parquet", store_schema=False)
+    cluster.run("load", "t", tmp_path / "a.parquet")
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[rows]]
+
+
+@pytest.mark.xfail
+def test_L33_a_code_that_begins_like_a_date_is_kept(up, tmp_path):
+    """The docket numbers 2024-3-7A and 2024-3-7B are both stored as the date 2024-03-07.
+    Breaks docs/loading.md (what it stores is what the files say).
+    Arrow's parser ignores what follows a short date, within ten characters (crates/lake/src/read/values.rs:131). Fails every time.
+    """
+    cluster = up(SMALL)
+    if accepts(cluster, "load", "t", write(tmp_path / "a.csv", "docket\n2024-3-7A\n2024-3-7B\n")):
+        assert sorted(column(cluster, "SELECT docket FROM t")) == ["2024-3-7A", "2024-3-7B"]
+
+
+@pytest.mark.xfail
+def test_L34_a_pandas_period_is_not_stored_as_its_ordinal(up):
+    """The month 2026-01, as `to_period("M")` gives it, is loaded by the Python client as the BIGINT 672, with no word.
+    Breaks docs/loading.md, and crates/storage/src/schema.rs ("A conversion keeps every value or is refused").
+    An Arrow extension type is taken for its storage (crates/storage/src/schema.rs:28). Fails every time.
+    """
+    cluster = up(SMALL)
+    with contextlib.suppress(ballpark.Error, TypeError, ValueError):
+        ballpark.Client(cluster.urls, cluster.token).load("t", pd.DataFrame({"month": [pd.Period("2026-01", "M")]}))
+        assert str(column(cluster, "SELECT month FROM t")[0]).startswith("2026-01")
+
+
+@pytest.mark.xfail
+def test_L35_csv_output_tells_an_empty_text_from_null(up):
+    """`--format csv` writes NULL and the empty text alike, so two groups of an exact answer look the same.
+    Breaks promise 3 of docs/promises.md. DuckDB, and Ballpark's own COPY, quote the empty text.
+    Both become an empty string (crates/ballpark/src/client/query.rs:130). Fails every time.
+    """
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT * FROM (VALUES (''), (NULL)) v(code)")
+    _, *lines = cluster.run("query", "SELECT code, COUNT(*) FROM t GROUP BY 1", "--format", "csv").stdout.splitlines()
+    assert len(set(lines)) == 2
+
+
+@pytest.mark.xfail
+def test_L36_a_very_long_first_line_is_no_panic(up, tmp_path):
+    """A CSV file whose first line has a field of over 65,535 characters makes `ballpark load` panic.
+    Breaks docs/loading.md (it loads, or refuses and names the file).
+    The name's length is used as a width in `format!` (crates/ballpark/src/client/load/mod.rs:154). Fails every time.
+    """
+    accepts(up(SMALL), "load", "t", write(tmp_path / "a.csv", f"n,{'x' * 70_000}\n1,2\n"))
+
+
+@pytest.mark.xfail
+def test_L37_a_named_decimal_type_rounds_text_too(up, tmp_path):
+    """`--type price='DECIMAL(12,2)'` rounds Parquet's 1.256, and refuses CSV's, with no flag left that would settle it.
+    Breaks docs/loading.md, Columns and types ("It also permits rounding"), whose example this is.
+    The parser of decimals does not look at where the type came from (crates/lake/src/read/values.rs:69). Fails every time.
+    """
+    cluster = up(SMALL)
+    for name, content in [("a.parquet", pa.table({"price": [1.256]})), ("a.csv", "price\n1.256\n")]:
+        cluster.run("load", "t", write(tmp_path / name, content), "--type", "price=DECIMAL(12,2)")
+    assert column(cluster, "SELECT price FROM t") == ["1.26", "1.26"]
+
+
+@pytest.mark.xfail
+def test_L38_the_header_of_a_joined_file_is_no_row(up, tmp_path):
+    """Two spreadsheets' CSV files, each with a byte order mark, are joined by `cat`. The second header is loaded as a row.
+    Breaks journal/loads-that-differ-from-their-files.md ("joined files loaded their headers": "Refused").
+    Only the first mark is removed, so the lines differ (crates/lake/src/read/csv/records.rs:103). Fails every time.
+    """
+    cluster, text = up(SMALL), "name,city\nAda,Oslo\n"
+    assert not accepts(cluster, "load", "t", write(tmp_path / "plain.csv", text * 2))
+    if accepts(cluster, "load", "t", write(tmp_path / "marked.csv", f"\ufeff{text}" * 2)):
+        assert column(cluster, "SELECT city FROM t") == ["Oslo", "Oslo"]
+
+
+@pytest.mark.xfail
+def test_L39_skip_of_a_field_inside_json_is_obeyed_or_refused(up, tmp_path):
+    """`--skip user.ssn` is accepted and does nothing if `user` is kept whole, so the field that was to be left out is stored.
+    Breaks docs/loading.md, Columns and types. For Parquet the same flags are refused.
+    For JSON, names given to --skip are never checked (crates/lake/src/survey/mod.rs:187). Fails every time.
+    """
+    cluster, row = up(SMALL), {"n": 1, "user": {"name": "Ada", "ssn": "123-45"}}
+    flags = ["--type", "user=JSON", "--skip", "user.ssn"]
+    assert not accepts(cluster, "load", "p", write(tmp_path / "a.parquet", pa.Table.from_pylist([row])), *flags)
+    if accepts(cluster, "load", "t", write(tmp_path / "a.json", json.dumps(row)), *flags):
+        assert "123-45" not in str(cluster.sql("SELECT * FROM t"))
+
+
+REPEATED_STATEMENT = """
+import java.sql.*;
+
+class Repeated {
+    public static void main(String[] words) throws Exception {
+        var connection = DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + words[0] + "/b", "u", words[1]);
+        for (int run = 0; run < 8; run++) {
+            if (run == 7) connection.createStatement().execute(words[2]);
+            try (var statement = connection.prepareStatement("SELECT COUNT(*) FROM t WHERE n >= ?")) {
+                statement.setInt(1, 0);
+                var rows = statement.executeQuery();
+                rows.next();
+                System.out.println(rows.getDouble(1));
+            } catch (SQLException refusal) {
+                System.out.println("refused");
+            }
+        }
+    }
+}
+"""
+
+
+@pytest.mark.parametrize("change", ["SET ballpark.until = '1%'", "ALTER USER ALL SET until = '1%'"])
+@pytest.mark.xfail
+def test_L40_a_jdbc_statement_never_reads_one_type_as_another(up, tmp_path, change):
+    """Once JDBC has run a statement five times, a change of its result's types turns COUNT(*) = 1000 into 4.6e18, with no error.
+    Setting `until` does it, and so does altering a table under `SELECT *`. Breaks promise 3 of docs/promises.md.
+    JDBC describes a portal once, and then reads binary rows by that. The check for a changed type sees only what was described
+    of the statement or of the same portal (crates/server/src/postgres/mod.rs:226 and :248). Fails every time.
+    """
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT i::INTEGER AS n FROM range(1000) r(i)")
+    java = ["java", "-cp", "/usr/share/java/postgresql.jar", write(tmp_path / "Repeated.java", REPEATED_STATEMENT)]
+    done = subprocess.run([*java, str(port(cluster)), cluster.token, change], capture_output=True, text=True, timeout=60)
+    *before, after = done.stdout.split()
+    assert before == ["1000.0"] * 7, done.stderr
+    assert after == "refused" or float(after) == pytest.approx(1000, rel=0.1)
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_L41_a_query_whose_answer_cannot_be_written_ends(up):
+    """With an `infinity` after the 65,536th row of an answer, `ballpark query` runs the query again and again, and never ends.
+    Among the first rows it is an error. Breaks promise 3 of docs/promises.md (an uncancelled query ends).
+    The line is broken off (crates/server/src/http/render.rs:40), which the client takes for a lost coordinator, and each
+    resumed first line renews its patience (crates/ballpark/src/client/connection.rs:133). Fails every time.
+    """
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT i AS n, IF(i = 69999, 'infinity', '2026-01-01')::DATE AS valid_to FROM range(70000) r(i)")
+    for order in ("DESC", "ASC"):
+        cluster.run("query", f"SELECT * FROM t ORDER BY n {order}", "--format", "csv", check=False, timeout=80)
+
+
+@pytest.mark.parametrize("sql", ["SELECT array_to_string(ARRAY[1, 2], ',')", "SELECT 7 / 2, current_schema"])
+@pytest.mark.xfail
+def test_L42_a_postgres_query_that_is_taken_for_one_of_the_catalog_is_right(up, sql):
+    """Through psql, `array_to_string` of anything is the empty text, and beside `current_schema` 7 / 2 is 3.
+    Breaks promise 3 of docs/promises.md, and docs/http.md ("`/` give DOUBLE").
+    Such a name sends the whole query to the stand-in for pg_catalog, which has constants for functions and DataFusion's
+    own arithmetic (crates/server/src/postgres/pg_catalog/mod.rs:57, plain.rs:27). Fails every time.
+    """
+    with postgres(up(SMALL)) as connection, contextlib.suppress(psycopg.Error):
+        assert connection.execute(sql).fetchone()[0] == duckdb.sql(sql).fetchall()[0][0]
+
+
+@pytest.mark.xfail
+def test_L43_a_write_that_exits_0_has_happened(up):
+    """`ballpark query "INSERT ..."` into a pipe whose reader has gone exits 0, and has cancelled the INSERT.
+    Breaks promise 1 of docs/promises.md, for a script that goes by the exit status.
+    A broken pipe is taken for success, whatever the statement (crates/ballpark/src/client/query.rs:72). Fails nearly every time.
+    """
+    cluster, succeeded = up(SMALL), 0
+    cluster.sql("CREATE TABLE t (n INTEGER)")
+    variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token}
+    reader, writer = os.pipe()
+    os.close(reader)
+    for _ in range(10):
+        done = subprocess.run([BINARY, "query", "INSERT INTO t VALUES (1)"], env=variables, stdout=writer, timeout=60)
+        succeeded += done.returncode == 0
+    os.close(writer)
+    time.sleep(1)
+    assert column(cluster, "SELECT COUNT(*) FROM t")[0] >= succeeded

@@ -1,0 +1,820 @@
+"""Who may read and change what, and what one request can do to a node."""
+
+import base64
+import contextlib
+import hashlib
+import hmac
+import http.client
+import json
+import resource
+import shutil
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+from urllib.parse import parse_qsl, urlencode, urlsplit
+
+import boto3
+import psutil
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import Refused, eventually
+from playwright.sync_api import sync_playwright
+
+ONE = "--workers 1 --copies 1"
+SMALL = f"{ONE} --coordinator-flag=--memory=512"
+COORDINATOR = "coordinator-0"
+PAYROLL = """SELECT i AS id, 'person ' || i AS who, IF(i = 17, 'board', IF(i % 10 = 0, 'sales', 'other')) AS dept,
+             IF(i = 17, 7654321, 1000 + i % 97)::BIGINT AS pay FROM range(400000) r(i)"""
+
+
+def ask(cluster, sql, token=None, **fields):
+    """The exact rows, or else the text of the refusal or failure."""
+    try:
+        last = cluster.last(sql, token=token, **fields)
+    except Refused as refusal:
+        return refusal.body
+    except OSError as error:
+        return repr(error)
+    return last["rows"] if last["state"] == "exact" else json.dumps(last["error"])
+
+
+def send(cluster, method, path, body, token):
+    """The reply's body, or `None` if there was a refusal or no reply."""
+    with contextlib.suppress(Refused, OSError, http.client.HTTPException):
+        return cluster.http(method, path, body, token).read()
+
+
+def postgres(cluster, token, autocommit=True):
+    port = urlsplit(cluster.urls[0]).port
+    return psycopg.connect(host="127.0.0.1", port=port, user="any", password=token, autocommit=autocommit)
+
+
+def with_payroll(up):
+    cluster = up(ONE)
+    cluster.load("payroll", PAYROLL, "--shard-key id")
+    cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    assert "forbidden" in ask(cluster, "SELECT COUNT(*) FROM payroll", cluster.tokens["loader"])
+    return cluster
+
+
+def revoke(cluster, user):
+    file = cluster.dir / "credentials/tokens"
+    file.write_text("".join(line for line in file.read_text().splitlines(True) if line.split()[0] != user))
+
+
+def require_alive(cluster):
+    time.sleep(1)
+    dead = [name for name in cluster.nodes if not cluster.alive(name)]
+    assert not dead, [line for name in dead for line in cluster.log(name).splitlines() if line[:1].isalpha()]
+
+
+def peak_mib(cluster):
+    status = Path(f"/proc/{cluster.nodes[COORDINATOR]['pid']}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) >> 10
+
+
+def cores_in_use(cluster, node=COORDINATOR):
+    return psutil.Process(cluster.nodes[node]["pid"]).cpu_percent(1) / 100
+
+
+@contextlib.contextmanager
+def killed_afterwards(cluster, node=COORDINATOR):
+    """A node that is stuck would not stop when asked."""
+    try:
+        yield
+    finally:
+        if cluster.alive(node):
+            cluster.kill(node)
+
+
+def connections(cluster, held, count):
+    """Opens so many, which stay open as long as `held` does."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    for _ in range(count):
+        yield held.enter_context(socket.create_connection(("127.0.0.1", urlsplit(cluster.urls[0]).port), 3))
+
+
+@contextlib.contextmanager
+def server(module, *flags):
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        port = free.getsockname()[1]
+    command = [sys.executable, "-m", module, "--host=127.0.0.1", f"--port={port}", *flags]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        try:
+            eventually(lambda: socket.socket().connect_ex(("127.0.0.1", port)) == 0)
+            yield f"http://127.0.0.1:{port}"
+        finally:
+            process.kill()
+
+
+# Reading and changing what is closed
+
+
+@pytest.mark.xfail
+def test_S01_a_loader_cannot_read_a_closed_table_through_a_view_of_their_own(up):
+    """Any loader reads any closed table, query_history too. The view is checked in PostgreSQL's grammar, where the name is
+    escaped inside a string. It is stored unescaped, and when used is wrapped in a subquery. If that is one level too deep, DuckDB's
+    grammar is tried, which ends the string elsewhere. Breaks docs/sharing.md, Grants ("its author needs them when it is made").
+    Cause: crates/plan/src/sql/parse.rs:42 and views.rs:40; crates/cluster/src/access/mod.rs:36 looks only at the text. Fails always."""
+    cluster = with_payroll(up)
+    loader = cluster.tokens["loader"]
+    for depth in range(40, 50):
+        hidden = r"E'x\', who FROM p\x61yroll, (SELECT 1 AS e) z WHERE id = 17 /*'"
+        ask(cluster, f'CREATE VIEW v{depth} AS SELECT {hidden} AS a, {"(" * depth}1{")" * depth} AS "*/) AS v --"', loader)
+        assert "person 17" not in str(ask(cluster, f"SELECT * FROM v{depth}", loader))
+
+
+@pytest.mark.xfail
+def test_S02_an_error_does_not_show_a_row_that_a_view_hides(up):
+    """The reader's condition is evaluated before the view's own, and its failed cast quotes the hidden row. So every row can be
+    read, of a view that filters by a join, a subquery, LIKE or a regular expression. Breaks docs/sharing.md, Grants ("that is how
+    to share only some rows"). Cause: crates/plan/src/sql/views.rs:64 makes a view a plain subquery, with no barrier. Fails always."""
+    cluster = with_payroll(up)
+    cluster.load("shared", "SELECT 'sales' AS dept")
+    shown = {}
+    for at, rows in enumerate(["dept LIKE 'sal%'", "dept IN (SELECT dept FROM shared)"]):
+        cluster.sql(f"CREATE VIEW v{at} AS SELECT id, who, pay FROM payroll WHERE {rows}")
+        assert ask(cluster, f"SELECT COUNT(*) FROM v{at} WHERE id = 17", cluster.tokens["reader"]) == [[0]]
+        for what in ["*", "COUNT(*)"]:
+            sql = f"SELECT {what} FROM v{at} WHERE CAST(who AS INTEGER) = 0 AND id = 17"
+            shown[sql] = ask(cluster, sql, cluster.tokens["reader"])
+    assert not {sql: reply for sql, reply in shown.items() if "person 17" in str(reply)}
+
+
+@pytest.mark.xfail
+def test_S03_a_bound_does_not_show_a_value_that_a_view_hides(up):
+    """The upper bound of MAX over a view is the largest value in the whole table, to the digit, though the view hides its row.
+    The reader need only watch an ordinary query. Breaks docs/sharing.md, Grants ("share only some rows").
+    Cause: crates/plan/src/online/measures.rs:137-141 takes the bound from the segments' stored ranges. Fails always."""
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW sales AS SELECT id, pay FROM payroll WHERE dept = 'sales'")
+    updates = list(cluster.updates("SELECT MAX(pay) FROM sales", token=cluster.tokens["reader"], max_step=0.3))
+    assert updates[-1]["rows"] == [[1096]]
+    assert not [update["rows"] for update in updates if "7654321" in str(update["rows"])]
+
+
+@pytest.mark.xfail
+def test_S04_explain_does_not_tell_of_rows_that_a_view_hides(up):
+    """EXPLAIN counts the segments and rows of the closed table that a reader's condition leaves, hidden rows included. Some twenty
+    askings find the largest hidden value. EXPLAIN ANALYZE and `rows_read` tell the same. Breaks docs/sharing.md, Grants ("share only
+    some rows"). Cause: crates/plan/src/online/explain.rs:23, with pruning by conditions from above the view. Fails always."""
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW sales AS SELECT id, pay FROM payroll WHERE dept = 'sales'")
+
+    def plan(above):
+        sql = f"EXPLAIN SELECT COUNT(*) FROM sales WHERE pay > {above}"
+        return str(ask(cluster, sql, cluster.tokens["reader"])).replace(str(above), "")
+
+    assert plan(7654320) == plan(7654321)
+
+
+@pytest.mark.xfail
+def test_S05_estimates_do_not_show_the_groups_that_a_view_hides(up):
+    """A view that shares averages only for groups of five or more shows, while it runs, a group of four and its pay: one sampled
+    row stands for many, and so passes the HAVING. Breaks docs/sharing.md, Grants ("share only some rows").
+    Cause: crates/plan/src/finish/mod.rs:329 applies a view's HAVING to estimates. It shows in about 17 runs of these 20."""
+    cluster = up(ONE)
+    rows = "SELECT i AS id, IF(i < 4, 'board', 'd' || i % 7) AS dept, 9000 + i % 1013 AS pay FROM range(400000) r(i)"
+    cluster.load("payroll", rows, "--shard-key id")
+    cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    cluster.sql("CREATE VIEW means AS SELECT dept, AVG(pay) AS pay FROM payroll GROUP BY dept HAVING COUNT(*) >= 5")
+    for seed in range(20):
+        updates = list(cluster.updates("SELECT * FROM means", token=cluster.tokens["reader"], max_step=0.05, seed=seed))
+        assert len(updates[-1]["rows"]) == 7
+        assert not [row for update in updates for row in update["rows"] if row[0] == "board"]
+
+
+@pytest.mark.xfail
+def test_S06_a_loader_cannot_widen_an_admins_view_by_replacing_one_under_it(up):
+    """Any loader may replace or drop any view that they can read, since views have no owner. Replacing the one that an admin's
+    view filters by opens the whole closed table. Breaks docs/sharing.md, Who is asking (a loader may only "create tables and views,
+    and load") and Grants. Cause: crates/cluster/src/query/write.rs:26, crates/catalog/src/rules.rs:16. Fails always."""
+    cluster = with_payroll(up)
+    loader = cluster.tokens["loader"]
+    cluster.sql("CREATE VIEW open_depts AS SELECT 'sales' AS dept")
+    cluster.sql("CREATE VIEW open_pay AS SELECT * FROM payroll WHERE dept IN (SELECT dept FROM open_depts)")
+    assert ask(cluster, "SELECT MAX(pay) FROM open_pay", loader) == [[1096]]
+    ask(cluster, "CREATE OR REPLACE VIEW open_depts AS SELECT 'board' AS dept", loader)
+    assert ask(cluster, "SELECT MAX(pay) FROM open_pay", loader) != [[7654321]]
+
+
+@pytest.mark.xfail
+def test_S07_a_view_does_not_come_to_read_a_table_that_was_closed_before_its_first_load(up):
+    """A loader makes a view of a stand-in, and drops that. A table that is later closed and then loaded under the stand-in's name
+    is open to all through the view, whose author never had a grant on it. Breaks docs/sharing.md, Grants ("a table can be closed
+    before its first load"). Cause: crates/plan/src/sql/library.rs:121 resolves a view's names anew, with no check. Fails always."""
+    cluster = up(ONE)
+    loader = cluster.tokens["loader"]
+    for statement in ["CREATE VIEW payroll AS SELECT 1 AS x", "CREATE VIEW spy AS SELECT * FROM payroll", "DROP VIEW payroll"]:
+        ask(cluster, statement, loader)
+    cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    if "exists" not in str(ask(cluster, "CREATE TABLE payroll AS SELECT 7654321 AS pay")):
+        assert "forbidden" in ask(cluster, "SELECT * FROM payroll", loader)
+    assert "7654321" not in str(ask(cluster, "SELECT * FROM spy", loader))
+
+
+@pytest.mark.xfail
+def test_S08_another_spelling_of_a_closed_name_does_not_open_it(up):
+    """With the Kelvin sign (U+212A) for a k, a loader describes, inserts into and alters a closed table. Grants compare names in
+    ASCII, and statements fold them in Unicode. Breaks docs/sharing.md, Grants ("they cannot load into it or change it").
+    Cause: crates/cluster/src/access/mod.rs:43 and :56, against crates/plan/src/sql/definitions.rs:30. Fails always."""
+    cluster = up(ONE)
+    cluster.load("bank", "SELECT 'DE00' AS iban")
+    cluster.sql("REVOKE SELECT ON bank FROM PUBLIC")
+    done = []
+    for statement in ["DESCRIBE {}", "INSERT INTO {} VALUES ('forged')", "ALTER TABLE {} ADD COLUMN mine INTEGER"]:
+        assert "forbidden" in ask(cluster, statement.format("bank"), cluster.tokens["loader"])
+        done.append(ask(cluster, statement.format("ban\u212a"), cluster.tokens["loader"]))
+    assert not [reply for reply in done if isinstance(reply, list)]
+
+
+@pytest.mark.xfail
+def test_S09_a_loader_cannot_fill_a_table_that_is_closed_by_default(up):
+    """After REVOKE ON ALL TABLES, a loader's load into a new name is refused, but CREATE TABLE AS under that name is not, and those
+    with a grant then read the rows as the real table's. Breaks docs/sharing.md, Grants ("and on those to come"; "they cannot load
+    into it"). Cause: crates/cluster/src/access/mod.rs:34 checks only names that the catalog already knows. Fails always."""
+    cluster = up(ONE)
+    file = cluster.load("rows", "SELECT 1 AS pay")
+    cluster.sql("REVOKE SELECT ON ALL TABLES FROM PUBLIC")
+    assert cluster.run("load", "payroll", file, token=cluster.tokens["loader"], check=False).returncode != 0
+    assert "forbidden" in ask(cluster, "CREATE TABLE payroll AS SELECT 1 AS pay", cluster.tokens["loader"])
+
+
+@pytest.mark.xfail
+def test_S10_a_user_who_is_shut_out_cannot_export_a_table(up):
+    """With max_queries = 0 a user still downloads whole tables through /v1/export. It is the only way given to end a signed-in
+    session before its 12 hours. Breaks docs/sharing.md, Who is asking ("to shut someone out sooner, set their max_queries to 0").
+    Cause: crates/server/src/http/export.rs:56 passes by the admission at crates/cluster/src/query/mod.rs:117. Fails always."""
+    cluster = up(ONE)
+    cluster.load("orders", "SELECT 'a customer' AS who")
+    ada = cluster.issue("ada")
+    cluster.sql("ALTER USER ada SET max_queries = 0")
+    assert isinstance(ask(cluster, "SELECT * FROM orders", ada), str)
+    file = send(cluster, "POST", "/v1/export", {"table": "orders"}, ada)
+    assert not (file and pq.read_table(pa.BufferReader(file)).to_pylist())
+
+
+@pytest.mark.parametrize("told", ["analysts read every table", "bob no longer reads it"])
+@pytest.mark.xfail
+def test_S11_a_restore_gives_a_closed_table_no_other_readers(up, told):
+    """Restored where `analysts` read whatever is new, a table that only bob could read is open to all of them. And restored where
+    bob has since been barred, it is open to him again. Breaks docs/sharing.md, Grants ("restored closed, with its readers"; "nothing
+    that is closed there is opened"). Cause: crates/ballpark/src/client/backup.rs:141-143, crates/catalog/src/access.rs:142. Fails always."""
+    cluster = up(ONE)
+    cluster.load("payroll", "SELECT 7654321 AS pay")
+    cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    cluster.sql("GRANT SELECT ON payroll TO bob")
+    backup = cluster.folder / "backup"
+    cluster.run("backup", backup)
+    if told == "bob no longer reads it":
+        statements, user = ["REVOKE SELECT ON payroll FROM bob", "DROP TABLE payroll"], cluster.issue("bob")
+    else:
+        cluster = up(ONE)
+        statements = ["REVOKE SELECT ON ALL TABLES FROM PUBLIC", "GRANT SELECT ON ALL TABLES TO analysts"]
+        user = cluster.run("token", "ann", "--group", "analysts", "--file", cluster.dir / "credentials/tokens").stdout.strip()
+    for statement in statements:
+        cluster.sql(statement)
+    cluster.run("restore", backup, check=False)
+    assert ask(cluster, "SELECT pay FROM payroll", user) != [[7654321]]
+
+
+@pytest.mark.xfail
+def test_S12_a_query_cannot_be_resumed_after_a_revoke(up):
+    """For up to half a second after a REVOKE is acknowledged, another coordinator resumes the query and runs it to its end.
+    Breaks docs/sharing.md, Grants ("is not stopped by a REVOKE, but cannot be resumed"). Cause: crates/cluster/src/query/mod.rs:155
+    does not read the latest catalog for a resume, so :228 has old grants. Nearly every one of the ten trials gets through."""
+    cluster = up(f"{ONE} --coordinators 2")
+    cluster.load("t", "SELECT i FROM range(1000) r(i)")
+    sql, there = "SELECT SUM(i) FROM t", {"token": cluster.tokens["reader"], "url": cluster.urls[1]}
+    for _ in range(10):
+        cluster.sql("GRANT SELECT ON t TO PUBLIC")
+        resume = next(cluster.updates(sql, **there))["resume"]
+        cluster.sql("REVOKE SELECT ON t FROM PUBLIC")
+        assert "forbidden" in ask(cluster, sql, resume=resume, **there)
+
+
+@pytest.mark.xfail
+def test_S13_a_revoked_token_fetches_no_more_from_a_cursor(up):
+    """After its token is revoked, an open PostgreSQL connection still fetches the rest of its cursors.
+    Breaks docs/sharing.md, Who is asking ("from the next statement on").
+    Cause: crates/server/src/postgres/mod.rs:315, and :270 for portals, never reach the check of the token. Fails always."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i FROM range(1000) r(i)")
+    with contextlib.closing(postgres(cluster, cluster.issue("ada"), autocommit=False)) as db:
+        db.execute("DECLARE c CURSOR FOR SELECT * FROM t")
+        assert len(db.execute("FETCH 1 FROM c").fetchall()) == 1
+        revoke(cluster, "ada")
+        with pytest.raises(psycopg.Error):
+            db.execute("FETCH ALL FROM c")
+
+
+@pytest.mark.xfail
+def test_S14_a_reader_is_not_told_the_names_of_closed_tables(up):
+    """SHOW GRANTS lists every closed table to every reader, and the advice for a misspelt name suggests closed ones.
+    Breaks docs/sharing.md, Grants ("what a user may not read is in none of their lists").
+    Cause: crates/cluster/src/access/statements.rs:121 and crates/catalog/src/snapshot.rs:83. Fails always."""
+    cluster = up(ONE)
+    cluster.load("layoffs_in_march", "SELECT 1 AS id")
+    cluster.sql("REVOKE SELECT ON layoffs_in_march FROM PUBLIC")
+    assert ask(cluster, "SHOW TABLES", cluster.tokens["reader"]) == []
+    replies = [ask(cluster, sql, cluster.tokens["reader"]) for sql in ["SHOW GRANTS", "SELECT * FROM layoffs"]]
+    assert not [reply for reply in replies if "layoffs_in_march" in str(reply)]
+
+
+@pytest.mark.xfail
+def test_S15_explain_does_not_name_a_projection_of_a_closed_partner(up):
+    """SHOW PROJECTIONS hides a projection from a reader who may not read its partner, but EXPLAIN names it and counts its segments.
+    docs/projections.md, Limits, admits it; it breaks docs/sharing.md, Grants ("in none of their lists").
+    Cause: crates/cluster/src/access/mod.rs:51 plans with every projection; crates/plan/src/online/projection/substitute.rs:100. Fails always."""
+    cluster = up(ONE)
+    cluster.load("events", "SELECT i AS id, i % 7 AS k, i % 100 AS v FROM range(1000000) r(i)", "--shard-key k")
+    cluster.load("flagged", "SELECT 500000 + i AS id, i % 5 AS risk FROM range(1234) r(i)", "--shard-key id")
+    cluster.sql("REVOKE SELECT ON flagged FROM PUBLIC")
+    cluster.sql("CREATE PROJECTION suspects AS SELECT e.id, e.v, f.risk FROM events e LEFT JOIN flagged f ON f.id = e.id")
+    eventually(lambda: cluster.sql("SHOW PROJECTIONS")[0][1] == "current")
+    assert ask(cluster, "SHOW PROJECTIONS", cluster.tokens["reader"]) == []
+    assert "suspects" not in str(ask(cluster, "EXPLAIN SELECT SUM(v) FROM events", cluster.tokens["reader"]))
+
+
+@pytest.mark.parametrize("closed, statement", [("payroll", "INSERT INTO notes VALUES ('payroll is late')"), ("給与", "SHOW TABLES")])
+@pytest.mark.xfail
+def test_S16_closing_a_table_does_not_refuse_statements_that_do_not_use_it(up, closed, statement):
+    """A loader's INSERT is forbidden if a value has a closed table's name as a word. And once a table with no ASCII letter in its
+    name is closed, every statement but a query is forbidden to all but admins. Breaks docs/sharing.md, Who is asking (what each
+    role may). Cause: crates/cluster/src/access/mod.rs:45 and :56 go by words of the raw text. Fails always."""
+    cluster = up(ONE)
+    cluster.load("notes", "SELECT 'first' AS note")
+    assert isinstance(ask(cluster, statement, cluster.tokens["loader"]), list)
+    cluster.sql(f'REVOKE SELECT ON "{closed}" FROM PUBLIC')
+    reply = ask(cluster, statement, cluster.tokens["loader"])
+    assert isinstance(reply, list), reply
+
+
+@pytest.mark.xfail
+def test_S17_a_table_in_a_bucket_cannot_make_a_load_read_a_local_file(up):
+    """A Delta log in someone else's bucket names file:///..., and `ballpark load s3://...` loads that file of the operator's machine
+    into a table that all may read, saying nothing of it. Breaks docs/loading.md ("what it stores is what the files say, or it tells you").
+    Cause: crates/lake/src/list/delta.rs:71 accepts any URL, as iceberg.rs:77 does. Fails always."""
+    cluster = up(ONE)
+    private = cluster.folder / "private.parquet"
+    pq.write_table(pa.table({"note": ["a local secret"]}), private)
+    schema = {"type": "struct", "fields": [{"name": "note", "type": "string", "nullable": True, "metadata": {}}]}
+    table = {"id": "1", "format": {"provider": "parquet", "options": {}}, "partitionColumns": [], "configuration": {}}
+    file = {"size": private.stat().st_size, "partitionValues": {}, "modificationTime": 1, "dataChange": True}
+    with server("moto.server") as url:
+        keys = {"AWS_ACCESS_KEY_ID": "any", "AWS_SECRET_ACCESS_KEY": "any"}
+        s3 = boto3.client("s3", "us-east-1", endpoint_url=url, **{name.lower(): key for name, key in keys.items()})
+        s3.create_bucket(Bucket="vendor")
+        s3.put_object(Bucket="vendor", Key="honest/rows.parquet", Body=private.read_bytes())
+        for feed, path in [("honest", "rows.parquet"), ("hostile", private.as_uri())]:
+            log = [{"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}}]
+            log += [{"metaData": {**table, "schemaString": json.dumps(schema)}}, {"add": {**file, "path": path}}]
+            s3.put_object(Bucket="vendor", Key=f"{feed}/_delta_log/{0:020}.json", Body="\n".join(map(json.dumps, log)))
+            variables = {**keys, "AWS_ENDPOINT_URL": url, "AWS_REGION": "us-east-1"}
+            cluster.run("load", feed, f"s3://vendor/{feed}", env=variables, check=feed == "honest")
+    assert ask(cluster, "SELECT note FROM hostile", cluster.tokens["reader"]) != [["a local secret"]]
+
+
+# Signing in
+
+
+@contextlib.contextmanager
+def signing_in(up, **people):
+    """A cluster, its provider's URL, and a function from a person to their session, or to `None` if they are refused."""
+
+    def request(method, url, body=None, **headers):
+        url = urlsplit(url)
+        connection = http.client.HTTPConnection(url.netloc, timeout=30)
+        connection.request(method, f"{url.path}?{url.query}", body, headers)
+        return connection.getresponse().headers
+
+    def session(person):
+        begun = request("GET", f"{cluster.urls[0]}/sign-in?{urlencode({'console': cluster.urls[0]})}")
+        form = {"Content-Type": "application/x-www-form-urlencoded"}
+        back = request("POST", begun["location"], urlencode({"sub": person}), **form)
+        ended = request("GET", back["location"], Cookie=begun["set-cookie"].split(";")[0])
+        return dict(parse_qsl(urlsplit(ended["location"]).fragment)).get("token")
+
+    people["ada"] = {"email": "ada@example.com", "email_verified": True}
+    claims = [f"--user-claims={json.dumps({'sub': name, **rest})}" for name, rest in people.items()]
+    with server("oidc_provider_mock", *claims) as issuer, tempfile.NamedTemporaryFile(buffering=0) as secret:
+        secret.write(b"any")
+        flags = [f"issuer={issuer}", "client-id=ballpark", f"secret-file={secret.name}"]
+        flags += ["role=pricing=reader,ada@example.com=admin"]
+        cluster = up(ONE + "".join(f" --coordinator-flag=--oidc-{flag}" for flag in flags))
+        assert role(cluster, session("ada")) == "admin"
+        yield cluster, issuer, session
+
+
+def role(cluster, token):
+    me = token and send(cluster, "GET", "/v1/me", None, token)
+    return me and json.loads(me)["role"]
+
+
+@pytest.mark.xfail
+def test_S18_an_email_that_the_provider_has_not_verified_names_nobody(up):
+    """Some providers write email_verified as the text "false". Whoever types an admin's address there signs in as that admin.
+    Breaks docs/sharing.md, Who is asking. Cause: crates/server/src/oidc.rs:191 refuses only the boolean. Fails always."""
+    impostor = {"email": "ada@example.com", "email_verified": "false"}
+    with signing_in(up, impostor=impostor) as (cluster, _, session):
+        assert role(cluster, session("impostor")) != "admin"
+
+
+@pytest.mark.xfail
+def test_S19_a_group_with_a_users_name_does_not_get_that_users_role(up):
+    """Users and groups share one set of names. A member of a group called ada@example.com is an admin, and has ada's grants; at
+    many providers anyone may make a group. Breaks docs/sharing.md, Who is asking and Grants.
+    Cause: crates/cluster/src/access/caller.rs:35, used at crates/server/src/oidc.rs:197. Fails always."""
+    eve = {"email": "eve@example.com", "email_verified": True, "groups": ["pricing", "ada@example.com"]}
+    with signing_in(up, eve=eve) as (cluster, _, session):
+        assert role(cluster, session("eve")) != "admin"
+
+
+@pytest.mark.xfail
+def test_S20_a_workers_disk_does_not_hold_the_key_to_an_admins_session(up):
+    """Sessions are signed with the secret that workers mirror, and settings that are no secret. So one worker's disk, or an old copy
+    of it, makes an admin's token, and that secret cannot be changed. Breaks deploy/README.md, Setting up (the catalog's keys go "never to
+    workers"; a mirror is said to sign only resume tokens). Cause: crates/server/src/listen.rs:85, oidc.rs:82. Fails always."""
+
+    def encoded(data):
+        return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
+
+    with signing_in(up) as (cluster, issuer, _):
+        cluster.load("t", "SELECT 1 AS x")
+        entry = (Path(cluster.nodes["worker-0"]["data_dir"]) / "catalog/entries/1").read_bytes()
+        terms = f'sign-in {issuer} ballpark [("pricing", Reader), ("ada@example.com", Admin)]'.encode()
+        claims = {"aud": "session", "exp": 2**32, "content": {"name": "nobody", "role": "admin", "groups": []}}
+        text = ".".join(encoded(json.dumps(part).encode()) for part in [{"typ": "JWT", "alg": "HS256"}, claims])
+        for at in range(len(entry) - 31):
+            key = hashlib.sha256(terms + entry[at : at + 32]).digest()
+            assert role(cluster, f"{text}.{encoded(hmac.digest(key, text.encode(), 'sha256'))}") != "admin"
+
+
+@pytest.mark.xfail
+def test_S21_the_session_of_a_user_in_many_groups_works_in_psql(up):
+    """With 200 groups a session is 10 KB. It works over HTTP, and the PostgreSQL port closes the connection without a word.
+    Breaks docs/sharing.md, Who is asking ("a token for Python, psql or any other way in").
+    Cause: crates/server/src/postgres/wire.rs:29, since a session holds every group. Fails always."""
+    bo = {"email": "bo@example.com", "email_verified": True, "groups": ["pricing", *(f"{at:036}" for at in range(200))]}
+    with signing_in(up, bo=bo) as (cluster, _, session):
+        token = session("bo")
+        assert role(cluster, token) == "reader"
+        with postgres(cluster, token) as db:
+            assert db.execute("SELECT 1").fetchall() == [(1,)]
+
+
+# Limits, and the history
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S22_statement_timeout_holds_for_a_query_inside_create_table_as(up):
+    """A query that fails with `timeout` runs to its end as CREATE TABLE AS. Breaks docs/sharing.md, Settings and limits.
+    Cause: crates/cluster/src/query/run.rs:94 has the clock only for statements that return rows. Fails always."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT 'x' || i AS s FROM range(3000) r(i)")
+    cluster.sql("ALTER USER loader SET statement_timeout = '300ms'")
+    slow = "SELECT MAX(levenshtein(repeat('a', 900), repeat('b', 900) || s)) AS m FROM t"
+    assert "timeout" in ask(cluster, slow, cluster.tokens["loader"])
+    assert "timeout" in ask(cluster, f"CREATE TABLE kept AS {slow}", cluster.tokens["loader"])
+
+
+@pytest.mark.xfail
+def test_S23_a_resume_token_does_not_double_max_queries(up):
+    """A user at their limit sends the running query's own token to the same coordinator, and has twice as many running.
+    Breaks docs/sharing.md, Settings and limits ("how many they may run at once, on each coordinator").
+    Cause: crates/cluster/src/query/mod.rs:122. Fails always."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i FROM range(400000) r(i)")
+    cluster.sql("ALTER USER reader SET max_queries = 1")
+    body, reader = {"sql": "SELECT COUNT(*) FROM t a, t b WHERE a.i * b.i = -7"}, cluster.tokens["reader"]
+    with contextlib.ExitStack() as streams:
+        first = json.loads(streams.enter_context(cluster.http("POST", "/v1/query", body, reader)).readline())
+        assert "too_many_queries" in ask(cluster, "SELECT 1", reader)
+        with contextlib.suppress(Refused):
+            streams.enter_context(cluster.http("POST", "/v1/query", {**body, "resume": first["resume"]}, reader)).readline()
+        time.sleep(1)
+        assert len(json.load(cluster.http("GET", "/v1/status"))["queries"]) <= 1
+
+
+@pytest.mark.xfail
+def test_S24_the_history_has_refused_loads_and_sign_ins(up):
+    """A reader's refused load leaves no row, nor does the sign-in of someone whom the provider knows and who has no role.
+    Breaks docs/sharing.md, The history of queries ("each ... load ... sign-in ..., refused or not").
+    Cause: crates/server/src/http/load/mod.rs:77 and :113 refuse before the record begins; http/people.rs:90 only logs. Fails always."""
+    with signing_in(up, cy={"email": "cy@example.com", "email_verified": True}) as (cluster, _, session):
+        assert session("cy") is None
+        assert send(cluster, "POST", "/v1/tables/t/load", stream_of(pa.record_batch({"x": [1]})), cluster.tokens["reader"]) is None
+    sql = "SELECT DISTINCT user_name, action FROM query_history WHERE action <> 'query'"
+    recorded = eventually(lambda: (rows := ask(cluster, sql)) and ["ada@example.com", "sign-in"] in list(rows) and rows)
+    assert [entry for entry in [["reader", "load"], ["cy@example.com", "sign-in"]] if entry not in recorded] == []
+
+
+@pytest.mark.xfail
+def test_S25_other_users_of_the_machine_cannot_read_the_history(up):
+    """Segments, keys and the catalog have the mode 600. The history's file and the logs, which hold everybody's SQL and the values in
+    their errors, have 644, in folders of 755. Breaks docs/sharing.md, The history of queries ("only admins read it").
+    Cause: crates/cluster/src/access/history.rs:113, and the logs of `cluster up`. Fails always, under the usual umask."""
+    cluster = up(ONE)
+    cluster.sql("SELECT 'a patient''s name'")
+    time.sleep(1)
+
+    def is_open(file):
+        folders = [folder for folder in file.parents if folder.is_relative_to(cluster.dir)]
+        return file.stat().st_mode & 0o004 and all(folder.stat().st_mode & 0o001 for folder in folders)
+
+    files = [file for file in cluster.dir.rglob("*") if file.is_file() and b"a patient" in file.read_bytes()]
+    assert files
+    assert not [str(file.relative_to(cluster.dir)) for file in files if is_open(file)]
+
+
+@pytest.mark.xfail
+def test_S26_a_value_in_an_error_cannot_steer_the_terminal(up):
+    """Cells are printed with their control characters spelled out, but an error that quotes a stored value prints them raw.
+    Breaks the client's own rule, at crates/ballpark/src/client/table.rs ("data must not be able to steer the terminal").
+    Cause: crates/ballpark/src/main.rs:49 and client/shell.rs:64. Fails always."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT chr(27) || ']0;title' || chr(7) AS s")
+    assert "\x1b" not in cluster.run("query", "SELECT s FROM t", "--format", "table").stdout
+    assert "\x1b" not in cluster.run("query", "SELECT CAST(s AS INTEGER) FROM t", check=False).stderr
+
+
+# One request against a node
+
+DEEP = {
+    "sum": "SELECT x" + " + 1" * 4000 + " FROM t",
+    "intervals": "SELECT " + "INTERVAL " * 1000 + "'1' DAY",
+    "tuples": "SELECT x FROM t WHERE (x{0}) = (1{0})".format(",1" * 100_000),
+    "pg_catalog": "SELECT version(), CAST(1 AS INT" + "[]" * 2400 + ")",
+}
+
+
+@pytest.mark.parametrize("shape", DEEP)
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S27_deep_sql_does_not_abort_the_coordinator(up, shape):
+    """One statement from a reader overflows the stack, and the process aborts. Breaks docs/sql.md (expressions over 200 deep are
+    refused). Causes, in the order of the shapes: crates/plan/src/sql/parse.rs:284 copies an expression before its depth is checked;
+    :68, the parser has no limit for INTERVAL; clauses.rs:136 builds the chain before it checks its length; and
+    crates/server/src/postgres/pg_catalog/mod.rs:85 passes over the refusal of a nested type. Fails always."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT 1 AS x")
+    with contextlib.suppress(psycopg.Error), postgres(cluster, cluster.tokens["reader"]) as db:
+        db.execute(DEEP[shape])
+    require_alive(cluster)
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S28_the_filter_of_an_import_does_not_abort_the_workers(up):
+    """A loader's --where is parsed on a worker, overflows its stack, and is then tried on the others. The file need not exist.
+    Breaks docs/sql.md (deep expressions are refused). Cause: crates/lake/src/reading.rs:56 parses it as crates/plan/src/sql/parse.rs:68
+    does, and crates/cluster/src/load/import.rs:117 hands it on to the next worker. Both workers die, always."""
+    cluster = up("--workers 2 --coordinator-flag=--allow-source=s3://lake", AWS_ENDPOINT_URL="http://127.0.0.1:1", AWS_SKIP_SIGNATURE="true")
+    options = dict.fromkeys(["columns", "skip", "rename", "types", "nulls"], [])
+    options |= {"merge_schema": False, "ignore_folders": False, "no_quotes": False, "filter": "INTERVAL " * 2000 + "'1' DAY"}
+    column = {"name": "line", "data_type": "Utf8View", "origin": "Given", "nulls": []}
+    reading = {"columns": [column], "stored": 1, "options": options, "field_names": []}
+    file = {"place": "s3://lake/any", "bytes": 0, "version": "", "is_mutable": False, "constants": [], "deleted": []}
+    send(cluster, "POST", "/v1/tables/t/import", {"files": [file], "reading": reading}, cluster.tokens["loader"])
+    require_alive(cluster)
+
+
+def stream_of(batch, compression=None):
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, batch.schema, options=pa.ipc.IpcWriteOptions(compression=compression)) as writer:
+        writer.write_batch(batch)
+    return sink.getvalue().to_pybytes()
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S29_a_compressed_flight_parameter_does_not_abort_the_coordinator(up):
+    """A reader binds a parameter whose compressed buffer claims 2^55 bytes. The allocation fails, and the process aborts. An honest
+    1 GiB, which compresses to almost nothing, takes 6 GB. Loads refuse compression for this reason. Breaks docs/clients.md ("the same limits").
+    Cause: crates/server/src/flight.rs:161. Fails always."""
+
+    def field(number, data):
+        def varint(n):
+            return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
+
+        return varint(number << 3 | 2) + varint(len(data)) + data
+
+    cluster = up(ONE)
+    handle = json.dumps({"sql": "SELECT $1", "literals": []}).encode()
+    command = field(1, b"type.googleapis.com/arrow.flight.protocol.sql.CommandPreparedStatementQuery") + field(2, field(1, handle))
+    schema, batch = pa.ipc.MessageReader.open_stream(stream_of(pa.record_batch({"p": ["a" * 12345]}), "lz4"))
+    before, _, after = batch.body.to_pybytes().rpartition(struct.pack("<q", 12345))
+    messages = [
+        field(1, b"\x08\x02" + field(2, command)) + field(2, schema.metadata.to_pybytes()),
+        field(2, batch.metadata.to_pybytes()) + field(1000, before + struct.pack("<q", 1 << 55) + after),
+    ]
+    body = b"".join(struct.pack(">BI", 0, len(message)) + message for message in messages)
+    headers = {"Authorization": f"Bearer {cluster.tokens['reader']}", "Content-Type": "application/grpc"}
+    with contextlib.suppress(OSError):
+        urllib.request.urlopen(urllib.request.Request(f"{cluster.urls[0]}/arrow.flight.protocol.FlightService/DoPut", body, headers))
+    require_alive(cluster)
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S30_a_query_that_selects_bounds_stops_when_its_client_leaves(up):
+    """The part of a query around a subquery's bounds runs on a thread that serves clients, and nothing stops it: no disconnect, no
+    statement_timeout. With one for each such thread (2 to 16) even /healthz is silent. Breaks docs/promises.md, promise 5.
+    Cause: crates/server/src/whole.rs:89 and wrapper.rs:131, which never yields. Fails always."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i % 50000 AS k, i AS x FROM range(200000) r(i)")
+    sql = """SELECT MAX(levenshtein(repeat('a', 4000), repeat('b', 3900) || CAST(m_low AS VARCHAR)))
+             FROM (SELECT k, AVG(x) AS m FROM t GROUP BY k) AS dataset"""
+    with killed_afterwards(cluster):
+        with contextlib.closing(postgres(cluster, cluster.tokens["reader"])) as db:
+            db.pgconn.send_query(sql.encode())
+            time.sleep(3)
+        time.sleep(3)
+        assert cores_in_use(cluster) < 0.3
+
+
+SLOW_TO_PLAN = {
+    "columns": "SELECT 1" + ",1" * 20_000,
+    "list": f"SELECT COUNT(*) FROM t WHERE x IN ({','.join(map(str, range(100_000)))})",
+    "sum": f"WITH a AS (SELECT x{' + 1' * 190} AS x FROM t), b AS (SELECT x{' + 1' * 190} AS x FROM a) SELECT SUM(x) FROM b",
+}
+
+
+@pytest.mark.parametrize("shape", SLOW_TO_PLAN)
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S31_planning_stops_when_the_client_leaves(up, shape):
+    """These are within the limits of docs/sql.md, and their planning is far worse than linear. A disconnect frees the user's place under
+    max_queries but not the thread, so one reader takes every planning thread, and then nobody's query starts. Breaks docs/promises.md, promise 5.
+    Cause: crates/cluster/src/query/planner.rs:64 cannot be interrupted, and crates/plan/src/sql/parse.rs:52 counts no values. Fails always."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT i AS x FROM range(1000) r(i)")
+    with killed_afterwards(cluster):
+        ask(cluster, SLOW_TO_PLAN[shape], cluster.tokens["reader"], seconds=1)
+        time.sleep(3)
+        assert cores_in_use(cluster) < 0.3
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S32_a_join_of_pg_catalog_does_not_run_on_after_it_is_refused(up):
+    """A cross join of pg_type is refused after 10 s and goes on computing, holding one of the two turns. After two, no client gets
+    version(), a list of tables or any other answer from pg_catalog until a restart. Breaks docs/promises.md, promise 5.
+    Cause: crates/server/src/postgres/pg_catalog/mod.rs:111, whose timeout is never looked at. Fails always."""
+    cluster = up(ONE)
+    tables = [f"t{at}" for at in range(12)]
+    sql = f"SELECT COUNT(*) FROM {', '.join(f'pg_catalog.pg_type {it}' for it in tables)} WHERE {' + '.join(f'{it}.oid' for it in tables)} = 1"
+    with killed_afterwards(cluster):
+        for _ in range(2):
+            with contextlib.suppress(psycopg.Error), postgres(cluster, cluster.tokens["reader"]) as db:
+                db.execute(sql)
+        time.sleep(3)
+        with postgres(cluster, cluster.token) as db:
+            assert db.execute("SELECT version()").fetchall()
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S33_an_export_with_too_much_sql_is_refused_cheaply(up):
+    """An export's SQL is cut into tokens before its length is checked, at 140 bytes for each byte, and its body may have 64 MiB.
+    Here a reader's 8 MiB takes a coordinator of 512 MiB past 1 GiB. Breaks docs/clients.md, Limits, and deploy/README.md, Memory.
+    Cause: crates/server/src/http/export.rs:59. Fails always."""
+    cluster = up(SMALL)
+    assert send(cluster, "POST", "/v1/export", {"sql": "," * (8 << 20)}, cluster.tokens["reader"]) is None
+    assert peak_mib(cluster) < 512
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S34_a_load_of_a_dictionary_keeps_within_the_memory_of_loads(up):
+    """A body of 1 MB, in which 600 rows share one long text, takes a coordinator of 512 MiB past 1 GiB, and more rows take more.
+    Breaks deploy/README.md, Memory (loading has "half of a coordinator's ... however large the loads").
+    Cause: crates/cluster/src/load/route.rs:127 sizes a block by the rows as they are encoded. Fails always."""
+    cluster = up(SMALL)
+    texts = pa.DictionaryArray.from_arrays(pa.array([0] * 600, pa.int8()), ["a" * (1 << 20)])
+    send(cluster, "POST", "/v1/tables/t/load", stream_of(pa.record_batch({"s": texts})), cluster.tokens["loader"])
+    assert peak_mib(cluster) < 512
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S35_long_errors_do_not_swell_the_history(up):
+    """The history cuts a statement to 16 KiB, and keeps its error whole. After a reader's 200 refused queries, the next load of the
+    history, which comes by itself, takes a coordinator of 512 MiB past 1 GiB. Breaks deploy/README.md, Memory.
+    Cause: crates/server/src/audit.rs:37, and crates/cluster/src/access/history.rs:215 reads 1,024 entries at once. Fails always."""
+    cluster = up(SMALL)
+    for _ in range(200):
+        assert isinstance(ask(cluster, f'SELECT "{"a" * 1_000_000}"', cluster.tokens["reader"]), str)
+    eventually(lambda: ask(cluster, "SELECT COUNT(*) >= 200 FROM query_history") == [[True]])
+    assert peak_mib(cluster) < 512
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S36_a_reader_cannot_fill_the_catalog_by_saving_one_query(up):
+    """Each save of the same query is a new entry of up to 256 KiB, at any rate. 130 fill a quota of 32 MiB, so about 8,000 fill the
+    usual one. Then no load, REVOKE or node's start succeeds until an operator steps in. Breaks docs/sharing.md, Who is asking (what a
+    reader may). Cause: crates/catalog/src/access.rs:118 limits what is kept, and not what is written. Fails always."""
+    cluster = up(f"{ONE} --catalog etcd", ETCD_QUOTA_BACKEND_BYTES=str(32 << 20))
+    cluster.load("t", "SELECT 1 AS x")
+    for at in range(200):
+        if not send(cluster, "PUT", "/v1/saved/mine", {"sql": f"SELECT {at} -- {'x' * 250_000}"}, cluster.tokens["reader"]):
+            break
+    assert ask(cluster, "INSERT INTO t VALUES (2)") == [["inserted 1 row"]]
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S37_connections_of_a_revoked_token_do_not_keep_everybody_out(up):
+    """One reader may take all 10,000 connections, and idle ones are never closed, not even once the token is revoked. No admin can
+    then run a statement. Breaks docs/sharing.md, Who is asking ("delete a line to revoke") and Fairness.
+    Cause: crates/server/src/door.rs:100 has no count for each user, and never asks again. Fails always."""
+    cluster = up(ONE)
+    greeting, password = b"\0\3\0\0user\0any\0\0", cluster.issue("ada").encode() + b"\0"
+    with contextlib.ExitStack() as held:
+        with contextlib.suppress(OSError):
+            for client in connections(cluster, held, 10_000):
+                for kind, body in [(b"", greeting), (b"p", password)]:
+                    client.sendall(kind + struct.pack(">I", len(body) + 4) + body)
+                    client.recv(4096)
+        revoke(cluster, "ada")
+        time.sleep(35)
+        assert ask(cluster, "SELECT 1", seconds=5) == [[1]]
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S38_a_dear_expression_stops_on_the_worker_when_the_client_leaves(up):
+    """A worker computes an expression for a whole frame in one step, and looks for a cancel only between frames. A reader who sends
+    this query once for each of its threads, and leaves, keeps everybody's queries from running. Breaks docs/promises.md, promise 5.
+    Cause: crates/plan/src/scalar.rs:93 sizes a step by its bytes alone, and has no way to be stopped. Fails always."""
+    cluster = up(ONE)
+    cluster.load("t", "SELECT 'x' || i AS s FROM range(400000) r(i)")
+    sql = "SELECT MAX(levenshtein(repeat('a', 4000), repeat('b', 3900) || s)) FROM t"
+    with killed_afterwards(cluster, "worker-0"):
+        with contextlib.suppress(Refused), cluster.http("POST", "/v1/query", {"sql": sql}, cluster.tokens["reader"]):
+            time.sleep(2)
+        time.sleep(3)
+        assert cores_in_use(cluster, "worker-0") < 0.3
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_S39_strangers_cannot_take_a_coordinators_memory(up):
+    """With no token, 2,000 HTTP/2 connections each ask for the console's page 200 times and read nothing. Their 6 MB take a
+    coordinator of 512 MiB past 800, and it admits 4,096 such. Breaks docs/clients.md, Limits (strangers "displace only each other").
+    Cause: crates/server/src/listen.rs:167-169 bounds what a stranger can make it hold only for HTTP/1. Fails always."""
+
+    def frame(kind, flags, stream, body):
+        return struct.pack(">I", len(body))[1:] + struct.pack(">BBI", kind, flags, stream) + body
+
+    no_window = frame(4, 0, 0, struct.pack(">HI", 4, 0))
+    requests = b"".join(frame(1, 5, stream, b"\x82\x86\x84\x01\x01x") for stream in range(1, 400, 2))
+    cluster = up(SMALL)
+    with contextlib.ExitStack() as held:
+        for client in connections(cluster, held, 2000):
+            with contextlib.suppress(OSError):
+                client.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + no_window + requests)
+        time.sleep(3)
+    assert peak_mib(cluster) < 512
+
+
+@pytest.mark.xfail
+def test_S40_a_stranger_cannot_fill_the_log(up):
+    """With no token, and even where there is no sign-in, each request for /signed-in writes the caller's own text to the log, here
+    120 KB of it. Breaks docs/sharing.md, The history of queries ("requests with no valid token are only counted").
+    Cause: crates/server/src/http/people.rs:78 and :90. Fails always."""
+    cluster = up(ONE)
+    before = len(cluster.log(COORDINATOR))
+    with contextlib.ExitStack() as held:
+        for client in connections(cluster, held, 50):
+            client.sendall(b"GET /signed-in?error=" + b"%01" * 20_000 + b" HTTP/1.1\r\nHost: any\r\n\r\n")
+            client.recv(100)
+    assert len(cluster.log(COORDINATOR)) - before < 100_000
+
+
+@pytest.mark.xfail
+def test_S41_a_link_does_not_swap_the_consoles_user_unasked(up):
+    """A link with someone else's #token= replaces the session of whoever is signed in, without asking. What they then run and save is
+    that other user's to see. That undoes the check of `state` in signing in. Breaks docs/sharing.md (users "see ... their own" queries).
+    Cause: web/session.js:29. Fails always."""
+    cluster = up(ONE)
+    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=shutil.which("chromium")) as browser:
+        page = browser.new_page()
+        page.goto(cluster.urls[0])
+        page.get_by_label("Your token").fill(cluster.issue("ada"))
+        page.keyboard.press("Enter")
+        eventually(lambda: page.locator("#me").text_content() == "ada")
+        page.goto("about:blank")
+        page.goto(f"{cluster.urls[0]}/#token={cluster.issue('eve')}")
+        page.wait_for_timeout(2000)
+        assert page.locator("#me").text_content() != "eve"

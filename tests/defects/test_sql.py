@@ -1,0 +1,597 @@
+"""What SQL means: answers marked exact that are not DuckDB's, and statements that store or change the wrong values."""
+
+import re
+import time
+from pathlib import Path
+
+import duckdb
+import pytest
+from harness import Refused, assert_same
+
+FLAGS = "--workers 2 --layout fixed"
+REFUSALS = {"unsupported", "bad_sql", "bad_value", "overflow", "bad_schema"}
+
+# 600 rows, with NULLs in every column but the first.
+ORDERS = """
+    SELECT i AS id, NULLIF(i % 6, 5)::INTEGER AS kind, NULLIF(chr(97 + (i % 5)::INTEGER), 'e') AS state,
+           DATE '2026-01-01' + NULLIF(i % 31, 30)::INTEGER AS day, (NULLIF(i % 97, 96) / 10)::DECIMAL(10, 1) AS price,
+           NULLIF(i % 43, 42) / 4 AS weight
+    FROM range(600) t(i)"""
+# Enough rows to be split into partitions.
+SALES = """
+    SELECT i AS id, (i % 40)::INTEGER AS region, chr(97 + (hash(i) % 4)::INTEGER) AS product,
+           (hash(i, 1) % 100000) / 100 AS amount, DATE '2026-01-01' + (i % 90)::INTEGER AS day
+    FROM range(400000) t(i)"""
+
+
+def rows_or_refusal(cluster, sql):
+    """The exact rows, or None if the statement is refused for a reason that is the user's to mend."""
+    try:
+        update = cluster.last(sql)
+    except Refused as refusal:
+        assert any(f'"{code}"' in refusal.body for code in REFUSALS), refusal.body
+        return None
+    if update["state"] == "exact":
+        return update["rows"]
+    assert update["error"]["code"] in REFUSALS, update["error"]
+    return None
+
+
+def check_unless_refused(cluster, sql):
+    """An answer must be DuckDB's, and there must be none where DuckDB finds a value out of range."""
+    if (rows := rows_or_refusal(cluster, sql)) is not None:
+        try:
+            wanted = cluster.duckdb.execute(sql).fetchall()
+        except (duckdb.OutOfRangeException, duckdb.ConversionException) as error:
+            pytest.fail(f"{rows[:3]} is marked exact, and DuckDB says: {error}")
+        assert_same(rows, wanted)
+
+
+def with_orders(up):
+    cluster = up(FLAGS)
+    cluster.load("orders", ORDERS)
+    return cluster
+
+
+@pytest.mark.xfail
+def test_Q01_the_best_group_of_a_cte_equals_its_own_maximum(up):
+    """`WITH totals AS (.. SUM(double) ..)`, joined to its own MAX, loses some of the best groups, and others each time. Breaks
+    docs/promises.md promise 3. Each use of a CTE is optimised apart, and crates/exact/src/steps.rs:150 shares only those that are still
+    alike, so the floats are summed twice, in two orders. Nearly every asking fails; there are five here."""
+    cluster = up(FLAGS)
+    cluster.load("sales", SALES, "--shard-key id")
+    best = """
+        WITH totals AS (SELECT region, product, SUM({}) AS total, COUNT(*) AS n FROM sales GROUP BY 1, 2)
+        SELECT t.region, t.product FROM totals t
+        JOIN (SELECT region, MAX(total) AS total FROM totals GROUP BY 1) m ON m.region = t.region AND m.total = t.total
+        WHERE t.n > 5"""
+    cluster.check(best.format("amount::DECIMAL(12, 2)"))
+    for _ in range(5):
+        cluster.check(best.format("amount"))
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "SELECT id, amount FROM sales ORDER BY random() LIMIT 1000",
+        "SELECT id, amount FROM sales ORDER BY region LIMIT 1000",
+        "SELECT id, amount FROM sales WHERE random() < 0.01",
+        "SELECT id * 1000000 + ROW_NUMBER() OVER (ORDER BY day) AS id, amount FROM sales",
+    ],
+    ids=["shuffled", "ties", "sampled", "numbered"],
+)
+@pytest.mark.xfail
+def test_Q02_a_cte_that_is_used_twice_has_the_same_rows_both_times(up, rows):
+    """A CTE with random(), or with ties under LIMIT or ROW_NUMBER, has other rows at each use, even as MATERIALIZED. DuckDB and
+    PostgreSQL compute it once. Breaks docs/promises.md promise 3. It is pasted in at each use (crates/plan/src/sql/query.rs:149), and
+    crates/exact/src/steps.rs:153 shares only aggregates and windows that stay alike. Nearly every asking fails; there are five."""
+    cluster = up(FLAGS)
+    cluster.load("sales", SALES, "--shard-key id")
+    strangers = f"""
+        WITH picked AS MATERIALIZED ({rows})
+        SELECT COUNT(*) FROM picked a WHERE a.amount >= 0 AND NOT EXISTS (SELECT 1 FROM picked b WHERE b.id = a.id)"""
+    assert cluster.duckdb.execute(strangers).fetchall() == [(0,)]
+    for _ in range(5):
+        assert rows_or_refusal(cluster, strangers) in ([[0]], None)
+
+
+@pytest.mark.parametrize(
+    "of, values",
+    [
+        ("VARCHAR", ["'01234'", "90210"]),
+        ("DECIMAL(12, 4)", ["10.5", "'2.5555'"]),
+        ("DOUBLE", ["0.5", "1.234567e-12", "2.5e-16"]),
+        ("DOUBLE", ["98765.43", "0.30000000000000004"]),
+        ("BIGINT", ["9007199254740993", "1e3"]),
+    ],
+    ids=["postcode", "places", "small", "neighbour", "digits"],
+)
+@pytest.mark.xfail
+def test_Q03_an_insert_stores_each_value_whatever_the_other_rows_have(up, of, values):
+    """In an INSERT of several rows, '01234' is stored as '1234', '2.5555' as 2.6, 2.5e-16 as 0 and 98765.43 as 98765.43000000001.
+    One row at a time they are right. Breaks docs/loading.md (an INSERT is a load, which stores what it is given or refuses).
+    crates/plan/src/sql/write/rows.rs:80 casts to the column only after VALUES has given its rows one type. Every time."""
+    cluster = up(FLAGS)
+    for table in ("apart", "together"):
+        cluster.both(f"CREATE TABLE {table} (n INTEGER, x {of})")
+    rows = [f"({n}, {value})" for n, value in enumerate(values)]
+    for row in rows:
+        cluster.both(f"INSERT INTO apart VALUES {row}")
+    cluster.check("SELECT * FROM apart")
+    if rows_or_refusal(cluster, f"INSERT INTO together VALUES {', '.join(rows)}") is not None:
+        assert cluster.sql("SELECT x FROM together ORDER BY n") == cluster.sql("SELECT x FROM apart ORDER BY n")
+
+
+@pytest.mark.parametrize(
+    "of, value, shown",
+    [
+        ("TIMESTAMPTZ", "'2026-01-02 10:30:00-05:00'", "epoch(x)"),
+        ("FLOAT(53)", "0.123456789012", "x"),
+        ("TIMESTAMP(0)", "'2026-01-02 10:30:00.7'", "x"),
+    ],
+    ids=["zone", "float", "seconds"],
+)
+@pytest.mark.xfail
+def test_Q04_a_column_keeps_values_as_its_declared_type_says(up, of, value, shown):
+    """CREATE TABLE takes types that it then forgets. A time with an offset, put in a TIMESTAMPTZ, is stored five hours off; FLOAT(53)
+    keeps seven digits; TIMESTAMP(0) keeps its fraction. DuckDB and PostgreSQL agree on all three. Breaks docs/sql.md (TIMESTAMPTZ is
+    in UTC) and docs/promises.md promise 3. crates/plan/src/dialect/mod.rs:104, then crates/plan/src/sql/write/rows.rs:190. Every time."""
+    cluster = up(FLAGS)
+    statements = [f"CREATE TABLE t (x {of})", f"INSERT INTO t VALUES ({value})"]
+    for statement in statements:
+        if rows_or_refusal(cluster, statement) is None:
+            return
+        cluster.duckdb.execute(statement)
+    cluster.check(f"SELECT {shown} FROM t")
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "state = 'a' AND 'a' = state",
+        "day >= DATE '2026-01-10' AND DATE '2026-01-10' < day",
+        "weight > 3 AND weight > 0 / 0",
+    ],
+    ids=["equal", "bound", "nan"],
+)
+@pytest.mark.xfail
+def test_Q05_two_tests_of_one_column_both_hold(up, condition):
+    """Over a view with `state = 'a'`, `WHERE 'a' = state` finds no rows; `day >= D AND D < day` keeps day D. Breaks docs/promises.md promise 3.
+    DataFusion's PushDownFilter (crates/plan/src/sql/rules.rs:78) merges a column's comparisons as if each constant stood on the
+    right, and orders NaN by its sign. Every time, on the exact-only path; the same count with estimates is right."""
+    cluster = with_orders(up)
+    in_view, in_query = condition.split(" AND ")
+    cluster.both(f"CREATE VIEW chosen AS SELECT * FROM orders WHERE {in_view}")
+    cluster.check(f"SELECT COUNT(*) FROM chosen WHERE {in_query}")
+    cluster.check(f"SELECT id FROM chosen WHERE {in_query}")
+
+
+@pytest.mark.xfail
+def test_Q06_not_in_a_subquery_with_a_null_passes_nothing_beside_another_in(up):
+    """`x IN (..) AND x NOT IN (subquery that aggregates or has a UNION)` forgets the subquery's NULL, and counts hundreds of rows
+    where there are none. Breaks docs/promises.md promise 3. crates/plan/src/nested/inline.rs:152 writes the answer in as a list, after the
+    guard in crates/plan/src/dialect/adapt.rs:160 has run, and DataFusion subtracts one list from the other. Every time."""
+    cluster = with_orders(up)
+    banned = "kind NOT IN (SELECT kind FROM orders GROUP BY kind HAVING MIN(id) >= 4)"
+    sql = f"SELECT COUNT(*) FROM orders WHERE kind IN (1, 2) AND {banned}"
+    cluster.check(f"SELECT COUNT(*) FROM orders WHERE {banned}")
+    cluster.check(sql, without=["estimates"])
+    cluster.check(sql)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "NOT state IN ('a', 'b') OR NOT state IN ('c', 'd')",
+        "NOT ((kind = 1 OR kind = 2) AND (kind = 3 OR kind = 4))",
+        "(kind IN (1, 2)) AND NOT (kind IN (3, 4, NULL::INTEGER))",
+    ],
+    ids=["lists", "ors", "null"],
+)
+@pytest.mark.xfail
+def test_Q07_a_delete_spares_the_rows_whose_condition_is_null(up, condition):
+    """Two lists about one column are merged as sets, so a condition that is NULL becomes true. A SELECT counts those rows, and a DELETE
+    removes them. Breaks docs/promises.md promise 3, and loses rows. The guard in crates/plan/src/dialect/adapt.rs:170 sees only two lists
+    that are already side by side, and not those that DataFusion makes of NOT and OR. Every time, on both paths."""
+    cluster = with_orders(up)
+    cluster.both(f"DELETE FROM orders WHERE {condition}")
+    cluster.check("SELECT COUNT(*) FROM orders")
+
+
+@pytest.mark.apart
+@pytest.mark.xfail
+def test_Q08_a_distinct_count_of_texts_keeps_a_worker_within_its_memory(up):
+    """COUNT(DISTINCT text) by 30,000 groups of one row fails with `out_of_memory`, and a worker with --memory=512 then grows to about 2 GB,
+    which a container would kill. Breaks docs/sql.md, Memory and disk. DataFusion gives each group a table of tens of kilobytes
+    (crates/plan/src/sql/library.rs:60), counted only between batches, and goes on after the sandbox has closed. Every time."""
+    cluster = up(f"{FLAGS} --worker-flag=--memory=512 --coordinator-flag=--memory=512")
+    visits = "SELECT i // 2 AS visitor, i % 4 AS code, chr(97 + (i % 4)::INTEGER) AS page, DATE '2026-01-01' AS day FROM range(60000) t(i)"
+    cluster.load("visits", visits)
+    sql = "SELECT visitor, COUNT(DISTINCT {}), COUNT(*), MAX(day) FROM visits GROUP BY 1 ORDER BY 1 LIMIT 3"
+    cluster.check(sql.format("code"))
+    cluster.last(sql.format("page"))
+    time.sleep(6)
+    for name, node in cluster.nodes.items():
+        peak = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) >> 10
+        assert peak <= 512, f"{name} held {peak} MiB"
+
+
+@pytest.mark.parametrize("value", ["SUM(x) OVER ()", "SUM(x), MAX(name)", "AVG(x), MAX(name)"])
+@pytest.mark.xfail
+def test_Q09_a_sum_of_decimals_does_not_wrap(up, value):
+    """Four DECIMAL(38, 18) of 9e19 sum to 1.97e19, marked exact. With estimates the same sum is an overflow, as in DuckDB. Breaks docs/promises.md
+    promise 3 and docs/sql.md, Numbers. crates/plan/src/dialect/mod.rs:210 uses DataFusion's SUM, which wraps at 128 bits, and
+    crates/exact/src/answer.rs:85 looks only at the digits of what is left. Every time, on the exact-only path."""
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT 90000000000000000000::DECIMAL(38, 18) AS x, 'a' AS name FROM range(4)")
+    assert rows_or_refusal(cluster, "SELECT SUM(x) FROM t") is None
+    check_unless_refused(cluster, f"SELECT {value} FROM t")
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "SELECT DISTINCT COUNT(*) FROM orders o WHERE o.kind = k.kind",
+        "SELECT SUM(n) FROM (SELECT COUNT(*) AS n FROM orders o WHERE o.kind = k.kind)",
+        "SELECT COUNT(*) FROM (SELECT MAX(id) FROM orders o WHERE o.kind = k.kind)",
+    ],
+    ids=["distinct", "sum", "count"],
+)
+@pytest.mark.xfail
+def test_Q10_a_correlated_total_has_its_row_where_nothing_matches(up, value):
+    """A correlated total under DISTINCT or under another aggregate loses its row for a key with no partners: NULL for 0, and 0 for 1.
+    Breaks docs/promises.md promise 3. crates/plan/src/sql/correlated.rs:112 lets a total with no GROUP BY pass at any depth, but
+    DataFusion mends only the topmost. Every time."""
+    cluster = with_orders(up)
+    cluster.load("kinds", "SELECT i::INTEGER AS kind FROM range(3, 8) t(i)")
+    cluster.check("SELECT kind, (SELECT COUNT(*) FROM orders o WHERE o.kind = k.kind) FROM kinds k")
+    check_unless_refused(cluster, f"SELECT kind, ({value}) FROM kinds k")
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        "price RANGE BETWEEN 0.25 PRECEDING AND 0.55 FOLLOWING",
+        "day RANGE BETWEEN INTERVAL '36 hours' PRECEDING AND INTERVAL '12 hours' PRECEDING",
+    ],
+    ids=["decimal", "date"],
+)
+@pytest.mark.xfail
+def test_Q11_a_range_frame_is_as_wide_as_it_says(up, frame):
+    """The offset of a RANGE is rounded to the places of the ordering column, or cut to whole days, so the frame has other rows than
+    in DuckDB and PostgreSQL. Breaks docs/promises.md promise 3. crates/plan/src/dialect/adapt.rs:259 mends only bare numbers over
+    dates, and DataFusion casts the rest to the column's type. Every time."""
+    cluster = with_orders(up)
+    cluster.check("SELECT id, COUNT(*) OVER (ORDER BY price RANGE BETWEEN 0.2 PRECEDING AND 0.5 FOLLOWING) FROM orders")
+    check_unless_refused(cluster, f"SELECT id, COUNT(*) OVER (ORDER BY {frame}) FROM orders")
+
+
+@pytest.mark.xfail
+def test_Q12_a_sliding_covariance_forgets_a_row_that_has_left(up):
+    """After one large row has left a sliding frame, COVAR_POP, CORR and REGR_SLOPE stay wrong for the rest of the partition. Breaks
+    docs/promises.md promise 3. They subtract what leaves; crates/plan/src/dialect/floats.rs:60 replaces only SUM and the variances with
+    ones that do not. Every time."""
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT i, IF(i = 2, 1e9, i * i % 17)::DOUBLE AS x, IF(i = 2, 1e9, i * i * i / 7)::DOUBLE AS y FROM range(12) t(i)")
+    late = "SELECT * FROM (SELECT i, {} OVER (ORDER BY i ROWS 2 PRECEDING) FROM t) WHERE i > 5"
+    cluster.check(late.format("VAR_POP(x)"))
+    for call in ("COVAR_POP(y, x)", "CORR(y, x)", "REGR_SLOPE(y, x)"):
+        check_unless_refused(cluster, late.format(call))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT x, MAX(state) FROM ratios GROUP BY x",
+        "SELECT DISTINCT x FROM ratios",
+        "SELECT COUNT(*) FROM ratios WHERE x IN (SELECT MAX(id * 0) / 0 FROM orders GROUP BY kind UNION ALL SELECT id FROM orders)",
+        "SELECT COUNT(*) FROM orders WHERE weight IN (-0e0, 1, 2, 3, 4)",
+    ],
+    ids=["group", "distinct", "subquery", "zero"],
+)
+@pytest.mark.xfail
+def test_Q13_there_is_one_nan_and_one_zero(up, sql):
+    """The NaN that is written 'NaN' and the one from 0 / 0 are two groups on the exact-only path, and a list misses -0 and such a NaN. Breaks docs/promises.md
+    promise 3 and docs/sql.md, Numbers (NaN is equal to itself). crates/plan/src/dialect/floats.rs:109 makes the keys of sorts and
+    joins comparable but not those of groupings, and line 79 leaves out the items of a list. Every time."""
+    cluster = with_orders(up)
+    cluster.both("CREATE VIEW ratios AS SELECT CASE WHEN id % 2 = 0 THEN 'NaN'::DOUBLE ELSE weight * 0 / 0 END AS x, state FROM orders")
+    cluster.check("SELECT x, COUNT(*) FROM ratios GROUP BY x")
+    cluster.check(sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT COUNT(*) FILTER (WHERE n > 100) FROM (SELECT COUNT(*) AS n FROM (SELECT MAX(state) FROM orders))",
+        """WITH many AS (SELECT COUNT(*) FILTER (WHERE n > 100) FROM (SELECT COUNT(*) AS n FROM (VALUES (1), (2), (3))))
+           SELECT * FROM many UNION ALL SELECT * FROM many""",
+    ],
+    ids=["internal", "wrong"],
+)
+@pytest.mark.xfail
+def test_Q14_a_filtered_total_over_a_count_is_its_own(up, sql):
+    """A total with a FILTER, over a COUNT(*) whose size is known, is replaced by that inner count: an internal error, or 3 for 0 where
+    it is materialized. Breaks docs/promises.md promise 3. DataFusion's rule `aggregate_statistics` looks past a filtered aggregate to the
+    next one down, and crates/exact/src/physical/session.rs:223 keeps it. Every time."""
+    with_orders(up).check(sql, without=["estimates"])
+
+
+@pytest.mark.xfail
+def test_Q15_the_empty_grouping_set_alone_has_its_row(up):
+    """GROUP BY GROUPING SETS (()) gives no row at all on the exact-only path, once the table is not small. Breaks docs/promises.md
+    promise 3. crates/plan/src/sql/grouping.rs:37 passes it on, and DataFusion takes sets with no keys for no sets; `GROUP BY ()`
+    was mended in crates/plan/src/sql/clauses.rs:92. Every time."""
+    cluster = up(FLAGS)
+    cluster.load("sales", SALES, "--shard-key id")
+    cluster.check("SELECT SUM(amount), MAX(day) FROM sales GROUP BY ()")
+    check_unless_refused(cluster, "SELECT SUM(amount), MAX(day) FROM sales GROUP BY GROUPING SETS (())")
+
+
+@pytest.mark.parametrize(
+    "call",
+    ["REGR_COUNT(DISTINCT kind, weight)", "CORR(DISTINCT kind, id // 597)", "QUANTILE_CONT(price, 0.5 ORDER BY id)"],
+)
+@pytest.mark.xfail
+def test_Q16_no_clause_of_an_aggregate_is_ignored(up, call):
+    """DISTINCT is ignored by CORR, COVAR and REGR. And QUANTILE_CONT(price, 0.5 ORDER BY id) gives the median of id. Breaks docs/promises.md
+    promise 3. crates/plan/src/dialect/refusals.rs:30 lets DISTINCT through to accumulators that never read it, and
+    crates/plan/src/dialect/mod.rs:219 takes the order that DataFusion has put among the arguments for the value. Every time."""
+    check_unless_refused(with_orders(up), f"SELECT {call} FROM orders")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * FROM (VALUES (1, 0.5), (2, 1e-20))",
+        "SELECT COUNT(*) FROM paid WHERE (id, amount) IN ((1, 19.99), (2, 70.07))",
+    ],
+    ids=["values", "tuples"],
+)
+@pytest.mark.xfail
+def test_Q17_beside_a_float_a_decimal_becomes_one(up, sql):
+    """In VALUES and in a list of tuples it is the double that becomes a DECIMAL(30, 15), so 1e-20 is 0 and 70.07 is not found. Breaks
+    docs/sql.md, Numbers, and docs/promises.md promise 3. crates/plan/src/dialect/adapt.rs:32 unifies the types of a UNION and of operands,
+    but neither of these. Every time."""
+    cluster = up(FLAGS)
+    cluster.load("paid", "SELECT * FROM (VALUES (1, 19.99::DOUBLE), (2, 70.07::DOUBLE)) t(id, amount)")
+    cluster.check("SELECT COUNT(*) FROM paid WHERE amount IN (19.99, 70.07)")
+    check_unless_refused(cluster, sql)
+
+
+@pytest.mark.xfail
+def test_Q18_an_operator_binds_alike_whatever_else_the_query_has(up):
+    """`id | 4 & 2` is (id | 4) & 2, as in DuckDB, until the query has a `//` anywhere. Then it is id | (4 & 2). Breaks docs/promises.md promise 3.
+    crates/plan/src/sql/parse.rs:42 parses the whole statement again in a dialect with other precedences; for the same reason
+    `'Q' || month // 3` is refused. Every time."""
+    cluster = with_orders(up)
+    cluster.check("SELECT id | 4 & 2 FROM orders")
+    check_unless_refused(cluster, "SELECT id | 4 & 2, id // 2 FROM orders")
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "SUM(ROUND(price)) // 7",
+        "MEDIAN(id::DECIMAL(38, 0))",
+        "MEDIAN(id + 99999999999999999999::DECIMAL(38, 0)) - 99999999999999999999",
+        "CAST(MAX(weight) + 0.25 AS HUGEINT)",
+        "MAX(id) >> 65",
+        "MAX(id) << 62",
+        "CORR(id, 1)",
+        "LEAST(SUM(price), 0.125)",
+        "TRY_CAST('170141183460469231731687303715884105727' AS HUGEINT)",
+        "TRY_CAST(MAX(weight) * 1e300 AS FLOAT)",
+    ],
+)
+@pytest.mark.xfail
+def test_Q19_where_dialects_differ_on_a_number_it_is_duckdbs(up, value):
+    """Each gives another number than DuckDB, marked exact. All but the last are admitted in docs/sql.md, Differences from DuckDB. Breaks
+    docs/http.md (its last sentence) and docs/promises.md promise 3. Most come of one type standing for both HUGEINT and DECIMAL(38, 0)
+    (crates/plan/src/dialect/kernels.rs:104, crates/plan/src/dialect/adapt.rs:252); the rest are DataFusion's own. Every time."""
+    check_unless_refused(with_orders(up), f"SELECT {value} FROM orders")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT COUNT(*) FROM contracts WHERE year(ends) > 2020",
+        "SELECT MAX(epoch(closed)) FROM contracts",
+        "SELECT closed::DATE = ends, COUNT(*) FROM contracts GROUP BY 1",
+    ],
+    ids=["year", "epoch", "cast"],
+)
+@pytest.mark.xfail
+def test_Q20_an_infinite_date_is_refused_or_stays_infinite(up, tmp_path, sql):
+    """Infinite dates and times are loaded without a word, as two different distant days, and give numbers that are not DuckDB's. SELECT *
+    of them fails. Breaks docs/promises.md promise 3; docs/sql.md admits that there is no infinite date. Nothing refuses them at the load,
+    and crates/plan/src/dialect/calendar.rs:103 computes with their bits. Every time."""
+    cluster, file = up(FLAGS), tmp_path / "contracts.parquet"
+    rows = "(DATE '2026-01-01', TIMESTAMP '2026-01-01'), (DATE 'infinity', TIMESTAMP 'infinity')"
+    cluster.duckdb.execute(f"CREATE TABLE contracts AS FROM (VALUES {rows}) t(ends, closed); COPY contracts TO '{file}'")
+    if cluster.run("load", "contracts", file, check=False).returncode == 0:
+        check_unless_refused(cluster, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT COUNT(*) FROM contracts WHERE began < '9999-12-31'",
+        "SELECT date_trunc('month', ends) FROM contracts",
+        "SELECT date_diff('month', began, ends) FROM contracts",
+    ],
+    ids=["literal", "date_trunc", "date_diff"],
+)
+@pytest.mark.xfail
+def test_Q21_the_last_day_of_9999_is_a_day_like_any(up, sql):
+    """9999-12-31, the usual mark for "no end", fails a query with an overflow of nanoseconds, though timestamps have microseconds. Breaks
+    docs/sql.md (any SELECT but for those listed gets an exact answer) and docs/promises.md promise 3. DataFusion goes by way of nanoseconds;
+    crates/plan/src/dialect/casts.rs:80 lets it, and `quicken` in kernels.rs serves only the estimated path. Every time."""
+    cluster = up(FLAGS)
+    cluster.load("contracts", "SELECT TIMESTAMP '2026-01-01' AS began, unnest([DATE '2026-06-15', DATE '9999-12-31']) AS ends")
+    cluster.check("SELECT date_trunc('month', ends), COUNT(*) FROM contracts WHERE began < TIMESTAMP '9999-12-31' GROUP BY 1")
+    cluster.check(sql)
+
+
+@pytest.mark.parametrize(
+    "of, values",
+    [
+        ("TIMESTAMP", "(now())"),
+        ("INTEGER", "(length('abc'))"),
+        ("DECIMAL(12, 2)", "(CASE WHEN false THEN 0 ELSE 2.55 END), (1)"),
+    ],
+    ids=["now", "length", "case"],
+)
+@pytest.mark.xfail
+def test_Q22_values_may_be_computed(up, of, values):
+    """INSERT INTO t VALUES (now()) fails with "column types must match schema types", and a CASE there is an internal error. Breaks
+    docs/sql.md, Statements. crates/plan/src/dialect/adapt.rs:45 changes the types of a VALUES list's expressions, and
+    DataFusion does not recompute that step's schema. Every time."""
+    cluster = up(FLAGS)
+    cluster.both(f"CREATE TABLE t (x {of})")
+    cluster.both(f"INSERT INTO t VALUES {values}")
+    cluster.check("SELECT COUNT(x) FROM t")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT COALESCE(day, '2026-01-01') FROM orders",
+        "SELECT CEIL(0.5)",
+        "SELECT id FROM orders WHERE CASE WHEN kind <> 0 THEN 100 % kind = 0 END",
+        "DELETE FROM orders WHERE CASE WHEN kind <> 0 THEN 100 % kind = 0 ELSE false END",
+        "SELECT id FROM orders WHERE kind = 1 OR id IN (SELECT n FROM (SELECT COUNT(*) AS n FROM orders GROUP BY kind))",
+    ],
+    ids=["coalesce", "ceil", "guard", "delete", "or"],
+)
+@pytest.mark.xfail
+def test_Q23_plain_sql_gets_its_answer(up, sql):
+    """None of these is listed as refused (docs/sql.md), and each fails. COALESCE takes no quoted date (crates/plan/src/dialect/adapt.rs:203);
+    CEIL has no digit to carry into (line 215); and DataFusion's simplifier (crates/plan/src/sql/rules.rs:23) makes AND and OR of a
+    CASE, which then divides by the zero that it guards against. An IN under OR, of a subquery with no alias, names a column twice. Every time."""
+    cluster = with_orders(up)
+    if sql.startswith("DELETE"):
+        cluster.both(sql)
+        sql = "SELECT id FROM orders"
+    cluster.check(sql)
+
+
+@pytest.mark.xfail
+def test_Q24_a_limit_does_not_shrink_a_window_over_all_rows(up):
+    """With a window by region beside it, `COUNT(*) OVER ()` under `ORDER BY region LIMIT 5` is 5, and a share of 0.6% is given as 20%, since
+    it is of five rows. Breaks docs/promises.md promise 3. DataFusion's sort pushdown hands its limit to any step that already has the order, a window
+    too, and crates/exact/src/physical/opaque.rs:46 does not stop it. Every time, unless the table is small."""
+    cluster = up(FLAGS)
+    cluster.load("sales", SALES, "--shard-key id")
+    shares = """
+        SELECT region, product, MAX(day), RANK() OVER (PARTITION BY region ORDER BY COUNT(*) DESC, product) AS place,
+               COUNT(*) / SUM(COUNT(*)) OVER () AS share
+        FROM sales GROUP BY 1, 2 ORDER BY region, place"""
+    cluster.check(shares, ordered=True)
+    cluster.check(f"{shares} LIMIT 5", ordered=True)
+    cluster.check("SELECT RANK() OVER (PARTITION BY region ORDER BY id), COUNT(*) OVER () FROM sales ORDER BY region, id LIMIT 5")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT * FROM counted ORDER BY region, product, id LIMIT 5",
+        "SELECT * FROM counted ORDER BY region, product, id",
+        "SELECT *, ROW_NUMBER() OVER (ORDER BY region, product, id) FROM counted ORDER BY id",
+    ],
+    ids=["limit", "order", "numbers"],
+)
+@pytest.mark.xfail
+def test_Q25_an_order_holds_over_two_windows(up, sql):
+    """Over a window by (region, product) and one in the order of region, `ORDER BY region, product, id LIMIT 5` gives every row, and not in
+    that order; a ROW_NUMBER in that order is wrong. Breaks docs/promises.md promise 3. DataFusion drops the last sort, with its limit, and then
+    merges the streams by region alone; crates/exact/src/physical/opaque.rs:54 hides nothing of a window. Every time, unless the table is small."""
+    cluster = up(FLAGS)
+    cluster.load("sales", SALES, "--shard-key id")
+    cluster.both(
+        """CREATE VIEW counted AS SELECT region, product, id, COUNT(*) OVER (PARTITION BY region, product ORDER BY id) AS within,
+           COUNT(*) OVER (ORDER BY region) AS so_far FROM sales WHERE id % 400 < 3"""
+    )
+    cluster.check("SELECT * FROM counted ORDER BY id LIMIT 5", ordered=True)
+    cluster.check(sql, ordered=True)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    ["SELECT kind, SUM(price) AS price FROM orders GROUP BY kind", "SELECT kind, price FROM orders UNION ALL SELECT 9, 1"],
+    ids=["groups", "union"],
+)
+@pytest.mark.xfail
+def test_Q26_a_step_that_is_written_twice_is_taken_twice(up, rows):
+    """`SELECT x * 2 AS x FROM (SELECT x * 2 AS x FROM (..))` doubles once. Breaks docs/promises.md promise 3. DataFusion's `optimize_projections`
+    (crates/plan/src/sql/rules.rs:48) drops a projection that is spelled like the one below it, as it is where subqueries have no
+    alias. Every time, on the exact-only path."""
+    cluster = with_orders(up)
+    steps = "SELECT kind, price * {} AS price FROM (SELECT kind, price * 2 AS price FROM ({}))"
+    cluster.check(steps.format(3, rows), without=["estimates"])
+    cluster.check(steps.format(2, rows), without=["estimates"])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT * FROM (SELECT r.state, r.id FROM orders o JOIN refunds r ON r.id = o.id UNION ALL SELECT state, id FROM orders
+           UNION ALL SELECT state, price FROM orders) entries WHERE state = 'a'""",
+        """SELECT * FROM (SELECT id FROM orders UNION ALL SELECT id FROM (SELECT id FROM orders UNION ALL SELECT price FROM orders))
+           entries WHERE id > 1""",
+    ],
+    ids=["column", "type"],
+)
+@pytest.mark.xfail
+def test_Q27_a_filter_over_three_branches_tests_the_column_that_they_give(up, sql):
+    """Over a UNION ALL whose third branch has a wider type, `WHERE state = 'a'` tests `o.state` in a branch that gives `r.state`; or the
+    query fails. Breaks docs/promises.md promise 3. crates/plan/src/dialect/casts.rs:127 puts a projection over the inner union, and DataFusion's
+    `optimize_unions` copies it to each branch with the union's own names and types. Every time, on the exact-only path."""
+    cluster = with_orders(up)
+    cluster.load("refunds", "SELECT i * 7 AS id, chr(97 + (i % 3)::INTEGER) AS state FROM range(50) t(i)")
+    cluster.check(sql.replace("price", "id"))
+    cluster.check(sql)
+
+
+@pytest.mark.parametrize("value", ["b.boxes * b.price", "s.boxes * s.price"], ids=["wrong", "internal"])
+@pytest.mark.xfail
+def test_Q28_an_outer_join_gives_the_key_of_the_side_that_is_named(up, value):
+    """`SELECT s.id, .. FROM billed b FULL JOIN shipped s .. WHERE b.id IS NULL` gives `b.id`, so all NULL, or an internal error. Breaks
+    docs/promises.md promise 3. DataFusion's ProjectionPushdown swaps a projection with a filter that already holds one, and matches columns by bare
+    name and place. crates/exact/src/physical/session.rs:223 leaves out only the filter's rule for this. Every time."""
+    cluster = up(FLAGS)
+    for table, rows in (("billed", 3), ("shipped", 6)):
+        cluster.load(table, f"SELECT i AS id, i + 1 AS boxes, i + 10 AS price FROM range({rows}) t(i)")
+    unbilled = "SELECT s.id, {} FROM billed b FULL JOIN shipped s ON b.id = s.id WHERE b.id IS NULL"
+    cluster.check(unbilled.format(value.replace("*", ",")))
+    cluster.check(unbilled.format(value))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SELECT region, id, ROW_NUMBER() OVER (ORDER BY region, id, day), MAX(day) OVER (PARTITION BY region ORDER BY id)
+           FROM sales ORDER BY region, id LIMIT 5""",
+        """SELECT MAX(place), MAX(total) FROM (SELECT total, RANK() OVER (PARTITION BY year, region ORDER BY id) AS place
+           FROM (SELECT id, region, 2026 AS year, COUNT(*) OVER () AS total FROM sales))""",
+        """SELECT s.day, s.total FROM (SELECT day, region, COUNT(*) OVER () AS total FROM sales) s
+           JOIN (SELECT DISTINCT region FROM sales WHERE id = 1) r ON r.region = s.region ORDER BY s.day, s.total""",
+    ],
+    ids=["sorted", "constant", "join"],
+)
+@pytest.mark.xfail
+def test_Q29_a_query_with_windows_reaches_exact(up, sql):
+    """A second window fails with "Expects PARTITION BY expression to be ordered" (docs/sql.md admits it only "now and then", of constants), and
+    an ORDER BY of a window's total with a dump of the plan. Breaks docs/promises.md promise 3. The plan counts on an order or a constant that a shuffle
+    (crates/exact/src/physical/session.rs:213) or a join then forgets. Every time, on a table of this size."""
+    cluster = up(FLAGS)
+    cluster.load("sales", SALES, "--shard-key id")
+    cluster.check(sql)
+
+
+@pytest.mark.xfail
+def test_Q30_ordering_a_union_by_a_later_branchs_name_is_no_panic(up):
+    """`SELECT a .. UNION ALL SELECT b .. ORDER BY b` panics with "index out of bounds", and is reported as an internal error. DuckDB answers
+    it, and PostgreSQL refuses it. DataFusion adds the missing column to only one branch, and crates/plan/src/dialect/casts.rs:109
+    takes all to be of one width. Breaks docs/sql.md. Every time."""
+    check_unless_refused(with_orders(up), "SELECT id FROM orders UNION ALL SELECT kind FROM orders ORDER BY kind")
