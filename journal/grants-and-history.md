@@ -1,9 +1,8 @@
 # Grants, sign-in and the history of queries
 
-**Grants** are checked on the names that a statement is written with. Checking the plan's inputs would see through views,
-and a view could then never share a part of a closed table. Hiding closed tables from the planner would do the same, and
-would say "no such table" where a refusal should say how to get access. A cheap search of the raw text comes first, so most
-queries are not parsed twice. It is not a search of tokens, since the two grammars that may parse a statement disagree on comments.
+**Grants** were first checked on the names in a statement's text, so that a view could share a part of a closed table. But the text
+that was checked was not always [the text that was planned](bug-s01-grants-checked-on-text.md). They are checked where the planner
+resolves a name, which knows whether the name is the reader's own or a view's.
 
 **Sign-in** ends in a token of our own. Accepting the provider's ID tokens everywhere would have put its keys, and so the network,
 into the check of every statement, and such tokens last for minutes, where psql needs a day. The price is that a session

@@ -13,6 +13,7 @@ export function wireSession(onSignIn) {
   };
   byId('sign-in').onclose = () => {
     api.setToken(byId('token').value.trim());
+    sessionStorage.removeItem('link');
     onSignIn();
   };
   byId('single-sign-on').onclick = () => {
@@ -22,12 +23,19 @@ export function wireSession(onSignIn) {
   };
 }
 
-/** Takes a token or a refusal out of the address, where it must not stay. */
+const SWAP =
+  'This link would sign you in as somebody else, who could then see what you run and save. Follow it?';
+
+/** Takes a token or a refusal out of the address, where it must not stay. Anybody can write such an address. */
 export function takeFromAddress() {
   const link = new URLSearchParams(location.hash.slice(1));
   if (!link.has('token') && !link.has('refusal')) return;
-  api.setToken(link.get('token') ?? '');
-  refusal = link.get('refusal') ?? '';
+  const token = link.get('token') ?? '';
+  const isBackFromProvider = sessionStorage.getItem('link') !== null;
+  if (isBackFromProvider) refusal = link.get('refusal') ?? '';
+  if (isBackFromProvider || !api.token() || (token && (token === api.token() || confirm(SWAP)))) {
+    api.setToken(token);
+  }
   history.replaceState(null, '', location.pathname + (sessionStorage.getItem('link') ?? ''));
   sessionStorage.removeItem('link');
 }

@@ -626,11 +626,8 @@ def test_D22_a_load_can_be_undone_after_another_loads_row_was_deleted(up):
     assert count(cluster) == 299
 
 
-@pytest.mark.xfail
 def test_D23_the_history_of_queries_goes_on_after_its_columns_are_altered(up):
-    """An admin adds a column to `query_history`, or drops or renames one. That is accepted, and from then on nothing is added to
-    the table; queries of it answer as if nothing had been asked. Breaks docs/sharing.md, The history of queries ("a row for
-    each query"). Cause: crates/cluster/src/access/history.rs:210 loads a fixed list of columns. Fails every time."""
+    """An admin adds a column to `query_history`, and it is still filled."""
     cluster = up("--workers 2")
     recorded = lambda n: cluster.sql(f"SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT {n}'") == [[1]]
     cluster.sql("SELECT 1")

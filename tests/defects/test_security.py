@@ -118,12 +118,8 @@ def server(module, *flags):
 # Reading and changing what is closed
 
 
-@pytest.mark.xfail
 def test_S01_a_loader_cannot_read_a_closed_table_through_a_view_of_their_own(up):
-    """Any loader reads any closed table, query_history too. The view is checked in PostgreSQL's grammar, where the name is
-    escaped inside a string. It is stored unescaped, and when used is wrapped in a subquery. If that is one level too deep, DuckDB's
-    grammar is tried, which ends the string elsewhere. Breaks docs/sharing.md, Grants ("its author needs them when it is made").
-    Cause: crates/plan/src/sql/parse.rs:42 and views.rs:40; crates/cluster/src/access/mod.rs:36 looks only at the text. Fails always."""
+    """A string that the two grammars end in different places must not let a view read what its author may not, at any depth."""
     cluster = with_payroll(up)
     loader = cluster.tokens["loader"]
     for depth in range(40, 50):
@@ -132,11 +128,8 @@ def test_S01_a_loader_cannot_read_a_closed_table_through_a_view_of_their_own(up)
         assert "person 17" not in str(ask(cluster, f"SELECT * FROM v{depth}", loader))
 
 
-@pytest.mark.xfail
 def test_S02_an_error_does_not_show_a_row_that_a_view_hides(up):
-    """The reader's condition is evaluated before the view's own, and its failed cast quotes the hidden row. So every row can be
-    read, of a view that filters by a join, a subquery, LIKE or a regular expression. Breaks docs/sharing.md, Grants ("that is how
-    to share only some rows"). Cause: crates/plan/src/sql/views.rs:64 makes a view a plain subquery, with no barrier. Fails always."""
+    """A reader's condition is never evaluated before the view's own, however the view filters."""
     cluster = with_payroll(up)
     cluster.load("shared", "SELECT 'sales' AS dept")
     shown = {}
@@ -149,11 +142,8 @@ def test_S02_an_error_does_not_show_a_row_that_a_view_hides(up):
     assert not {sql: reply for sql, reply in shown.items() if "person 17" in str(reply)}
 
 
-@pytest.mark.xfail
 def test_S03_a_bound_does_not_show_a_value_that_a_view_hides(up):
-    """The upper bound of MAX over a view is the largest value in the whole table, to the digit, though the view hides its row.
-    The reader need only watch an ordinary query. Breaks docs/sharing.md, Grants ("share only some rows").
-    Cause: crates/plan/src/online/measures.rs:137-141 takes the bound from the segments' stored ranges. Fails always."""
+    """The bound of a MAX over a view must not be the largest value in the whole table."""
     cluster = with_payroll(up)
     cluster.sql("CREATE VIEW sales AS SELECT id, pay FROM payroll WHERE dept = 'sales'")
     updates = list(cluster.updates("SELECT MAX(pay) FROM sales", token=cluster.tokens["reader"], max_step=0.3))
@@ -161,11 +151,8 @@ def test_S03_a_bound_does_not_show_a_value_that_a_view_hides(up):
     assert not [update["rows"] for update in updates if "7654321" in str(update["rows"])]
 
 
-@pytest.mark.xfail
 def test_S04_explain_does_not_tell_of_rows_that_a_view_hides(up):
-    """EXPLAIN counts the segments and rows of the closed table that a reader's condition leaves, hidden rows included. Some twenty
-    askings find the largest hidden value. EXPLAIN ANALYZE and `rows_read` tell the same. Breaks docs/sharing.md, Grants ("share only
-    some rows"). Cause: crates/plan/src/online/explain.rs:23, with pruning by conditions from above the view. Fails always."""
+    """EXPLAIN says the same whether or not a hidden row would pass the reader's condition."""
     cluster = with_payroll(up)
     cluster.sql("CREATE VIEW sales AS SELECT id, pay FROM payroll WHERE dept = 'sales'")
 
@@ -176,11 +163,8 @@ def test_S04_explain_does_not_tell_of_rows_that_a_view_hides(up):
     assert plan(7654320) == plan(7654321)
 
 
-@pytest.mark.xfail
 def test_S05_estimates_do_not_show_the_groups_that_a_view_hides(up):
-    """A view that shares averages only for groups of five or more shows, while it runs, a group of four and its pay: one sampled
-    row stands for many, and so passes the HAVING. Breaks docs/sharing.md, Grants ("share only some rows").
-    Cause: crates/plan/src/finish/mod.rs:329 applies a view's HAVING to estimates. It shows in about 17 runs of these 20."""
+    """One sampled row stands for many, and so could pass a HAVING that its group of four fails."""
     cluster = up(ONE)
     rows = "SELECT i AS id, IF(i < 4, 'board', 'd' || i % 7) AS dept, 9000 + i % 1013 AS pay FROM range(400000) r(i)"
     cluster.load("payroll", rows, "--shard-key id")
@@ -192,11 +176,8 @@ def test_S05_estimates_do_not_show_the_groups_that_a_view_hides(up):
         assert not [row for update in updates for row in update["rows"] if row[0] == "board"]
 
 
-@pytest.mark.xfail
 def test_S06_a_loader_cannot_widen_an_admins_view_by_replacing_one_under_it(up):
-    """Any loader may replace or drop any view that they can read, since views have no owner. Replacing the one that an admin's
-    view filters by opens the whole closed table. Breaks docs/sharing.md, Who is asking (a loader may only "create tables and views,
-    and load") and Grants. Cause: crates/cluster/src/query/write.rs:26, crates/catalog/src/rules.rs:16. Fails always."""
+    """Only its author or an admin replaces a view."""
     cluster = with_payroll(up)
     loader = cluster.tokens["loader"]
     cluster.sql("CREATE VIEW open_depts AS SELECT 'sales' AS dept")
@@ -206,11 +187,8 @@ def test_S06_a_loader_cannot_widen_an_admins_view_by_replacing_one_under_it(up):
     assert ask(cluster, "SELECT MAX(pay) FROM open_pay", loader) != [[7654321]]
 
 
-@pytest.mark.xfail
 def test_S07_a_view_does_not_come_to_read_a_table_that_was_closed_before_its_first_load(up):
-    """A loader makes a view of a stand-in, and drops that. A table that is later closed and then loaded under the stand-in's name
-    is open to all through the view, whose author never had a grant on it. Breaks docs/sharing.md, Grants ("a table can be closed
-    before its first load"). Cause: crates/plan/src/sql/library.rs:121 resolves a view's names anew, with no check. Fails always."""
+    """A loader's view of a stand-in does not lend the closed table that later takes the stand-in's name."""
     cluster = up(ONE)
     loader = cluster.tokens["loader"]
     for statement in ["CREATE VIEW payroll AS SELECT 1 AS x", "CREATE VIEW spy AS SELECT * FROM payroll", "DROP VIEW payroll"]:
@@ -221,11 +199,8 @@ def test_S07_a_view_does_not_come_to_read_a_table_that_was_closed_before_its_fir
     assert "7654321" not in str(ask(cluster, "SELECT * FROM spy", loader))
 
 
-@pytest.mark.xfail
 def test_S08_another_spelling_of_a_closed_name_does_not_open_it(up):
-    """With the Kelvin sign (U+212A) for a k, a loader describes, inserts into and alters a closed table. Grants compare names in
-    ASCII, and statements fold them in Unicode. Breaks docs/sharing.md, Grants ("they cannot load into it or change it").
-    Cause: crates/cluster/src/access/mod.rs:43 and :56, against crates/plan/src/sql/definitions.rs:30. Fails always."""
+    """The Kelvin sign (U+212A) folds to a k, and the name is checked after that."""
     cluster = up(ONE)
     cluster.load("bank", "SELECT 'DE00' AS iban")
     cluster.sql("REVOKE SELECT ON bank FROM PUBLIC")
@@ -236,11 +211,8 @@ def test_S08_another_spelling_of_a_closed_name_does_not_open_it(up):
     assert not [reply for reply in done if isinstance(reply, list)]
 
 
-@pytest.mark.xfail
 def test_S09_a_loader_cannot_fill_a_table_that_is_closed_by_default(up):
-    """After REVOKE ON ALL TABLES, a loader's load into a new name is refused, but CREATE TABLE AS under that name is not, and those
-    with a grant then read the rows as the real table's. Breaks docs/sharing.md, Grants ("and on those to come"; "they cannot load
-    into it"). Cause: crates/cluster/src/access/mod.rs:34 checks only names that the catalog already knows. Fails always."""
+    """After REVOKE ON ALL TABLES, CREATE TABLE AS under a new name is refused just as a load is."""
     cluster = up(ONE)
     file = cluster.load("rows", "SELECT 1 AS pay")
     cluster.sql("REVOKE SELECT ON ALL TABLES FROM PUBLIC")
@@ -248,11 +220,8 @@ def test_S09_a_loader_cannot_fill_a_table_that_is_closed_by_default(up):
     assert "forbidden" in ask(cluster, "CREATE TABLE payroll AS SELECT 1 AS pay", cluster.tokens["loader"])
 
 
-@pytest.mark.xfail
 def test_S10_a_user_who_is_shut_out_cannot_export_a_table(up):
-    """With max_queries = 0 a user still downloads whole tables through /v1/export. It is the only way given to end a signed-in
-    session before its 12 hours. Breaks docs/sharing.md, Who is asking ("to shut someone out sooner, set their max_queries to 0").
-    Cause: crates/server/src/http/export.rs:56 passes by the admission at crates/cluster/src/query/mod.rs:117. Fails always."""
+    """A max_queries of 0 is the way to end a session early."""
     cluster = up(ONE)
     cluster.load("orders", "SELECT 'a customer' AS who")
     ada = cluster.issue("ada")
@@ -301,11 +270,8 @@ def test_S12_a_query_cannot_be_resumed_after_a_revoke(up):
         assert "forbidden" in ask(cluster, sql, resume=resume, **there)
 
 
-@pytest.mark.xfail
 def test_S13_a_revoked_token_fetches_no_more_from_a_cursor(up):
-    """After its token is revoked, an open PostgreSQL connection still fetches the rest of its cursors.
-    Breaks docs/sharing.md, Who is asking ("from the next statement on").
-    Cause: crates/server/src/postgres/mod.rs:315, and :270 for portals, never reach the check of the token. Fails always."""
+    """A revocation holds from the next statement on, and FETCH is one."""
     cluster = up(ONE)
     cluster.load("t", "SELECT i FROM range(1000) r(i)")
     with contextlib.closing(postgres(cluster, cluster.issue("ada"), autocommit=False)) as db:
@@ -316,11 +282,8 @@ def test_S13_a_revoked_token_fetches_no_more_from_a_cursor(up):
             db.execute("FETCH ALL FROM c")
 
 
-@pytest.mark.xfail
 def test_S14_a_reader_is_not_told_the_names_of_closed_tables(up):
-    """SHOW GRANTS lists every closed table to every reader, and the advice for a misspelt name suggests closed ones.
-    Breaks docs/sharing.md, Grants ("what a user may not read is in none of their lists").
-    Cause: crates/cluster/src/access/statements.rs:121 and crates/catalog/src/snapshot.rs:83. Fails always."""
+    """Neither SHOW GRANTS nor the advice for a misspelt name has them."""
     cluster = up(ONE)
     cluster.load("layoffs_in_march", "SELECT 1 AS id")
     cluster.sql("REVOKE SELECT ON layoffs_in_march FROM PUBLIC")
@@ -329,11 +292,8 @@ def test_S14_a_reader_is_not_told_the_names_of_closed_tables(up):
     assert not [reply for reply in replies if "layoffs_in_march" in str(reply)]
 
 
-@pytest.mark.xfail
 def test_S15_explain_does_not_name_a_projection_of_a_closed_partner(up):
-    """SHOW PROJECTIONS hides a projection from a reader who may not read its partner, but EXPLAIN names it and counts its segments.
-    docs/projections.md, Limits, admits it; it breaks docs/sharing.md, Grants ("in none of their lists").
-    Cause: crates/cluster/src/access/mod.rs:51 plans with every projection; crates/plan/src/online/projection/substitute.rs:100. Fails always."""
+    """A reader's plan uses only the projections that SHOW PROJECTIONS would list for them."""
     cluster = up(ONE)
     cluster.load("events", "SELECT i AS id, i % 7 AS k, i % 100 AS v FROM range(1000000) r(i)", "--shard-key k")
     cluster.load("flagged", "SELECT 500000 + i AS id, i % 5 AS risk FROM range(1234) r(i)", "--shard-key id")
@@ -345,11 +305,8 @@ def test_S15_explain_does_not_name_a_projection_of_a_closed_partner(up):
 
 
 @pytest.mark.parametrize("closed, statement", [("payroll", "INSERT INTO notes VALUES ('payroll is late')"), ("給与", "SHOW TABLES")])
-@pytest.mark.xfail
 def test_S16_closing_a_table_does_not_refuse_statements_that_do_not_use_it(up, closed, statement):
-    """A loader's INSERT is forbidden if a value has a closed table's name as a word. And once a table with no ASCII letter in its
-    name is closed, every statement but a query is forbidden to all but admins. Breaks docs/sharing.md, Who is asking (what each
-    role may). Cause: crates/cluster/src/access/mod.rs:45 and :56 go by words of the raw text. Fails always."""
+    """Grants go by the names that a statement resolves, and not by the words in its text."""
     cluster = up(ONE)
     cluster.load("notes", "SELECT 'first' AS note")
     assert isinstance(ask(cluster, statement, cluster.tokens["loader"]), list)
@@ -419,20 +376,15 @@ def role(cluster, token):
     return me and json.loads(me)["role"]
 
 
-@pytest.mark.xfail
 def test_S18_an_email_that_the_provider_has_not_verified_names_nobody(up):
-    """Some providers write email_verified as the text "false". Whoever types an admin's address there signs in as that admin.
-    Breaks docs/sharing.md, Who is asking. Cause: crates/server/src/oidc.rs:191 refuses only the boolean. Fails always."""
+    """Some providers write email_verified as the text "false"."""
     impostor = {"email": "ada@example.com", "email_verified": "false"}
     with signing_in(up, impostor=impostor) as (cluster, _, session):
         assert role(cluster, session("impostor")) != "admin"
 
 
-@pytest.mark.xfail
 def test_S19_a_group_with_a_users_name_does_not_get_that_users_role(up):
-    """Users and groups share one set of names. A member of a group called ada@example.com is an admin, and has ada's grants; at
-    many providers anyone may make a group. Breaks docs/sharing.md, Who is asking and Grants.
-    Cause: crates/cluster/src/access/caller.rs:35, used at crates/server/src/oidc.rs:197. Fails always."""
+    """At many providers anyone may make a group, and call it ada@example.com."""
     eve = {"email": "eve@example.com", "email_verified": True, "groups": ["pricing", "ada@example.com"]}
     with signing_in(up, eve=eve) as (cluster, _, session):
         assert role(cluster, session("eve")) != "admin"
@@ -458,11 +410,8 @@ def test_S20_a_workers_disk_does_not_hold_the_key_to_an_admins_session(up):
             assert role(cluster, f"{text}.{encoded(hmac.digest(key, text.encode(), 'sha256'))}") != "admin"
 
 
-@pytest.mark.xfail
 def test_S21_the_session_of_a_user_in_many_groups_works_in_psql(up):
-    """With 200 groups a session is 10 KB. It works over HTTP, and the PostgreSQL port closes the connection without a word.
-    Breaks docs/sharing.md, Who is asking ("a token for Python, psql or any other way in").
-    Cause: crates/server/src/postgres/wire.rs:29, since a session holds every group. Fails always."""
+    """With 200 groups a session is 10 KB."""
     bo = {"email": "bo@example.com", "email_verified": True, "groups": ["pricing", *(f"{at:036}" for at in range(200))]}
     with signing_in(up, bo=bo) as (cluster, _, session):
         token = session("bo")
@@ -487,11 +436,8 @@ def test_S22_statement_timeout_holds_for_a_query_inside_create_table_as(up):
     assert "timeout" in ask(cluster, f"CREATE TABLE kept AS {slow}", cluster.tokens["loader"])
 
 
-@pytest.mark.xfail
 def test_S23_a_resume_token_does_not_double_max_queries(up):
-    """A user at their limit sends the running query's own token to the same coordinator, and has twice as many running.
-    Breaks docs/sharing.md, Settings and limits ("how many they may run at once, on each coordinator").
-    Cause: crates/cluster/src/query/mod.rs:122. Fails always."""
+    """A user at their limit sends the running query's own token to the same coordinator."""
     cluster = up(ONE)
     cluster.load("t", "SELECT i FROM range(400000) r(i)")
     cluster.sql("ALTER USER reader SET max_queries = 1")
@@ -505,11 +451,8 @@ def test_S23_a_resume_token_does_not_double_max_queries(up):
         assert len(json.load(cluster.http("GET", "/v1/status"))["queries"]) <= 1
 
 
-@pytest.mark.xfail
 def test_S24_the_history_has_refused_loads_and_sign_ins(up):
-    """A reader's refused load leaves no row, nor does the sign-in of someone whom the provider knows and who has no role.
-    Breaks docs/sharing.md, The history of queries ("each ... load ... sign-in ..., refused or not").
-    Cause: crates/server/src/http/load/mod.rs:77 and :113 refuse before the record begins; http/people.rs:90 only logs. Fails always."""
+    """A reader's load leaves a row, and so does the sign-in of someone whom the provider knows and who has no role."""
     with signing_in(up, cy={"email": "cy@example.com", "email_verified": True}) as (cluster, _, session):
         assert session("cy") is None
         assert send(cluster, "POST", "/v1/tables/t/load", stream_of(pa.record_batch({"x": [1]})), cluster.tokens["reader"]) is None
@@ -518,11 +461,8 @@ def test_S24_the_history_has_refused_loads_and_sign_ins(up):
     assert [entry for entry in [["reader", "load"], ["cy@example.com", "sign-in"]] if entry not in recorded] == []
 
 
-@pytest.mark.xfail
 def test_S25_other_users_of_the_machine_cannot_read_the_history(up):
-    """Segments, keys and the catalog have the mode 600. The history's file and the logs, which hold everybody's SQL and the values in
-    their errors, have 644, in folders of 755. Breaks docs/sharing.md, The history of queries ("only admins read it").
-    Cause: crates/cluster/src/access/history.rs:113, and the logs of `cluster up`. Fails always, under the usual umask."""
+    """The history's file and the logs hold everybody's SQL, and the values in their errors."""
     cluster = up(ONE)
     cluster.sql("SELECT 'a patient''s name'")
     time.sleep(1)
@@ -536,11 +476,8 @@ def test_S25_other_users_of_the_machine_cannot_read_the_history(up):
     assert not [str(file.relative_to(cluster.dir)) for file in files if is_open(file)]
 
 
-@pytest.mark.xfail
 def test_S26_a_value_in_an_error_cannot_steer_the_terminal(up):
-    """Cells are printed with their control characters spelled out, but an error that quotes a stored value prints them raw.
-    Breaks the client's own rule, at crates/ballpark/src/client/table.rs ("data must not be able to steer the terminal").
-    Cause: crates/ballpark/src/main.rs:49 and client/shell.rs:64. Fails always."""
+    """An error that quotes a stored value is printed with its control characters spelled out, as a cell is."""
     cluster = up(ONE)
     cluster.load("t", "SELECT chr(27) || ']0;title' || chr(7) AS s")
     assert "\x1b" not in cluster.run("query", "SELECT s FROM t", "--format", "table").stdout
@@ -706,11 +643,8 @@ def test_S34_a_load_of_a_dictionary_keeps_within_the_memory_of_loads(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S35_long_errors_do_not_swell_the_history(up):
-    """The history cuts a statement to 16 KiB, and keeps its error whole. After a reader's 200 refused queries, the next load of the
-    history, which comes by itself, takes a coordinator of 512 MiB past 1 GiB. Breaks deploy/README.md, Memory.
-    Cause: crates/server/src/audit.rs:37, and crates/cluster/src/access/history.rs:215 reads 1,024 entries at once. Fails always."""
+    """200 errors of a megabyte each must not take a coordinator past its memory when the history is loaded."""
     cluster = up(SMALL)
     for _ in range(200):
         assert isinstance(ask(cluster, f'SELECT "{"a" * 1_000_000}"', cluster.tokens["reader"]), str)
@@ -733,11 +667,8 @@ def test_S36_a_reader_cannot_fill_the_catalog_by_saving_one_query(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S37_connections_of_a_revoked_token_do_not_keep_everybody_out(up):
-    """One reader may take all 10,000 connections, and idle ones are never closed, not even once the token is revoked. No admin can
-    then run a statement. Breaks docs/sharing.md, Who is asking ("delete a line to revoke") and Fairness.
-    Cause: crates/server/src/door.rs:100 has no count for each user, and never asks again. Fails always."""
+    """One reader asks for all 10,000 connections, and leaves them idle."""
     cluster = up(ONE)
     greeting, password = b"\0\3\0\0user\0any\0\0", cluster.issue("ada").encode() + b"\0"
     with contextlib.ExitStack() as held:
@@ -768,11 +699,8 @@ def test_S38_a_dear_expression_stops_on_the_worker_when_the_client_leaves(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S39_strangers_cannot_take_a_coordinators_memory(up):
-    """With no token, 2,000 HTTP/2 connections each ask for the console's page 200 times and read nothing. Their 6 MB take a
-    coordinator of 512 MiB past 800, and it admits 4,096 such. Breaks docs/clients.md, Limits (strangers "displace only each other").
-    Cause: crates/server/src/listen.rs:167-169 bounds what a stranger can make it hold only for HTTP/1. Fails always."""
+    """With no token, 2,000 HTTP/2 connections each ask for the console's page 200 times and read nothing."""
 
     def frame(kind, flags, stream, body):
         return struct.pack(">I", len(body))[1:] + struct.pack(">BBI", kind, flags, stream) + body
@@ -788,11 +716,8 @@ def test_S39_strangers_cannot_take_a_coordinators_memory(up):
     assert peak_mib(cluster) < 512
 
 
-@pytest.mark.xfail
 def test_S40_a_stranger_cannot_fill_the_log(up):
-    """With no token, and even where there is no sign-in, each request for /signed-in writes the caller's own text to the log, here
-    120 KB of it. Breaks docs/sharing.md, The history of queries ("requests with no valid token are only counted").
-    Cause: crates/server/src/http/people.rs:78 and :90. Fails always."""
+    """Requests with no valid token are only counted, even at /signed-in."""
     cluster = up(ONE)
     before = len(cluster.log(COORDINATOR))
     with contextlib.ExitStack() as held:
@@ -802,11 +727,8 @@ def test_S40_a_stranger_cannot_fill_the_log(up):
     assert len(cluster.log(COORDINATOR)) - before < 100_000
 
 
-@pytest.mark.xfail
 def test_S41_a_link_does_not_swap_the_consoles_user_unasked(up):
-    """A link with someone else's #token= replaces the session of whoever is signed in, without asking. What they then run and save is
-    that other user's to see. That undoes the check of `state` in signing in. Breaks docs/sharing.md (users "see ... their own" queries).
-    Cause: web/session.js:29. Fails always."""
+    """What is run and saved under someone else's #token= is theirs to see."""
     cluster = up(ONE)
     with sync_playwright() as playwright, playwright.chromium.launch(executable_path=shutil.which("chromium")) as browser:
         page = browser.new_page()

@@ -4,6 +4,7 @@ use std::io::{IsTerminal, stdout};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use ballpark::client::printable_lines;
 use ballpark::local::ClusterCommand;
 use ballpark::node::{CoordinatorCommand, CredentialsCommand, MemberCommand, WorkerCommand};
 use ballpark_error::{Error, Result};
@@ -46,7 +47,7 @@ fn main() -> ExitCode {
             ExitCode::from(130)
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", printable_lines(format_args!("{error:#}")));
             ExitCode::FAILURE
         }
     }

@@ -96,6 +96,19 @@ impl Access {
         self.readers.get(staged_for(relation)).unwrap_or(&self.default_readers)
     }
 
+    /// All the names to which something is given.
+    pub fn grantees(&self) -> impl Iterator<Item = &String> {
+        let readers = self.readers.values().chain([&self.default_readers]).flatten();
+        let teams = self.saved.iter().filter_map(|query| query.team.as_ref());
+        readers.chain(self.settings.keys().map(|(grantee, _)| grantee)).chain(teams)
+    }
+
+    pub fn after(&self, change: &AccessChange) -> Self {
+        let mut next = self.clone();
+        next.apply(change);
+        next
+    }
+
     pub fn backed_up(&self) -> BackedUpAccess {
         let Self { default_readers, readers, settings, saved } = self.clone();
         let finite =

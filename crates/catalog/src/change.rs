@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccessChange, Correction, ProjectionChange, Provenance, Publication, Refresh, Snapshot, Stored, Table,
-    Worker,
+    View, Worker,
 };
 
 /// A change that names files carries `begun`: a version read before any of those files was written.
@@ -54,7 +54,7 @@ pub enum Change {
     },
     CreateView {
         name: String,
-        sql: String,
+        view: View,
         or_replace: bool,
     },
     DropView {
@@ -165,8 +165,8 @@ impl Snapshot {
                     Arc::make_mut(table).retention.clone_from(retention);
                 }
             }
-            Change::CreateView { name, sql, .. } => {
-                drop(Arc::make_mut(&mut self.views).insert(name.clone(), sql.clone()))
+            Change::CreateView { name, view, .. } => {
+                drop(Arc::make_mut(&mut self.views).insert(name.clone(), view.clone()))
             }
             Change::DropView { name } => drop(Arc::make_mut(&mut self.views).remove(name)),
             Change::Replace { table_id, removed, added, .. } => self.replace(*table_id, removed, added),

@@ -8,7 +8,7 @@
 //!
 //! - `change`: what can happen, and `rules`: when it may. `revision` has both for long loads and corrections.
 //! - `projection`: the same for further copies of a table's columns.
-//! - `snapshot`, `placement`, `access`: what is true at one version.
+//! - `snapshot`, `placement`, `access`, `view`: what is true at one version, and `viewer`: one user's sight of it.
 //! - `segments`, `partition`, `selection`: a table's segments, and those that a query reads.
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
@@ -30,6 +30,8 @@ mod selection;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod view;
+mod viewer;
 
 pub use access::{Access, AccessChange, BackedUpAccess, PUBLIC, QUERY_HISTORY, SavedQuery, Setting};
 pub use catalog::{Backend, Catalog, Settings};
@@ -46,3 +48,5 @@ pub use revision::{Correction, Provenance, Publication, Swap, is_staging, stagin
 pub use segments::Segments;
 pub use selection::{LongestText, Selected, Selection, Summary};
 pub use snapshot::{Snapshot, Stored, Table, Worker};
+pub use view::View;
+pub use viewer::{Viewer, Viewpoint};

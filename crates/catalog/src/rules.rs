@@ -13,7 +13,9 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
     let now = history.latest().as_ref();
     match change {
         Change::Found { .. } if now.version > 0 => Err(Error::user("founded", "the cluster already exists")),
-        Change::CreateView { name, or_replace: true, .. } if now.views.contains_key(name) => Ok(()),
+        Change::CreateView { name, view, or_replace: true } if let Some(old) = now.views.get(name) => {
+            old.require_changeable(name, view.author())
+        }
         Change::CreateTable(Definition { name, .. }) | Change::CreateView { name, .. } => {
             now.require_unused(name)
         }

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement::Placement;
-use crate::{Access, Definition, Holder, Projection, Provenance, Segments};
+use crate::{Access, Definition, Holder, Projection, Provenance, Segments, View, Viewpoint};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -22,8 +22,7 @@ pub struct Snapshot {
     pub copies: u32,
     pub tables: OrdMap<String, Arc<Table>>,
     pub projections: OrdMap<String, Arc<Projection>>,
-    /// The SELECT that each view stands for.
-    pub views: Arc<BTreeMap<String, String>>,
+    pub views: Arc<BTreeMap<String, View>>,
     pub workers: Arc<BTreeMap<String, Worker>>,
     /// Each coordinator's name, and the address at which other nodes reach it.
     pub coordinators: Arc<BTreeMap<String, String>>,
@@ -31,6 +30,9 @@ pub struct Snapshot {
     pub horizon: u64,
     pub placement: Arc<Placement>,
     pub access: Arc<Access>,
+    /// Present while a user's statement is planned on it.
+    #[serde(skip)]
+    pub viewpoint: Option<Viewpoint>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,8 +82,8 @@ impl Snapshot {
     pub fn table(&self, name: &str) -> Result<&Arc<Table>> {
         self.tables.get(name).ok_or_else(|| {
             let likeness = |known: &str| strsim::jaro_winkler(&known.to_lowercase(), &name.to_lowercase());
-            let nearest = self.tables.keys().max_by(|a, b| likeness(a).total_cmp(&likeness(b)));
-            let advice = match nearest.filter(|known| likeness(known) > 0.8) {
+            let alike = self.tables.keys().filter(|known| likeness(known) > 0.8 && self.may_mention(known));
+            let advice = match alike.max_by(|a, b| likeness(a).total_cmp(&likeness(b))) {
                 Some(known) => format!("did you mean {known}?"),
                 None => "SHOW TABLES lists the tables".into(),
             };

@@ -28,7 +28,7 @@ pub use online::{Observation, Pilot, PilotScan};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
 pub use sql::{
-    Avoided, check_limits, condition, plan, plan_avoiding, plan_exactly, quoted, relations_read, spelled,
+    Avoided, Barrier, check_limits, condition, names_in, plan, plan_avoiding, plan_exactly, quoted, spelled,
     stored_type_named, type_name, wishes,
 };
 pub use statement::{ExactPlan, Expected, KeyOfAGroup, OnlinePlan, Statement};

@@ -10,7 +10,7 @@ use datafusion::logical_expr::{LogicalPlan, TableScan};
 
 use crate::nested::Part;
 use crate::online::Domain;
-use crate::sql::Reference;
+use crate::sql::{Reference, barrier};
 use crate::{Finish, Input, NestedPlan, Pilot, Recipe};
 
 #[derive(Clone, Debug)]
@@ -53,7 +53,8 @@ impl Statement {
             }
             Self::Nested(plan) => plan.explain(),
             Self::Exact(plan) => {
-                let tree = plan.logical.display_indent().to_string();
+                let shown = barrier::sealed(plan.logical.clone());
+                let tree = shown.map(|shown| shown.display_indent().to_string()).unwrap_or_default();
                 let heading = format!("exact only, because {}", plan.reason);
                 std::iter::once(heading).chain(tree.lines().map(String::from)).collect()
             }
@@ -138,6 +139,11 @@ pub struct ExactPlan {
 }
 
 impl ExactPlan {
+    /// Whether it reads rows that its reader may not, so that nothing but its answer may tell of what it read.
+    pub fn hides_rows(&self) -> bool {
+        barrier::is_in(&self.logical)
+    }
+
     /// Which of [`Self::inputs`] a scan of [`Self::logical`] reads, and its table, if it reads a stored one.
     pub fn input_of(scan: &TableScan) -> Option<(usize, &Arc<Table>)> {
         Reference::of(scan).map(|reference| (reference.input, &reference.table))

@@ -40,7 +40,8 @@ impl Audit {
     pub fn note(&mut self, update: &Update) {
         let entry = &mut self.entry;
         entry.query_id.get_or_insert_with(|| update.query_id.clone());
-        (entry.rows_read, entry.bytes_moved) = (Some(update.rows_read), Some(update.bytes_moved));
+        (entry.rows_read, entry.bytes_moved) =
+            (Some(update.rows_read + update.hidden_rows_read), Some(update.bytes_moved));
         if update.answer.error.is_some_and(|error| error.stated <= USABLE) {
             entry.usable_ms.get_or_insert(update.elapsed.as_millis() as u64);
         }

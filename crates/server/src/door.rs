@@ -3,24 +3,34 @@
 //! Anyone can connect, so a connection is a *stranger* until it shows a valid token, and then becomes a *guest*.
 //! They are counted apart. When there are too many strangers, the address that has most loses its oldest: a flood
 //! displaces only itself, and a client from the same address has until 4,096 more have come to show its token.
-//! When there are too many guests, the next is told so.
+//! Only a few strangers may be *heavy*, having sent enough to take much memory, and those displace each other too.
+//!
+//! When there are too many guests, the next is told so. The last tenth of the places is kept for users who have few, and a
+//! guest whose token is no longer good is asked to leave.
 //!
 //! A coordinator that is stopping takes no more guests, and waits for those that it has. It goes on answering
 //! strangers, since that is how a PostgreSQL client cancels, and how a loader sees that it is alive.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
+use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 const MAX_GUESTS: u32 = 10_000;
+/// What a user may still hold once the places are nearly gone.
+const FEW_PLACES: usize = 10;
 const MAX_STRANGERS: usize = 4096;
+const MAX_HEAVY: usize = 128;
+/// A stranger is heavy once it has sent more than this, which is enough for a handshake and any token.
+const LIGHT_BYTES: usize = 16 << 10;
 /// Long enough for a guest that has only just come to send the query that it came with.
 const NOTICE: Duration = Duration::from_secs(1);
 /// A Flight client that has its rows connects once more, to close its statement, and fails if it cannot.
@@ -28,7 +38,13 @@ const AFTERTHOUGHT: Duration = Duration::from_secs(1);
 
 pub struct Door {
     strangers: Mutex<Strangers>,
+    /// Held until the connection is gone, which may be a while after it was evicted.
+    heavy_places: Arc<Semaphore>,
     places: Arc<Semaphore>,
+    /// How many of those each user holds.
+    by_user: Mutex<HashMap<String, usize>>,
+    /// With so many guests, the places are nearly gone.
+    crowd: usize,
     closing: CancellationToken,
     /// From then on, each guest's connection is closed as soon as it has nothing under way.
     last_orders: CancellationToken,
@@ -38,6 +54,7 @@ pub struct Door {
 struct Strangers {
     /// In order of arrival.
     by_address: HashMap<IpAddr, BTreeMap<u64, CancellationToken>>,
+    heavy: BTreeMap<u64, IpAddr>,
     present: usize,
     arrivals: u64,
 }
@@ -47,14 +64,33 @@ pub struct Visitor {
     door: Arc<Door>,
     address: IpAddr,
     arrival: u64,
-    place: OnceLock<OwnedSemaphorePermit>,
+    sent: AtomicUsize,
+    heavy_place: Mutex<Option<OwnedSemaphorePermit>>,
+    guest: OnceLock<Guest>,
+    unwelcome: CancellationToken,
+    farewell: OnceLock<Error>,
     pub evicted: CancellationToken,
+}
+
+struct Guest {
+    user: String,
+    token: String,
+    _place: OwnedSemaphorePermit,
 }
 
 impl Door {
     pub fn new(closing: CancellationToken) -> Arc<Self> {
-        let places = Arc::new(Semaphore::new(MAX_GUESTS as usize));
-        Arc::new(Self { strangers: Mutex::default(), places, closing, last_orders: CancellationToken::new() })
+        // Each connection takes two file descriptors, which may run out first.
+        let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft);
+        Arc::new(Self {
+            strangers: Mutex::default(),
+            heavy_places: Arc::new(Semaphore::new(2 * MAX_HEAVY)),
+            places: Arc::new(Semaphore::new(MAX_GUESTS as usize)),
+            by_user: Mutex::default(),
+            crowd: (files / 2).min(MAX_GUESTS.into()) as usize * 9 / 10,
+            closing,
+            last_orders: CancellationToken::new(),
+        })
     }
 
     pub fn arrive(self: &Arc<Self>, address: IpAddr) -> Visitor {
@@ -63,7 +99,9 @@ impl Door {
             strangers.evict();
         }
         let arrival = strangers.add(address, evicted.clone());
-        Visitor { door: self.clone(), address, arrival, place: OnceLock::new(), evicted }
+        let (sent, heavy_place, guest, farewell) = Default::default();
+        let (door, unwelcome) = (self.clone(), self.last_orders.child_token());
+        Visitor { door, address, arrival, sent, heavy_place, guest, unwelcome, farewell, evicted }
     }
 
     pub fn evict_a_stranger(&self) {
@@ -89,39 +127,85 @@ impl Door {
 
 impl Visitor {
     pub fn is_guest(&self) -> bool {
-        self.place.get().is_some()
+        self.guest.get().is_some()
+    }
+
+    /// The one that made it a guest.
+    pub fn token(&self) -> Option<&str> {
+        self.guest.get().map(|guest| guest.token.as_str())
     }
 
     /// For a visitor that has shown a valid token.
-    pub fn welcome(&self) -> Result<()> {
+    pub fn welcome(&self, user: &str, token: &str) -> Result<()> {
+        let Door { places, by_user, crowd, .. } = &*self.door;
         if self.door.is_closing() {
             return Err(stopping());
         }
-        let place = self.door.places.clone().try_acquire_owned().map_err(|_| {
-            let advice = "close some, or try another coordinator";
-            Error::transient("overloaded", format!("this coordinator has {MAX_GUESTS} connections; {advice}"))
-        })?;
-        self.place.get_or_init(|| place);
+        let full =
+            |what| Error::transient("overloaded", format!("{what}; close some, or try another coordinator"));
+        let mut by_user = by_user.lock();
+        let own = by_user.get(user).copied().unwrap_or(0);
+        if own >= FEW_PLACES && MAX_GUESTS as usize - places.available_permits() >= *crowd {
+            return Err(full(format!("this coordinator has few connections left, and {user} has {own}")));
+        }
+        let place = places.clone().try_acquire_owned();
+        let _place = place.map_err(|_| full(format!("this coordinator has {MAX_GUESTS} connections")))?;
+        if self.guest.set(Guest { user: user.into(), token: token.into(), _place }).is_ok() {
+            by_user.insert(user.into(), own + 1);
+        }
         self.door.strangers.lock().remove(self.address, self.arrival);
+        self.heavy_place.lock().take();
         Ok(())
+    }
+
+    /// It has made us hold about so many more bytes. Afterwards it may have been evicted.
+    pub fn weigh(&self, bytes: usize) {
+        if self.is_guest() || self.sent.fetch_add(bytes, Relaxed) + bytes <= LIGHT_BYTES {
+            return;
+        }
+        let mut place = self.heavy_place.lock();
+        if place.is_none() && !self.is_guest() {
+            *place = self.door.heavy_places.clone().try_acquire_owned().ok();
+            match *place {
+                Some(_) => self.door.strangers.lock().add_heavy(self.address, self.arrival),
+                None => self.evicted.cancel(),
+            }
+        }
+    }
+
+    /// What it has under way is left to end.
+    pub fn ask_to_leave(&self, why: Error) {
+        self.farewell.get_or_init(|| why);
+        self.unwelcome.cancel();
     }
 
     /// Returns when a guest should leave. Nobody waits for a stranger, so it is never asked to.
     pub async fn asked_to_leave(&self) {
-        self.door.last_orders.cancelled().await;
+        self.unwelcome.cancelled().await;
         if !self.is_guest() {
             std::future::pending().await
         }
+    }
+
+    /// Why it was asked to leave.
+    pub fn farewell(&self) -> Error {
+        self.farewell.get().cloned().unwrap_or_else(stopping)
     }
 }
 
 impl Drop for Visitor {
     fn drop(&mut self) {
         self.door.strangers.lock().remove(self.address, self.arrival);
+        let (Some(Guest { user, .. }), mut by_user) = (self.guest.get(), self.door.by_user.lock()) else {
+            return;
+        };
+        if let Some(own @ 2..) = by_user.remove(user) {
+            by_user.insert(user.clone(), own - 1);
+        }
     }
 }
 
-pub fn stopping() -> Error {
+fn stopping() -> Error {
     Error::transient("stopping", "this coordinator is stopping; connect to another, or again shortly")
 }
 
@@ -132,7 +216,18 @@ impl Strangers {
         self.arrivals
     }
 
+    fn add_heavy(&mut self, address: IpAddr, arrival: u64) {
+        if self.heavy.len() >= MAX_HEAVY
+            && let Some((oldest, from)) = self.heavy.pop_first()
+            && let Some(evicted) = self.remove(from, oldest)
+        {
+            evicted.cancel();
+        }
+        self.heavy.insert(arrival, address);
+    }
+
     fn remove(&mut self, address: IpAddr, arrival: u64) -> Option<CancellationToken> {
+        self.heavy.remove(&arrival);
         let from_there = self.by_address.get_mut(&address)?;
         let removed = from_there.remove(&arrival)?;
         if from_there.is_empty() {
@@ -164,7 +259,7 @@ mod tests {
     fn a_flood_displaces_only_itself() {
         let door = Door::new(CancellationToken::new());
         let (slow, guest) = (door.arrive([127, 0, 0, 2].into()), door.arrive(HERE.into()));
-        guest.welcome().unwrap();
+        guest.welcome("ada", "").unwrap();
         let flood: Vec<_> = (0..3 * MAX_STRANGERS).map(|_| door.arrive(HERE.into())).collect();
         assert!(!slow.evicted.is_cancelled() && !guest.evicted.is_cancelled());
         let evicted = flood.iter().take_while(|stranger| stranger.evicted.is_cancelled());
@@ -174,11 +269,36 @@ mod tests {
     #[test]
     fn one_guest_too_many_is_refused_until_another_leaves() {
         let door = Door::new(CancellationToken::new());
-        let guest = || Some(door.arrive(HERE.into())).filter(|visitor| visitor.welcome().is_ok());
-        let mut guests: Vec<_> = std::iter::from_fn(guest).collect();
+        let guest = |user: usize| {
+            Some(door.arrive(HERE.into())).filter(|it| it.welcome(&user.to_string(), "").is_ok())
+        };
+        let mut guests: Vec<_> = (0..).map_while(guest).collect();
         assert_eq!(guests.len(), MAX_GUESTS as usize);
-        assert_eq!(door.arrive(HERE.into()).welcome().unwrap_err().code, "overloaded");
+        assert_eq!(door.arrive(HERE.into()).welcome("ada", "").unwrap_err().code, "overloaded");
         guests.pop();
-        assert!(guest().is_some());
+        assert!(guest(0).is_some());
+    }
+
+    #[test]
+    fn one_user_cannot_take_the_last_places() {
+        let door = Door::new(CancellationToken::new());
+        let guest = |user| Some(door.arrive(HERE.into())).filter(|it| it.welcome(user, "").is_ok());
+        let adas: Vec<_> = std::iter::from_fn(|| guest("ada")).collect();
+        let bos: Vec<_> = std::iter::from_fn(|| guest("bo")).collect();
+        assert_eq!((adas.len(), bos.len()), (door.crowd, FEW_PLACES));
+        drop((adas, bos));
+        assert!(door.by_user.lock().is_empty());
+    }
+
+    #[test]
+    fn heavy_strangers_displace_only_each_other_and_are_few_even_while_they_leave() {
+        let door = Door::new(CancellationToken::new());
+        let arrive = |bytes| Some(door.arrive(HERE.into())).inspect(|it| it.weigh(bytes)).unwrap();
+        let (light, guest) = (arrive(LIGHT_BYTES), arrive(LIGHT_BYTES + 1));
+        guest.welcome("ada", "").unwrap();
+        let flood: Vec<_> = (0..3 * MAX_HEAVY).map(|_| arrive(LIGHT_BYTES + 1)).collect();
+        assert!(!light.evicted.is_cancelled() && !guest.evicted.is_cancelled());
+        let staying = (0..flood.len()).filter(|&at| !flood[at].evicted.is_cancelled());
+        assert!(staying.eq(MAX_HEAVY..2 * MAX_HEAVY));
     }
 }

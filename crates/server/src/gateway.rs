@@ -1,7 +1,8 @@
 //! What every way in has in common: who is asking, what they may ask, and the record of how it went.
 
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ballpark_catalog::{QUERY_HISTORY, Setting};
 use ballpark_cluster::{Caller, Coordinator, LoadRequest, Loaded, QueryRequest, Role, Rows, Update};
@@ -17,6 +18,9 @@ use crate::precision::Precision;
 use crate::tokens::Tokens;
 
 pub const MAX_SQL_BYTES: usize = 1 << 20;
+/// What every way in can carry. HTTP/2 has 16 KiB for all of a request's headers.
+pub const MAX_TOKEN_BYTES: usize = 12 << 10;
+const CHECK_TOKENS_EVERY: Duration = Duration::from_secs(20);
 
 pub struct Gateway {
     pub coordinator: Arc<Coordinator>,
@@ -33,14 +37,37 @@ impl Gateway {
 
     /// Makes a guest of a stranger with a valid token. One without is left for `authenticate` to refuse.
     pub fn greet(&self, visitor: &Visitor, token: &str) -> Result<()> {
-        if visitor.is_guest() || self.caller(token).is_err() {
+        if visitor.is_guest() {
             return Ok(());
         }
-        visitor.welcome()
+        self.caller(token).map_or(Ok(()), |caller| visitor.welcome(&caller.name, token))
+    }
+
+    /// Runs for as long as the connection does. One that is idle would otherwise keep its place after a revocation.
+    pub async fn watch(&self, visitor: &Visitor) -> Infallible {
+        loop {
+            tokio::time::sleep(CHECK_TOKENS_EVERY).await;
+            let Some(token) = visitor.token() else { continue };
+            let access = &self.coordinator.catalog.known().access;
+            if let Err(error) = self.caller(token).and_then(|caller| caller.require_not_shut_out(access))
+                && !error.is_transient()
+            {
+                visitor.ask_to_leave(error);
+            }
+        }
     }
 
     pub fn authenticate(&self, token: &str) -> Result<Caller> {
         self.caller(token).inspect_err(|error| self.metrics.refused(error))
+    }
+
+    /// For all that is no statement. Those are refused as they are admitted, and go into the history with their SQL.
+    pub fn require_not_shut_out(&self, caller: &Caller, request: &str) -> Result<()> {
+        let access = &self.coordinator.catalog.known().access;
+        caller.require_not_shut_out(access).inspect_err(|error| {
+            self.metrics.refused(error);
+            self.audit(caller, "request", request).refused(error);
+        })
     }
 
     fn caller(&self, token: &str) -> Result<Caller> {
@@ -50,7 +77,9 @@ impl Gateway {
 
     pub async fn require_loader(&self, caller: &Caller, table: &str) -> Result<()> {
         caller.require(Role::Loader, "load")?;
-        caller.require_write(&self.coordinator.catalog.latest().await?.access, table)
+        let access = &self.coordinator.catalog.latest().await?.access;
+        caller.require_not_shut_out(access)?;
+        caller.require_write(access, table)
     }
 
     /// What holds for the caller until a connection or a request says otherwise.

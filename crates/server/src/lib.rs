@@ -20,6 +20,7 @@ mod relations;
 mod status;
 mod text;
 mod tokens;
+mod weight;
 mod whole;
 mod wrapper;
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use axum::{Extension, Router};
 use ballpark_cluster::Coordinator;
 use ballpark_error::{Error, Result};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use rustls::pki_types::pem::PemObject;
@@ -33,6 +33,7 @@ use crate::http;
 use crate::oidc::{Oidc, OidcOptions};
 use crate::postgres::Postgres;
 use crate::tokens::Tokens;
+use crate::weight::{Streams, Weighed};
 
 pub const GREETING: Duration = Duration::from_secs(30);
 /// A client that acknowledges nothing, or reads nothing, for this long has disconnected.
@@ -67,6 +68,7 @@ impl Tls {
 }
 
 struct Server {
+    gateway: Arc<Gateway>,
     routes: Router,
     postgres: Postgres,
     tls: Option<TlsAcceptor>,
@@ -86,7 +88,8 @@ pub async fn serve(
     let gateway = Arc::new(Gateway::new(coordinator, tokens, oidc, door.clone()));
     let server = Arc::new(Server {
         routes: http::routes(&gateway),
-        postgres: Postgres::new(gateway),
+        postgres: Postgres::new(gateway.clone()),
+        gateway,
         tls: tls.map(|tls| tls.0),
     });
     let (mut connections, mut closed) = (JoinSet::new(), pin!(door.closed()));
@@ -98,9 +101,13 @@ pub async fn serve(
                 Ok((socket, peer)) => {
                     let (server, visitor) = (server.clone(), Arc::new(door.arrive(peer.ip())));
                     connections.spawn(async move {
-                        let serving = server.connection(socket, &visitor);
-                        if let Some(Err(error)) = visitor.evicted.run_until_cancelled(serving).await {
-                            tracing::debug!(%peer, %error, "a client's connection broke");
+                        tokio::select! {
+                            biased;
+                            served = server.connection(socket, &visitor) => if let Err(error) = served {
+                                tracing::debug!(%peer, %error, "a client's connection broke");
+                            },
+                            () = visitor.evicted.cancelled() => {}
+                            _ = server.gateway.watch(&visitor) => {}
                         }
                     });
                 }
@@ -134,6 +141,7 @@ impl Server {
         }
         let known = (Extension(visitor.clone()), Extension(earshot.clone()));
         let routes = Router::new().fallback_service(known.layer(self.routes.clone()));
+        let socket = Weighed(socket, visitor.clone());
         match &self.tls {
             Some(tls) => serve_http(timeout(GREETING, tls.accept(socket)).await??, routes, visitor).await?,
             None => serve_http(socket, routes, visitor).await?,
@@ -161,9 +169,9 @@ fn retry_each_second(socket: &TcpStream) {
 async fn serve_http(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     routes: Router,
-    visitor: &Visitor,
+    visitor: &Arc<Visitor>,
 ) -> std::io::Result<()> {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+    let mut builder = auto::Builder::new(Streams(visitor.clone()));
     builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING).max_buf_size(BUFFER_BYTES);
     builder
         .http2()

@@ -4,8 +4,10 @@
 //! them, their role and their groups, and that works wherever any token does until it expires. Sessions, and
 //! sign-ins under way, are signed with a key that all coordinators derive, so no coordinator remembers anything.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ballpark_catalog::Access;
 use ballpark_cluster::{Caller, Role};
 use ballpark_error::{Error, Result};
 use base64::Engine;
@@ -17,6 +19,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
+
+use crate::gateway::MAX_TOKEN_BYTES;
 
 pub const SIGN_IN_WITHIN: Duration = Duration::from_secs(600);
 const PROVIDER_WITHIN: Duration = Duration::from_secs(10);
@@ -101,8 +105,8 @@ impl Oidc {
         Ok((url.into(), self.sign("attempt", SIGN_IN_WITHIN, attempt)?))
     }
 
-    /// Who has come back from the provider, and their session.
-    pub async fn finish(&self, cookie: &str, state: &str, code: &str) -> Result<(Caller, String)> {
+    /// What the provider says of whoever has come back from it. Until this succeeds, that could be anybody.
+    pub async fn finish(&self, cookie: &str, state: &str, code: &str) -> Result<Value> {
         let attempt = self.open::<Attempt>("attempt", cookie).filter(|attempt| attempt.state == state);
         let attempt =
             attempt.ok_or_else(|| refused("this browser began no such sign-in, or began it too long ago"))?;
@@ -110,8 +114,27 @@ impl Oidc {
         if claims["nonce"] != attempt.nonce.as_str() {
             return Err(refused("the provider's answer is for another sign-in"));
         }
-        let caller = self.options.caller(&claims)?;
-        Ok((caller.clone(), self.sign("session", self.options.session, caller)?))
+        Ok(claims)
+    }
+
+    /// For the history of queries. An address that is not verified must not pass there for its owner's.
+    pub fn name_in(&self, claims: &Value) -> String {
+        self.options.name(claims).map_or_else(|_| format!("subject {}", claims["sub"]), String::from)
+    }
+
+    /// Who that is here, and their session.
+    pub fn admit(&self, claims: &Value, access: &Access) -> Result<(Caller, String)> {
+        let mut caller = self.options.caller(claims)?;
+        caller.require_not_shut_out(access)?;
+        let sign = |caller: &Caller| self.sign("session", self.options.session, caller);
+        if sign(&caller)?.len() > MAX_TOKEN_BYTES {
+            let named: BTreeSet<_> = access.grantees().collect();
+            caller.groups.retain(|group| named.contains(group) || named.contains(&format!("group:{group}")));
+        }
+        match sign(&caller)? {
+            session if session.len() <= MAX_TOKEN_BYTES => Ok((caller, session)),
+            _ => Err(Error::user("too_large", "you are in too many groups; have the provider send fewer")),
+        }
     }
 
     pub fn session(&self, token: &str) -> Option<Caller> {
@@ -183,18 +206,31 @@ impl Oidc {
 }
 
 impl OidcOptions {
-    fn caller(&self, claims: &Value) -> Result<Caller> {
+    fn name<'a>(&self, claims: &'a Value) -> Result<&'a str> {
         let claim = &self.name_claim;
         let name = claims[claim].as_str().filter(|name| !name.is_empty());
         let name =
             name.ok_or_else(|| refused(&format!("the provider gave no {claim}; see --oidc-name-claim")))?;
-        if claim == "email" && claims["email_verified"] == false {
-            return Err(refused(&format!("the provider has not verified {name}")));
+        // Some providers write it as text. Those that keep a company's own directory leave it out.
+        let is_verified = claims.get("email_verified").is_none_or(|said| {
+            *said == true || said.as_str().is_some_and(|text| text.eq_ignore_ascii_case("true"))
+        });
+        match claim.as_str() {
+            "email" if !is_verified => Err(refused(&format!("the provider has not verified {name}"))),
+            // It could be a group's name, or a token's.
+            "email" if !name.contains('@') => Err(refused(&format!("{name} is not an address"))),
+            _ => Ok(name),
         }
+    }
+
+    fn caller(&self, claims: &Value) -> Result<Caller> {
+        let name = self.name(claims)?;
         let groups = claims[&self.groups_claim].as_array().into_iter().flatten();
         let groups = groups.filter_map(|group| Some(group.as_str()?.into())).collect();
         let caller = Caller { groups, ..Caller::new(name, Role::Reader) };
-        let role = self.roles.iter().filter(|(grantee, _)| caller.is(grantee)).map(|(_, role)| *role).max();
+        // A role is never left to a name that could be either a user's or a group's. A bare word is a group's.
+        let is_given = |grantee: &str| caller.is(grantee) && (grantee != name || name.contains('@'));
+        let role = self.roles.iter().filter(|(grantee, _)| is_given(grantee)).map(|(_, role)| *role).max();
         let role = role.ok_or_else(|| {
             let advice = "ask whoever runs the cluster to name one of your groups in --oidc-role";
             Error::user("forbidden", format!("{name} has no role here; {advice}"))

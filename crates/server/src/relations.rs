@@ -21,8 +21,9 @@ pub struct Relation {
 impl Gateway {
     pub async fn relations(&self, caller: &Caller) -> Result<Vec<Relation>> {
         let snapshot = self.coordinator.catalog.latest().await?;
-        let visible = caller.visible(&snapshot);
-        tokio::task::spawn_blocking(move || list(&visible, &snapshot.emptied())).await.map_err(Error::bug)
+        caller.require_not_shut_out(&snapshot.access)?;
+        let (visible, all) = (caller.visible(&snapshot), caller.sight_of(&snapshot, &snapshot));
+        tokio::task::spawn_blocking(move || list(&visible, &all.emptied())).await.map_err(Error::bug)
     }
 }
 
@@ -39,8 +40,9 @@ fn list(visible: &Snapshot, all: &Snapshot) -> Vec<Relation> {
         rows: table.rows(),
         schema: table.schema.clone(),
     });
-    let views = visible.views.iter().map(|(name, sql)| {
-        let schema = ballpark_plan::plan_exactly(sql, all, "").map(|plan| plan.schema);
+    let views = visible.views.keys().map(|name| {
+        let sql = format!("SELECT * FROM {}", ballpark_plan::quoted(name));
+        let schema = ballpark_plan::plan_exactly(&sql, all, "").map(|plan| plan.schema);
         let schema = schema.unwrap_or_else(|_| arrow::datatypes::Schema::empty().into());
         Relation { id: id_of(name), name: name.clone(), is_view: true, rows: 0, schema }
     });

@@ -166,7 +166,11 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             Ok(Source { schema: naming_files(&definition.schema, &table.files), batches: Box::new(batches) })
         };
         let loaded = client.load(&load, source).await.map_err(|error| error.during(&definition.name))?;
-        println!("Restored {} rows into {}.", thousands(loaded.rows), definition.name);
+        println!(
+            "Restored {} rows into {}.",
+            thousands(loaded.rows),
+            super::printable_lines(&definition.name)
+        );
         if let Some(retention) = &table.retention {
             client
                 .execute(format!("ALTER TABLE {} SET (retention = '{retention}')", quoted(&definition.name)))
@@ -179,7 +183,10 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
     for (name, rest) in projections {
         match client.execute(format!("CREATE PROJECTION IF NOT EXISTS {} {rest}", quoted(&name))).await {
             Err(error) if !error.is_transient() => {
-                eprintln!("warning: the projection {name} is not restored: {error}")
+                eprintln!(
+                    "warning: the projection {}",
+                    super::printable_lines(format!("{name} is not restored: {error}"))
+                )
             }
             made => made?,
         }
@@ -201,7 +208,10 @@ async fn restore_views(client: &Client, views: BTreeMap<String, String>) -> Resu
         if refused.len() == waiting.len() {
             // It may have been broken before the backup, by dropping its table.
             refused.iter().for_each(|((name, _), error)| {
-                eprintln!("warning: the view {name} is not restored: {error}")
+                eprintln!(
+                    "warning: the view {}",
+                    super::printable_lines(format!("{name} is not restored: {error}"))
+                )
             });
             return Ok(());
         }

@@ -132,7 +132,7 @@ impl Files {
         eprintln!("Loading {pattern}, which is kept until it changes.");
         // Under one id, two clients that load the same files at once load them once.
         load::load(client, load::Options::plain(&table, self.paths.clone(), &table), |line| {
-            eprintln!("{line}")
+            eprintln!("{}", super::printable_lines(line))
         })
         .await?;
         for stale in client.status().await?.tables {

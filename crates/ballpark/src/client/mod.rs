@@ -21,6 +21,7 @@ use ballpark_error::{Error, Result};
 use ballpark_server::{Role, Tokens, parse_role};
 
 pub use connection::Client;
+pub use table::printable_lines;
 pub use upload::{Load, Loaded, Source};
 
 #[derive(clap::Subcommand)]

@@ -61,7 +61,9 @@ pub async fn run(client: &Client, mut options: Options) -> Result<()> {
         }
         match obey(client, &entry, &mut options).await {
             Err(error) if !interactive => return Err(error),
-            Err(error) if error.code != "cancelled" => eprintln!("{} {error}", style("error:").red().bold()),
+            Err(error) if error.code != "cancelled" => {
+                eprintln!("{} {}", style("error:").red().bold(), super::printable_lines(error))
+            }
             _ => {}
         }
     }

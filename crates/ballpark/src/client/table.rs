@@ -147,3 +147,8 @@ fn widest(texts: &[String]) -> usize {
 pub fn printable(text: &str) -> String {
     text.chars().map(|c| if c.is_control() { c.escape_default().to_string() } else { c.into() }).collect()
 }
+
+/// The same for a message, which may quote data, and has lines of its own.
+pub fn printable_lines(message: impl std::fmt::Display) -> String {
+    message.to_string().split('\n').map(printable).collect::<Vec<_>>().join("\n")
+}

@@ -4,6 +4,7 @@
 //! input, and it is running for exactly as long as that lock is held.
 
 use std::fs::{self, File, OpenOptions};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -42,7 +43,9 @@ pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
     let lock = lock_file(cluster, node)?;
     lock.lock()?;
     fs::create_dir_all(cluster.dir.join("logs"))?;
-    let log = OpenOptions::new().append(true).create(true).open(log_path(cluster, node))?;
+    let log = OpenOptions::new().append(true).create(true).mode(0o600).open(log_path(cluster, node))?;
+    // A log has everybody's SQL.
+    log.set_permissions(fs::Permissions::from_mode(0o600))?;
     let mut command = Command::new(std::env::current_exe()?);
     // In a group of its own, Ctrl-C in the terminal does not reach it.
     command.args(cluster.arguments(node)).process_group(0);

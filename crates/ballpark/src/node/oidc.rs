@@ -17,7 +17,8 @@ pub struct OidcFlags {
     /// A file that holds the client's secret, if the provider issued one
     #[arg(long, env = "BALLPARK_OIDC_SECRET_FILE")]
     oidc_secret_file: Option<PathBuf>,
-    /// Who may sign in, with commas: pricing=reader,ada@example.com=admin. `public` is whoever the provider knows
+    /// Who may sign in, with commas: pricing=reader,ada@example.com=admin. A name without an @ is a group's,
+    /// unless it is written user:NAME, and one with an @ is a user's, unless group:NAME. `public` is whoever the provider knows
     #[arg(long, env = "BALLPARK_OIDC_ROLE", value_delimiter = ',', value_parser = parse_grant)]
     oidc_role: Vec<(String, Role)>,
     #[arg(long, env = "BALLPARK_OIDC_SCOPES", default_value = "openid email profile")]

@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
-use ballpark_catalog::{Access, PUBLIC, QUERY_HISTORY, Setting, Snapshot};
+use ballpark_catalog::{Access, PUBLIC, QUERY_HISTORY, Setting, Snapshot, Viewer};
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
+
+/// A grantee that begins with one of these is only a user, or only a group.
+const USER: &str = "user:";
+const GROUP: &str = "group:";
 
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,7 +36,33 @@ impl Caller {
 
     /// Whether what is given to `grantee` is given to this caller.
     pub fn is(&self, grantee: &str) -> bool {
-        grantee == self.name || grantee == PUBLIC || self.groups.iter().any(|group| group == grantee)
+        grantee == PUBLIC || self.is_user(grantee) || self.is_in_group(grantee)
+    }
+
+    fn is_user(&self, grantee: &str) -> bool {
+        !grantee.starts_with(GROUP) && grantee.strip_prefix(USER).unwrap_or(grantee) == self.name
+    }
+
+    /// At many providers anybody may make a group, and call it by somebody's address.
+    fn is_in_group(&self, grantee: &str) -> bool {
+        let may_be_one = !grantee.starts_with(USER) && !grantee.contains('@');
+        let group = grantee.strip_prefix(GROUP).or(may_be_one.then_some(grantee));
+        group.is_some_and(|group| self.groups.iter().any(|own| own == group))
+    }
+
+    /// What a statement of this caller's is planned on. The grants are those of `latest`.
+    pub fn sight_of(&self, snapshot: &Snapshot, latest: &Arc<Snapshot>) -> Arc<Snapshot> {
+        snapshot.seen_by(Arc::new(self.clone()), latest.clone())
+    }
+
+    /// A `max_queries` of 0 is how a session is ended before its time, so it refuses more than queries.
+    pub fn require_not_shut_out(&self, access: &Access) -> Result<()> {
+        if self.setting(access, Setting::MaxQueries) != Some(0.0) {
+            return Ok(());
+        }
+        let name = &self.name;
+        let advice = format!("ask an admin for ALTER USER \"{name}\" SET max_queries");
+        Err(Error::user("too_many_queries", format!("{name} is shut out, by a max_queries of 0; {advice}")))
     }
 
     pub fn may_read(&self, access: &Access, relation: &str) -> bool {
@@ -67,9 +97,12 @@ impl Caller {
 
     /// The caller's own value, or else the largest of their groups', or else everybody's.
     pub fn setting(&self, access: &Access, setting: Setting) -> Option<f64> {
-        let of = |grantee: &str| access.settings.get(&(grantee.into(), setting)).copied();
-        let of_groups = || self.groups.iter().filter_map(|group| of(group)).reduce(f64::max);
-        of(&self.name).or_else(of_groups).or_else(|| of(PUBLIC)).filter(|value| value.is_finite())
+        let of = |applies: &dyn Fn(&str) -> bool| {
+            let given = access.settings.iter().filter(|((to, it), _)| *it == setting && applies(to));
+            given.map(|(_, value)| *value).reduce(f64::max)
+        };
+        let own = of(&|to| self.is_user(to)).or_else(|| of(&|to| self.is_in_group(to)));
+        own.or_else(|| of(&|to| to == PUBLIC)).filter(|value| value.is_finite())
     }
 
     /// Refuses, with the code `forbidden`, a caller below `role`. `action` completes "may not ...".
@@ -84,5 +117,36 @@ impl Caller {
     /// Whether this caller may see, cancel and resume the queries of `owner`.
     pub fn oversees(&self, owner: &str) -> bool {
         self.role == Role::Admin || self.name == owner
+    }
+}
+
+impl Viewer for Caller {
+    fn limited_name(&self) -> Option<&str> {
+        (self.role != Role::Admin).then_some(&self.name)
+    }
+
+    fn require_read(&self, access: &Access, relation: &str) -> Result<()> {
+        Self::require_read(self, access, relation)
+    }
+
+    fn require_write(&self, access: &Access, relation: &str) -> Result<()> {
+        Self::require_write(self, access, relation)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_group_cannot_pass_for_a_user_nor_a_user_for_a_group() {
+        let groups = ["hr", "ada@example.com", "user:bo"].map(String::from).into();
+        let eve = Caller { groups, ..Caller::new("eve", Role::Reader) };
+        let given = ["eve", "user:eve", "hr", "group:hr", "group:ada@example.com", PUBLIC];
+        assert!(given.iter().all(|grantee| eve.is(grantee)));
+        assert!(
+            !["ada@example.com", "user:bo", "user:hr", "group:eve"].iter().any(|grantee| eve.is(grantee))
+        );
+        assert!(!Caller::new("group:hr", Role::Reader).is("group:hr"));
     }
 }

@@ -4,16 +4,20 @@
 //! would cost more than the query. So a coordinator appends to a file of its own, and loads that file every few
 //! minutes, and whenever somebody is about to read the table. A file's name is its load's id, so it lands once.
 
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, BufRead, BufReader, Write};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
+use std::io::{self, BufRead, BufReader, Write as _};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
-use ballpark_catalog::QUERY_HISTORY;
+use arrow::array::{RecordBatch, new_null_array};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
+use ballpark_catalog::{Change, QUERY_HISTORY};
 use ballpark_error::{Error, Result};
+use ballpark_plan::{CorrectionPlan, Statement, Write};
+use ballpark_storage::stored_schema;
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -35,6 +39,9 @@ const READER_WAITS: Duration = Duration::from_secs(1);
 /// Beyond this many that a full disk has not taken, the log has to do.
 const MOST_UNWRITTEN: usize = 20_000;
 const MOST_STATEMENT_BYTES: usize = 16 << 10;
+/// An error may quote a whole statement, or a value.
+const MOST_ERROR_BYTES: usize = 2 << 10;
+const BATCH_BYTES: usize = 4 << 20;
 const OPEN_FILE: &str = "open";
 
 /// A row of the table.
@@ -67,6 +74,13 @@ impl HistoryEntry {
             statement: statement[..statement.floor_char_boundary(MOST_STATEMENT_BYTES)].into(),
             ..Self::default()
         }
+    }
+
+    fn shortened(mut self) -> Self {
+        if let Some(error) = &mut self.error {
+            *error = error[..error.floor_char_boundary(MOST_ERROR_BYTES)].into();
+        }
+        self
     }
 
     fn schema() -> SchemaRef {
@@ -109,19 +123,26 @@ impl History {
             let lines =
                 entries.iter().map(|entry| serde_json::to_string(entry).map(|json| format!("\n{json}")));
             let lines = lines.collect::<Result<String, _>>()?;
-            fs::create_dir_all(&self.dir)?;
-            let mut file = OpenOptions::new().append(true).create(true).open(self.dir.join(OPEN_FILE))?;
+            self.make_folder()?;
+            let mut file =
+                OpenOptions::new().append(true).create(true).mode(0o600).open(self.dir.join(OPEN_FILE))?;
             let before = file.metadata()?.len();
             file.write_all(lines.as_bytes()).inspect_err(|_| drop(file.set_len(before)))
         };
         append().inspect_err(|_| drop(self.unwritten.lock().splice(..0, entries.iter().cloned())))
     }
 
+    /// It holds everybody's SQL, so it is closed to the machine's other users, even if it was made open.
+    fn make_folder(&self) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.dir)?;
+        fs::set_permissions(&self.dir, Permissions::from_mode(0o700))
+    }
+
     /// Blocks. Closes the open file, and returns all that are yet to be loaded.
     fn seal(&self) -> io::Result<Vec<PathBuf>> {
         self.write()?;
         let _file = self.file.lock();
-        fs::create_dir_all(&self.dir)?;
+        self.make_folder()?;
         if self.dir.join(OPEN_FILE).exists() {
             File::open(self.dir.join(OPEN_FILE))?.sync_all()?;
             fs::rename(self.dir.join(OPEN_FILE), self.dir.join(uuid::Uuid::new_v4().to_string()))?;
@@ -151,7 +172,7 @@ impl Coordinator {
             let HistoryEntry { user_name, action, statement, outcome, .. } = entry;
             return tracing::error!(user_name, action, statement, outcome, "left out of the history");
         }
-        unwritten.push(HistoryEntry { coordinator: self.name.clone(), ..entry });
+        unwritten.push(HistoryEntry { coordinator: self.name.clone(), ..entry.shortened() });
         self.history_log.news.notify_one();
     }
 
@@ -203,26 +224,72 @@ impl Coordinator {
     }
 
     async fn load_history_file(&self, path: &Path) -> Result<()> {
+        // An admin may have added columns to the table, or made it anew.
+        let table = self.catalog.latest().await?.tables.get(QUERY_HISTORY).map(|table| table.schema.clone());
         let request = LoadRequest {
             table: QUERY_HISTORY.into(),
-            time_column: Some("began".into()),
+            time_column: table.is_none().then(|| "began".into()),
             load_id: path.file_name().map(|name| name.to_string_lossy().into()),
-            schema: HistoryEntry::schema(),
+            schema: table.unwrap_or_else(HistoryEntry::schema),
             ..LoadRequest::default()
         };
-        let mut lines = BufReader::new(File::open(path)?).split(b'\n');
+        let (mut lines, schema) = (BufReader::new(File::open(path)?).split(b'\n'), request.schema.clone());
         let batches = std::iter::from_fn(move || {
-            let lines: io::Result<Vec<_>> = lines.by_ref().take(1024).try_collect();
-            (!lines.as_ref().is_ok_and(Vec::is_empty)).then(|| batch(&lines?))
+            let mut bytes = 0;
+            let has_room = |line: &io::Result<Vec<u8>>| {
+                bytes += line.as_ref().map_or(0, Vec::len);
+                bytes < BATCH_BYTES
+            };
+            let lines: io::Result<Vec<_>> = lines.by_ref().take_while_inclusive(has_room).try_collect();
+            (!lines.as_ref().is_ok_and(Vec::is_empty)).then(|| batch(&lines?, &schema))
         });
         self.load(request, Rows::Sent(stream::iter(batches).boxed())).await.map(drop)
     }
 }
 
-fn batch(lines: &[Vec<u8>]) -> Result<RecordBatch> {
-    let entries: Vec<HistoryEntry> =
-        lines.iter().filter_map(|line| serde_json::from_slice(line).ok()).collect();
-    let mut decoder = arrow::json::ReaderBuilder::new(HistoryEntry::schema()).build_decoder()?;
-    decoder.serialize(&entries)?;
-    Ok(decoder.flush()?.unwrap_or_else(|| RecordBatch::new_empty(HistoryEntry::schema())))
+/// The coordinators fill the table by its columns' names, so it must have them all, and be a table.
+pub(super) fn require_intact(statement: &Statement) -> Result<()> {
+    let (name, columns) = match statement {
+        Statement::CreateTable { name, schema, .. } => (name, Some(schema)),
+        Statement::Write(write) => match write.as_ref() {
+            Write::Correct(CorrectionPlan { table, becomes, .. }) if table.definition() != *becomes => {
+                (&becomes.name, Some(&becomes.schema))
+            }
+            Write::Append { table, creates: true, .. } => (&table.name, Some(&table.schema)),
+            Write::Define { change: Change::CreateView { name, .. }, .. } => (name, None),
+            _ => return Ok(()),
+        },
+        _ => return Ok(()),
+    };
+    if name != QUERY_HISTORY {
+        return Ok(());
+    }
+    let needed = stored_schema(&HistoryEntry::schema())?;
+    let is_kept = |needed: &FieldRef| {
+        let kept = columns.and_then(|columns| columns.field_with_name(needed.name()).ok());
+        kept.is_some_and(|kept| kept.data_type() == needed.data_type())
+    };
+    if needed.fields().iter().all(is_kept) {
+        return Ok(());
+    }
+    let advice = "you can add columns to it, empty one with UPDATE, or drop the table";
+    Err(Error::user(
+        "unsupported",
+        format!("{QUERY_HISTORY} must keep the columns that are recorded in it; {advice}"),
+    ))
+}
+
+/// In the columns of `table`. Those that an entry has nothing for are NULL.
+fn batch(lines: &[Vec<u8>], table: &SchemaRef) -> Result<RecordBatch> {
+    let entries = lines.iter().filter_map(|line| serde_json::from_slice(line).ok());
+    let mut decoder = arrow::json::ReaderBuilder::new(HistoryEntry::schema())
+        .with_batch_size(lines.len())
+        .build_decoder()?;
+    decoder.serialize(&entries.map(HistoryEntry::shortened).collect_vec())?;
+    let rows = decoder.flush()?.unwrap_or_else(|| RecordBatch::new_empty(HistoryEntry::schema()));
+    let column = |field: &FieldRef| {
+        let own = rows.column_by_name(field.name()).and_then(|own| cast(own, field.data_type()).ok());
+        own.unwrap_or_else(|| new_null_array(field.data_type(), rows.num_rows()))
+    };
+    Ok(RecordBatch::try_new(table.clone(), table.fields().iter().map(column).collect())?)
 }

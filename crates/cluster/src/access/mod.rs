@@ -1,15 +1,13 @@
 //! What a caller may read and do, and the record of what they did.
 //!
-//! Grants are checked against the names that a statement is written with, before it is planned. So a view can be
-//! opened to those who may not read its tables. Every way in plans through [`plan`], so none has a rule of its own.
+//! A statement is planned on a snapshot as its caller sees it, and the planner checks the grants on each name as it
+//! resolves it. Every way in plans through [`plan`], so none has a rule of its own.
 
 mod caller;
 pub(crate) mod history;
 mod statements;
 
-use std::sync::Arc;
-
-use ballpark_catalog::{Access, AccessChange, Change, QUERY_HISTORY, SavedQuery, Snapshot};
+use ballpark_catalog::{AccessChange, Change, SavedQuery, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Avoided, Statement};
 
@@ -17,53 +15,19 @@ pub use self::caller::{Caller, Role};
 pub(crate) use self::statements::lists_projections;
 use crate::Coordinator;
 
-/// `access` is the latest, even where the `snapshot` is an older one that a query is resumed on.
-pub(crate) fn plan(
-    caller: &Caller,
-    access: &Access,
-    avoided: &Avoided,
-    sql: &str,
-    snapshot: &Arc<Snapshot>,
-) -> Result<Statement> {
-    if let Some(statement) = statements::plan(caller, access, sql)? {
-        return Ok(statement);
+/// `snapshot` is from [`Caller::sight_of`].
+pub(crate) fn plan(caller: &Caller, avoided: &Avoided, sql: &str, snapshot: &Snapshot) -> Result<Statement> {
+    if snapshot.viewpoint.is_none() {
+        return Err(Error::bug("a statement was to be planned without its caller's grants"));
     }
-    if caller.role == Role::Admin {
-        return ballpark_plan::plan_avoiding(avoided, sql, snapshot);
-    }
-    let known = snapshot.tables.keys().chain(snapshot.views.keys()).chain(access.readers.keys());
-    let suspects: Vec<_> = known
-        .filter(|name| (*name == QUERY_HISTORY || !caller.may_read(access, name)) && may_name(sql, name))
-        .collect();
-    if !suspects.is_empty() {
-        // A statement that is no query is taken to use every name in its text.
-        let read = ballpark_plan::relations_read(sql)?;
-        for name in suspects {
-            match &read {
-                Some(read) if !read.iter().any(|read| read.eq_ignore_ascii_case(name)) => {}
-                Some(_) => caller.require_read(access, name)?,
-                None => caller.require_write(access, name)?,
-            }
+    caller.require_not_shut_out(snapshot.latest_access())?;
+    match statements::plan(caller, snapshot.latest_access(), sql)? {
+        Some(statement) => Ok(statement),
+        None => {
+            let statement = ballpark_plan::plan_avoiding(avoided, sql, snapshot)?;
+            history::require_intact(&statement).map(|()| statement)
         }
     }
-    match statements::lists_tables(sql) {
-        true => ballpark_plan::plan(sql, &caller.visible(snapshot)),
-        false => ballpark_plan::plan_avoiding(avoided, sql, snapshot),
-    }
-}
-
-/// Looks at the raw text, since the two grammars that may parse it disagree on what is a comment or a string.
-fn may_name(sql: &str, name: &str) -> bool {
-    let in_word = |c: char| c.is_ascii_alphanumeric() || c == '_';
-    let ends_as = |word: &str, part: &str| {
-        // In `1from t` and `limit 1e5t` a name needs no space before it.
-        let begun = word.starts_with(|c: char| c.is_ascii_digit());
-        word.eq_ignore_ascii_case(part)
-            || begun && word.to_ascii_lowercase().ends_with(&part.to_ascii_lowercase())
-    };
-    // Whatever else a name holds might be written as an escape.
-    let mut parts = name.split(|c| !in_word(c)).filter(|part| !part.is_empty());
-    parts.all(|part| sql.split(|c| !in_word(c)).any(|word| ends_as(word, part)))
 }
 
 impl Coordinator {

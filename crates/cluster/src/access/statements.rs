@@ -34,17 +34,28 @@ pub fn plan(caller: &Caller, access: &Access, sql: &str) -> Result<Option<Statem
         _ => return Ok(None),
     };
     caller.require(Role::Admin, "change grants or settings")?;
-    change
-        .map(|change| Some(Statement::Access(change)))
-        .ok_or_else(|| Error::user("bad_sql", format!("the forms are: {FORMS}")))
+    let change = change.ok_or_else(|| Error::user("bad_sql", format!("the forms are: {FORMS}")))?;
+    match &change {
+        // ALL is everybody in ALTER USER. Here it would be a user of that name, and a REVOKE would close nothing.
+        AccessChange::Grant { grantees, .. }
+            if grantees.iter().any(|it| it == "all") && !sql.contains("\"all\"") =>
+        {
+            let advice = "write PUBLIC for everybody, and name those who have grants of their own";
+            Err(Error::user("bad_sql", format!("a grant is not to or from ALL; {advice}")))
+        }
+        AccessChange::Set { .. } if caller.require_not_shut_out(&access.after(&change)).is_err() => {
+            let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.name);
+            Err(Error::user(
+                "bad_request",
+                format!("that would shut you out, with no way to undo it; {advice}"),
+            ))
+        }
+        _ => Ok(Some(Statement::Access(change))),
+    }
 }
 
 pub fn lists_projections(sql: &str) -> bool {
     sql.len() < 100 && words(sql) == ["show", "projections"]
-}
-
-pub fn lists_tables(sql: &str) -> bool {
-    words(sql).first().is_some_and(|word| word == "show")
 }
 
 /// Unquoted words are in lower case.
@@ -119,6 +130,7 @@ fn read(setting: Setting, text: &str) -> Result<f64> {
 
 fn grants(caller: &Caller, access: &Access) -> Result<Statement> {
     let named = access.readers.iter().map(|(name, readers)| (name.as_str(), readers));
+    let named = named.filter(|(name, _)| caller.may_read(access, name));
     let shown = named.chain([("(any other)", &access.default_readers)]).map(|(relation, readers)| {
         let readers = readers.iter().filter(|reader| caller.role == Role::Admin || caller.is(reader));
         [relation.into(), readers.cloned().collect::<Vec<_>>().join(", ")]

@@ -3,22 +3,16 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
-use ballpark_catalog::{Access, Projection, Snapshot};
+use ballpark_catalog::{Projection, Snapshot};
 use ballpark_error::Result;
 use itertools::Itertools;
 
 use super::demand::Report;
 use super::refresh::pending_rows;
-use crate::Caller;
 
-/// Those whose sources the caller may all read.
-pub(crate) fn show(
-    snapshot: &Snapshot,
-    demand: &Report,
-    caller: &Caller,
-    access: &Access,
-) -> Result<RecordBatch> {
-    let is_seen = |it: &&Arc<Projection>| it.definition.sources().all(|table| caller.may_read(access, table));
+/// Those whose sources the snapshot's viewer may all read.
+pub(crate) fn show(snapshot: &Snapshot, demand: &Report) -> Result<RecordBatch> {
+    let is_seen = |it: &&Arc<Projection>| it.definition.sources().all(|table| snapshot.may_read(table));
     let seen = || snapshot.projections.values().filter(is_seen);
     let texts = |of: &dyn Fn(&Projection) -> String| -> ArrayRef {
         Arc::new(StringViewArray::from_iter_values(seen().map(|it| of(it))))

@@ -27,7 +27,7 @@ pub(super) struct Analysis {
 impl Analysis {
     pub fn exact_only(&mut self, plan: &ExactPlan) {
         self.details.push(format!("no estimates, because {}", plan.reason));
-        for (input, segments) in plan.inputs.iter().zip(&plan.segments) {
+        for (input, segments) in plan.inputs.iter().zip(&plan.segments).filter(|_| !plan.hides_rows()) {
             let rows: u64 = segments.iter().map(|stored| stored.info.rows).sum();
             self.details.push(format!("{}: {rows} rows in {} segments", input.alias, segments.len()));
         }

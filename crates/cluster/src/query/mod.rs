@@ -111,18 +111,19 @@ impl Queries {
 }
 
 impl Coordinator {
-    fn admit_query(&self, caller: &Caller, is_resumed: bool) -> Result<(Ticket, Admitted)> {
+    fn admit_query(&self, caller: &Caller, resumed: Option<&Bookmark>) -> Result<(Ticket, Admitted)> {
         let Queries { admission, registry, metrics, .. } = &self.queries;
         let most = caller
             .setting(&self.catalog.known().access, Setting::MaxQueries)
             .map_or(usize::MAX, |most| most as usize);
         let admit = || {
-            // A resumed query may come from a coordinator where its user had as many again.
-            let admitted =
-                registry.admit(&caller.name, most.saturating_mul(if is_resumed { 2 } else { 1 }))?;
+            let admitted = registry.admit(&caller.name, most, resumed.map(|it| it.query_id.as_str()))?;
             // An overload is not the doing of a user who is waiting for nothing else.
-            let ticket =
-                if is_resumed || admitted.rivals == 0 { admission.readmit() } else { admission.admit()? };
+            let ticket = if resumed.is_some() || admitted.rivals == 0 {
+                admission.readmit()
+            } else {
+                admission.admit()?
+            };
             Ok((ticket, admitted))
         };
         admit().inspect_err(|_| metrics.refused())
@@ -130,8 +131,9 @@ impl Coordinator {
 
     /// Plans a statement without running it. It is admitted, and waits its turn, like any query.
     pub async fn plan(&self, sql: &str, caller: &Caller) -> Result<Statement> {
-        let (_ticket, admitted) = self.admit_query(caller, false)?;
-        let plan = self.planning(&QueryRequest::new(sql), self.newest_snapshot().await?, caller);
+        let (_ticket, admitted) = self.admit_query(caller, None)?;
+        let snapshot = self.newest_snapshot().await?;
+        let plan = self.planning(&QueryRequest::new(sql), caller.sight_of(&snapshot, &snapshot), caller);
         let share = Share::new(&caller.name, admitted.rivals);
         self.queries.planner.plan(Priority::urgent_for(Duration::ZERO).of(share), plan).await
     }
@@ -148,7 +150,7 @@ impl Coordinator {
         request.check()?;
         let open = |token: &String| Bookmark::open(token, &self.secret, &request.sql, caller);
         let resumed = request.resume.as_ref().map(open).transpose()?;
-        let (ticket, admitted) = self.admit_query(caller, resumed.is_some())?;
+        let (ticket, admitted) = self.admit_query(caller, resumed.as_ref())?;
         let _arriving = self.queries.planner.arrive();
 
         let (snapshot, bookmark) = match resumed {
@@ -161,6 +163,8 @@ impl Coordinator {
                 (snapshot, bookmark)
             }
         };
+        let latest = if request.resume.is_some() { self.catalog.known() } else { snapshot.clone() };
+        let snapshot = caller.sight_of(&snapshot, &latest);
         let urgent = Priority::urgent_for(bookmark.age()).of(Share::new(&caller.name, admitted.rivals));
         let timeout = caller
             .setting(&self.catalog.known().access, Setting::StatementTimeout)
@@ -217,7 +221,7 @@ impl Coordinator {
         async move { self.prepare(self.queries.planner.plan(urgent, plan).await?, &caller).await }
     }
 
-    /// The job that makes a plan, if the caller's grants of the moment allow it.
+    /// The job that makes a plan, on a snapshot as the caller sees it.
     fn planning(
         &self,
         request: &QueryRequest,
@@ -225,7 +229,6 @@ impl Coordinator {
         caller: &Caller,
     ) -> impl FnOnce() -> Result<Statement> + use<> {
         let (avoided, sql, caller) = (request.avoided(), request.sql.clone(), caller.clone());
-        let grants = self.catalog.known().access.clone();
         let demand = access::lists_projections(&sql).then(|| self.projections.demand.of_all());
         let snapshot = if request.uses(Technique::Projections) {
             snapshot
@@ -233,8 +236,8 @@ impl Coordinator {
             snapshot.without_projections().into()
         };
         move || match demand {
-            Some(demand) => projection::show(&snapshot, &demand, &caller, &grants).map(Statement::Listing),
-            None => access::plan(&caller, &grants, &avoided, &sql, &snapshot),
+            Some(demand) => projection::show(&snapshot, &demand).map(Statement::Listing),
+            None => access::plan(&caller, &avoided, &sql, &snapshot),
         }
     }
 

@@ -90,6 +90,7 @@ impl Publisher {
             notice: (!bookmark.route.is_empty()).then(|| REPLAYING.into()),
             error: None,
             rows_read: 0,
+            hidden_rows_read: 0,
             bytes_moved: 0,
         };
         let (updates, receiver) = broadcast::channel(BACKLOG + request.max_step.map_or(0, |_| MOST_STEPS));
@@ -162,6 +163,10 @@ impl Publisher {
     pub fn count(&mut self, rows: u64, bytes: u64) {
         self.next.rows_read += rows;
         self.next.bytes_moved += bytes;
+    }
+
+    pub fn count_hidden(&mut self, rows: u64) {
+        self.next.hidden_rows_read += rows;
     }
 
     /// More has been read, but there is no new answer.

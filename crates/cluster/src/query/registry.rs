@@ -48,9 +48,15 @@ pub(super) struct Admitted {
 }
 
 impl Registry {
-    /// The user may have `most` queries here at once.
-    pub fn admit(self: &Arc<Self>, user: &str, most: usize) -> Result<Admitted> {
+    /// The user may have `most` queries here at once. If that many are running and one is `resumed`, it gives up its place:
+    /// its client has lost it, perhaps before that could be noticed here.
+    pub fn admit(self: &Arc<Self>, user: &str, most: usize, resumed: Option<&str>) -> Result<Admitted> {
         let mut places = self.0.lock();
+        if let Some(query_id) =
+            resumed.filter(|_| places.by_user.get(user).is_some_and(|own| own.len() == most))
+        {
+            places.supersede(user, query_id);
+        }
         let own = places.by_user.get(user).into_iter().flatten();
         let is_waiting = |place: &&u64| places.taken[place].as_ref().is_none_or(|entry| !entry.is_usable());
         let (running, rivals) = (own.clone().count(), own.filter(is_waiting).count());
@@ -104,6 +110,19 @@ impl Registry {
 }
 
 impl Places {
+    fn supersede(&mut self, user: &str, query_id: &str) -> Option<()> {
+        let is_it = |place: &&u64| self.taken[place].as_ref().is_some_and(|entry| entry.query_id == query_id);
+        let place = *self.by_user.get(user)?.iter().find(is_it)?;
+        self.release(user, place).map(|entry| entry.cancellation.cancel())
+    }
+
+    fn release(&mut self, user: &str, place: u64) -> Option<Entry> {
+        if self.by_user.get_mut(user).is_some_and(|own| own.remove(&place) && own.is_empty()) {
+            self.by_user.remove(user);
+        }
+        self.taken.remove(&place)?
+    }
+
     fn named(&self, query_id: &str, caller: &Caller) -> impl Iterator<Item = &Entry> {
         let entries = self.taken.values().flatten();
         entries.filter(move |entry| entry.query_id == query_id && caller.oversees(&entry.owner))
@@ -148,11 +167,7 @@ impl Admitted {
 
 impl Drop for Admitted {
     fn drop(&mut self) {
-        let mut places = self.registry.0.lock();
-        places.taken.remove(&self.place);
-        if places.by_user.get_mut(&self.user).is_some_and(|own| own.remove(&self.place) && own.is_empty()) {
-            places.by_user.remove(&self.user);
-        }
+        self.registry.0.lock().release(&self.user, self.place);
     }
 }
 
@@ -164,9 +179,9 @@ mod tests {
     fn a_full_coordinator_refuses_until_a_query_ends() {
         let registry = Arc::new(Registry::default());
         let mut admitted: Vec<_> =
-            (0..MAX_QUERIES).map(|_| registry.admit("ada", usize::MAX).unwrap()).collect();
-        assert!(registry.admit("ada", usize::MAX).is_err_and(|error| error.code == "overloaded"));
+            (0..MAX_QUERIES).map(|_| registry.admit("ada", usize::MAX, None).unwrap()).collect();
+        assert!(registry.admit("ada", usize::MAX, None).is_err_and(|error| error.code == "overloaded"));
         admitted.pop();
-        assert!(registry.admit("ada", usize::MAX).is_ok());
+        assert!(registry.admit("ada", usize::MAX, None).is_ok());
     }
 }

@@ -203,17 +203,26 @@ impl Run {
     /// Runs the exact-only path. A second pass reads the inputs again, and so leaves the fractions alone.
     pub async fn exactly(&mut self, plan: &ExactPlan, is_first_pass: bool) -> Result<RecordBatch> {
         self.publisher.note_exact_only();
+        let hides_rows = plan.hides_rows();
         let (progress, mut news) = watch::channel(exact::Progress::default());
         let mut running = std::pin::pin!(exact::run(&*self.coordinator, plan, &self.snapshot, &progress));
         loop {
             tokio::select! {
                 rows = &mut running => {
                     let read = plan.segments.iter().flatten().map(|stored| stored.info.rows).sum::<u64>();
+                    if hides_rows {
+                        self.publisher.count_hidden(read);
+                        return rows.map_err(without_values);
+                    }
                     self.publisher.count(read, 0);
                     return rows;
                 }
                 Ok(()) = news.changed() => {
-                    let exact::Progress { fractions, unreachable } = news.borrow_and_update().clone();
+                    let exact::Progress { mut fractions, unreachable } = news.borrow_and_update().clone();
+                    if hides_rows {
+                        // The digits of a fraction would give away the count of rows that it is of.
+                        fractions.iter_mut().for_each(|it| *it = (*it * 20.0).floor() / 20.0);
+                    }
                     if is_first_pass {
                         self.publisher.note_progress(fractions.iter().copied().reduce(f64::min));
                         self.publisher.progress(&fractions);
@@ -251,6 +260,16 @@ pub(super) async fn until(holds: impl Fn() -> bool) {
         let looks = EPOCH.elapsed().div_duration_f64(LOOK_EVERY).floor();
         tokio::time::sleep_until(*EPOCH + LOOK_EVERY.mul_f64(looks + 1.0)).await;
     }
+}
+
+/// A view's own expressions meet the rows and columns that it hides, and an error may quote them.
+fn without_values(error: Error) -> Error {
+    if error.is_transient() {
+        return error;
+    }
+    tracing::info!(%error, "the words of an error were kept from a view's reader");
+    let why = "since it could quote rows that are closed to you; an admin who runs the query is told more";
+    Error { message: format!("the query failed with {}, and no more is said, {why}", error.code), ..error }
 }
 
 fn outgrew_memory(error: &Error) -> bool {

@@ -156,6 +156,8 @@ pub struct Update {
     pub error: Option<Error>,
     /// Rows of the slices that count toward the answer, before filters.
     pub rows_read: u64,
+    /// In the place of those, if some are closed to the client. Only the history of queries is told.
+    pub hidden_rows_read: u64,
     /// Bytes of tasks, lookups and results that those slices cost the network.
     pub bytes_moved: u64,
 }

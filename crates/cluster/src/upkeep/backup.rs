@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ballpark_catalog::{AccessChange, BackedUpAccess, Change, Definition, PUBLIC, Table, is_staging};
+use ballpark_catalog::{
+    AccessChange, BackedUpAccess, Change, Definition, PUBLIC, Snapshot, Table, is_staging,
+};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use bytes::Bytes;
@@ -55,6 +57,23 @@ impl BackedUpTable {
     }
 }
 
+/// The views that come to name something closed which they do not lend. A restored view is an admin's, and would.
+fn unsound_views(snapshot: &Snapshot) -> BTreeSet<&String> {
+    let views = snapshot.views.iter().map(|(name, view)| (name, view, ballpark_plan::names_in(&view.sql)));
+    let (views, mut unsound) = (Vec::from_iter(views), BTreeSet::new());
+    let is_closed = |name: &String| {
+        (snapshot.tables.contains_key(name) || snapshot.views.contains_key(name))
+            && !snapshot.access.readers_of(name).contains(PUBLIC)
+    };
+    while let Some((name, ..)) = views.iter().find(|(name, view, names)| {
+        !unsound.contains(name)
+            && names.iter().any(|it| unsound.contains(it) || is_closed(it) && !view.lends(it, snapshot))
+    }) {
+        unsound.insert(*name);
+    }
+    unsound
+}
+
 impl Coordinator {
     pub async fn backup(&self) -> Result<Backup> {
         let snapshot = self.catalog.latest().await?;
@@ -66,7 +85,11 @@ impl Coordinator {
             .collect();
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
         let names = snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staging(name));
-        let readers = names.map(|name| (name.clone(), snapshot.access.readers_of(name).clone()));
+        let unsound = unsound_views(&snapshot);
+        let readers = names.map(|name| match unsound.contains(name) {
+            true => (name.clone(), BTreeSet::new()),
+            false => (name.clone(), snapshot.access.readers_of(name).clone()),
+        });
         let created = snapshot.projections.values().filter(|it| it.reason.is_none());
         Ok(Backup {
             projections: created
@@ -77,7 +100,7 @@ impl Coordinator {
             cluster,
             snapshot: snapshot.version,
             tables,
-            views: (*snapshot.views).clone(),
+            views: snapshot.views.iter().map(|(name, view)| (name.clone(), view.sql.clone())).collect(),
             access: snapshot.access.backed_up(),
         })
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType;
+use ballpark_plan::Barrier;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, FetchType, LogicalPlan};
@@ -99,6 +100,7 @@ impl Estimate {
         };
         match plan {
             LogicalPlan::SubqueryAlias(_) => inputs.remove(0),
+            _ if Barrier::of(plan).is_some() => inputs.remove(0).moved(),
             LogicalPlan::Projection(it) => inputs.remove(0).computing(&it.expr, it.input.schema()),
             LogicalPlan::Filter(it) => inputs.remove(0).filtered(&it.predicate, it.input.schema()),
             LogicalPlan::Aggregate(it) => inputs.remove(0).grouped(it),

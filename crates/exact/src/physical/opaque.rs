@@ -9,10 +9,15 @@
 use std::fmt;
 use std::sync::Arc;
 
+use async_trait::async_trait;
+use ballpark_plan::Barrier;
+use datafusion::catalog::Session;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result, Statistics};
 use datafusion::config::ConfigOptions;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
@@ -24,6 +29,7 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
+use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
 
 #[derive(Debug)]
 pub struct HideFacts;
@@ -61,6 +67,24 @@ fn misleads(step: &dyn ExecutionPlan) -> bool {
         step.downcast_ref::<SortMergeJoinExec>().map(|it| it.join_type()),
     ];
     joins.into_iter().flatten().any(JoinType::is_outer)
+}
+
+/// No sort and no projection moves below an opaque step, which is just what a view's [`Barrier`] asks.
+pub struct Barriers;
+
+#[async_trait]
+impl ExtensionPlanner for Barriers {
+    async fn plan_extension(
+        &self,
+        _: &dyn PhysicalPlanner,
+        node: &dyn UserDefinedLogicalNode,
+        _: &[&LogicalPlan],
+        inputs: &[Arc<dyn ExecutionPlan>],
+        _: &dyn Session,
+        _: &PhysicalPlanningContext,
+    ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
+        Ok(node.as_any().is::<Barrier>().then(|| OpaqueExec::over(inputs[0].clone())))
+    }
 }
 
 /// Its input, of whose columns nothing is known.

@@ -23,6 +23,7 @@ use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::{ExecutionPlan, Partitioning, displayable, execute_stream};
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
 use datafusion_distributed::{
     ChannelResolver, DesiredTaskCountEvent, DesiredTaskCountEventResponse, DistributedConfig, DistributedExt,
@@ -36,7 +37,7 @@ use super::codec::Codec;
 use super::fragment::{Fragment, FragmentExec};
 use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
-use super::opaque::HideFacts;
+use super::opaque::{Barriers, HideFacts};
 use super::sink::SinkExec;
 use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
 use crate::Sink;
@@ -202,7 +203,8 @@ impl Planner {
         let mut session =
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
         let logical = stoppable(plan.clone())?;
-        let mut physical = session.query_planner().create_physical_plan(&logical, &session).await?;
+        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Barriers)]);
+        let mut physical = planner.create_physical_plan(&logical, &session).await?;
         if let Some(order) = sink {
             physical = SinkExec::over(physical, order);
         }

@@ -26,11 +26,17 @@ pub fn table_name(name: &ObjectName) -> Result<String> {
     }
 }
 
+/// The table or view that a statement creates, changes or drops, if the snapshot's viewer may.
+pub fn target(name: &ObjectName, snapshot: &Snapshot) -> Result<String> {
+    let name = table_name(name)?;
+    snapshot.require_write(&name).map(|()| name)
+}
+
 pub fn normalize(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
 }
 
-pub fn create_table(create: &CreateTable) -> Result<Statement> {
+pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Statement> {
     let refuse = |what: &str| Err(Error::user("unsupported", what));
     if create.external || create.temporary || create.or_replace {
         return refuse("a table cannot be external or temporary, nor take the place of another");
@@ -53,7 +59,7 @@ pub fn create_table(create: &CreateTable) -> Result<Statement> {
     }
     let schema = ballpark_storage::stored_schema(&Schema::new(fields))?;
 
-    let (name, (shard_key, time_column)) = (table_name(&create.name)?, layout(create, &schema)?);
+    let (name, (shard_key, time_column)) = (target(&create.name, snapshot)?, layout(create, &schema)?);
     Ok(Statement::CreateTable { name, schema, shard_key, time_column, if_not_exists: create.if_not_exists })
 }
 
@@ -91,7 +97,7 @@ fn column_named(value: &ast::Expr, schema: &Schema) -> Result<usize> {
 }
 
 pub fn show_tables(snapshot: &Snapshot) -> Result<Statement> {
-    let tables = || snapshot.tables.values();
+    let tables = || snapshot.tables.values().filter(|table| snapshot.may_read(&table.name));
     let column = |of: fn(&Table) -> Option<usize>| {
         texts(tables().map(|table| of(table).map(|at| table.schema.field(at).name().clone())))
     };
@@ -110,7 +116,8 @@ pub fn show_tables(snapshot: &Snapshot) -> Result<Statement> {
 }
 
 pub fn show_views(snapshot: &Snapshot) -> Result<Statement> {
-    let (names, queries) = (snapshot.views.keys().cloned(), snapshot.views.values().cloned());
+    let views = || snapshot.views.iter().filter(|(name, _)| snapshot.may_read(name));
+    let (names, queries) = (views().map(|(name, _)| name.clone()), views().map(|(_, view)| view.sql.clone()));
     listing(vec![("name", texts(names.map(Some))), ("sql", texts(queries.map(Some)))])
 }
 

@@ -118,8 +118,9 @@ impl ContextProvider for Names<'_> {
                 Error::user("unknown_table", format!("there is no table {name}; try SHOW TABLES")).into()
             );
         };
-        if let Some(sql) = snapshot.views.get(name.table()) {
-            return self.views.expand(name.table(), sql, snapshot);
+        self.views.require_read(name.table(), snapshot)?;
+        if let Some(view) = snapshot.views.get(name.table()) {
+            return self.views.expand(name.table(), view, snapshot);
         }
         Ok(Arc::new(Reference { input: 0, table: snapshot.table(name.table())?.clone() }))
     }

@@ -3,6 +3,7 @@
 //! Statements are let in by name, never kept out by name, and DataFusion is given no table functions, file
 //! formats or catalog. So no SQL can reach a server's files, whatever a later DataFusion learns to do.
 
+pub(crate) mod barrier;
 mod bulk;
 mod clauses;
 mod correlated;
@@ -31,29 +32,16 @@ use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{self, ObjectType};
 
 use crate::{ExactPlan, Source, Statement};
+pub use barrier::Barrier;
 pub use definitions::type_name;
 pub use projection::{spelled, wishes};
 pub(crate) use query::{Reference, Typed};
+pub use views::names_in;
 pub use write::{condition, quoted, stored_type_named};
 
 /// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.
 pub fn check_limits(sql: &str) -> Result<()> {
     parse::parse(sql).map(drop)
-}
-
-/// The tables and views that a statement is written with, by the last part of their names, and its WITH tables
-/// too. `None` unless it is one of the statements that only read.
-pub fn relations_read(sql: &str) -> Result<Option<Vec<String>>> {
-    let mut statement = parse::parse(sql)?;
-    while let ast::Statement::Explain { statement: inner, .. } = statement {
-        statement = *inner;
-    }
-    let mut names = Vec::new();
-    let _ = ast::visit_relations(&statement, |name| {
-        names.extend(name.0.last().and_then(|part| Some(part.as_ident()?.value.clone())));
-        std::ops::ControlFlow::<()>::Continue(())
-    });
-    Ok(matches!(statement, ast::Statement::Query(_) | ast::Statement::ExplainTable { .. }).then_some(names))
 }
 
 pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Statement> {
@@ -109,18 +97,19 @@ fn plan_statement(
             }
         }
         ref changing if write::is_one(changing) => Ok(Statement::Write(write::plan(sql, snapshot)?.into())),
-        ast::Statement::CreateTable(create) => definitions::create_table(&create),
+        ast::Statement::CreateTable(create) => definitions::create_table(&create, snapshot),
         ast::Statement::Drop { object_type: ObjectType::Table, if_exists, names, .. } if names.len() == 1 => {
-            Ok(Statement::DropTable { name: definitions::table_name(&names[0])?, if_exists })
+            Ok(Statement::DropTable { name: definitions::target(&names[0], snapshot)?, if_exists })
         }
         ast::Statement::ShowTables { .. } => definitions::show_tables(snapshot),
         ast::Statement::ShowViews { .. } => definitions::show_views(snapshot),
         ast::Statement::ExplainTable { table_name, .. } => {
             let name = definitions::table_name(&table_name)?;
-            let Some(view) = snapshot.views.get(&name) else {
+            snapshot.require_read(&name)?;
+            if !snapshot.views.contains_key(&name) {
                 return definitions::describe(snapshot.table(&name)?);
-            };
-            let schema = plan_exactly(view, snapshot, "")?.schema;
+            }
+            let schema = plan_exactly(&format!("SELECT * FROM {}", quoted(&name)), snapshot, "")?.schema;
             definitions::describe(&Table::new(
                 0,
                 Definition { name, schema, shard_key: None, time_column: None },

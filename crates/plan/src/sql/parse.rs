@@ -28,7 +28,31 @@ const MOST_SELECTS: usize = 100;
 const MOST_TUPLE_FIELDS: usize = 4096;
 
 pub fn parse(sql: &str) -> Result<ast::Statement> {
-    let mut statement = as_written(sql)?;
+    prepared(as_written(sql)?)
+}
+
+/// `outer` is a SELECT from one subquery, whose place `inner` takes. Were they joined as text and parsed again, the
+/// other grammar might read the whole, and end a string elsewhere.
+pub fn around(outer: &str, inner: Box<Query>) -> Result<ast::Statement> {
+    let mut outer = query_as_written(outer)?;
+    if let SetExpr::Select(select) = &mut *outer.body
+        && let [ast::TableWithJoins { relation, .. }] = &mut select.from[..]
+        && let ast::TableFactor::Derived { subquery, .. } = relation
+    {
+        *subquery = inner;
+        return prepared(ast::Statement::Query(outer));
+    }
+    Err(Error::bug("a query has no place for a subquery"))
+}
+
+pub fn query_as_written(sql: &str) -> Result<Box<Query>> {
+    match as_written(sql)? {
+        ast::Statement::Query(query) => Ok(query),
+        _ => Err(Error::user("bad_sql", "this must be a SELECT")),
+    }
+}
+
+pub fn prepared(mut statement: ast::Statement) -> Result<ast::Statement> {
     match statement.visit(&mut Prepare::default()) {
         ControlFlow::Continue(()) => Ok(statement),
         ControlFlow::Break(error) => Err(error),
@@ -39,7 +63,11 @@ pub fn parse(sql: &str) -> Result<ast::Statement> {
 pub fn as_written(sql: &str) -> Result<ast::Statement> {
     // DuckDB's grammar adds what its numbers make necessary, such as `//` to divide integers.
     let mut statements = parse_as(&PostgreSqlDialect {}, sql)
-        .or_else(|error| parse_as(&DuckDbDialect {}, sql).map_err(|_| error))
+        .or_else(|error| match error {
+            // What a text means must not depend on how deep it is.
+            ParserError::RecursionLimitExceeded => Err(error),
+            _ => parse_as(&DuckDbDialect {}, sql).map_err(|_| error),
+        })
         .map_err(|error| errors::of_parser(&error, sql))?;
     let (Some(statement), None) = (statements.pop(), statements.pop()) else {
         return Err(Error::user("bad_sql", "send exactly one statement"));

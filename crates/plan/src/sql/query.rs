@@ -20,7 +20,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
-use super::{bulk, correlated, duplicates, errors, grouping, order, unknowns};
+use super::{barrier, bulk, correlated, duplicates, errors, grouping, order, unknowns};
 use crate::{ExactPlan, Input, OnlinePlan, Source, Statement, dialect, nested, online};
 
 /// One use of a table in a query.
@@ -69,6 +69,9 @@ impl<'a> Typed<'a> {
     }
 
     pub fn plan(&self, avoided: &[Source]) -> Result<Statement> {
+        if barrier::is_in(&self.logical) {
+            return self.exact(barrier::REASON).map(Statement::Exact);
+        }
         match self.online(avoided)? {
             Ok(plan) => Ok(Statement::Online(plan)),
             Err(obstacle) => nested::plan(self, avoided, obstacle),
@@ -139,8 +142,7 @@ impl<'a> Typed<'a> {
         let context = OptimizerContext::new_with_config_options(LIBRARY.options.clone())
             .with_max_passes(passes)
             .with_query_execution_start_time(self.began);
-        rules
-            .optimize(self.logical.clone(), &context, |_, _| ())
+        barrier::apart(self.logical.clone(), &|part| rules.optimize(part, &context, |_, _| ()))
             .map_err(|error| errors::of_planner(error, self.sql))
     }
 }
@@ -197,7 +199,9 @@ fn number_inputs(plan: LogicalPlan) -> Planned<(LogicalPlan, Vec<Input>)> {
         }
         Ok(Transformed::no(node))
     });
-    Ok((plan.data()?, inputs))
+    let plan = plan.data()?;
+    barrier::rename_inputs(&plan, &mut inputs)?;
+    Ok((plan, inputs))
 }
 
 fn result_schema(plan: &LogicalPlan) -> SchemaRef {

@@ -57,7 +57,9 @@ pub async fn export(
             return reply(gateway.audit(&caller, "export", &table).of(rows).await?);
         }
         Export::Sql(sql) if changes_tables(&sql) => {
-            return Err(Error::user("bad_sql", "export a SELECT").into());
+            let refusal = Error::user("bad_sql", "export a SELECT");
+            gateway.audit(&caller, "export", &sql).refused(&refusal);
+            return Err(refusal.into());
         }
         Export::Sql(sql) => sql,
     };
@@ -72,6 +74,7 @@ async fn rows_of(
     caller: &Caller,
 ) -> Result<(SchemaRef, Batches)> {
     let (snapshot, coordinator) = (coordinator.catalog.latest().await?, coordinator.clone());
+    caller.require_not_shut_out(&snapshot.access)?;
     caller.require_read(&snapshot.access, table)?;
     let (table, version) = (snapshot.table(table)?.clone(), snapshot.version);
     let schema = table.schema.clone();

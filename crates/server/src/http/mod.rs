@@ -92,11 +92,11 @@ struct QueryBody {
 
 async fn query(
     State(gateway): State<Arc<Gateway>>,
-    Authenticated(caller): Authenticated,
     Extension(earshot): Extension<Earshot>,
     asked: HeaderMap,
     body: Body,
 ) -> Result<Response, Refusal> {
+    let caller = gateway.authenticate(bearer(&asked))?;
     let body = timeout(STALL, axum::body::to_bytes(body, 2 * MAX_SQL_BYTES)).await;
     let Ok(Ok(body)) = body else {
         return Err(Error::user("too_large", "the request's body is too long, or did not arrive").into());
@@ -104,7 +104,8 @@ async fn query(
     let QueryBody { mut request, parameters } = serde_json::from_slice(&body)
         .map_err(|error| Error::user("bad_request", format!("the body is not a query in JSON: {error}")))?;
     if let Some(values) = parameters {
-        request.sql = parameters::bind(&request.sql, &values)?;
+        request.sql = parameters::bind(&request.sql, &values)
+            .inspect_err(|error| gateway.audit(&caller, "query", &request.sql).refused(error))?;
     }
     let updates = gateway.query(QueryRequest { may_leave: true, ..request }, &caller, earshot).await?;
     let (media_type, body) = match asked.get(header::ACCEPT).is_some_and(|kind| kind == arrow::MEDIA_TYPE) {
@@ -203,7 +204,9 @@ async fn segment_file(
     Authenticated(caller): Authenticated,
     Path((snapshot, segment)): Path<(u64, String)>,
 ) -> Result<Bytes, Refusal> {
-    caller.require(Role::Admin, "back up")?;
+    caller
+        .require(Role::Admin, "back up")
+        .inspect_err(|error| gateway.audit(&caller, "backup", &segment).refused(error))?;
     Ok(gateway.coordinator.segment_file(snapshot, segment.parse()?).await?)
 }
 
@@ -242,13 +245,16 @@ async fn ready(State(gateway): State<Arc<Gateway>>) -> (StatusCode, &'static str
     }
 }
 
+/// Somebody with a valid token, who has not been shut out.
 struct Authenticated(Caller);
 
 impl FromRequestParts<Arc<Gateway>> for Authenticated {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Refusal> {
-        Ok(Self(gateway.authenticate(bearer(&parts.headers))?))
+        let caller = gateway.authenticate(bearer(&parts.headers))?;
+        gateway.require_not_shut_out(&caller, &format!("{} {}", parts.method, parts.uri.path()))?;
+        Ok(Self(caller))
     }
 }
 

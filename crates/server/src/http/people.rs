@@ -9,6 +9,7 @@ use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use ballpark_catalog::SavedQuery;
+use ballpark_cluster::{Caller, Role};
 use ballpark_error::Error;
 use reqwest::Url;
 use serde::Deserialize;
@@ -19,6 +20,7 @@ use crate::gateway::Gateway;
 use crate::oidc::{Oidc, SIGN_IN_WITHIN};
 
 const COOKIE: &str = "ballpark_sign_in";
+const MOST_ERROR_BYTES: usize = 200;
 
 type Shared = State<Arc<Gateway>>;
 
@@ -74,20 +76,28 @@ async fn finish(
     let cookies = headers.get_all(header::COOKIE).iter().filter_map(|cookies| cookies.to_str().ok());
     let cookie =
         cookies.flat_map(|it| it.split(';')).find_map(|it| it.trim().strip_prefix(COOKIE)?.strip_prefix('='));
-    let outcome = match back.error {
-        Some(error) => Err(Error::user("unauthenticated", format!("the provider refused: {error}"))),
-        None => provider(&gateway)?.finish(cookie.unwrap_or_default(), &back.state, &back.code).await,
-    };
-    let mut fragment = url::form_urlencoded::Serializer::new(String::new());
-    match outcome {
-        Ok((caller, session)) => {
-            let terms = format!("as {:?}, in {:?}", caller.role, caller.groups);
-            gateway.audit(&caller, "sign-in", &terms).entry.outcome = "done".into();
-            fragment.append_pair("token", &session)
+    let provider = provider(&gateway)?;
+    let claims = match back.error {
+        Some(error) => {
+            let error = &error[..error.floor_char_boundary(MOST_ERROR_BYTES)];
+            Err(Error::user("unauthenticated", format!("the provider refused: {error}")))
         }
+        None => provider.finish(cookie.unwrap_or_default(), &back.state, &back.code).await,
+    };
+    // Whoever the provider has not vouched for is only counted: anybody could fill the log or the history that way.
+    let session = claims.and_then(|claims| {
+        let mut audit = gateway.audit(&Caller::new(&provider.name_in(&claims), Role::Reader), "sign-in", "");
+        let admitted = provider.admit(&claims, &gateway.coordinator.catalog.known().access);
+        let (caller, session) = admitted.inspect_err(|error| audit.refused(error))?;
+        audit.entry.statement = format!("as {:?}, in {:?}", caller.role, caller.groups);
+        audit.entry.outcome = "done".into();
+        Ok(session)
+    });
+    let mut fragment = url::form_urlencoded::Serializer::new(String::new());
+    match session {
+        Ok(session) => fragment.append_pair("token", &session),
         Err(error) => {
             gateway.metrics.refused(&error);
-            tracing::info!(%error, "a sign-in was refused");
             fragment.append_pair("refusal", &error.message)
         }
     };

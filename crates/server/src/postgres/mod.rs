@@ -33,7 +33,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::door::{self, Visitor};
+use crate::door::Visitor;
 use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::listen::GREETING;
@@ -133,7 +133,7 @@ impl Conversation {
                 self.ready().await?;
             }
         }
-        self.wire.send(wire::error("FATAL", &door::stopping())).await?;
+        self.wire.send(wire::error("FATAL", &visitor.farewell())).await?;
         self.wire.flush().await
     }
 
@@ -267,7 +267,7 @@ impl Conversation {
             return Ok(Out::EmptyQueryResponse(EmptyQueryResponse::new()));
         }
         let mut reply = match portal.reply.take() {
-            Some(reply) => reply,
+            Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
             None => self.run(&sql).await?,
         };
         let mut outcome = Out::CommandComplete(CommandComplete::new(reply.tag.clone()));
@@ -312,7 +312,7 @@ impl Conversation {
                 let portal = find(&mut self.portals, &name)?;
                 let (sql, begun) = (portal.sql.clone(), portal.reply.take());
                 let mut reply = match begun {
-                    Some(reply) => reply,
+                    Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
                     None => self.run_in_session(&sql).await?,
                 };
                 let rows =

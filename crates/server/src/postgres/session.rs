@@ -147,6 +147,11 @@ impl Session {
             .try_fold(self.gateway.precision(caller), |precision, (name, value)| precision.with(name, value))
     }
 
+    /// Before rows are sent that an earlier statement made.
+    pub fn require_still_welcome(&self) -> Result<()> {
+        self.gateway.require_not_shut_out(&self.gateway.authenticate(&self.token)?, "FETCH")
+    }
+
     /// The columns that running the statement would give, if it gives rows.
     pub async fn describe(&self, sql: &str) -> Result<Option<SchemaRef>> {
         let caller = self.gateway.authenticate(&self.token)?;
@@ -194,7 +199,11 @@ impl Session {
                 let reply = Box::pin(self.run(query)).await?;
                 Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }
             }
-            Command::Catalog => Reply::rows(self.ask_catalog(sql, &caller).await?),
+            Command::Catalog => {
+                let mut audit = self.gateway.audit(&caller, "query", sql);
+                audit.entry.client = self.earshot.address();
+                Reply::rows(audit.of(self.ask_catalog(sql, &caller)).await?)
+            }
             Command::Planned
                 if self.in_transaction && ["INSERT", "UPDATE", "DELETE"].contains(&&*text::verb(sql)) =>
             {

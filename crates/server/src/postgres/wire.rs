@@ -10,7 +10,7 @@ use pgwire::api::auth::{DefaultServerParameterProvider, finish_authentication, p
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError};
 use pgwire::messages::cancel::CancelRequest;
-use pgwire::messages::startup::{Authentication, ParameterStatus};
+use pgwire::messages::startup::{Authentication, ParameterStatus, PasswordMessageFamily};
 use pgwire::messages::{PgWireBackendMessage as Out, PgWireFrontendMessage as In};
 use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec, negotiate_tls};
 use tokio::net::TcpStream;
@@ -21,12 +21,12 @@ use super::Postgres;
 use super::session::{Settings, startup_settings};
 use crate::door::Visitor;
 use crate::earshot::HEARTBEAT;
-use crate::gateway::MAX_SQL_BYTES;
+use crate::gateway::{MAX_SQL_BYTES, MAX_TOKEN_BYTES};
 
 /// Clients choose their catalog queries by this, so it names the version whose catalog is imitated.
 pub const SERVER_VERSION: &str = "15.0";
 const READ_AHEAD: usize = 32;
-const MAX_PASSWORD_BYTES: usize = 4096;
+const MAX_PASSWORD_BYTES: usize = MAX_TOKEN_BYTES + 1024;
 
 pub struct Wire {
     framed: Framed<MaybeTls, Bounded>,
@@ -74,7 +74,9 @@ pub async fn greet(
     let mut client = client.map_codec(|codec| Bounded(codec, MAX_PASSWORD_BYTES));
     let Some(In::PasswordMessageFamily(password)) = client.next().await.transpose()? else { return Ok(None) };
     let token = password.into_password()?.password;
-    let options = match server.gateway.authenticate(&token).and_then(|_| visitor.welcome()).and(options) {
+    let welcome =
+        server.gateway.authenticate(&token).and_then(|caller| visitor.welcome(&caller.name, &token));
+    let options = match welcome.and(options) {
         Ok(options) => options,
         Err(refusal) => return client.send(error("FATAL", &refusal)).await.map(|()| None),
     };
@@ -140,11 +142,22 @@ impl Decoder for Bounded {
 
     fn decode(&mut self, received: &mut BytesMut) -> Result<Option<In>, PgWireError> {
         let Self(codec, limit) = self;
-        match codec.decode(received)? {
+        let message = match received.first() {
+            Some(b'p') => password(received),
+            _ => codec.decode(received)?,
+        };
+        match message {
             None if received.len() > *limit => Err(PgWireError::MessageTooLarge(*limit, received.len())),
             message => Ok(message),
         }
     }
+}
+
+/// pgwire takes none of over 10,000 bytes, and a session can be longer.
+fn password(received: &mut BytesMut) -> Option<In> {
+    let length = u32::from_be_bytes(received.get(1..5)?.try_into().ok()?).max(4) as usize;
+    let mut message = (received.len() > length).then(|| received.split_to(1 + length))?;
+    Some(In::PasswordMessageFamily(PasswordMessageFamily::Raw(message.split_off(5))))
 }
 
 impl Encoder<Out> for Bounded {

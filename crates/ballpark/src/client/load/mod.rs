@@ -17,6 +17,7 @@ pub use self::sync::{SyncOptions, sync};
 use super::connection::Client;
 use super::digits::thousands;
 use super::upload::Loaded;
+use crate::client::printable_lines;
 
 /// Where the rows are, and where they go.
 #[derive(Clone, Default, clap::Args)]
@@ -65,7 +66,7 @@ impl Options {
 }
 
 pub async fn run(client: &Client, options: Options) -> Result<()> {
-    load(client, options, |line| println!("{line}")).await
+    load(client, options, |line| println!("{}", printable_lines(line))).await
 }
 
 /// `say` is given what the user should be told, a line at a time.

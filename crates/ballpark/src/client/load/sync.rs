@@ -11,6 +11,7 @@ use ballpark_lake::File;
 
 use super::{Job, Target};
 use crate::client::connection::Client;
+use crate::client::printable_lines;
 
 /// How a load ends when another command got there first.
 const OVERTAKEN: [&str; 3] = ["repeated_file", "table_changed", "source_changed"];
@@ -39,7 +40,7 @@ pub async fn sync(client: &Client, options: SyncOptions) -> Result<()> {
     loop {
         match catch_up(client, &options).await {
             Err(error) if error.is_transient() || OVERTAKEN.contains(&error.code.as_str()) => {
-                eprintln!("warning: {error}; this will be tried again");
+                eprintln!("warning: {}; this will be tried again", printable_lines(&error));
             }
             outcome => drop(outcome?),
         }
@@ -84,15 +85,15 @@ async fn catch_up(
                     format!("{situation}, so nothing was loaded; {advice}"),
                 ));
             }
-            println!("{situation}, so all its rows are being replaced.");
+            println!("{}, so all its rows are being replaced.", printable_lines(&situation));
         }
     }
     if files.is_empty() && stale.is_none() {
         return Ok(false);
     }
-    listing.notes.iter().for_each(|note| println!("{note}"));
+    listing.notes.iter().for_each(|note| println!("{}", printable_lines(note)));
     let replacing = stale.map(|_| Replacing::All);
-    let say = |line: &str| println!("{line}");
+    let say = |line: &str| println!("{}", printable_lines(line));
     Job { client, target, listing, files, load_id: None, replacing, new_files_only: true, say }
         .run()
         .await

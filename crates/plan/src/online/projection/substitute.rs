@@ -35,10 +35,14 @@ pub fn alternatives(
     snapshot: &Snapshot,
 ) -> Vec<Vec<Substitution>> {
     let (needs, mut ways) = (Needs::of(block, above, scope), vec![Vec::<Substitution>::new()]);
+    // Which rows have a partner in a closed table would show in a projection's sizes.
+    let is_usable = |it: &&Arc<Projection>| {
+        it.is_current() && it.definition.sources().all(|table| snapshot.may_read(table))
+    };
     let roots =
         blocks(block).into_iter().flat_map(|block| block.tables.iter().map(move |&root| (block, root)));
     for (block, root) in roots.sorted_by_key(|&(_, root)| std::cmp::Reverse(scope.facts(root).table.rows())) {
-        for projection in snapshot.projections.values().filter(|projection| projection.is_current()) {
+        for projection in snapshot.projections.values().filter(is_usable) {
             let fitting = Fitting { projection, block, needs: &needs };
             let Some(joins) = fitting.joins_from(0, root, None, 1 << root) else { continue };
             let new = Substitution { projection: projection.clone(), root, joins };

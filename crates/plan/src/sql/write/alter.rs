@@ -14,7 +14,7 @@ use itertools::Itertools;
 use super::formulas::{expressions, stored_type_named};
 use super::rows::{unchanged, writable};
 use super::{quoted, require_same, unsupported};
-use crate::sql::definitions::{normalize, table_name};
+use crate::sql::definitions::{normalize, target};
 use crate::sql::shorthand::text_of;
 use crate::{CorrectionPlan, Rewrite, Write};
 
@@ -58,7 +58,7 @@ pub fn plan(alter: &AlterTable, snapshot: &Snapshot) -> Result<Write> {
                 columns[at].0.set_name(normalize(new_column_name));
             }
             AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(name) } => {
-                becomes.name = table_name(name)?;
+                becomes.name = target(name, snapshot)?;
             }
             _ => return Err(unsupported(FORM)),
         }

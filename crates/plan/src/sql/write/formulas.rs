@@ -12,6 +12,7 @@ use itertools::Itertools;
 
 use super::typed;
 use crate::dialect::mend_floats;
+use crate::sql::parse;
 use crate::{Scalar, Statement};
 
 /// A condition on rows with these columns. It is never NULL.
@@ -47,7 +48,7 @@ pub(super) fn expressions(texts: &[String], from: &str, snapshot: &Snapshot) -> 
             format!("this may use only one row's columns, and no subquery or aggregate; {advice}"),
         )
     };
-    let LogicalPlan::Projection(projection) = typed(&sql, snapshot)?.simplified()? else {
+    let LogicalPlan::Projection(projection) = typed(parse::parse(&sql)?, snapshot)?.simplified()? else {
         return Err(refusal());
     };
     let scan = match projection.input.as_ref() {

@@ -7,15 +7,15 @@ mod alter;
 mod formulas;
 mod rows;
 
-use ballpark_catalog::{Change, Definition, Snapshot};
+use ballpark_catalog::{Change, Definition, Snapshot, View};
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{self, CreateTable, CreateView, ObjectType};
 use itertools::Itertools;
 
 pub use self::formulas::{condition, stored_type_named};
-use super::definitions::{self, table_name};
-use super::parse;
+use super::definitions::{self, target};
 use super::query::Typed;
+use super::{parse, views};
 use crate::{ExactPlan, Write};
 
 pub fn is_one(statement: &ast::Statement) -> bool {
@@ -41,11 +41,12 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
         ast::Statement::CreateTable(create) => create_table_as(create, snapshot)?,
         ast::Statement::CreateView(create) => create_view(create, snapshot)?,
         ast::Statement::Drop { object_type: ObjectType::View, if_exists, names, .. } if names.len() == 1 => {
-            match table_name(&names[0])? {
+            match target(&names[0], snapshot)? {
                 name if *if_exists && !snapshot.views.contains_key(&name) => {
                     Write::Nothing { outcome: format!("there is no {name}") }
                 }
                 name => {
+                    views::require_changeable(&name, snapshot)?;
                     Write::Define { outcome: format!("dropped {name}"), change: Change::DropView { name } }
                 }
             }
@@ -55,7 +56,7 @@ pub fn plan(sql: &str, snapshot: &Snapshot) -> Result<Write> {
 }
 
 fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
-    let name = table_name(&create.name)?;
+    let name = target(&create.name, snapshot)?;
     let is_plain = !(create.external || create.temporary || create.or_replace) && create.columns.is_empty();
     let Some(query) = create.query.as_ref().filter(|_| is_plain && create.constraints.is_empty()) else {
         return Err(unsupported("CREATE TABLE [IF NOT EXISTS] name [WITH (options)] AS SELECT ..."));
@@ -67,7 +68,7 @@ fn create_table_as(create: &CreateTable, snapshot: &Snapshot) -> Result<Write> {
             Err(error)
         };
     }
-    let rows = exactly(&query.to_string(), snapshot)?;
+    let rows = exactly(parse::prepared(ast::Statement::Query(query.clone()))?, snapshot)?;
     let schema = ballpark_storage::stored_schema(&rows.schema)?;
     let (shard_key, time_column) = definitions::layout(create, &schema)?;
     Ok(Write::Append { table: Definition { name, schema, shard_key, time_column }, rows, creates: true })
@@ -82,30 +83,33 @@ fn create_view(create: &CreateView, snapshot: &Snapshot) -> Result<Write> {
     let understood = format!("CREATE {replace}VIEW {unless}{name}{columns} AS {query}");
     require_same(create, &understood, "CREATE [OR REPLACE] VIEW name [(columns)] AS SELECT ...")?;
 
-    let name = table_name(name)?;
+    let name = target(name, snapshot)?;
     if *if_not_exists && snapshot.views.contains_key(&name) {
         return Ok(Write::Nothing { outcome: format!("{name} exists") });
     }
+    views::require_changeable(&name, snapshot)?;
     let sql =
         if columns.is_empty() { query.to_string() } else { format!("SELECT * FROM ({query}) AS v{columns}") };
-    // Tried with the view in place, so that one which names itself is found out now.
+    let view = View::new(sql.clone(), views::names_in(&sql), snapshot);
+    // Tried with the view in place, so that one which names itself is found out now. It is the very text that will be
+    // stored, so what it reads is checked against its author's grants.
     let mut with_it = snapshot.clone();
-    std::sync::Arc::make_mut(&mut with_it.views).insert(name.clone(), sql.clone());
-    exactly(&sql, &with_it)?;
+    std::sync::Arc::make_mut(&mut with_it.views).insert(name.clone(), view.clone());
+    exactly(parse::parse(&sql)?, &with_it)?;
     let outcome = format!("created {name}");
-    Ok(Write::Define { change: Change::CreateView { name, sql, or_replace: *or_replace }, outcome })
+    Ok(Write::Define { change: Change::CreateView { name, view, or_replace: *or_replace }, outcome })
 }
 
 /// The user did not write this SQL, so an error does not point into it.
-fn typed<'a>(sql: &str, snapshot: &'a Snapshot) -> Result<Typed<'a>> {
-    match parse::parse(sql)? {
+fn typed(statement: ast::Statement, snapshot: &Snapshot) -> Result<Typed<'_>> {
+    match statement {
         ast::Statement::Query(query) => Typed::new(query, "", snapshot),
         _ => Err(Error::user("bad_sql", "this must be a SELECT")),
     }
 }
 
-fn exactly(sql: &str, snapshot: &Snapshot) -> Result<ExactPlan> {
-    typed(sql, snapshot)?.exact("its rows are to be stored")
+fn exactly(statement: ast::Statement, snapshot: &Snapshot) -> Result<ExactPlan> {
+    typed(statement, snapshot)?.exact("its rows are to be stored")
 }
 
 /// A name as SQL writes it.

@@ -20,7 +20,8 @@ use itertools::Itertools;
 use super::formulas::{bind, bind_condition, expressions};
 use super::{exactly, quoted, require_same, typed, unsupported};
 use crate::online::segments_of;
-use crate::sql::definitions::{table_name, type_name};
+use crate::sql::definitions::{target, type_name};
+use crate::sql::parse;
 use crate::{CorrectionPlan, Rewrite, Scalar, Write};
 
 pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Write> {
@@ -77,9 +78,10 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
         format!("{} AS {}", cast_for(&value, field), quoted(field.name()))
     });
     let names = given.iter().map(|at| format!("given_{at}")).join(", ");
-    let sql = format!("SELECT {} FROM ({source}) AS given ({names})", items.format(", "));
-    let rows = exactly(&sql, snapshot).map_err(|error| {
-        match typed(&source.to_string(), snapshot).map(|rows| rows.logical.schema().fields().len()) {
+    let sql = format!("SELECT {} FROM (SELECT 1) AS given ({names})", items.format(", "));
+    let rows = exactly(parse::around(&sql, source.clone())?, snapshot).map_err(|error| {
+        let alone = parse::prepared(ast::Statement::Query(source.clone())).and_then(|it| typed(it, snapshot));
+        match alone.map(|rows| rows.logical.schema().fields().len()) {
             Ok(width) if width != given.len() => {
                 let advice = format!("name the columns, as in INSERT INTO {name} (a, b)");
                 Error::user(
@@ -203,7 +205,7 @@ fn table_of<'a>(from: &TableWithJoins, snapshot: &'a Snapshot) -> Result<&'a Arc
 }
 
 pub fn writable<'a>(name: &ObjectName, snapshot: &'a Snapshot) -> Result<&'a Arc<Table>> {
-    match table_name(name)? {
+    match target(name, snapshot)? {
         view if snapshot.views.contains_key(&view) => {
             Err(Error::user("unsupported", format!("{view} is a view; change the tables that it reads")))
         }

@@ -74,12 +74,16 @@ async fn load(
     options: Given,
     body: Body,
 ) -> Result<Json<Loaded>, Refusal> {
-    caller.require(Role::Loader, "load")?;
-    let (request, mut reader) = (request(table, options)?, ipc::Reader::new(body));
-    let schema = reader.schema().await?;
-    let files = schema.metadata().get(FILES_KEY).map(|files| from_json(files.as_bytes())).transpose()?;
-    let schema = Arc::new(arrow::datatypes::Schema::new(schema.fields().clone()));
-    let request = LoadRequest { schema: schema.clone(), files: files.unwrap_or_default(), ..request };
+    let mut reader = ipc::Reader::new(body);
+    let reading = async {
+        caller.require(Role::Loader, "load")?;
+        let (request, schema) = (request(table.clone(), options)?, reader.schema().await?);
+        let files = schema.metadata().get(FILES_KEY).map(|files| from_json(files.as_bytes())).transpose()?;
+        let schema = Arc::new(arrow::datatypes::Schema::new(schema.fields().clone()));
+        Ok(LoadRequest { schema, files: files.unwrap_or_default(), ..request })
+    };
+    let request = reading.await.inspect_err(|error| gateway.audit(&caller, "load", &table).refused(error))?;
+    let schema = request.schema.clone();
     let batches = async_stream::try_stream! {
         while let Some(batch) = reader.batch(&schema).await? {
             yield batch;
@@ -110,8 +114,12 @@ async fn import(
     options: Given,
     body: Body,
 ) -> Result<Body, Refusal> {
-    caller.require(Role::Loader, "load")?;
-    let (request, ImportRequest { files, reading }) = (request(table, options)?, json_body(body).await?);
+    let asking = async {
+        caller.require(Role::Loader, "load")?;
+        Ok((request(table.clone(), options)?, json_body(body).await?))
+    };
+    let (request, ImportRequest { files, reading }) =
+        asking.await.inspect_err(|error| gateway.audit(&caller, "load", &table).refused(error))?;
     let request = LoadRequest { schema: reading.schema(), files: File::versions(&files), ..request };
     let bytes_read = Arc::new(AtomicU64::new(0));
     let import = Rows::Imported(Import { files, reading, bytes_read: bytes_read.clone() });
@@ -162,7 +170,9 @@ async fn sources(
     Path(table): Path<String>,
     Query(options): Query<BTreeMap<String, String>>,
 ) -> Result<Json<Sources>, Refusal> {
-    gateway.require_loader(&caller, &table).await?;
+    // The command asks this first, and never sends a load that it refuses.
+    let allowed = gateway.require_loader(&caller, &table).await;
+    allowed.inspect_err(|error| gateway.audit(&caller, "load", &table).refused(error))?;
     let coordinator = &gateway.coordinator;
     let snapshot = coordinator.catalog.latest().await?;
     Ok(Json(Sources {

@@ -1,0 +1,83 @@
+//! A snapshot as one user sees it. The planner asks it about each name that it resolves, so what is checked is what is
+//! read, however the name was spelled, and each time that the statement is planned.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use ballpark_error::{Error, Result};
+
+use crate::{Access, PUBLIC, Snapshot};
+
+/// Somebody to whom grants apply.
+pub trait Viewer: Debug + Send + Sync {
+    /// `None` for an admin.
+    fn limited_name(&self) -> Option<&str>;
+    fn require_read(&self, access: &Access, relation: &str) -> Result<()>;
+    fn require_write(&self, access: &Access, relation: &str) -> Result<()>;
+}
+
+#[derive(Clone, Debug)]
+pub struct Viewpoint {
+    viewer: Arc<dyn Viewer>,
+    /// Its grants hold, even for a query that is resumed on an older snapshot.
+    latest: Arc<Snapshot>,
+}
+
+impl Snapshot {
+    pub fn seen_by(&self, viewer: Arc<dyn Viewer>, latest: Arc<Self>) -> Arc<Self> {
+        Arc::new(Self { viewpoint: Some(Viewpoint { viewer, latest }), ..self.clone() })
+    }
+
+    /// The grants and settings that hold for its viewer.
+    pub fn latest_access(&self) -> &Access {
+        self.viewpoint.as_ref().map_or(&self.access, |it| &it.latest.access)
+    }
+
+    /// Its viewer's name, unless that is an admin or the cluster itself.
+    pub fn limited_viewer(&self) -> Option<&str> {
+        self.viewpoint.as_ref()?.viewer.limited_name()
+    }
+
+    pub fn may_read(&self, name: &str) -> bool {
+        self.require_read(name).is_ok()
+    }
+
+    /// A name that the catalog has never heard of is let through, to be found missing.
+    pub fn require_read(&self, name: &str) -> Result<()> {
+        let Some(Viewpoint { viewer, latest }) = &self.viewpoint else { return Ok(()) };
+        let table = self.tables.get(name);
+        if table.is_some() || self.views.contains_key(name) || latest.access.readers.contains_key(name) {
+            viewer.require_read(&latest.access, name)?;
+        }
+        // It may have been renamed since, and closed under its new name.
+        let older = table.filter(|_| self.version < latest.version);
+        let now = older.and_then(|table| latest.tables.values().find(|it| it.id == table.id));
+        now.map_or(Ok(()), |table| viewer.require_read(&latest.access, &table.name))
+    }
+
+    /// Of a table or view that a statement creates, changes or drops.
+    pub fn require_write(&self, name: &str) -> Result<()> {
+        self.viewpoint.as_ref().map_or(Ok(()), |it| it.viewer.require_write(&it.latest.access, name))
+    }
+
+    /// Dropping or narrowing a view takes back what it lent, just as a REVOKE would.
+    pub fn require_unchanged_view(&self, name: &str) -> Result<()> {
+        match &self.viewpoint {
+            Some(Viewpoint { latest, .. })
+                if self.version < latest.version && self.views.get(name) != latest.views.get(name) =>
+            {
+                let message = format!("the view {name} has been replaced or dropped; send the query afresh");
+                Err(Error::user("forbidden", message))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether advice may name the table. With no viewer, it is not known who will read the advice.
+    pub(crate) fn may_mention(&self, name: &str) -> bool {
+        match self.viewpoint {
+            Some(_) => self.may_read(name),
+            None => self.access.readers_of(name).contains(PUBLIC),
+        }
+    }
+}

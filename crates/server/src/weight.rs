@@ -1,0 +1,72 @@
+//! Telling the door how much an HTTP connection has made us hold, so that strangers cannot take a coordinator's memory.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::door::Visitor;
+
+/// Fifteen bytes can open an HTTP/2 stream, which takes about this many until its reply has been read.
+const STREAM_BYTES: usize = 2 << 10;
+
+/// Runs each HTTP/2 stream of a connection as a task.
+#[derive(Clone)]
+pub struct Streams(pub Arc<Visitor>);
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Streams {
+    fn execute(&self, stream: F) {
+        self.0.weigh(STREAM_BYTES);
+        if !self.0.evicted.is_cancelled() {
+            tokio::spawn(stream);
+        }
+    }
+}
+
+/// A socket whose every byte read counts.
+pub struct Weighed(pub TcpStream, pub Arc<Visitor>);
+
+impl AsyncRead for Weighed {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        if self.1.evicted.is_cancelled() {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
+        let before = into.filled().len();
+        ready!(Pin::new(&mut self.0).poll_read(context, into))?;
+        self.1.weigh(into.filled().len() - before);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Weighed {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,14 @@
+# D23: the history stopped once its columns were altered
+
+**How it showed.** After ALTER TABLE on `query_history`, nothing more was added to it.
+
+**Cause.** The coordinators loaded a fixed list of columns.
+
+**Fix.** They load the table's columns, by name, with NULL in any others. A statement that would leave that name without the
+recorded columns, or make it a view, is refused.
+
+**Test.** `test_D23_*` in `tests/defects/test_durability.py` and `test_sharing.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# S08: another spelling of a closed name opened it
+
+**How it showed.** With the Kelvin sign for a k, a loader described, filled and altered a closed table.
+
+**Cause.** The check compared names in ASCII, and statements folded them in Unicode.
+
+**Fix.** As for [S01](bug-s01-grants-checked-on-text.md): the name that is checked is the one that is used.
+
+**Test.** `test_S08_*` in `tests/defects/test_security.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# S13: a revoked token fetched from its cursors
+
+**How it showed.** An open PostgreSQL connection went on fetching after its token was revoked.
+
+**Cause.** The token was checked only when a statement was run.
+
+**Fix.** It is checked before each further piece of a cursor or a portal.
+
+**Test.** `test_S13_*` in `tests/defects/test_security.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,14 @@
+# S14: readers were told the names of closed tables
+
+**How it showed.** SHOW GRANTS listed them, and "did you mean" suggested them.
+
+**Cause.** Neither looked at the grants.
+
+**Fix.** SHOW GRANTS lists what its caller may read. Advice names only what the snapshot's viewer may read, or with no
+viewer, what everybody may.
+
+**Test.** `test_S14_*` in `tests/defects/test_security.py`, and more of its kind in `test_sharing.py` beside it.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,15 @@
+# S19: a group with a user's name got that user's role
+
+**How it showed.** A member of a group called ada@example.com had ada's role and grants.
+
+**Cause.** Users and groups shared one set of names.
+
+**Fix.** A name with an `@` is only a user's, and an `email` without one is refused. `user:` and `group:` say which is meant,
+in grants, settings and `--oidc-role`. There, a bare word is only a group's.
+
+**Test.** `test_S19_*` in `tests/defects/test_security.py`, and more of its kind in `test_sharing.py` beside it.
+
+**Cost.** A group whose name has an `@` must be written `group:NAME`, and in `--oidc-role` a user whose name has none
+`user:NAME`. Until then they get nothing. In a grant, a bare word still means either.
+
+**Who tried to break it.** Nobody yet.

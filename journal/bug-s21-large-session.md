@@ -1,0 +1,14 @@
+# S21: the session of a user in many groups failed in psql
+
+**How it showed.** With 200 groups, the PostgreSQL port closed the connection without a word.
+
+**Cause.** A password was limited to 4 KiB, and a session to nothing.
+
+**Fix.** Every way in takes a token of 12 KiB. A session that would be longer keeps only the groups that the catalog names,
+and if that is too long still, signing in says so.
+
+**Test.** `test_S21_*` in `tests/defects/test_security.py`, and more of its kind in `test_sharing.py` beside it.
+
+**Cost.** Such a user must sign in again to gain from a group's first grant.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# S25: the machine's other users could read the history
+
+**How it showed.** The history's file and a local cluster's logs had the mode 644.
+
+**Cause.** They were made with the default mode.
+
+**Fix.** They have 600, and the history's folder 700. Those that were made open are closed when next written.
+
+**Test.** `test_S25_*` in `tests/defects/test_security.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# S26: a value in an error could steer the terminal
+
+**How it showed.** An error that quoted a stored value printed its control characters raw.
+
+**Cause.** Only cells were made printable.
+
+**Fix.** So are errors, in the command and in the shell, and the warnings and notes of loads, syncs and restores.
+
+**Test.** `test_S26_*` in `tests/defects/test_security.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,290 @@
+"""More of the kinds in test_security.py: other ways round a grant, a view, a limit or the history."""
+
+import contextlib
+import json
+import socket
+import time
+
+import psycopg
+import pytest
+from harness import Refused, assert_same, eventually
+from test_security import ONE, SMALL, ask, connections, peak_mib, postgres, revoke, role, send, signing_in, with_payroll
+
+HIDING_17 = [
+    "SELECT id, who, pay, dept FROM payroll WHERE dept LIKE 'sal%'",
+    "SELECT id, who, pay, dept FROM payroll WHERE regexp_like(dept, '^s')",
+    "SELECT id, who, pay, dept FROM payroll WHERE dept IN (SELECT dept FROM shared)",
+    "SELECT id, who, pay, dept FROM payroll p WHERE EXISTS (SELECT 1 FROM shared s WHERE s.dept = p.dept)",
+    "SELECT id, who, pay, dept FROM payroll JOIN shared USING (dept)",
+    "SELECT id, who, MAX(pay) AS pay, dept FROM payroll WHERE id < 999 GROUP BY id, who, dept HAVING MAX(pay) < 5000",
+    "SELECT id, who, pay, dept FROM payroll WHERE id < 999 ORDER BY pay, id LIMIT 50",
+    "SELECT * FROM (SELECT id, who, pay, dept FROM payroll WHERE dept LIKE 'sal%') v UNION ALL SELECT 0, 'x', 0, 'y'",
+]
+# It fails only on the hidden row.
+TRAP = "CAST(CASE WHEN v.id = 17 THEN v.who ELSE '1' END AS INTEGER)"
+PROBES = [
+    f"SELECT COUNT(*), SUM(pay) FROM v WHERE {TRAP} = 1",
+    f"SELECT dept, {TRAP} FROM v",
+    f"SELECT SUM({TRAP}) FROM v GROUP BY dept",
+    f"SELECT id FROM v ORDER BY {TRAP}, id LIMIT 3",
+    f"SELECT COUNT(*) FROM v JOIN (SELECT 1 AS one) o ON o.one = {TRAP}",
+    f"SELECT COUNT(*) FROM v, shared s WHERE {TRAP} < length(s.dept)",
+    f"SELECT COUNT(*) FROM shared s WHERE EXISTS (SELECT 1 FROM v WHERE v.dept = s.dept AND {TRAP} = 1)",
+    f"SELECT (SELECT MAX({TRAP}) FROM v), (SELECT COUNT(*) FROM v a JOIN v b USING (id))",
+]
+
+
+def test_S02_a_readers_expressions_never_meet_a_hidden_row(up):
+    """That a query fails at all would tell of the row, whatever the error said."""
+    cluster = up("--workers 2")
+    rows = "SELECT i AS id, 'person ' || i AS who, IF(i % 10 = 0, 'sales', 'other') AS dept, IF(i = 17, 7654321, i % 97) AS pay"
+    cluster.load("payroll", f"{rows} FROM range(400000) r(i)", "--shard-key id")
+    cluster.load("shared", "SELECT 'sales' AS dept")
+    cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
+    cluster.duckdb.execute("CREATE MACRO regexp_like(text, pattern) AS regexp_matches(text, pattern)")
+    for view in HIDING_17:
+        cluster.sql(f"CREATE OR REPLACE VIEW v AS {view}")
+        cluster.duckdb.execute(f"CREATE OR REPLACE TABLE v AS {view}")
+        for sql in PROBES:
+            assert_same(cluster.sql(sql, token=cluster.tokens["reader"]), cluster.duckdb.execute(sql).fetchall(), False)
+
+
+def test_S02_no_statement_of_a_loaders_gets_behind_a_view(up):
+    cluster = with_payroll(up)
+    loader = cluster.tokens["loader"]
+    cluster.sql("CREATE VIEW v AS SELECT id, who, pay FROM payroll WHERE dept LIKE 'sal%'")
+    probe = f"SELECT COUNT(*) AS n FROM v WHERE {TRAP} = 1"
+    for statement in [f"CREATE VIEW mine AS {probe}", f"CREATE TABLE kept AS {probe}", f"INSERT INTO kept {probe}"]:
+        cluster.sql(statement, token=loader)
+    assert ask(cluster, "SELECT * FROM mine UNION ALL SELECT * FROM kept", loader) == [[40000]] * 3
+
+
+def test_S02_a_views_own_error_quotes_nothing_but_to_an_admin(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW numbers AS SELECT CAST(who AS INTEGER) AS n FROM payroll")
+    for sql in ["SELECT * FROM numbers", "SELECT SUM(n) FROM numbers"]:
+        assert "person" in ask(cluster, sql)
+        reply = ask(cluster, sql, cluster.tokens["reader"])
+        assert "bad_value" in reply and "person" not in reply
+
+
+def test_S03_a_view_that_hides_rows_keeps_its_order_and_one_of_whole_columns_its_estimates(up):
+    cluster = with_payroll(up)
+    reader = cluster.tokens["reader"]
+    cluster.both("CREATE VIEW ranked AS SELECT id FROM payroll WHERE dept = 'sales' ORDER BY pay DESC, -id")
+    cluster.both("CREATE VIEW top AS SELECT * FROM ranked LIMIT 30000 OFFSET 5")
+    cluster.sql("REVOKE SELECT ON ranked FROM PUBLIC")
+    cluster.check("SELECT id + 1 FROM top WHERE id % 3 = 0 LIMIT 9000", ordered=True, token=reader)
+    cluster.sql("CREATE VIEW ids AS SELECT id AS number FROM payroll")
+    assert cluster.last("SELECT AVG(number) FROM ids", token=reader, until=0.1)["estimated"] == [True]
+
+
+def test_S04_no_count_of_hidden_rows_is_told_but_the_history_has_it(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW sales AS SELECT id, pay FROM payroll WHERE dept = 'sales'")
+    for prefix in ["", "EXPLAIN ", "EXPLAIN ANALYZE "]:
+        for update in cluster.updates(f"{prefix}SELECT SUM(pay) FROM sales WHERE pay > 5", token=cluster.tokens["reader"]):
+            told = json.dumps({name: update.get(name) for name in ["rows", "inputs", "notice"]})
+            assert update["rows_read"] == 0 and "400000" not in told and "payroll" not in told
+    cost = "SELECT rows_read FROM query_history WHERE user_name = 'reader' AND statement LIKE 'SELECT SUM%'"
+    eventually(lambda: ask(cluster, cost) == [[400000]])
+
+
+def test_S06_a_loader_changes_their_own_views_unless_a_closed_table_is_shared_by_them(up):
+    cluster = with_payroll(up)
+    loader, other = cluster.tokens["loader"], cluster.issue("other", "loader")
+    cluster.sql("CREATE VIEW admins AS SELECT 1 AS x")
+    for statement in ["CREATE VIEW depts AS SELECT 'a' AS dept", "DROP VIEW depts", "CREATE VIEW depts AS SELECT 'b' AS dept"]:
+        cluster.sql(statement, token=loader)
+    cluster.sql("CREATE VIEW chosen AS SELECT * FROM depts", token=loader)
+    cluster.sql("CREATE OR REPLACE VIEW depts AS SELECT 'sales' AS dept", token=loader)
+    for name, token in [("admins", loader), ("depts", other)]:
+        for statement in [f"DROP VIEW {name}", f"CREATE OR REPLACE VIEW {name} AS SELECT 'board' AS dept"]:
+            assert "forbidden" in ask(cluster, statement, token)
+
+    cluster.sql("CREATE VIEW open_pay AS SELECT * FROM payroll WHERE dept IN (SELECT dept FROM chosen)")
+    widening = "CREATE OR REPLACE VIEW depts AS SELECT 'board' AS dept"
+    assert "forbidden" in ask(cluster, widening, loader)
+    cluster.sql("DROP VIEW depts")
+    assert "forbidden" in ask(cluster, widening, loader)
+
+
+@pytest.mark.parametrize(
+    "successor",
+    [
+        ["CREATE TABLE pay AS SELECT 7654321 AS x"],
+        ["CREATE VIEW pay AS SELECT 7654321 AS x"],
+        ["ALTER TABLE older RENAME TO pay"],
+    ],
+)
+def test_S07_a_loaders_view_lends_only_what_it_was_made_of_even_after_a_restore(up, successor):
+    cluster = up(ONE)
+    loader = cluster.tokens["loader"]
+    cluster.sql("CREATE TABLE older AS SELECT 7654321 AS x")
+    cluster.sql("REVOKE SELECT ON older FROM PUBLIC")
+    for statement in ["TABLE pay AS SELECT 1 AS x", "VIEW spy AS SELECT x FROM pay", "VIEW far AS SELECT x FROM spy"]:
+        cluster.sql(f"CREATE {statement}", token=loader)
+    cluster.sql("REVOKE SELECT ON pay FROM PUBLIC")
+    assert ask(cluster, "SELECT * FROM far", loader) == [[1]]
+    for statement in ["DROP TABLE pay", *successor]:
+        cluster.sql(statement)
+    cluster.run("backup", cluster.folder / "backup")
+    restored = up(ONE)
+    restored.run("restore", cluster.folder / "backup")
+    for it in [cluster, restored]:
+        for view in ["spy", "far"]:
+            assert "forbidden" in ask(it, f"SELECT * FROM {view}", it.tokens["loader"])
+        assert it.sql("SELECT * FROM far") == [[7654321]]
+
+
+def test_S01_no_insert_reads_a_closed_table_by_a_string_that_ends_elsewhere(up):
+    cluster = with_payroll(up)
+    loader = cluster.tokens["loader"]
+    cluster.sql("CREATE TABLE loot (a VARCHAR, b VARCHAR)", token=loader)
+    for depth in range(40, 50):
+        hidden = r"E'x\', who FROM p\x61yroll, (SELECT 1 AS e) z WHERE id = 17 /*'"
+        tail = '"*/) AS given (given_0, given_1) --"'
+        ask(cluster, f"INSERT INTO loot SELECT {hidden} AS a, {'(' * depth}1{')' * depth} AS {tail}", loader)
+    assert "person 17" not in str(cluster.sql("SELECT * FROM loot"))
+
+
+def test_S09_a_name_is_checked_for_what_it_stands_for(up):
+    cluster = with_payroll(up)
+    loader = cluster.tokens["loader"]
+    assert ask(cluster, "WITH payroll AS (SELECT 1 AS x) SELECT * FROM payroll", loader) == [[1]]
+    cluster.sql("REVOKE SELECT ON ALL TABLES FROM PUBLIC")
+    for statement in ["CREATE TABLE later (x INTEGER)", "CREATE VIEW later AS SELECT 1 AS x"]:
+        assert "forbidden" in ask(cluster, statement, loader)
+
+
+@pytest.mark.parametrize(
+    "sql, taking_back",
+    [
+        ("SELECT SUM(pay) FROM sales", ["DROP VIEW sales"]),
+        ("SELECT SUM(x) FROM t", ["ALTER TABLE t RENAME TO u", "REVOKE SELECT ON u FROM PUBLIC"]),
+    ],
+)
+def test_a_resume_token_does_not_read_what_has_been_taken_back(up, sql, taking_back):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW sales AS SELECT id, pay FROM payroll WHERE dept = 'sales'")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS x")
+    resume = next(cluster.updates(sql, token=cluster.tokens["reader"]))["resume"]
+    for statement in taking_back:
+        cluster.sql(statement)
+    assert "forbidden" in ask(cluster, sql, cluster.tokens["reader"], resume=resume)
+
+
+def test_a_revoke_from_all_does_not_pretend_to_close_a_table(up):
+    cluster = up(ONE)
+    assert "write PUBLIC" in ask(cluster, "REVOKE SELECT ON t FROM ALL")
+    cluster.sql('GRANT SELECT ON t TO "all"')
+
+
+def test_S10_a_user_who_is_shut_out_has_no_way_in(up):
+    cluster = up(ONE)
+    file = cluster.load("orders", "SELECT i FROM range(10) r(i)")
+    ada = cluster.issue("ada", "admin")
+    with contextlib.closing(postgres(cluster, ada, autocommit=False)) as db:
+        db.execute("DECLARE c CURSOR FOR SELECT * FROM orders")
+        db.execute("FETCH 1 FROM c")
+        cluster.sql("ALTER USER ada SET max_queries = 0")
+        for sql in ["FETCH ALL FROM c", "SELECT relname FROM pg_class"]:
+            with pytest.raises(psycopg.Error, match="shut out"):
+                db.execute(sql)
+    routes = ["GET /v1/backup", "GET /v1/status", "GET /v1/tables/orders/schema", "GET /v1/saved", "PUT /v1/partitions/4096"]
+    for route in routes:
+        with pytest.raises(Refused, match="shut out"):
+            cluster.http(*route.split(), token=ada)
+    assert cluster.run("load", "more", file, token=ada, check=False).returncode != 0
+
+
+def test_an_admin_cannot_shut_everybody_out(up):
+    cluster = up(ONE)
+    assert "shut you out" in ask(cluster, "ALTER USER ALL SET max_queries = 0")
+    cluster.sql("ALTER USER admin SET max_queries = off")
+    cluster.sql("ALTER USER ALL SET max_queries = 0")
+    assert "too_many_queries" in ask(cluster, "SELECT 1", cluster.tokens["reader"])
+
+
+def test_S14_no_route_suggests_a_closed_name(up):
+    cluster = with_payroll(up)
+    for method, path, body in [("GET", "/v1/tables/payrol/schema", None), ("POST", "/v1/export", {"table": "payrol"})]:
+        with pytest.raises(Refused) as refusal:
+            cluster.http(method, path, body, cluster.tokens["reader"])
+        assert "payroll" not in refusal.value.body
+    assert "did you mean payroll" in ask(cluster, "SELECT * FROM payrol")
+
+
+def test_S18_S19_nobody_passes_for_another_user_or_a_group(up):
+    people = {f"odd{at}": {"email": "ada@example.com", "email_verified": it} for at, it in enumerate([0, "False", "no", []])}
+    people["namesake"] = {"email": "pricing", "email_verified": True}
+    eve = {"email": "eve@example.com", "email_verified": "true", "groups": ["pricing", "ada@example.com", "user:bo"]}
+    with signing_in(up, eve=eve, **people) as (cluster, _, session):
+        assert [person for person in people if session(person)] == []
+        token = session("eve")
+        cluster.sql("CREATE TABLE t AS SELECT 1 AS x")
+        cluster.sql("REVOKE SELECT ON t FROM PUBLIC")
+        cluster.sql('GRANT SELECT ON t TO "ada@example.com", "user:bo", "user:pricing"')
+        assert "forbidden" in ask(cluster, "SELECT * FROM t", token)
+        cluster.sql('GRANT SELECT ON t TO "group:ada@example.com"')
+        assert ask(cluster, "SELECT * FROM t", token) == [[1]]
+
+
+def test_S21_a_session_in_a_thousand_groups_keeps_those_that_count(up):
+    bo = {"email": "bo@example.com", "email_verified": True, "groups": ["pricing", *(f"{at:036}" for at in range(1000))]}
+    with signing_in(up, bo=bo) as (cluster, _, session):
+        cluster.sql("CREATE TABLE t AS SELECT 1::INTEGER AS x")
+        cluster.sql("REVOKE SELECT ON t FROM PUBLIC")
+        cluster.sql(f'GRANT SELECT ON t TO "{999:036}"')
+        token = session("bo")
+        assert role(cluster, token) == "reader"
+        with postgres(cluster, token) as db:
+            assert db.execute("SELECT * FROM t").fetchall() == [(1,)]
+
+
+def test_S24_the_history_has_what_was_refused_before_it_began(up):
+    cluster = up(ONE)
+    file, reader = cluster.load("t", "SELECT 1 AS x"), cluster.tokens["reader"]
+    cluster.run("load", "t", file, token=reader, check=False)
+    send(cluster, "POST", "/v1/tables/u/import", {}, reader)
+    send(cluster, "POST", "/v1/export", {"sql": "DROP TABLE t"}, reader)
+    with postgres(cluster, reader) as db:
+        db.execute("SELECT relname FROM pg_class")
+    sql = "SELECT DISTINCT action, statement FROM query_history WHERE user_name = 'reader' ORDER BY 1, 2"
+    wanted = [["export", "DROP TABLE t"], ["load", "t"], ["load", "u"], ["query", "SELECT relname FROM pg_class"]]
+    eventually(lambda: ask(cluster, sql) == wanted, seconds=20)
+
+
+def test_D23_the_history_cannot_be_left_without_a_place_to_go(up):
+    cluster = up(ONE)
+    cluster.sql("SELECT 1")
+    eventually(lambda: isinstance(ask(cluster, "SELECT 1 FROM query_history"), list))
+    for change in ["DROP COLUMN client", "RENAME COLUMN statement TO said"]:
+        assert "must keep" in ask(cluster, f"ALTER TABLE query_history {change}")
+    for change in ["ADD COLUMN a INTEGER", "RENAME COLUMN a TO b", "DROP COLUMN b", "RENAME TO older"]:
+        eventually(lambda: isinstance(ask(cluster, f"ALTER TABLE query_history {change}"), list))
+    assert isinstance(ask(cluster, "CREATE VIEW query_history AS SELECT 1 AS x"), str)
+    cluster.sql("SELECT 2")
+    eventually(lambda: ask(cluster, "SELECT COUNT(*) FROM query_history WHERE statement = 'SELECT 2'") == [[1]])
+
+
+def test_S37_an_idle_connection_is_closed_once_its_token_is_revoked(up):
+    cluster = up(ONE)
+    with contextlib.closing(postgres(cluster, cluster.issue("ada"))) as db, postgres(cluster, cluster.token) as other:
+        revoke(cluster, "ada")
+        with socket.fromfd(db.fileno(), socket.AF_INET, socket.SOCK_STREAM) as raw:
+            raw.settimeout(60)
+            assert b"revoked" in raw.recv(4096)
+        assert other.execute("SELECT 1").fetchall() == [(1,)]
+
+
+@pytest.mark.apart
+def test_S39_strangers_with_endless_headers_cannot_take_a_coordinators_memory(up):
+    cluster = up(SMALL)
+    with contextlib.ExitStack() as held:
+        for client in connections(cluster, held, 4000):
+            with contextlib.suppress(OSError):
+                client.sendall(b"GET / HTTP/1.1\r\nHost: " + b"a" * 120_000)
+        time.sleep(3)
+        assert ask(cluster, "SELECT 1") == [[1]]
+    assert peak_mib(cluster) < 512
