@@ -8,7 +8,7 @@
 `#refusal=`.
 
 **Test.** `test_S41_*` in `tests/defects/test_security.py`. `test_queries_are_saved_for_oneself_or_a_team` swaps users by
-such a link, and so has to say yes.
+such a link, and so forgets the last one first.
 
 **Cost.** None.
 

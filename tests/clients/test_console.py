@@ -252,7 +252,8 @@ def test_time_left_is_given_only_at_a_steady_pace(page):
 
 def test_queries_are_saved_for_oneself_or_a_team(page, cluster):
     def become(name, *flags):
-        page.once("dialog", lambda asking: asking.accept())
+        # A link does not swap one user for another unasked.
+        page.evaluate("sessionStorage.removeItem('token')")
         page.goto(f"{cluster.urls[0]}/#token={cluster.issue(name, *flags)}")
         expect(page.locator("#me")).to_have_text(name)
 
