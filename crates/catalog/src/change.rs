@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow_schema::SchemaRef;
 use ballpark_storage::{SegmentId, SegmentInfo};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,7 +30,7 @@ pub enum Change {
         name: String,
     },
     /// Appends segments, and creates the table if there is none. `table_id` names the table that the
-    /// load began with, if there was one. A `load_id` that the table has seen is refused with the code
+    /// load began with, if there was one, or is [`NO_TABLE`]. A `load_id` that the table has seen is refused with the code
     /// `repeated_load`. With `new_files_only`, so is a file that it has seen, with `repeated_file`.
     Load {
         table: Definition,
@@ -43,7 +44,8 @@ pub enum Change {
         refreshes: Vec<Refresh>,
     },
     Publish(Publication),
-    Correct {
+    /// A [`Self::Correct`] as format 13 has it. It is only read.
+    FormerCorrect {
         correction: Box<Correction>,
         begun: u64,
         added: Vec<Placed>,
@@ -101,6 +103,26 @@ pub enum Change {
     },
     Access(AccessChange),
     Projection(ProjectionChange),
+    Correct {
+        correction: Box<Correction>,
+        begun: u64,
+        added: Vec<Placed>,
+        /// Files that count as loaded again, each with its version.
+        remembered_files: OrdMap<String, String>,
+        /// What it does to rows, so that an undo can do it again. It is empty if that cannot be done.
+        rewrite: Option<Vec<u8>>,
+    },
+}
+
+/// As a load's `table_id`: there must be no table of that name yet. No table has this id.
+pub const NO_TABLE: u64 = 0;
+
+impl Change {
+    /// The same change, as it would be written today.
+    pub(crate) fn updated(self) -> Self {
+        let Self::FormerCorrect { correction, begun, added } = self else { return self };
+        Self::Correct { correction, begun, added, remembered_files: OrdMap::new(), rewrite: Some(Vec::new()) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,7 +181,12 @@ impl Snapshot {
             }
             Change::Projection(change) => self.change_projection(change),
             Change::Publish(publication) => self.publish(publication),
-            Change::Correct { correction, added, .. } => self.correct(correction, self.stored(added)),
+            Change::Correct { correction, added, remembered_files, .. } => {
+                self.correct(correction, self.stored(added), remembered_files)
+            }
+            Change::FormerCorrect { correction, added, .. } => {
+                self.correct(correction, self.stored(added), &OrdMap::new())
+            }
             Change::Retain { table, retention } => {
                 if let Some(table) = self.tables.get_mut(table) {
                     Arc::make_mut(table).retention.clone_from(retention);

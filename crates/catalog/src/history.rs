@@ -19,10 +19,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::log::Tail;
 use crate::mirror::Lineage;
-use crate::{Change, Projection, ProjectionChange, Snapshot, Swap};
+use crate::{Change, Projection, ProjectionChange, Revision, Snapshot, Stored, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
-const FORMAT: u32 = 13;
+const FORMAT: u32 = 14;
+/// Later formats have only added kinds of entry, so records of this one are still read.
+const OLDEST_FORMAT: u32 = 13;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
@@ -68,6 +70,7 @@ struct Version {
     /// The version before is older by at least this much.
     gap: Duration,
     swap: Option<Arc<Swap>>,
+    revision: Option<Arc<Revision>>,
 }
 
 #[derive(Clone)]
@@ -87,8 +90,14 @@ impl Default for History {
 
 impl History {
     fn starting_at(snapshot: Arc<Snapshot>, lasting: Lasting) -> Self {
-        let version =
-            Version { snapshot, nonce: None, known_since: Instant::now(), gap: Duration::ZERO, swap: None };
+        let version = Version {
+            snapshot,
+            nonce: None,
+            known_since: Instant::now(),
+            gap: Duration::ZERO,
+            swap: None,
+            revision: None,
+        };
         Self { lasting, versions: Vector::unit(version), departed: HashMap::new() }
     }
 
@@ -127,6 +136,31 @@ impl History {
         self.version(version)?.swap.clone()
     }
 
+    /// A segment with the holders that it last had, if any snapshot that can still be read has it.
+    pub fn last_seen(&self, id: SegmentId) -> Option<Arc<Stored>> {
+        let departed = || self.version(*self.departed.get(&id)?)?.snapshot.segment(id);
+        self.latest().segment(id).or_else(departed).cloned()
+    }
+
+    /// The oldest snapshot, and the loads and corrections of a table since.
+    pub fn revisions(&self, table_id: u64) -> (Arc<Snapshot>, Vec<Arc<Revision>>) {
+        let revisions = self.versions.iter().skip(1).filter_map(|version| version.revision.clone());
+        (self.versions[0].snapshot.clone(), revisions.filter(|it| it.table_id == table_id).collect())
+    }
+
+    /// An undo frees a load's id. A slow attempt at that very load, begun at version `since`, must not bring it back.
+    pub fn require_not_undone(&self, table: &str, load_id: &str, since: u64) -> Result<()> {
+        let table_id = self.latest().tables.get(table).map(|table| table.id);
+        let later = self.versions.iter().rev().take_while(|version| version.snapshot.version > since);
+        let undoes =
+            |it: &Revision| Some(it.table_id) == table_id && it.undone_load.as_deref() == Some(load_id);
+        if later.filter_map(|version| version.revision.as_deref()).any(undoes) {
+            let message = format!("load {load_id} was undone while this attempt at it was under way");
+            return Err(Error::user("load_undone", message));
+        }
+        Ok(())
+    }
+
     pub(crate) fn next_entry(&self, change: Change) -> Entry {
         let after = (self.latest().version, self.last().known_since.elapsed());
         Entry { nonce: rand::random(), after, change }
@@ -153,6 +187,7 @@ impl History {
     }
 
     fn push(&mut self, entry: Entry) {
+        let entry = Entry { change: entry.change.updated(), ..entry };
         let before = self.latest().clone();
         let mut snapshot = Snapshot::clone(&before);
         snapshot.apply(&entry.change);
@@ -184,8 +219,16 @@ impl History {
         self.departed
             .extend(left_projections(&before, &snapshot, &entry.change).map(|id| (id, before.version)));
         let gap = if entry.after.0 == before.version { entry.after.1 } else { Duration::ZERO };
+        let revision = Revision::in_change(&entry.change, &before, &snapshot).map(Arc::new);
         let (snapshot, nonce) = (Arc::new(snapshot), Some(entry.nonce));
-        self.versions.push_back(Version { snapshot, nonce, known_since: Instant::now(), gap, swap });
+        self.versions.push_back(Version {
+            snapshot,
+            nonce,
+            known_since: Instant::now(),
+            gap,
+            swap,
+            revision,
+        });
     }
 
     /// The table, the id and the receipt of the load that the next change makes, if it makes one.
@@ -279,8 +322,8 @@ pub(crate) fn verified(record: &[u8]) -> Result<&[u8]> {
     let (format, rest) = record.split_first_chunk().ok_or_else(corrupt)?;
     let (checksum, body) = rest.split_first_chunk().ok_or_else(corrupt)?;
     match u32::from_le_bytes(*format) {
-        FORMAT if xxh3_64(body) == u64::from_le_bytes(*checksum) => Ok(body),
-        FORMAT => Err(corrupt()),
+        OLDEST_FORMAT..=FORMAT if xxh3_64(body) == u64::from_le_bytes(*checksum) => Ok(body),
+        OLDEST_FORMAT..=FORMAT => Err(corrupt()),
         other => Err(Error::user(
             "format_mismatch",
             format!(

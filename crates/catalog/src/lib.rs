@@ -35,7 +35,7 @@ mod viewer;
 
 pub use access::{Access, AccessChange, BackedUpAccess, PUBLIC, QUERY_HISTORY, SavedQuery, Setting};
 pub use catalog::{Backend, Catalog, Settings};
-pub use change::{Change, Definition, Holder, HolderChange, Placed};
+pub use change::{Change, Definition, Holder, HolderChange, NO_TABLE, Placed};
 pub use history::{History, Receipt};
 pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
@@ -44,7 +44,9 @@ pub use partition::SegmentList;
 pub use projection::{
     Deletion, Prejoin, Projection, ProjectionChange, ProjectionDefinition, Refresh, SourceColumn,
 };
-pub use revision::{Correction, Provenance, Publication, Swap, is_staging, staging_name};
+pub use revision::{
+    Correction, Provenance, Publication, Revision, Swap, is_staging, require_table_name, staging_name,
+};
 pub use segments::Segments;
 pub use selection::{LongestText, Selected, Selection, Summary};
 pub use snapshot::{Snapshot, Stored, Table, Worker};

@@ -6,7 +6,7 @@
 //! A [`Correction`] swaps segments for others that were built without some rows, or with other values. No segment is ever
 //! partly deleted, so whatever is known of a segment stays true.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::History;
 use crate::rules::{count_hosts, new_load};
-use crate::{Change, Definition, Deletion, Snapshot, Stored, Table};
+use crate::{Change, Definition, Deletion, Holder, Snapshot, Stored, Table};
 
 const STAGING: &str = " (loading ";
 
@@ -31,6 +31,15 @@ pub fn staged_for(table: &str) -> &str {
 
 pub fn is_staging(table: &str) -> bool {
     table.contains(STAGING) && table.ends_with(')')
+}
+
+/// A backup leaves out what is named like a staging table, and a URL cannot name `.` or `..`.
+pub fn require_table_name(name: &str) -> Result<()> {
+    if is_staging(name) || ["", ".", ".."].contains(&name) {
+        let rule = "that is not `.` or `..`, and does not end in `(loading ...)`";
+        return Err(Error::user("bad_schema", format!("a table needs a name {rule}")));
+    }
+    Ok(())
 }
 
 /// What has been loaded: by one load, or by all the loads of a table.
@@ -54,6 +63,9 @@ pub struct Publication {
     pub table_id: Option<u64>,
     pub load_id: String,
     pub new_files_only: bool,
+    /// Who has just said that they keep each of its segments. Only the rules need it, so the log does without.
+    #[serde(skip)]
+    pub confirmed: HashMap<SegmentId, Vec<Holder>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +86,64 @@ pub struct Correction {
     pub publication: Option<Publication>,
     /// For those of the table's projections that need not be built again.
     pub deletions: Vec<Deletion>,
+    /// The retention that it carries out, which the table must still have. Only the rules need it.
+    #[serde(skip)]
+    pub retention: Option<String>,
+}
+
+/// A load or a correction, or both in one step, as an undo needs to know it.
+#[derive(Default)]
+pub struct Revision {
+    pub version: u64,
+    pub table_id: u64,
+    pub load_id: Option<String>,
+    /// The segments that its load brought.
+    pub loaded: Vec<SegmentId>,
+    /// The table forgot these files, and then had those.
+    pub forgotten_files: Vec<String>,
+    pub files: OrdMap<String, String>,
+    pub undone_load: Option<String>,
+    /// As in [`Change::Correct`].
+    pub rewrite: Option<Vec<u8>>,
+}
+
+impl Revision {
+    pub(crate) fn in_change(change: &Change, before: &Snapshot, after: &Snapshot) -> Option<Self> {
+        let of = |table: &Definition| {
+            Some(Self {
+                version: after.version,
+                table_id: after.tables.get(&table.name)?.id,
+                ..Self::default()
+            })
+        };
+        let published = |Publication { staging, table, load_id, .. }: &Publication| {
+            let staged = before.tables.get(staging)?;
+            let loaded = staged.segments.iter().map(|stored| stored.info.id).collect();
+            Some(Self {
+                load_id: Some(load_id.clone()),
+                loaded,
+                files: staged.provenance.files.clone(),
+                ..of(table)?
+            })
+        };
+        match change {
+            Change::Load { table, load_id, segments, provenance, .. } => {
+                let loaded = segments.iter().map(|placed| placed.info.id).collect();
+                Some(Self { load_id: load_id.clone(), loaded, files: provenance.files.clone(), ..of(table)? })
+            }
+            Change::Publish(publication) => published(publication),
+            Change::Correct { correction, remembered_files, rewrite, .. } => {
+                let load = match &correction.publication {
+                    Some(publication) => published(publication)?,
+                    None => Self { files: remembered_files.clone(), ..of(&correction.table)? },
+                };
+                let Correction { forgotten_files, undone_load, .. } = &**correction;
+                let (forgotten_files, undone_load) = (forgotten_files.clone(), undone_load.clone());
+                Some(Self { forgotten_files, undone_load, rewrite: rewrite.clone(), ..load })
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Which segments of a table took the place of which.
@@ -128,12 +198,14 @@ impl Publication {
         if self.new_files_only && forgotten_files.is_empty() {
             staged.provenance.must_be_new_to(now.tables.get(&self.table.name))?;
         }
-        let hosts =
-            |stored: &Stored| count_hosts(stored.holders.iter().filter_map(|name| now.workers.get(name)));
+        let hosts = |stored: &Stored| {
+            let confirmed = self.confirmed.get(&stored.info.id).map_or(&[][..], Vec::as_slice);
+            count_hosts(now.standing(confirmed).filter(|worker| stored.holders.contains(&worker.name)))
+        };
         if staged.segments.iter().any(|stored| hosts(stored) < now.hosts_needed()) {
             return Err(Error::transient(
-                "too_few_copies",
-                "some of its rows are being copied again, after a loss",
+                "conflict",
+                "some of its rows have been moved since their copies were confirmed",
             ));
         }
         Ok(())
@@ -153,6 +225,7 @@ impl Correction {
             undone_load: None,
             publication: None,
             deletions: Vec::new(),
+            retention: None,
         }
     }
 
@@ -162,7 +235,8 @@ impl Correction {
         let table = now.tables.values().find(|table| table.id == self.table_id).ok_or_else(dropped)?;
         let removed: HashSet<_> = self.removed.iter().collect();
         let found = table.segments.iter().filter(|stored| removed.contains(&stored.info.id)).count();
-        if table.last_loads[0] != self.basis || found < removed.len() {
+        let has_lapsed = self.retention.is_some() && self.retention != table.retention;
+        if table.last_loads[0] != self.basis || found < removed.len() || has_lapsed {
             return Err(Error::transient("conflict", format!("{} was changed meanwhile", table.name)));
         }
         let types =
@@ -171,6 +245,7 @@ impl Correction {
             return Err(Error::bug("segments were to be left with columns that their table has not"));
         }
         if self.table.name != table.name {
+            require_table_name(&self.table.name)?;
             now.require_unused(&self.table.name)?;
         }
         self.deletions.iter().try_for_each(|it| it.check(now))?;
@@ -195,7 +270,12 @@ impl Snapshot {
         }
     }
 
-    pub(crate) fn correct(&mut self, correction: &Correction, added: Vec<Arc<Stored>>) {
+    pub(crate) fn correct(
+        &mut self,
+        correction: &Correction,
+        added: Vec<Arc<Stored>>,
+        remembered_files: &OrdMap<String, String>,
+    ) {
         let Correction { table_id, mark, removed, forgotten_files, publication, deletions, .. } = correction;
         let spared: Vec<_> = deletions.iter().filter_map(|it| it.applied(self, *mark)).collect();
         let name = self.tables.values().find(|table| table.id == *table_id).map(|table| table.name.clone());
@@ -207,6 +287,7 @@ impl Snapshot {
         for file in forgotten_files {
             Arc::make_mut(&mut provenance).files.remove(file);
         }
+        Arc::make_mut(&mut provenance).files.extend(remembered_files.clone());
         // It is filled again from empty, so that no answer can rest on what it knew of the rows that are gone.
         let (name, removed) = (&correction.table.name, removed.iter().collect::<HashSet<_>>());
         let mut empty = Table { provenance, retention, ..Table::new(*table_id, correction.table.clone()) };

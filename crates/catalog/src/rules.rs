@@ -2,12 +2,15 @@
 //! each is checked against the very snapshot that the change lands on.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 
 use crate::history::History;
-use crate::{Change, Definition, HolderChange, Placed, Snapshot, Worker};
+use crate::{
+    Change, Definition, HolderChange, NO_TABLE, Placed, Snapshot, Table, Worker, require_table_name,
+};
 
 pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
     let now = history.latest().as_ref();
@@ -17,6 +20,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
             old.require_changeable(name, view.author())
         }
         Change::CreateTable(Definition { name, .. }) | Change::CreateView { name, .. } => {
+            require_table_name(name)?;
             now.require_unused(name)
         }
         Change::DropTable { name } | Change::Retain { table: name, .. } => now.table(name).map(drop),
@@ -25,12 +29,14 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         }
         Change::Load { table, table_id, load_id, begun, segments, provenance, new_files_only, .. } => {
             new_load(history, table, *table_id, load_id.as_deref())?;
+            load_id.iter().try_for_each(|id| history.require_not_undone(&table.name, id, *begun))?;
             provenance.must_be_new_to(now.tables.get(&table.name).filter(|_| *new_files_only))?;
             not_swept(now, *begun)?;
             durable(now, segments)
         }
         Change::Publish(publication) => publication.check(history, &[]),
-        Change::Correct { correction, begun, added } => {
+        Change::FormerCorrect { .. } => Err(Error::bug("a correction was offered in a former format")),
+        Change::Correct { correction, begun, added, .. } => {
             correction.check(history)?;
             not_swept(now, *begun)?;
             durable(now, added)
@@ -71,19 +77,31 @@ pub(crate) fn new_load(
         return Err(Error::user("repeated_load", format!("load {id} is already in {}", wanted.name)));
     }
     let now = history.latest();
-    let refusal = |what| {
-        let name = &wanted.name;
-        Err(Error::user(
-            "table_changed",
-            format!("table {name} was {what} during the load; nothing was loaded"),
-        ))
-    };
-    match now.tables.get(&wanted.name) {
-        table if id.is_some() && table.map(|table| table.id) != id => refusal("dropped"),
-        Some(table) if table.definition() != *wanted => refusal("given other columns or keys"),
+    match now.expect_table(&wanted.name, id)? {
+        Some(table) if table.definition() != *wanted => {
+            Err(changed(&wanted.name, "given other columns or keys"))
+        }
         Some(_) => Ok(()),
         None => now.require_unused(&wanted.name),
     }
+}
+
+impl Snapshot {
+    /// The table of this name, unless that is not the one which a load began with. `id` is as for a [`Change::Load`].
+    pub fn expect_table(&self, name: &str, id: Option<u64>) -> Result<Option<&Arc<Table>>> {
+        let table = self.tables.get(name);
+        match id.filter(|&id| id != table.map_or(NO_TABLE, |table| table.id)) {
+            None => Ok(table),
+            Some(NO_TABLE) => {
+                Err(Error::user("table_exists", format!("table {name} already exists; nothing was loaded")))
+            }
+            Some(_) => Err(changed(name, "dropped or renamed")),
+        }
+    }
+}
+
+fn changed(table: &str, how: &str) -> Error {
+    Error::user("table_changed", format!("table {table} was {how} during the load; nothing was loaded"))
 }
 
 pub(crate) fn not_swept(now: &Snapshot, begun: u64) -> Result<()> {

@@ -13,6 +13,7 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::prelude::SessionContext;
 use datafusion_proto::bytes::Serializeable;
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,12 @@ impl Scalar {
 
     pub fn as_column(&self) -> Option<usize> {
         self.formula.is_none().then(|| self.columns[0])
+    }
+
+    /// Whether it may give another value the next time, as `random()` does.
+    pub fn is_volatile(&self) -> bool {
+        let compiled = self.formula.as_ref().map(Formula::compile);
+        compiled.is_some_and(|compiled| compiled.ok().is_none_or(|(_, expr)| is_volatile(&expr)))
     }
 
     /// The columns it reads.

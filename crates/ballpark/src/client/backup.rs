@@ -16,7 +16,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::QUERY_HISTORY;
+use ballpark_catalog::{NO_TABLE, QUERY_HISTORY};
 use ballpark_cluster::{BackedUpTable, Backup};
 use ballpark_error::{Error, Result};
 use ballpark_plan::quoted;
@@ -149,6 +149,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
         let load = Load {
             table: definition.name.clone(),
+            table_id: Some(NO_TABLE),
             shard_key: name_of(definition.shard_key),
             time_column: name_of(definition.time_column),
             // Two restores that race then load the table once.

@@ -38,7 +38,8 @@ pub struct Load {
     pub time_column: Option<String>,
     /// A fresh one if `None`.
     pub load_id: Option<String>,
-    /// These two are as in [`ballpark_cluster::LoadRequest`].
+    /// These three are as in [`ballpark_cluster::LoadRequest`].
+    pub table_id: Option<u64>,
     pub new_files_only: bool,
     pub staging: Option<String>,
 }

@@ -99,8 +99,7 @@ fn one_worker(dir: &Path) -> Up {
         catalog: CatalogKind::Embedded,
         layout: crate::node::Layout::Auto,
         partitions: None,
-        // Nothing resumes from yesterday's snapshot, so the files of a table that was replaced can go soon.
-        coordinator_flag: vec!["--history-seconds=10".into()],
+        coordinator_flag: Vec::new(),
         worker_flag: Vec::new(),
     }
 }

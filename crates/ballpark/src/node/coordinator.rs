@@ -59,7 +59,7 @@ pub struct CoordinatorCommand {
     /// How many hosts keep each segment. Only a new cluster reads it
     #[arg(long, env = "BALLPARK_COPIES", default_value_t = 3)]
     copies: u32,
-    /// Acknowledge loads while only one host has joined, and so with one copy. The embedded catalog implies it
+    /// Acknowledge loads while only one host has joined, and so with one copy
     #[arg(long, env = "BALLPARK_ALLOW_ONE_HOST")]
     allow_one_host: bool,
     /// Serve without waiting for the workers. If the catalog is older than it was, loads may be lost
@@ -165,7 +165,7 @@ impl CoordinatorCommand {
                 copies: self.copies,
             },
             history: Duration::from_secs(self.history_seconds.unsigned_abs()),
-            allow_one_host: self.allow_one_host || self.etcd.is_empty(),
+            allow_one_host: self.allow_one_host,
             trust_catalog: self.trust_catalog,
             allowed_sources: Places::new(&self.allow_source)?,
             share_reads: self.share_reads,

@@ -78,7 +78,18 @@ pub(super) async fn rows(catalog: &Catalog) -> u64 {
 async fn a_projection_of_a_staging_table_goes_with_it() {
     let (_dir, catalog) = cluster().await;
     let (table, staging) = (table(DataType::Int64), staging_name("t", "long"));
-    catalog.commit(Change::CreateTable(Definition { name: staging.clone(), ..table.clone() })).await.unwrap();
+    let (provenance, segments, refreshes) = Default::default();
+    let part = Change::Load {
+        table: Definition { name: staging.clone(), ..table.clone() },
+        table_id: None,
+        load_id: None,
+        begun: 0,
+        segments,
+        provenance,
+        new_files_only: true,
+        refreshes,
+    };
+    catalog.commit(part).await.unwrap();
     let definition = ProjectionDefinition {
         table: staging.clone(),
         joins: Vec::new(),
@@ -88,9 +99,17 @@ async fn a_projection_of_a_staging_table_goes_with_it() {
     };
     let create = ProjectionChange::Create { name: "p".into(), definition, reason: None };
     catalog.commit(Change::Projection(create)).await.unwrap();
-    let (load_id, new_files_only) = ("long".into(), false);
-    let publication =
-        Publication { staging, digest: 0, identity: 0, table, table_id: None, load_id, new_files_only };
+    let (load_id, new_files_only, confirmed) = ("long".into(), false, Default::default());
+    let publication = Publication {
+        staging,
+        digest: 0,
+        identity: 0,
+        table,
+        table_id: None,
+        load_id,
+        new_files_only,
+        confirmed,
+    };
     catalog.commit(Change::Publish(publication)).await.unwrap();
     assert!(catalog.known().projections.is_empty());
 }

@@ -46,7 +46,9 @@ impl Request for ReadPiece {
 }
 
 pub(super) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    router.call(with(node, read_piece))
+    router.call(with(node, |node, request| async move {
+        node.unless_stuck(read_piece(node.clone(), request)).await
+    }))
 }
 
 async fn read_piece(

@@ -12,6 +12,7 @@
 //! - `crowd`: sparing the holders when hundreds of workers want one segment at once.
 //! - `custody`: when a file may be removed.
 //! - `scrub`: finding copies that have rotted.
+//! - `stuck`: noticing a disk that has stopped answering.
 //! - `fleet`: the cluster as the protocols that place copies see it.
 
 mod crowd;
@@ -20,6 +21,7 @@ mod fetch;
 mod fleet;
 mod read;
 mod scrub;
+mod stuck;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -43,6 +45,8 @@ use crate::WorkerNode;
 /// A segment is whole in memory while it is fetched. Readers and keepers each have this many places, so
 /// that a query never waits behind a repair.
 const FETCHES_AT_ONCE: usize = 8;
+/// A small worker has fewer keepers, since a segment of long texts may take a quarter of this.
+const MEMORY_FOR_A_KEEPER: usize = 512 << 20;
 
 /// A segment, and the addresses of the workers that should have it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -144,6 +148,7 @@ pub(crate) struct Copies {
     fetches: Mutex<JoinSet<()>>,
     crowds: crowd::Crowds,
     rot_found: Notify,
+    deadlines: stuck::Deadlines,
 }
 
 impl Default for Copies {
@@ -152,10 +157,13 @@ impl Default for Copies {
             custody: Mutex::new(Custody::new(rand::random())),
             turns: Mutex::default(),
             readers: Arc::new(Semaphore::new(FETCHES_AT_ONCE)),
-            keepers: Semaphore::new(FETCHES_AT_ONCE),
+            keepers: Semaphore::new(
+                (ballpark_memory::total() / MEMORY_FOR_A_KEEPER).clamp(2, FETCHES_AT_ONCE),
+            ),
             fetches: Mutex::default(),
             crowds: crowd::Crowds::default(),
             rot_found: Notify::new(),
+            deadlines: stuck::Deadlines::default(),
         }
     }
 }
@@ -181,13 +189,22 @@ impl Copies {
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     crowd::routes(fetch::routes(router, node), node)
-        .call(with(node, |node, request: Keep| async move { node.keep_all(request).await }))
-        .call(with(node, |node, TakeInventory| async move { node.take_inventory().await }))
-        .call(with(node, |node, request: Remove| async move { node.remove(request).await }))
+        .call(with(
+            node,
+            |node, request: Keep| async move { node.unless_stuck(node.keep_all(request)).await },
+        ))
+        .call(with(node, |node, TakeInventory| async move { node.unless_stuck(node.take_inventory()).await }))
+        .call(with(
+            node,
+            |node, request: Remove| async move { node.unless_stuck(node.remove(request)).await },
+        ))
         .call(with(node, |node, Prefetch(segments)| async move {
             node.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await.map(drop)
         }))
-        .call(with(node, |node, Evict(segments)| async move { node.evict(segments).await }))
+        .call(with(
+            node,
+            |node, Evict(segments)| async move { node.unless_stuck(node.evict(segments)).await },
+        ))
 }
 
 /// A handler that is given its own reference to the node.
@@ -265,6 +282,7 @@ impl WorkerNode {
     }
 
     async fn take_inventory(self: &Arc<Self>) -> Result<Inventory> {
+        self.require_unstuck()?;
         let taken = self.copies.custody.lock().now();
         self.on_disk(move |node| {
             let ids = |files: Vec<Kept>| files.iter().map(|file| file.id).collect();
@@ -315,6 +333,7 @@ impl WorkerNode {
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let node = self.clone();
-        blocking(move || work(&node).map_err(|error| error.during(&node.name))).await
+        let watched = move || node.copies.deadlines.watch(stuck::ENDS_WITHIN, || work(&node));
+        blocking(watched).await.map_err(|error| error.during(&self.name))
     }
 }

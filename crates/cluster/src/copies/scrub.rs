@@ -15,6 +15,7 @@ use ballpark_storage::{Segment, SegmentId};
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
+use super::stuck::OPENS_WITHIN;
 use crate::WorkerNode;
 
 /// About 90 GB a day.
@@ -86,15 +87,19 @@ impl WorkerNode {
 
     /// The kept copy, or else a cached one.
     pub(super) fn open_copy(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
-        Ok(self.quarantine_if_corrupt(id, self.store.get(id))?.or_else(|| self.cache.get(id)))
+        Ok(self.quarantine_if_corrupt(id, self.open_kept(id))?.or_else(|| self.cache.get(id)))
     }
 
     /// The same, with every byte checked. A cached one that fails is simply dropped.
     pub(super) fn verified_copy(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
         let verified = |segment: Arc<Segment>| segment.verify().map(|()| segment);
-        let kept = self.store.get(id).and_then(|kept| kept.map(verified).transpose());
+        let kept = self.open_kept(id).and_then(|kept| kept.map(verified).transpose());
         let cached = || verified(self.cache.get(id)?).inspect_err(|_| self.cache.remove(id)).ok();
         Ok(self.quarantine_if_corrupt(id, kept)?.or_else(cached))
+    }
+
+    fn open_kept(&self, id: SegmentId) -> Result<Option<Arc<Segment>>> {
+        self.copies.deadlines.watch(OPENS_WITHIN, || self.store.get(id))
     }
 
     fn quarantine_if_corrupt<T>(&self, id: SegmentId, read: Result<Option<T>>) -> Result<Option<T>> {

@@ -8,6 +8,7 @@
 //! So a correction takes effect at one instant, on exactly the rows that the table has then, and holds up no load.
 //! A DELETE is made of the table's projections too, in the same steps, if they can tell which rows it is of.
 
+mod replay;
 mod retention;
 mod undo;
 
@@ -15,7 +16,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::AsArray;
-use ballpark_catalog::{Correction, Deletion, Publication, Snapshot, Stored, Table};
+use ballpark_catalog::{Change, Correction, Deletion, Publication, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{CorrectionPlan, Rewrite};
 use ballpark_storage::{Rows, SegmentId};
@@ -25,11 +26,10 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::copies::{Fleet, blocking, with};
-use crate::load::{Build, Delivery, Source};
+use crate::load::{Build, Delivery, Source, stretches};
 use crate::{Coordinator, Located, WorkerNode};
 
 const EXAMINED_AT_ONCE: usize = 64;
-const EXAMINED_ROWS: u32 = 1 << 18;
 /// Segments of one partition are rewritten together, up to so many rows.
 const REWRITTEN_ROWS: u64 = 4 << 20;
 /// A later attempt has only what came during the one before, so it takes a flood of loads to use these up.
@@ -40,6 +40,8 @@ const ATTEMPTS: usize = 100;
 pub(crate) struct Besides {
     pub publication: Option<Publication>,
     pub forgets_files: bool,
+    /// The condition that a retention gave. The rows are deleted only if it still gives that.
+    pub expired: Option<String>,
 }
 
 /// What the attempts so far have done to one table.
@@ -47,6 +49,16 @@ struct Correcting<'a> {
     plan: CorrectionPlan,
     delivery: Delivery<'a, Coordinator>,
     matches: HashMap<SegmentId, u64>,
+}
+
+impl Correcting<'_> {
+    /// The table as it now is.
+    fn table_in<'s>(&self, snapshot: &'s Snapshot) -> Result<&'s Arc<Table>> {
+        let planned = &self.plan.table;
+        let table = snapshot.stored_table(&planned.name);
+        let table = table.filter(|now| now.id == planned.id && now.definition() == planned.definition());
+        table.ok_or_else(|| Error::user("table_changed", "the table was dropped or altered meanwhile"))
+    }
 }
 
 impl Coordinator {
@@ -81,9 +93,18 @@ impl Coordinator {
         besides: &Besides,
     ) -> Result<u64> {
         let snapshot = self.catalog.latest().await?;
-        let (table, removed) = self.rewrite(own, &snapshot).await?;
+        let table = own.table_in(&snapshot)?;
+        if besides.expired.is_some() && besides.expired != retention::expired(table) {
+            return Ok(0);
+        }
+        self.require_hosts(&snapshot)?;
+        let removed = self.rewrite(own, table, &snapshot).await?;
         let rows = removed.iter().map(|id| own.matches[id]).sum();
         if rows == 0 && own.plan.becomes == table.definition() && besides.publication.is_none() {
+            // It may have found nothing only because of an earlier attempt, which is not safe yet.
+            if besides.expired.is_none() {
+                self.witness_load(snapshot.version).await?;
+            }
             return Ok(0);
         }
         let mut deletions = Vec::new();
@@ -97,48 +118,66 @@ impl Coordinator {
             }
         }
         let files = table.provenance.files.keys().filter(|_| besides.forgets_files);
+        let publication = match &besides.publication {
+            Some(publication) => {
+                let confirm =
+                    || async { self.confirm_staged(publication, &*self.catalog.latest().await?).await };
+                Some(own.delivery.patiently(confirm).await?)
+            }
+            None => None,
+        };
         let correction = Correction {
             table: own.plan.becomes.clone(),
             removed,
             forgotten_files: files.cloned().collect(),
-            publication: besides.publication.clone(),
+            publication,
             deletions,
+            retention: besides.expired.as_ref().and(table.retention.clone()),
             ..Correction::of(table)
         };
-        self.witness_load(own.delivery.commit_correction(correction).await?).await.map(|()| rows)
+        let (begun, added) = own.delivery.confirm_patiently().await?;
+        let (correction, rewrite) = (correction.into(), own.plan.rewrite.as_ref().map(replay::record));
+        let change =
+            Change::Correct { correction, begun, added, remembered_files: Default::default(), rewrite };
+        self.witness_load(own.delivery.commit(change).await?).await.map(|()| rows)
     }
 
     async fn delete_from(&self, name: &str, projection: &mut Correcting<'_>) -> Result<Deletion> {
         let snapshot = self.catalog.latest().await?;
-        let (stored, removed) = self.rewrite(projection, &snapshot).await?;
+        let stored = projection.table_in(&snapshot)?;
+        let removed = self.rewrite(projection, stored, &snapshot).await?;
         let added = projection.delivery.confirm(&snapshot).await?;
         Ok(Deletion { name: name.into(), id: stored.id, begun: snapshot.version, removed, added })
     }
 
-    /// Steps 1 and 2. Returns the table as it now is, and its segments that have a matching row.
-    async fn rewrite<'s>(
+    /// Steps 1 and 2. Returns the segments that have a matching row.
+    async fn rewrite(
         &self,
         Correcting { plan, delivery, matches }: &mut Correcting<'_>,
-        snapshot: &'s Snapshot,
-    ) -> Result<(&'s Table, Vec<SegmentId>)> {
-        let table = snapshot.stored_table(&plan.table.name);
-        let table =
-            table.filter(|now| now.id == plan.table.id && now.definition() == plan.table.definition());
-        let table = table
-            .ok_or_else(|| Error::user("table_changed", "the table was dropped or altered meanwhile"))?;
-        let Some(rewrite) = &plan.rewrite else { return Ok((table, Vec::new())) };
+        table: &Table,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<SegmentId>> {
+        let Some(rewrite) = &plan.rewrite else { return Ok(Vec::new()) };
+        let hit = self.examine(table, rewrite, matches, snapshot, delivery).await?;
+        delivery.build_all(builds(&hit, matches, table, rewrite, snapshot, delivery)).await?;
+        Ok(hit.iter().map(|stored| stored.info.id).collect())
+    }
 
+    /// Step 1. Adds to `matches`, and returns the segments that have some.
+    async fn examine<'t>(
+        &self,
+        table: &'t Table,
+        rewrite: &Rewrite,
+        matches: &mut HashMap<SegmentId, u64>,
+        snapshot: &Snapshot,
+        delivery: &Delivery<'_, Self>,
+    ) -> Result<Vec<&'t Arc<Stored>>> {
         let unknown = table.segments.iter().filter(|stored| !matches.contains_key(&stored.info.id));
         let counts =
             unknown.map(|stored| self.count_matches(stored, rewrite, snapshot, delivery)).collect_vec();
         matches
             .extend(stream::iter(counts).buffer_unordered(EXAMINED_AT_ONCE).try_collect::<Vec<_>>().await?);
-        let hit = table.segments.iter().filter(|stored| matches[&stored.info.id] > 0).collect_vec();
-        let has_survivors =
-            |stored: &&Arc<Stored>| !rewrite.deletes() || matches[&stored.info.id] < stored.info.rows;
-        let rewritten = hit.iter().copied().filter(has_survivors).collect_vec();
-        delivery.build_all(builds(&rewritten, table, rewrite, snapshot, delivery)).await?;
-        Ok((table, hit.iter().map(|stored| stored.info.id).collect()))
+        Ok(table.segments.iter().filter(|stored| matches[&stored.info.id] > 0).collect())
     }
 
     async fn count_matches(
@@ -168,14 +207,18 @@ impl Coordinator {
     }
 }
 
-/// The builds that are still to be made, so that just these segments have been rewritten.
+/// The builds that are still to be made, so that of these segments just those that keep some rows have been rewritten.
 fn builds(
-    segments: &[&Arc<Stored>],
+    hit: &[&Arc<Stored>],
+    matches: &HashMap<SegmentId, u64>,
     table: &Table,
     rewrite: &Rewrite,
     snapshot: &Snapshot,
     delivery: &Delivery<'_, Coordinator>,
 ) -> Vec<Build> {
+    let has_survivors =
+        |stored: &&Arc<Stored>| !rewrite.deletes() || matches[&stored.info.id] < stored.info.rows;
+    let segments = hit.iter().copied().filter(has_survivors).collect_vec();
     let done =
         delivery.keep_only_those_from(&segments.iter().map(|stored| stored.info.id).collect::<HashSet<_>>());
     let waiting = segments.iter().filter(|stored| !done.contains(&stored.info.id));
@@ -195,7 +238,7 @@ fn builds(
         };
         builds.extend(segments.split_inclusive(fills_build).map(|together| {
             let segments = together.iter().map(|stored| Located::of(stored, snapshot)).collect();
-            let source = Source::Segments { segments, rows: together.iter().map(|it| it.info.rows).sum() };
+            let source = Source::Segments(segments);
             Build { rewrite: Some(rewrite.clone()), ..delivery.order(partition, source, &replaced) }
         }));
     }
@@ -214,20 +257,31 @@ impl Request for CountMatches {
 }
 
 pub(crate) fn worker_routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    router.call(with(node, |node, CountMatches { segment, rewrite }| async move {
-        let (id, segment) = (segment.id, node.segment(&segment).await?);
+    router.call(with(node, |node, request: CountMatches| async move {
+        node.unless_stuck(node.count_matches(request)).await
+    }))
+}
+
+impl WorkerNode {
+    async fn count_matches(self: &Arc<Self>, CountMatches { segment, rewrite }: CountMatches) -> Result<u64> {
+        let (id, segment) = (segment.id, self.segment(&segment).await?);
         let condition = rewrite.condition.ok_or_else(|| Error::bug("there is no condition to count by"))?;
-        let end = segment.info().rows as u32;
-        let count = move |start: u32| {
-            let mut rows = Rows::new();
-            rows.push(&segment, start..end.min(start + EXAMINED_ROWS));
-            let columns = rows.batch(&rewrite.schema, condition.columns())?.columns().to_vec();
-            Ok(condition.evaluate(columns, rows.len())?.as_boolean().true_count() as u64)
-        };
-        let matches = blocking(move || (0..end).step_by(EXAMINED_ROWS as usize).map(count).sum()).await;
+        let place = self.builds.place().await;
+        let counting = blocking(move || {
+            let _place = place;
+            ballpark_memory::begin_work();
+            let count = |stretch| {
+                let mut rows = Rows::new();
+                rows.push(&segment, stretch);
+                let columns = rows.batch(&rewrite.schema, condition.columns())?.columns().to_vec();
+                Ok(condition.evaluate(columns, rows.len())?.as_boolean().true_count() as u64)
+            };
+            stretches(segment.info(), condition.columns(), 0..segment.info().rows as u32).map(count).sum()
+        });
+        let matches: Result<u64> = counting.await;
         if matches.as_ref().is_err_and(|error| error.code == "corrupt") {
-            node.distrust(&[id]).await;
+            self.distrust(&[id]).await;
         }
         matches
-    }))
+    }
 }

@@ -21,10 +21,7 @@ impl Coordinator {
             let Some(condition) = expired(table) else { continue };
             let deleting = async {
                 let plan = self.plan_deletion(&table.name, Some(&condition)).await?;
-                if plan.table.id != table.id || plan.table.retention != table.retention {
-                    return Ok(0);
-                }
-                self.correct(&plan, Besides::default()).await
+                self.correct(&plan, Besides { expired: Some(condition.clone()), ..Besides::default() }).await
             };
             match deleting.await {
                 Ok(0) => {}
@@ -36,7 +33,8 @@ impl Coordinator {
     }
 }
 
-fn expired(table: &Table) -> Option<String> {
+/// The condition on the rows that are due, as the table now is.
+pub(super) fn expired(table: &Table) -> Option<String> {
     let (retention, at) = (table.retention.as_ref()?, table.time_column?);
     let newest =
         table.segments.iter().filter_map(|stored| Some(stored.info.columns.of(at).range?.1)).max()?;

@@ -3,62 +3,118 @@
 //! Rows do not say which load brought them, and compaction may since have merged a load's segments with others. But the
 //! catalog's history says what was merged, and keeps the files. So those merges are unwound, newest first, until the load's
 //! own segments are there to be dropped. No row is read, and it can be done for as long as history is kept.
+//! Where a correction stands in the way of that, there is a `replay`.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use ballpark_catalog::{Correction, Snapshot, Stored, Table};
+use ballpark_catalog::{Change, Correction, History, Revision, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 
+use super::replay::{Replay, Without};
 use crate::Coordinator;
 use crate::load::Delivery;
 
-type Segments = HashMap<SegmentId, Arc<Stored>>;
+pub(super) type Segments = HashMap<SegmentId, Arc<Stored>>;
 
 impl Coordinator {
     /// Returns how many rows the load had. If it replaced rows, those come back. Its id can then be used again.
     pub async fn undo_load(&self, table: &str, load_id: &str) -> Result<u64> {
-        let mut attempts = 1..super::ATTEMPTS;
+        let (mut attempts, mut replay) = (1..super::ATTEMPTS, Replay::default());
+        let table_id = self.catalog.latest().await?.table(table)?.id;
         loop {
-            match self.attempt_undo(table, load_id).await {
-                Err(error) if error.code == "conflict" && attempts.next().is_some() => {}
+            match self.attempt_undo(table, table_id, load_id, &mut replay).await {
+                Err(error)
+                    if ["conflict", "swept"].contains(&error.code.as_str()) && attempts.next().is_some() => {}
                 outcome => return outcome,
             }
         }
     }
 
-    async fn attempt_undo(&self, table: &str, load_id: &str) -> Result<u64> {
+    async fn attempt_undo<'a>(
+        &'a self,
+        name: &str,
+        table_id: u64,
+        load_id: &str,
+        replay: &mut Replay<'a>,
+    ) -> Result<u64> {
         let now = self.catalog.latest().await?;
-        let unknown = || Error::user("not_found", format!("{table} has no load with the id {load_id:?}"));
-        let (table, receipt) = (now.table(table)?, self.catalog.receipt(table, load_id).ok_or_else(unknown)?);
-        let too_late = |why: &str| {
-            Error::user(
-                "cannot_undo",
-                format!("the load cannot be undone, since {why}; remove its rows with DELETE"),
-            )
-        };
-        let table_at = async |version| match self.catalog.at(version).await {
-            Err(error) if error.code == "snapshot_gone" => {
-                Err(too_late("it is older than the history that is kept"))
-            }
-            snapshot => snapshot.map(|snapshot| same_table(&snapshot, table)),
-        };
-        let (before, after) = (table_at(receipt.version - 1).await?, table_at(receipt.version).await?);
-        let (mut replaced, mut loaded) = (segments(&before), segments(&after));
-        replaced.retain(|id, _| loaded.remove(id).is_none());
+        let history = self.catalog.referenced();
+        let changed = || Error::user("table_changed", "the table was dropped or renamed meanwhile");
+        let table = now.tables.get(name).filter(|table| table.id == table_id).ok_or_else(changed)?;
+        let unknown = || Error::user("not_found", format!("{name} has no load with the id {load_id:?}"));
+        let receipt =
+            self.catalog.receipt(name, load_id).filter(|it| it.version <= now.version).ok_or_else(unknown)?;
+        self.require_hosts(&now)?;
+        let (oldest, mut revisions) = history.revisions(table_id);
+        revisions.retain(|revision| revision.version <= now.version);
+        let at = revisions.iter().position(|it| it.version == receipt.version).ok_or_else(too_old)?;
+        let later = standing(&revisions[at + 1..]);
+        let load = revisions.remove(at);
 
+        let before = self.segments_at(table, load.version - 1).await?;
+        let (mut replaced, mut loaded) = (before.clone(), self.segments_at(table, load.version).await?);
+        replaced.retain(|id, _| loaded.remove(id).is_none());
+        if !replaced.is_empty() && later.iter().any(|it| it.rewrite.is_some() || it.undone_load.is_some()) {
+            // The rows that would come back have missed it.
+            return Err(too_late("the table has been corrected since"));
+        }
+        let mut wanted = self.unwound(table, &loaded, load.version + 1..=now.version).await?;
+        if loaded.keys().all(|id| wanted.remove(id).is_some()) {
+            wanted.extend(replaced);
+        } else {
+            let without = Without { load: &load, before: &before, later: &later };
+            wanted = self.replay(replay, without, table, &history, &now).await?;
+        }
+
+        // Other loads may have brought the same files, before it or since.
+        let mut files = same_table(&oldest, table).map(|it| it.provenance.files.clone()).unwrap_or_default();
+        for revision in standing(&revisions) {
+            revision.forgotten_files.iter().for_each(|file| _ = files.remove(file));
+            files.extend(revision.files.clone());
+        }
+        let touched = load.files.keys().chain(&load.forgotten_files);
+        let remembered_files =
+            touched.filter_map(|file| Some((file.clone(), files.get(file)?.clone()))).collect();
+        let correction = Correction {
+            removed: table
+                .segments
+                .iter()
+                .map(|it| it.info.id)
+                .filter(|id| !wanted.contains_key(id))
+                .collect(),
+            forgotten_files: load.files.keys().cloned().collect(),
+            undone_load: Some(load_id.into()),
+            ..Correction::of(table)
+        };
+        // Nothing is cleared away after a failure, since earlier snapshots need these files.
+        let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition());
+        for (id, stored) in wanted.into_iter().filter(|(id, _)| table.segments.get(*id).is_none()) {
+            delivery.adopt(&[history.last_seen(id).unwrap_or(stored)], &now);
+        }
+        let (begun, added) = delivery.confirm_patiently().await?;
+        let change =
+            Change::Correct { correction: correction.into(), begun, added, remembered_files, rewrite: None };
+        self.witness_load(delivery.commit(change).await?).await.map(|()| receipt.rows)
+    }
+
+    /// The table's segments, with the merges that took these ones in unwound, as far as they can be.
+    async fn unwound(
+        &self,
+        table: &Table,
+        loaded: &Segments,
+        since: RangeInclusive<u64>,
+    ) -> Result<Segments> {
         let mut merges = Vec::new();
         let mut has_its_rows: HashSet<_> = loaded.keys().copied().collect();
-        let swaps = self.catalog.swaps(receipt.version + 1..=now.version);
-        for (version, swap) in swaps.into_iter().filter(|(_, swap)| swap.table_id == table.id) {
-            if !swap.has_same_rows && !replaced.is_empty() {
-                // The rows that would come back have missed it.
-                return Err(too_late("the table has been corrected since"));
-            }
+        for (version, swap) in
+            self.catalog.swaps(since).into_iter().filter(|(_, swap)| swap.table_id == table.id)
+        {
             if swap.has_same_rows && swap.removed.iter().any(|id| has_its_rows.contains(id)) {
                 has_its_rows.extend(&swap.added);
-                let earlier = table_at(version - 1).await?;
+                let earlier = self.table_at(table, version - 1).await?;
                 let inputs = swap
                     .removed
                     .iter()
@@ -66,47 +122,61 @@ impl Coordinator {
                 merges.push((inputs.collect::<Segments>(), swap.added.clone()));
             }
         }
-
-        let live = segments(&Some(table.clone()));
-        let mut wanted = live.clone();
+        let mut wanted = segments(Some(table));
         for (inputs, outputs) in merges.into_iter().rev() {
             if outputs.iter().all(|id| wanted.contains_key(id)) {
                 outputs.iter().for_each(|id| _ = wanted.remove(id));
                 wanted.extend(inputs);
             }
         }
-        if !loaded.keys().all(|id| wanted.remove(id).is_some()) {
-            return Err(too_late("its rows have been corrected since"));
-        }
-        wanted.extend(replaced);
-
-        let files = |table: &Option<Arc<Table>>| {
-            table.as_ref().map(|it| it.provenance.files.clone()).unwrap_or_default()
-        };
-        let earlier_files = files(&before);
-        let brought =
-            files(&after).into_iter().filter(|(name, version)| earlier_files.get(name) != Some(version));
-        let correction = Correction {
-            removed: live.keys().filter(|id| !wanted.contains_key(id)).copied().collect(),
-            forgotten_files: brought.map(|(name, _)| name).collect(),
-            undone_load: Some(load_id.into()),
-            ..Correction::of(table)
-        };
-        // Nothing is cleared away after a failure, since earlier snapshots need these files.
-        let delivery = Delivery::new(self, &self.loads.uncommitted, table.definition());
-        wanted
-            .values()
-            .filter(|it| !live.contains_key(&it.info.id))
-            .for_each(|stored| delivery.adopt(stored, &now));
-        self.witness_load(delivery.commit_correction(correction).await?).await.map(|()| receipt.rows)
+        Ok(wanted)
     }
+
+    async fn table_at(&self, table: &Table, version: u64) -> Result<Option<Arc<Table>>> {
+        match self.catalog.at(version).await {
+            Err(error) if error.code == "snapshot_gone" => Err(too_old()),
+            snapshot => snapshot.map(|snapshot| same_table(&snapshot, table)),
+        }
+    }
+
+    async fn segments_at(&self, table: &Table, version: u64) -> Result<Segments> {
+        Ok(segments(self.table_at(table, version).await?.as_deref()))
+    }
+}
+
+/// Leaves out each load that one of these has undone, and that undo too.
+fn standing(revisions: &[Arc<Revision>]) -> Vec<Arc<Revision>> {
+    let mut standing: Vec<Arc<Revision>> = Vec::new();
+    for revision in revisions {
+        let undone = revision.undone_load.as_ref();
+        match undone.and_then(|id| standing.iter().rposition(|load| load.load_id.as_ref() == Some(id))) {
+            Some(at) => drop(standing.remove(at)),
+            None => standing.push(revision.clone()),
+        }
+    }
+    standing
+}
+
+pub(super) fn last_seen<'a>(
+    ids: impl IntoIterator<Item = &'a SegmentId>,
+    history: &History,
+) -> Result<Segments> {
+    ids.into_iter().map(|&id| Ok((id, history.last_seen(id).ok_or_else(too_old)?))).collect()
+}
+
+pub(super) fn too_late(why: &str) -> Error {
+    Error::user("cannot_undo", format!("the load cannot be undone, since {why}; remove its rows with DELETE"))
+}
+
+fn too_old() -> Error {
+    too_late("it is older than the history that is kept")
 }
 
 fn same_table(snapshot: &Snapshot, table: &Table) -> Option<Arc<Table>> {
     snapshot.tables.values().find(|other| other.id == table.id).cloned()
 }
 
-fn segments(table: &Option<Arc<Table>>) -> Segments {
+fn segments(table: Option<&Table>) -> Segments {
     table
         .iter()
         .flat_map(|table| table.segments.iter())

@@ -3,20 +3,25 @@
 //! A build has all its rows in memory, so builds take turns for a budget of it. The largest needs the
 //! whole budget, and makes up for running alone by using several threads. A worker with too little memory for
 //! that builds it in parts, which only makes the segments smaller.
+//!
+//! How large the rows of segments are is known only once they have been decoded and rewritten. So those are read a
+//! stretch at a time, and a part ends when it has all that it was charged for.
 
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use ballpark_catalog::Holder;
 use ballpark_error::{Error, Result};
-use ballpark_plan::Rewrite;
+use ballpark_memory::shown_bytes;
+use ballpark_plan::{Rewrite, Scalar};
 use ballpark_storage::{Layout, Rows, Segment, SegmentInfo, build_segments};
 use ballpark_transport::{Request, Router};
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::spool::SpooledRows;
 use crate::copies::{Remove, blocking, with};
@@ -28,6 +33,11 @@ pub(super) const MOST_BUDGET_MIB: u32 = 2048;
 /// Each holds a copy of one band of the rows.
 const MOST_THREADS: usize = 4;
 const OPENS_AT_ONCE: usize = 4;
+/// What a value takes once decoded, at most, besides its text.
+const VALUE_BYTES: u64 = 16;
+const STRETCH_BYTES: u64 = 4 << 20;
+/// Fewer would read one page many times. More could be made very large by a rewrite.
+const STRETCH_ROWS: (u64, u64) = (256, 8192);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Build {
@@ -46,10 +56,7 @@ pub(crate) struct Build {
 pub(crate) enum Source {
     Spool(SpooledRows),
     /// The rows of these segments that lie in the partition being built.
-    Segments {
-        segments: Vec<Located>,
-        rows: u64,
-    },
+    Segments(Vec<Located>),
 }
 
 /// The rows, half as much again for the bands being encoded and the finished files, and what sorting takes.
@@ -57,31 +64,91 @@ pub(super) fn memory_mib(rows: u64, decoded_bytes: u64) -> u64 {
     (decoded_bytes >> 20) * 3 / 2 + ((rows * 32) >> 20)
 }
 
+/// What text takes besides. Its file is no smaller than it, and is copied as it grows.
+fn text_mib(rows: u64, decoded_bytes: u64, schema: &SchemaRef) -> u64 {
+    (decoded_bytes.saturating_sub(rows * VALUE_BYTES * schema.fields().len() as u64) >> 20) * 3 / 2
+}
+
+/// The most that these columns of one of a segment's rows take once decoded.
+fn widest_row(info: &SegmentInfo, columns: &[usize]) -> u64 {
+    columns.iter().map(|&at| VALUE_BYTES + u64::from(info.columns.of(at).longest_text)).sum()
+}
+
+/// Some rows of a segment, in stretches whose columns take little memory.
+pub(crate) fn stretches(
+    info: &SegmentInfo,
+    columns: &[usize],
+    rows: Range<u32>,
+) -> impl Iterator<Item = Range<u32>> + use<> {
+    let each =
+        (STRETCH_BYTES / widest_row(info, columns).max(1)).clamp(STRETCH_ROWS.0, STRETCH_ROWS.1) as u32;
+    rows.clone().step_by(each as usize).map(move |start| start..rows.end.min(start + each))
+}
+
+type Stretches = VecDeque<(Arc<Segment>, Range<u32>)>;
+
+/// Rows that have yet to be built.
+enum Waiting {
+    Spooled(SpooledRows),
+    Stored(Stretches),
+}
+
 impl Build {
-    fn memory_mib(&self) -> u64 {
-        let (rows, decoded_bytes) = match &self.source {
-            Source::Spool(spooled) => (spooled.rows(), spooled.decoded_bytes()),
-            Source::Segments { rows, .. } => {
-                (*rows, rows.saturating_mul(16 * self.schema.fields().len() as u64))
-            }
-        };
-        memory_mib(rows, decoded_bytes)
+    /// The columns that its source has.
+    fn source_schema(&self) -> &SchemaRef {
+        self.rewrite.as_ref().map_or(&self.schema, |rewrite| &rewrite.schema)
     }
 
-    fn parts(&self, budget_mib: u32) -> Vec<Self> {
-        let parts = self.memory_mib().min(MOST_BUDGET_MIB.into()).div_ceil(budget_mib.into()).max(1) as usize;
-        let sources: Vec<_> = match &self.source {
-            Source::Spool(spooled) => spooled.parts(parts).map(Source::Spool).collect(),
-            Source::Segments { segments, rows } => {
-                // They come in order of size, so they are dealt.
-                let parts = parts.min(segments.len());
-                let dealt = |first| segments.iter().skip(first).step_by(parts).cloned().collect();
-                (0..parts)
-                    .map(|first| Source::Segments { segments: dealt(first), rows: rows / parts as u64 })
-                    .collect()
-            }
+    fn source_columns(&self) -> Vec<usize> {
+        (0..self.source_schema().fields().len()).collect()
+    }
+
+    fn memory_mib(&self, rows: u64, decoded_bytes: u64) -> u64 {
+        memory_mib(rows, decoded_bytes) + text_mib(rows, decoded_bytes, &self.schema)
+    }
+
+    /// The most that building all of these rows may take.
+    fn most_mib(&self, waiting: &Waiting) -> u64 {
+        let makes_text = |value: &Scalar| {
+            value.as_column().is_none()
+                && matches!(value.data_type(), DataType::Utf8View | DataType::Utf8 | DataType::LargeUtf8)
         };
-        sources.into_iter().map(|source| Self { source, ..self.clone() }).collect()
+        match waiting {
+            Waiting::Spooled(spooled) => self.memory_mib(spooled.rows(), spooled.decoded_bytes()),
+            _ if self.rewrite.iter().flat_map(|it| &it.columns).flatten().any(makes_text) => u64::MAX,
+            Waiting::Stored(stretches) => {
+                let columns = self.source_columns();
+                let added = VALUE_BYTES * self.schema.fields().len().saturating_sub(columns.len()) as u64;
+                let rows = stretches.iter().map(|(_, rows)| rows.len() as u64).sum();
+                let bytes = |(segment, rows): &(Arc<Segment>, Range<u32>)| {
+                    rows.len() as u64 * (widest_row(segment.info(), &columns) + added)
+                };
+                self.memory_mib(rows, stretches.iter().map(bytes).sum())
+            }
+        }
+    }
+
+    /// Takes the first stretches, until their rows, once rewritten, are all that so much memory can build.
+    fn read(&self, stretches: &mut Stretches, most_mib: u64) -> Result<Vec<RecordBatch>> {
+        let size = |batch: &RecordBatch| batch.columns().iter().map(shown_bytes).sum::<usize>() as u64;
+        let (columns, mut batches, mut rows, mut bytes) = (self.source_columns(), Vec::new(), 0, 0);
+        while self.memory_mib(rows, bytes) <= most_mib
+            && let Some((segment, stretch)) = stretches.pop_front()
+        {
+            ballpark_memory::begin_work();
+            let mut stored = Rows::new();
+            stored.push(&segment, stretch);
+            let read = stored.batch(self.source_schema(), &columns)?;
+            let made = match &self.rewrite {
+                Some(rewrite) => rewrite.apply(&read, &self.schema)?,
+                None => vec![read.clone()],
+            };
+            // The rows that are left hold on to the text of those that are not.
+            bytes += size(&read).max(made.iter().map(size).sum());
+            rows += made.iter().map(|batch| batch.num_rows() as u64).sum::<u64>();
+            batches.extend(made);
+        }
+        Ok(batches)
     }
 }
 
@@ -109,66 +176,108 @@ impl Builds {
         let least_mib = budget_mib / threads.clamp(1, 64) as u32;
         Self { budget: Arc::new(Semaphore::new(budget_mib as usize)), budget_mib, least_mib }
     }
+
+    /// A turn for work that reads one stretch at a time.
+    pub async fn place(&self) -> Option<OwnedSemaphorePermit> {
+        self.budget.clone().acquire_many_owned(self.least_mib).await.ok()
+    }
 }
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     let router = super::leases::routes(super::import::routes(router, node), &node.spooler);
-    router.call(with(node, |node, order: Build| async move { node.build(order).await }))
+    router.call(with(node, |node, order: Build| async move { node.unless_stuck(node.build(order)).await }))
 }
 
 impl WorkerNode {
     async fn build(self: &Arc<Self>, order: Build) -> Result<Built> {
         let mut segments: Vec<SegmentInfo> = Vec::new();
-        for mut part in order.parts(self.builds.budget_mib) {
-            part.earlier.extend(segments.iter().map(|info| Located { id: info.id, holders: Vec::new() }));
-            if let Err(error) = self.build_part(part, &mut segments).await {
-                let segments = segments.iter().map(|info| info.id).collect();
-                self.remove(Remove { segments, unless_kept_since: None }).await?;
-                return Err(error);
+        if let Err(error) = self.build_parts(&order, &mut segments).await {
+            if error.code == "corrupt" {
+                let read = if let Source::Segments(read) = &order.source { &read[..] } else { &[] };
+                self.distrust(&Vec::from_iter(read.iter().chain(&order.earlier).map(|it| it.id))).await;
             }
+            let segments = segments.iter().map(|info| info.id).collect();
+            self.remove(Remove { segments, unless_kept_since: None }).await?;
+            return Err(error);
         }
         Ok(Built { segments, holder: self.holder() })
     }
 
     /// Adds to `segments` all that it may have written, even if it fails.
-    async fn build_part(self: &Arc<Self>, order: Build, segments: &mut Vec<SegmentInfo>) -> Result<()> {
+    async fn build_parts(self: &Arc<Self>, order: &Build, segments: &mut Vec<SegmentInfo>) -> Result<()> {
+        let mut parts = self.parts(order).await?;
+        while let Some(part) = parts.pop_front() {
+            let mut order = order.clone();
+            order.earlier.extend(segments.iter().map(|info| Located { id: info.id, holders: Vec::new() }));
+            let rest = self.build_part(order, part, segments).await?;
+            parts.extend((!rest.is_empty()).then_some(Waiting::Stored(rest)));
+        }
+        Ok(())
+    }
+
+    async fn parts(self: &Arc<Self>, order: &Build) -> Result<VecDeque<Waiting>> {
+        match &order.source {
+            Source::Spool(spooled) => {
+                let (rows, bytes) = (spooled.rows(), spooled.decoded_bytes());
+                let mib = memory_mib(rows, bytes).min(MOST_BUDGET_MIB.into())
+                    + text_mib(rows, bytes, &order.schema);
+                let parts = mib.div_ceil(self.builds.budget_mib.into()).max(1);
+                Ok(spooled.parts(parts as usize).map(Waiting::Spooled).collect())
+            }
+            Source::Segments(located) => {
+                let segments = {
+                    // What is fetched is whole in memory for a moment.
+                    let _place = self.builds.place().await;
+                    self.segments(located.iter().map(|it| (it.id, &it.holders[..])).collect()).await?
+                };
+                let (columns, positions) = (order.source_columns(), order.layout.positions());
+                let list = move || {
+                    let mut all = Stretches::new();
+                    for segment in segments {
+                        let rows = segment.rows_at(positions.clone())?;
+                        all.extend(stretches(segment.info(), &columns, rows).map(|it| (segment.clone(), it)));
+                    }
+                    Ok([Waiting::Stored(all)].into())
+                };
+                blocking(list).await
+            }
+        }
+    }
+
+    /// Returns the stretches that it had no memory for.
+    async fn build_part(
+        self: &Arc<Self>,
+        order: Build,
+        part: Waiting,
+        segments: &mut Vec<SegmentInfo>,
+    ) -> Result<Stretches> {
         let charge =
-            order.memory_mib().clamp(self.builds.least_mib.into(), self.builds.budget_mib.into()) as u32;
+            order.most_mib(&part).clamp(self.builds.least_mib.into(), self.builds.budget_mib.into()) as u32;
         let memory = self.builds.budget.clone().acquire_many_owned(charge).await;
         let threads = MOST_THREADS.min((charge / self.builds.least_mib) as usize);
 
-        let Build { source, schema, layout, earlier, is_optional, rewrite } = order;
-        let earlier = self.reachable(earlier).await;
-        let rows = match source {
-            Source::Spool(rows) => rows.read(&self.peers).await?,
-            Source::Segments { segments, .. } => {
-                let stored = rewrite.as_ref().map_or(&schema, |rewrite| &rewrite.schema);
-                self.read_segments(segments, stored.clone(), layout).await?
-            }
+        let (earlier, is_optional) = (self.reachable(order.earlier.clone()).await, order.is_optional);
+        let (mut rows, mut rest) = match part {
+            Waiting::Spooled(rows) => (rows.read(&self.peers).await?, Stretches::new()),
+            Waiting::Stored(stretches) => (Vec::new(), stretches),
         };
-        let suspects: Vec<_> = earlier.iter().map(|segment| segment.info().id).collect();
         // The thread holds the charge, since it carries on if this request is dropped.
-        let built = blocking(move || {
-            let rows = match rewrite {
-                Some(rewrite) => {
-                    rows.into_iter().map(|rows| rewrite.apply(&rows, &schema)).flatten_ok().try_collect()?
-                }
-                None => rows,
-            };
+        let building = blocking(move || {
+            // Other threads would not use what the part before has freed.
+            if !ballpark_memory::is_plentiful() {
+                ballpark_memory::give_back();
+            }
+            rows.extend(order.read(&mut rest, charge.into())?);
             let pool = rayon::ThreadPoolBuilder::new().num_threads(threads);
             let pool = if is_optional { pool.start_handler(|_| give_way()) } else { pool };
             let pool = pool.build().map_err(Error::bug)?;
-            Ok((pool.install(|| build_segments(&rows, layout, &earlier))?, memory))
-        })
-        .await;
-        if built.as_ref().is_err_and(|error| error.code == "corrupt") {
-            self.distrust(&suspects).await;
-        }
-        let (files, _memory) = built?;
+            Ok((pool.install(|| build_segments(&rows, order.layout, &earlier))?, rest, memory))
+        });
+        let (files, rest, _memory) = building.await?;
 
         segments.extend(files.iter().map(|(info, _)| info.clone()));
         let writes = stream::iter(files).map(|(info, bytes)| self.keep_new(info.id, bytes, is_optional));
-        writes.buffer_unordered(OPENS_AT_ONCE).try_collect().await
+        writes.buffer_unordered(OPENS_AT_ONCE).try_collect::<()>().await.map(|()| rest)
     }
 
     /// New rows are not refused for want of old ones. At worst a key's heat is noticed by a later build.
@@ -178,26 +287,5 @@ impl WorkerNode {
             segment.inspect_err(|error| tracing::warn!(%error, "building without an earlier segment")).ok()
         });
         opened.buffer_unordered(OPENS_AT_ONCE).filter_map(std::future::ready).collect().await
-    }
-
-    async fn read_segments(
-        self: &Arc<Self>,
-        segments: Vec<Located>,
-        schema: SchemaRef,
-        layout: Layout,
-    ) -> Result<Vec<RecordBatch>> {
-        let ids: Vec<_> = segments.iter().map(|located| located.id).collect();
-        let segments = self.segments(segments.iter().map(|it| (it.id, &it.holders[..])).collect()).await?;
-        let columns: Vec<_> = (0..schema.fields().len()).collect();
-        let read = move |segment: &Arc<Segment>| {
-            let mut rows = Rows::new();
-            rows.push(segment, segment.rows_at(layout.positions())?);
-            rows.batch(&schema, &columns)
-        };
-        let batches = blocking(move || segments.iter().map(read).collect()).await;
-        if batches.as_ref().is_err_and(|error: &Error| error.code == "corrupt") {
-            self.distrust(&ids).await;
-        }
-        batches
     }
 }

@@ -11,16 +11,17 @@
 //! A commit whose reply is lost is simply sent again: the id makes it count once. But from then on the files
 //! may belong to the table, so only the sweep may remove them.
 //!
+//! Segments that exist already, as those of a staging table or of an undo, are *adopted*, and go through steps 3 and 4 alike.
+//!
 //! A compaction is delivered the same way, with another change to commit. But it is *optional*: a home whose disk is down
 //! to its reserve ends it, since going on would scatter the partition or leave it short of a copy.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ballpark_catalog::{
-    Change, Correction, Definition, Holder, Placed, Projection, Refresh, Snapshot, Stored, Worker,
-};
+use ballpark_catalog::{Change, Definition, Holder, Placed, Projection, Refresh, Snapshot, Stored, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{Layout, NO_ROOM, PartitionId, SegmentId, SegmentInfo};
 use futures::future::join_all;
@@ -65,7 +66,11 @@ pub(crate) struct Delivery<'a, F> {
     fleet: &'a F,
     uncommitted: &'a Uncommitted,
     table: Definition,
+    /// The catalog's version when it began.
+    since: u64,
     is_optional: bool,
+    /// Whether a commit has had no reply.
+    is_in_doubt: AtomicBool,
     parcels: Mutex<Vec<Parcel>>,
     /// By worker, how many builds it has been sent and has not answered.
     builds: Mutex<BTreeMap<String, usize>>,
@@ -79,8 +84,21 @@ pub(crate) struct Delivery<'a, F> {
 
 impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, table: Definition) -> Self {
-        let (parcels, builds, built, litter, offered) = Default::default();
-        Self { fleet, uncommitted, table, is_optional: false, parcels, builds, built, litter, offered }
+        let (is_in_doubt, parcels, builds, built, litter, offered) = Default::default();
+        let since = fleet.catalog().known().version;
+        Self {
+            fleet,
+            uncommitted,
+            table,
+            since,
+            is_optional: false,
+            is_in_doubt,
+            parcels,
+            builds,
+            built,
+            litter,
+            offered,
+        }
     }
 
     pub fn optional(mut self) -> Self {
@@ -174,11 +192,12 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         parcels.iter().flat_map(|parcel| parcel.inputs.iter().copied()).collect()
     }
 
-    /// Takes a segment that has left the table, and whose files are still there, as if it had just been built.
-    pub fn adopt(&self, Stored { info, holders }: &Stored, snapshot: &Snapshot) {
+    /// Takes segments of one partition and with the same holders, whose files are still there, as if they had just been built.
+    pub fn adopt(&self, alike: &[Arc<Stored>], snapshot: &Snapshot) {
+        let Some(Stored { info, holders }) = alike.first().map(Arc::as_ref) else { return };
         let holders =
             holders.iter().filter_map(|name| snapshot.workers.get(name)).map(Worker::holder).collect();
-        let segments = vec![info.clone()];
+        let segments = alike.iter().map(|stored| stored.info.clone()).collect();
         self.parcels.lock().push(Parcel { partition: info.partition, segments, holders, inputs: Vec::new() });
     }
 
@@ -209,9 +228,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                     self.uncommitted.0.lock().extend(ids.clone());
                     self.built.lock().extend(ids);
                     let inputs = match &build.source {
-                        Source::Segments { segments, .. } => {
-                            segments.iter().map(|located| located.id).collect()
-                        }
+                        Source::Segments(segments) => segments.iter().map(|located| located.id).collect(),
                         Source::Spool(_) => Vec::new(),
                     };
                     let parcel = Parcel { partition, segments, holders: vec![holder], inputs };
@@ -292,34 +309,22 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         load: &Identity,
         refreshes: &[Refresh],
     ) -> Result<Loaded> {
-        let attempt = || async {
-            let snapshot = self.fleet.latest().await?;
-            if self.fleet.catalog().receipt(&self.table.name, &load.id).is_some() {
-                return Ok(None);
-            }
-            let segments = self.confirm(&snapshot).await?;
-            let rows = segments.iter().map(|placed| placed.info.rows).sum();
+        let change = |snapshot: Arc<Snapshot>| async move {
             let Identity { id, provenance, new_files_only } = load.clone();
-            let (table, load_id, begun) = (self.table.clone(), Some(id), snapshot.version);
-            let refreshes = refreshes.to_vec();
-            let change = Change::Load {
-                table,
+            Ok(Change::Load {
+                table: self.table.clone(),
                 table_id,
-                load_id,
-                begun,
-                segments,
+                load_id: Some(id),
+                begun: snapshot.version,
+                segments: self.confirm(&snapshot).await?,
                 provenance,
                 new_files_only,
-                refreshes,
-            };
-            match self.commit(change).await {
-                Ok(snapshot) => Ok(Some(Loaded { rows, snapshot, repeated: false })),
-                Err(error) if error.code == "repeated_load" => Ok(None),
-                Err(error) => Err(error),
-            }
+                refreshes: refreshes.to_vec(),
+            })
         };
-        if let Some(loaded) = self.patiently(attempt).await? {
-            return Ok(loaded);
+        if let Some(snapshot) = self.commit_once(&load.id, change).await? {
+            let rows = self.placed().iter().map(|placed| placed.info.rows).sum();
+            return Ok(Loaded { rows, snapshot, repeated: false });
         }
         let earlier =
             Loaded::earlier(self.fleet.catalog(), &self.table.name, &load.id, load.provenance.digest)?;
@@ -328,14 +333,43 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         Ok(Loaded { repeated: !was_ours, ..earlier })
     }
 
-    /// Steps 3 and 4, for a correction, which has no id to make it count once. So it is offered to the catalog only once.
-    pub async fn commit_correction(&self, correction: Correction) -> Result<u64> {
+    /// Offers a change that has a load id until it is in. `change` makes it afresh for each attempt, on copies that it has
+    /// just confirmed. Returns its version, or `None` if the id turns out to be in already.
+    pub async fn commit_once<C: Future<Output = Result<Change>>>(
+        &self,
+        load_id: &str,
+        change: impl Fn(Arc<Snapshot>) -> C,
+    ) -> Result<Option<u64>> {
+        let attempt = || async {
+            let (snapshot, catalog) = (self.fleet.latest().await?, self.fleet.catalog());
+            if catalog.receipt(&self.table.name, load_id).is_some() {
+                return Ok(None);
+            }
+            catalog.referenced().require_not_undone(&self.table.name, load_id, self.since)?;
+            match self.commit(change(snapshot).await?).await {
+                Err(error) if error.code == "repeated_load" => Ok(None),
+                outcome => outcome.map(Some),
+            }
+        };
+        // Whatever stopped the last attempt, an earlier one may have gone in.
+        self.patiently(attempt).await.map_err(|error| {
+            let is_plain = !["outcome_unknown", "catalog_full", "load_undone"].contains(&error.code.as_str());
+            if is_plain && self.is_in_doubt.load(Ordering::Relaxed) {
+                let message = format!("the catalog may or may not have taken the load; since then, {error}");
+                return Error::transient("outcome_unknown", message);
+            }
+            error
+        })
+    }
+
+    /// Step 3, for a correction, which has no id to make it count once. So it is offered to the catalog only once.
+    /// Returns the version for it to name.
+    pub async fn confirm_patiently(&self) -> Result<(u64, Vec<Placed>)> {
         let confirm = || async {
             let snapshot = self.fleet.latest().await?;
             Ok((snapshot.version, self.confirm(&snapshot).await?))
         };
-        let (begun, added) = self.patiently(confirm).await?;
-        self.commit(Change::Correct { correction: correction.into(), begun, added }).await
+        self.patiently(confirm).await
     }
 
     /// Steps 3 and 4, for a compaction. It is not worth a second attempt.
@@ -368,6 +402,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         let outcome = self.fleet.commit(change).await;
         let may_go_in = |error: &Error| ["outcome_unknown", "catalog_full"].contains(&error.code.as_str());
         if outcome.as_ref().err().is_none_or(may_go_in) {
+            self.is_in_doubt.fetch_or(outcome.is_err(), Ordering::Relaxed);
             let parcels = self.parcels.lock();
             let offered = parcels.iter().flat_map(|parcel| &parcel.segments);
             self.offered.lock().extend(offered.map(|info| info.id));

@@ -35,7 +35,7 @@ mod spool;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::{Catalog, Definition, Provenance};
+use ballpark_catalog::{Catalog, Definition, Provenance, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::Router;
@@ -43,7 +43,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
-pub(crate) use self::build::{Build, Builds, Source, routes as worker_routes};
+pub(crate) use self::build::{Build, Builds, Source, routes as worker_routes, stretches};
 pub(crate) use self::delivery::{Delivery, Uncommitted};
 pub use self::import::Import;
 pub(crate) use self::import::Imports;
@@ -118,15 +118,16 @@ pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>)
 impl Coordinator {
     /// Appends the rows, all or none, and creates the table if there is none. Returns once they are synced on enough
     /// hosts and every later query will see them. A repeated load is only read, to see that it has the same rows.
-    pub async fn load(&self, request: LoadRequest, rows: Rows<'_>) -> Result<Loaded> {
+    pub async fn load(&self, mut request: LoadRequest, rows: Rows<'_>) -> Result<Loaded> {
         let overloaded =
             |_| Error::transient("overloaded", "too many loads are waiting here; try again later");
         let _admitted = self.loads.admitted.try_acquire().map_err(overloaded)?;
         let _running = self.loads.running.acquire().await;
 
         let snapshot = self.catalog.latest().await?;
+        let id = request.load_id.take().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
+        request.table = self.name_now(&request.table, request.table_id, &id, &snapshot);
         let table = request.definition(&snapshot)?;
-        let id = request.load_id.unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
         if self.catalog.receipt(&table.name, &id).is_some() {
             let digest = match rows {
                 Rows::Sent(batches) => self.digest(batches, &table).await?,
@@ -135,11 +136,8 @@ impl Coordinator {
             let loaded = Loaded::earlier(&self.catalog, &table.name, &id, digest)?;
             return self.witness_load(loaded.snapshot).await.map(|()| loaded);
         }
-        if snapshot.copies > 1 && snapshot.hosts_needed() < 2 && !self.allow_one_host {
-            let advice = "start a worker on another, or give the coordinators --allow-one-host";
-            let message = format!("the rows must be on 2 hosts, and fewer have joined; {advice}");
-            return Err(Error::user("too_few_hosts", message));
-        }
+        snapshot.expect_table(&request.table, request.table_id)?;
+        self.require_hosts(&snapshot)?;
 
         let delivery = Delivery::new(self, &self.loads.uncommitted, table.clone());
         let outcome = async {
@@ -152,6 +150,7 @@ impl Coordinator {
             let provenance = Provenance { digest, files: request.files.into_iter().collect() };
             let identity = Identity { id, provenance, new_files_only: request.new_files_only };
             let table_id = snapshot.tables.get(&table.name).map(|it| it.id);
+            let table_id = table_id.or(request.table_id.filter(|_| request.staging.is_none()));
             let carried = self.refreshes_for(&table, delivery.placed()).await;
             let loaded = delivery.commit_load(table_id, &identity, &carried.refreshes).await?;
             drop(carried);
@@ -160,6 +159,23 @@ impl Coordinator {
         .await;
         delivery.clear_away().await;
         outcome
+    }
+
+    /// Nothing that writes rows begins on a cluster that would keep them on one host, unless that was asked for.
+    pub(crate) fn require_hosts(&self, snapshot: &Snapshot) -> Result<()> {
+        if snapshot.copies > 1 && snapshot.hosts_needed() < 2 && !self.allow_one_host {
+            let advice = "start a worker on another, or give the coordinators --allow-one-host";
+            let message = format!("the rows must be on 2 hosts, and fewer have joined; {advice}");
+            return Err(Error::user("too_few_hosts", message));
+        }
+        Ok(())
+    }
+
+    /// A load that is sent again must be found in its table, even if that has been renamed since it went in.
+    fn name_now(&self, name: &str, table_id: Option<u64>, load_id: &str, snapshot: &Snapshot) -> String {
+        let table = snapshot.tables.values().find(|table| Some(table.id) == table_id);
+        let has_it = table.filter(|table| self.catalog.receipt(&table.name, load_id).is_some());
+        has_it.map_or(name, |table| &table.name).into()
     }
 
     /// Returns the rows' digest.
@@ -194,7 +210,9 @@ impl Loaded {
         let dropped = || Error::user("table_changed", "the table was dropped as soon as it was loaded");
         let receipt = catalog.receipt(table, load_id).ok_or_else(dropped)?;
         if receipt.digest != digest {
-            let (rows, advice) = (receipt.rows, "to add these too, give them another load id");
+            let rows = receipt.rows;
+            let advice = "to add these too, give them another load id. But the same rows also look different once a \
+                          column has been renamed or dropped, and those are in already";
             let message = format!(
                 "the load id {load_id:?} was used before, for a different load of {rows} rows into {table}, so nothing was loaded; {advice}"
             );

@@ -1,12 +1,16 @@
 //! The end of a load that came in parts: its staging table's rows enter the real table, all at once.
 
-use ballpark_catalog::{Change, Definition, Publication, staging_name};
+use std::sync::Arc;
+
+use ballpark_catalog::{
+    Change, Definition, HolderChange, NO_TABLE, Placed, Publication, Snapshot, staging_name,
+};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{CorrectionPlan, Statement, Write, quoted};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::Loaded;
+use super::{Delivery, Loaded};
 use crate::correct::Besides;
 use crate::{Caller, Coordinator, Role};
 
@@ -16,6 +20,8 @@ pub struct Publish {
     pub staging: String,
     /// Its digest, when the client saw that it had every file.
     pub digest: u128,
+    /// As in a [`LoadRequest`](super::LoadRequest).
+    pub table_id: Option<u64>,
     pub load_id: String,
     pub new_files_only: bool,
     pub replacing: Option<Replacing>,
@@ -32,44 +38,97 @@ impl Coordinator {
     /// Like a load, it counts once however often it is repeated.
     pub async fn publish(&self, table: &str, request: Publish) -> Result<Loaded> {
         let snapshot = self.catalog.latest().await?;
-        let Publish { staging, digest, load_id, new_files_only, replacing } = request;
+        let Publish { staging, digest, table_id, load_id, new_files_only, replacing } = request;
         let identity = digest.wrapping_add(match &replacing {
             None => 0,
             Some(Replacing::All) => 1,
             Some(Replacing::Where(condition)) => xxh3_128(condition.as_bytes()),
         });
+        let staging = staging_name(table, &staging);
+        let table = &self.name_now(table, table_id, &load_id, &snapshot);
         let publishing = async {
-            let staged = snapshot.table(&staging_name(table, &staging))?;
-            let table_id = snapshot.tables.get(table).map(|table| table.id);
+            self.require_hosts(&snapshot)?;
             let publication = Publication {
-                staging: staged.name.clone(),
+                table_id: snapshot.expect_table(table, table_id)?.map(|table| table.id),
+                table: Definition { name: table.into(), ..snapshot.table(&staging)?.definition() },
+                staging,
                 digest,
                 identity,
-                table: Definition { name: table.into(), ..staged.definition() },
-                table_id,
                 load_id: load_id.clone(),
                 new_files_only,
+                confirmed: Default::default(),
             };
-            let Some(replacing) = replacing.filter(|_| table_id.is_some()) else {
-                return self.catalog.commit(Change::Publish(publication)).await.map(drop);
-            };
-            let condition = match &replacing {
-                Replacing::All => None,
-                Replacing::Where(condition) => Some(condition.as_str()),
-            };
-            let besides = Besides { publication: Some(publication), forgets_files: condition.is_none() };
-            self.correct(&self.plan_deletion(table, condition).await?, besides).await.map(drop)
+            match &replacing {
+                Some(replacing) => self.replace(publication, replacing).await,
+                None => self.append_staged(&publication).await,
+            }
         };
         let published = match self.catalog.receipt(table, &load_id) {
             Some(_) => false,
             None => match publishing.await {
                 Err(error) if self.catalog.receipt(table, &load_id).is_none() => return Err(error),
-                outcome => outcome.is_ok(),
+                outcome => outcome.unwrap_or(false),
             },
         };
         let loaded =
             Loaded { repeated: !published, ..Loaded::earlier(&self.catalog, table, &load_id, identity)? };
         self.witness_load(loaded.snapshot).await.map(|()| loaded)
+    }
+
+    /// Returns whether it was this call that put the rows in.
+    async fn append_staged(&self, publication: &Publication) -> Result<bool> {
+        let delivery = Delivery::new(self, &self.loads.uncommitted, publication.table.clone());
+        let change = |snapshot: Arc<Snapshot>| async move {
+            self.confirm_staged(publication, &snapshot).await.map(Change::Publish)
+        };
+        Ok(delivery.commit_once(&publication.load_id, change).await?.is_some())
+    }
+
+    /// It only appends if there is no table at the very moment that it lands.
+    async fn replace(&self, mut publication: Publication, replacing: &Replacing) -> Result<bool> {
+        if publication.table_id.is_none() {
+            match self.append_staged(&Publication { table_id: Some(NO_TABLE), ..publication.clone() }).await {
+                Err(error) if error.code == "table_exists" => {
+                    publication.table_id =
+                        Some(self.catalog.known().tables.get(&publication.table.name).ok_or(error)?.id);
+                }
+                outcome => return outcome,
+            }
+        }
+        let condition = match replacing {
+            Replacing::All => None,
+            Replacing::Where(condition) => Some(condition.as_str()),
+        };
+        let plan = self.plan_deletion(&publication.table.name, condition).await?;
+        let besides = Besides {
+            publication: Some(publication),
+            forgets_files: condition.is_none(),
+            ..Besides::default()
+        };
+        self.correct(&plan, besides).await.map(|_| true)
+    }
+
+    /// Step 3 of a delivery, for rows that were staged any time ago. The catalog lists a holder long after it is lost.
+    pub(crate) async fn confirm_staged(
+        &self,
+        publication: &Publication,
+        snapshot: &Snapshot,
+    ) -> Result<Publication> {
+        let staged = snapshot.table(&publication.staging)?;
+        let delivery = Delivery::new(self, &self.loads.uncommitted, staged.definition());
+        staged.segments.by_holders().for_each(|alike| delivery.adopt(alike, snapshot));
+        let placed = delivery.confirm(snapshot).await?;
+        let news = |Placed { info, copies }: &Placed| {
+            let listed = &staged.segments.get(info.id)?.holders;
+            let is_news = copies.iter().any(|copy| !listed.contains(&copy.worker));
+            is_news.then(|| HolderChange { segment: info.id, gained: copies.clone(), lost: Vec::new() })
+        };
+        let changes: Vec<_> = placed.iter().filter_map(news).collect();
+        if !changes.is_empty() {
+            self.catalog.commit(Change::Holders { begun: snapshot.version, changes }).await?;
+        }
+        let confirmed = placed.into_iter().map(|placed| (placed.info.id, placed.copies)).collect();
+        Ok(Publication { confirmed, ..publication.clone() })
     }
 
     pub(crate) async fn plan_deletion(&self, table: &str, condition: Option<&str>) -> Result<CorrectionPlan> {

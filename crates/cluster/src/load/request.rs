@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
-use ballpark_catalog::{Definition, Snapshot, Table, staging_name};
+use ballpark_catalog::{Definition, Snapshot, Table, require_table_name, staging_name};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{conform, find_column, stored_schema};
 
 #[derive(Clone)]
 pub struct LoadRequest {
     pub table: String,
+    /// The id of the table that had that name when the load began, or [`NO_TABLE`](ballpark_catalog::NO_TABLE) if the load
+    /// must create it. With `None`, any table will do.
+    pub table_id: Option<u64>,
     pub shard_key: Option<String>,
     pub time_column: Option<String>,
     pub load_id: Option<String>,
@@ -27,7 +30,17 @@ impl Default for LoadRequest {
     fn default() -> Self {
         let (table, shard_key, time_column, load_id, files, new_files_only, staging) = Default::default();
         let schema = Schema::empty().into();
-        Self { table, shard_key, time_column, load_id, schema, files, new_files_only, staging }
+        Self {
+            table,
+            table_id: None,
+            shard_key,
+            time_column,
+            load_id,
+            schema,
+            files,
+            new_files_only,
+            staging,
+        }
     }
 }
 
@@ -42,9 +55,7 @@ impl LoadRequest {
 
     /// The table that this load would create.
     fn defining(&self) -> Result<Definition> {
-        if self.table.is_empty() {
-            return Err(Error::user("bad_schema", "a table needs a name"));
-        }
+        require_table_name(&self.table)?;
         let schema = stored_schema(&self.schema)?;
         let shard_key = column(&schema, "shard key", &self.shard_key)?;
         let time_column = column(&schema, "time column", &self.time_column)?;

@@ -2,7 +2,7 @@
 //! it is never resumed, and it is not begun again when its client has been out of reach.
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::Definition;
+use ballpark_catalog::{Definition, NO_TABLE};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{CorrectionPlan, Write};
 use futures::{StreamExt, stream};
@@ -76,8 +76,7 @@ impl Run {
             table: table.name.clone(),
             shard_key: name_of(table.shard_key),
             time_column: name_of(table.time_column),
-            // Of two that race to create a table, only one then fills it.
-            load_id: creates.then(|| "CREATE TABLE AS".into()),
+            table_id: Some(if creates { NO_TABLE } else { self.snapshot.table(&table.name)?.id }),
             schema: rows.schema(),
             ..LoadRequest::default()
         };

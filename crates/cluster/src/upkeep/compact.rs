@@ -154,7 +154,7 @@ impl<F: Fleet> Steward<'_, F> {
         for Merge { inputs, into } in merges {
             let ids: Vec<_> = inputs.iter().map(|stored| stored.info.id).collect();
             let segments = inputs.iter().map(|stored| Located::of(stored, snapshot)).collect();
-            let source = Source::Segments { segments, rows: rows(inputs) / into.len() as u64 };
+            let source = Source::Segments(segments);
             builds.extend(into.iter().map(|&partition| delivery.order(partition, source.clone(), &ids)));
             removed.extend(ids);
         }

@@ -8,7 +8,7 @@
 //! - `sweep`: removing the files that nothing refers to.
 //! - `backup`: handing out a snapshot's files, when an operator asks.
 //!
-//! One coordinator does all this: the first by name that answers and can reach the catalog. That only saves
+//! One coordinator does all this: the first by name that answers and can reach the catalog and the workers. That only saves
 //! effort. There is no lease, and any number may believe that they lead, because every step is either
 //! harmless, like making a copy, or is checked where it lands: by the catalog's rules, or by the worker's
 //! custody of its files. A leader remembers nothing that its successor needs.
@@ -39,6 +39,7 @@ pub(crate) use self::sweep::InUse;
 use crate::Coordinator;
 use crate::copies::{Fleet, with};
 use crate::load::Uncommitted;
+use crate::reachability::Verdict;
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -126,7 +127,11 @@ pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
             if !coordinator.has_caught_up() {
                 return Err(Error::transient("catalog_unavailable", "it is waiting for the workers"));
             }
-            coordinator.catalog.latest().await?;
+            let workers = coordinator.catalog.latest().await?.workers.clone();
+            let silent = workers.values().filter(|worker| coordinator.is_silent(worker)).count();
+            if 2 * silent > workers.len() && coordinator.verdict().await != Verdict::Stay {
+                return Err(coordinator.cut_off("that one should lead"));
+            }
             Ok(coordinator.upkeep.status.lock().clone())
         }))
         .call(with(coordinator, |coordinator, AskInUse| async move { Ok(coordinator.in_use_here()) }))

@@ -255,18 +255,19 @@ impl<F: Fleet> Steward<'_, F> {
     }
 
     /// A retiring worker stays until its files have been swept, which waits for their new copies to be seen
-    /// in place. Until then it may turn out to have the last one.
+    /// in place. Until then it may turn out to have the last one. Segments that have left their tables are not moved, so
+    /// it also stays for as long as history has those: an undo or an older snapshot may need them.
     async fn dismiss_retired(&self) -> Result<()> {
-        let snapshot = self.fleet.catalog().known();
+        let (snapshot, history) = (self.fleet.catalog().known(), self.fleet.catalog().referenced());
         let is_drained = |worker: &&Worker| {
             let survey = self.survey.lock();
             let Some(seen) = survey.workers.get(&worker.name) else { return false };
             let is_away = seen.is_away(self.fleet.now(), self.options.away_after);
-            snapshot.segments().all(|stored| {
-                let may_have =
-                    seen.listed > 0 || seen.taken.is_none() || seen.unlisted.contains_key(&stored.info.id);
-                !stored.holders.contains(&worker.name) && (is_away || !may_have)
-            })
+            let may_have_some = seen.listed > 0
+                || seen.taken.is_none()
+                || seen.unlisted.keys().any(|id| history.contains(id));
+            (is_away || !may_have_some)
+                && snapshot.segments().all(|stored| !stored.holders.contains(&worker.name))
         };
         let retiring = snapshot.workers.values().filter(|worker| worker.retiring);
         for worker in retiring.filter(is_drained).collect::<Vec<_>>() {

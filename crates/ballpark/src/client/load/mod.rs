@@ -1,10 +1,12 @@
 //! `ballpark load`: files, folders, buckets and tables, as a single atomic load. `ballpark sync` repeats it for what is new.
 
+mod note;
 mod parts;
 mod sync;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use ballpark_cluster::Replacing;
@@ -89,6 +91,7 @@ pub async fn load(client: &Client, options: Options, say: fn(&str)) -> Result<()
         load_id,
         replacing,
         new_files_only: false,
+        has_note: AtomicBool::default(),
         say,
     };
     if dry_run { job.survey(Depth::Sample).await.map(drop) } else { job.run().await }
@@ -114,13 +117,34 @@ struct Job<'a> {
     load_id: Option<String>,
     replacing: Option<Replacing>,
     new_files_only: bool,
+    /// Whether there may be a `note` of its id.
+    has_note: AtomicBool,
     say: fn(&str),
 }
 
 impl Job<'_> {
-    async fn run(&self) -> Result<()> {
+    async fn run(mut self) -> Result<()> {
         let (began, table) = (Instant::now(), &self.target.table);
-        let id = self.load_id.clone().unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+        let mut id = self.load_id.clone().or(self.noted_id().await?);
+        if let Some(noted) = id.as_ref().filter(|_| self.load_id.is_none())
+            && let sources = self.client.sources(table, Some(noted)).await?
+            && sources.has_load
+        {
+            (self.say)(&format!(
+                "This command was interrupted before, but its rows are in {table}, as load {noted}."
+            ));
+            let is_new = |file: &File| sources.provenance.files.get(file.name()) != Some(&file.version);
+            let has_more = self.files.iter().any(is_new);
+            // A replacement takes all its files, since it deletes what they brought before.
+            self.files.retain(|file| self.replacing.is_some() || is_new(file));
+            if !has_more {
+                (self.say)("Nothing was added twice.");
+                return self.drop_note().await;
+            }
+            self.drop_note().await?;
+            id = None;
+        }
+        let id = id.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
         // Reading all the files twice is worth it only when they are at hand.
         let may_look_again = self.files.iter().all(|file| !is_remote(&file.place));
         // Columns are added before the rows come, so they had better be of the right types.
@@ -139,6 +163,11 @@ impl Job<'_> {
             true => format!("This load's {rows} rows are already in {table}; nothing was added twice."),
             false => format!("Loaded {rows} rows into {table} in {seconds:.1} s, as load {id}."),
         });
+        if let Err(error) = self.drop_note().await {
+            eprintln!(
+                "warning: the next run of this command will be taken for a repeat of this one: {error}"
+            );
+        }
         Ok(())
     }
 

@@ -17,7 +17,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Job;
+use super::{Job, Target};
 use crate::client::digits::thousands;
 use crate::client::upload::{Load, Loaded, Source, naming_files};
 
@@ -34,6 +34,14 @@ struct Courier<'a> {
 }
 
 impl Job<'_> {
+    /// It is the same whenever the same command is run.
+    pub(super) fn staging_key(&self) -> String {
+        let Target { sources, reading, shard_key, time_column, .. } = self.target;
+        let command =
+            json!([sources, std::env::current_dir().ok(), reading, self.load_id, shard_key, time_column]);
+        format!("{:012x}", xxh3_64(command.to_string().as_bytes()) >> 16)
+    }
+
     pub(super) async fn send(&self, reading: &Arc<Reading>, id: &str) -> Result<Loaded> {
         let sources = self.client.sources(&self.target.table, Some(id)).await?;
         let workers_read =
@@ -66,6 +74,7 @@ impl Job<'_> {
 
         let load = Load {
             table: self.target.table.clone(),
+            table_id: sources.table_id,
             shard_key: self.target.shard_key.clone(),
             time_column: self.target.time_column.clone(),
             load_id: Some(id.into()),
@@ -87,16 +96,7 @@ impl Job<'_> {
 
 impl Courier<'_> {
     async fn in_parts(&self, load: Load, part_bytes: u64) -> Result<Loaded> {
-        let Job { client, target, files, load_id, replacing, say, .. } = self.job;
-        let command = json!([
-            target.sources,
-            std::env::current_dir().ok(),
-            target.reading,
-            load_id,
-            load.shard_key,
-            load.time_column
-        ]);
-        let key = format!("{:012x}", xxh3_64(command.to_string().as_bytes()) >> 16);
+        let (Job { client, files, replacing, say, .. }, key) = (self.job, self.job.staging_key());
         let (name, wanted) = (staging_name(&load.table, &key), File::versions(files));
         let discard = || client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&name)));
 
@@ -137,11 +137,18 @@ impl Courier<'_> {
             let publish = Publish {
                 staging: key,
                 digest: staged.digest,
+                table_id: load.table_id,
                 load_id,
                 new_files_only,
                 replacing: replacing.clone(),
             };
-            client.publish(&load.table, &publish).await
+            self.job.note_id(&load, &self.reading.schema()).await?;
+            let published = client.publish(&load.table, &publish).await;
+            if published.as_ref().is_err_and(|error| !error.is_transient()) {
+                // It will never land, so there is nothing to remember.
+                _ = self.job.drop_note().await;
+            }
+            published
         };
         match outcome.await {
             // Another command has put the same rows in, so these are spare.

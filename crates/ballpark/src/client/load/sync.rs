@@ -3,11 +3,13 @@
 //! The catalog lists the files that a table has had, and adds to the list in the very change that commits their rows. It
 //! refuses a file that is on the list. So this command keeps no state, and may crash, or run twice at once.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
-use ballpark_lake::File;
+use ballpark_lake::{File, Listing, is_remote};
+use tokio::task::spawn_blocking;
 
 use super::{Job, Target};
 use crate::client::connection::Client;
@@ -64,7 +66,23 @@ async fn catch_up(
         ));
     }
     let mut files = listing.files.clone();
-    let stale = loaded.files.iter().find(|(name, version)| present.get(*name) != Some(version));
+    let stale: Vec<_> =
+        loaded.files.iter().filter(|(name, version)| present.get(*name) != Some(version)).collect();
+    let absent = stale.iter().filter(|(name, _)| !present.contains_key(*name));
+    let absent: Vec<_> = absent.map(|&(name, version)| (name.clone(), version.clone())).collect();
+    let (source, listed) = (target.clone(), listing.clone());
+    let foreign =
+        spawn_blocking(move || from_elsewhere(absent, &source, &listed)).await.map_err(Error::bug)?;
+    // They cannot just be passed over, since this may be the same folder under another name.
+    if let Some(name) = foreign {
+        let advice = "name its source too, or replace the table's rows with `ballpark load --replace`";
+        let message = format!(
+            "{} has {name}, which is not of this source, so nothing was loaded or deleted; {advice}",
+            target.table
+        );
+        return Err(Error::user("other_source", message));
+    }
+    let stale = stale.first().copied();
     match stale {
         None => files.retain(|file| !loaded.files.contains_key(file.name())),
         Some((name, _)) => {
@@ -94,8 +112,52 @@ async fn catch_up(
     listing.notes.iter().for_each(|note| println!("{}", printable_lines(note)));
     let replacing = stale.map(|_| Replacing::All);
     let say = |line: &str| println!("{}", printable_lines(line));
-    Job { client, target, listing, files, load_id: None, replacing, new_files_only: true, say }
-        .run()
-        .await
-        .map(|()| true)
+    Job {
+        client,
+        target,
+        listing,
+        files,
+        load_id: None,
+        replacing,
+        new_files_only: true,
+        has_note: false.into(),
+        say,
+    }
+    .run()
+    .await
+    .map(|()| true)
+}
+
+/// Of the loaded files that the source does not list, with their versions, one that it cannot be said to have lost.
+fn from_elsewhere(absent: Vec<(String, String)>, target: &Target, listing: &Listing) -> Option<String> {
+    let place = |source: &String| match is_remote(source) {
+        true => Some(source.clone()),
+        false => std::path::absolute(source.trim_start_matches("file://")).ok()?.to_str().map(String::from),
+    };
+    let places: Vec<_> = target.sources.iter().filter_map(place).collect();
+    let folders: HashSet<_> = places.iter().map(|place| place.trim_end_matches('/')).collect();
+    // A pattern, a list of files or a table's metadata says less plainly what belongs to it.
+    let bases = places.iter().filter_map(|place| match place.find(['*', '?', '[', '{']) {
+        Some(at) => folders_of(&place[..at]).next(),
+        None if listing.is_table() => folders_of(place).next()?.strip_suffix("/metadata"),
+        None => None,
+    });
+    let beside = listing.files.iter().filter_map(|file| folders_of(file.name()).next());
+    let (bases, beside): (HashSet<_>, HashSet<_>) = (bases.collect(), beside.collect());
+    let is_intact = |name: &String, version: &String| {
+        let alone = ballpark_lake::list(std::slice::from_ref(name), &target.reading);
+        alone.is_ok_and(|alone| alone.files.iter().any(|file| file.version == *version))
+    };
+    let is_own = |name: &String, version: &String| {
+        let is_near = folders_of(name).any(|folder| bases.contains(folder))
+            || folders_of(name).next().is_some_and(|folder| beside.contains(folder));
+        folders_of(name).any(|folder| folders.contains(folder))
+            || is_near && (listing.is_table() || !is_intact(name, version))
+    };
+    absent.into_iter().find(|(name, version)| !is_own(name, version)).map(|(name, _)| name)
+}
+
+/// Those that a file lies in, the nearest first.
+fn folders_of(place: &str) -> impl Iterator<Item = &str> {
+    place.rmatch_indices('/').map(|(at, _)| &place[..at])
 }

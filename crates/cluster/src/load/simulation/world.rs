@@ -143,7 +143,7 @@ impl World {
     /// A segment that exists only to be the source of a build, as a share of a spool does.
     pub fn spool(&mut self, lots: Vec<Lot>) -> Source {
         let id = self.name_segment(lots);
-        Source::Segments { segments: vec![Located { id, holders: vec!["spool".into()] }], rows: 0 }
+        Source::Segments(vec![Located { id, holders: vec!["spool".into()] }])
     }
 
     fn name_segment(&mut self, lots: Vec<Lot>) -> SegmentId {
@@ -168,7 +168,7 @@ impl World {
 
     pub fn build(&mut self, name: &str, build: &Build) -> Result<Built> {
         let holder = self.reach(name)?.worker.holder();
-        let Source::Segments { segments, .. } = &build.source else { unreachable!("see `spool`") };
+        let Source::Segments(segments) = &build.source else { unreachable!("see `spool`") };
         segments.iter().try_for_each(|located| self.fetch(name, located))?;
         let partition = build.layout.partition_id();
         let lots = segments.iter().flat_map(|located| &self.lots[&located.id]);

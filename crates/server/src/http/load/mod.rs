@@ -43,6 +43,7 @@ pub fn routes() -> Router<Arc<Gateway>> {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Options {
+    table_id: Option<u64>,
     shard_key: Option<String>,
     time_column: Option<String>,
     load_id: Option<String>,
@@ -54,10 +55,11 @@ struct Options {
 type Given = Result<Query<Options>, QueryRejection>;
 
 fn request(table: String, options: Given) -> Result<LoadRequest> {
-    let Query(Options { shard_key, time_column, load_id, staging, new_files_only }) =
+    let Query(Options { table_id, shard_key, time_column, load_id, staging, new_files_only }) =
         options.map_err(|error| Error::user("bad_request", error.body_text()))?;
     Ok(LoadRequest {
         table,
+        table_id,
         shard_key,
         time_column,
         load_id,
@@ -155,6 +157,8 @@ async fn publish(
 /// What a client needs to know to plan a load.
 #[derive(Serialize, Deserialize)]
 pub struct Sources {
+    /// What a load gives, so that it enters this table and no other of its name.
+    pub table_id: Option<u64>,
     /// What the table has so far. Empty if there is no such table.
     pub provenance: Arc<Provenance>,
     /// Whether it has had the load with the id that was asked about.
@@ -176,6 +180,7 @@ async fn sources(
     let coordinator = &gateway.coordinator;
     let snapshot = coordinator.catalog.latest().await?;
     Ok(Json(Sources {
+        table_id: snapshot.tables.get(&table).map(|table| table.id),
         provenance: snapshot.tables.get(&table).map(|table| table.provenance.clone()).unwrap_or_default(),
         has_load: options.get("load_id").is_some_and(|id| coordinator.catalog.receipt(&table, id).is_some()),
         allowed: coordinator.allowed_sources().clone(),

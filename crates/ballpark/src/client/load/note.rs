@@ -1,0 +1,57 @@
+//! Remembering the id of a load in parts across its last step.
+//!
+//! That step takes the staging table away. If the command is interrupted while it waits for the answer, running it again
+//! would begin from nothing, under a new id. So the id is first noted in a second, empty staging table, which is dropped
+//! once the user has been told the outcome.
+
+use std::sync::atomic::Ordering;
+
+use arrow_schema::SchemaRef;
+use ballpark_catalog::staging_name;
+use ballpark_cluster::Replacing;
+use ballpark_error::Result;
+use ballpark_plan::quoted;
+
+use super::Job;
+use crate::client::upload::{Load, Source, naming_files};
+
+/// The id is kept as the version of a file with this name.
+const ID: &str = "load id";
+
+impl Job<'_> {
+    /// The others can be run again as they are.
+    fn needs_note(&self) -> bool {
+        self.load_id.is_none() && !self.new_files_only && !matches!(self.replacing, Some(Replacing::All))
+    }
+
+    fn note_key(&self) -> String {
+        format!("{} end", self.staging_key())
+    }
+
+    pub(super) async fn noted_id(&self) -> Result<Option<String>> {
+        if !self.needs_note() {
+            return Ok(None);
+        }
+        let note = self.client.sources(&staging_name(&self.target.table, &self.note_key()), None).await?;
+        self.has_note.store(note.table_id.is_some(), Ordering::Relaxed);
+        Ok(note.provenance.files.get(ID).cloned())
+    }
+
+    pub(super) async fn note_id(&self, load: &Load, schema: &SchemaRef) -> Result<()> {
+        if !self.needs_note() || self.has_note.swap(true, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let schema = naming_files(schema, &[(ID.into(), load.load_id.clone().unwrap_or_default())].into());
+        let note = Load { staging: Some(self.note_key()), load_id: None, ..load.clone() };
+        let no_rows = || Ok(Source { schema: schema.clone(), batches: Box::new(std::iter::empty()) });
+        self.client.load(&note, no_rows).await.map(drop)
+    }
+
+    pub(super) async fn drop_note(&self) -> Result<()> {
+        if !self.has_note.swap(false, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let name = staging_name(&self.target.table, &self.note_key());
+        self.client.execute(format!("DROP TABLE IF EXISTS {}", quoted(&name))).await
+    }
+}

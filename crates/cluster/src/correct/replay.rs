@@ -1,0 +1,103 @@
+//! Working out a table without one of its loads, when the merges that took that load in cannot be unwound.
+//!
+//! That is so once a correction has rewritten a merged segment, if only for another load's row. So this begins with the
+//! table as it was before the load, adds the later loads' own segments, and makes each later correction again.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use ballpark_catalog::{History, Placed, Revision, Snapshot, Stored, Table};
+use ballpark_error::Result;
+use ballpark_plan::{Rewrite, Scalar};
+use ballpark_storage::SegmentId;
+
+use super::builds;
+use super::undo::{Segments, last_seen, too_late};
+use crate::Coordinator;
+use crate::load::{Build, Delivery};
+
+/// Each coordinator has it in memory for as long as history is kept.
+const MOST_RECORDED_BYTES: usize = 1 << 20;
+
+/// What the catalog keeps of a rewrite. One that would give other values the next time is of no use.
+pub(super) fn record(rewrite: &Rewrite) -> Vec<u8> {
+    let is_repeatable = !rewrite.columns.iter().flatten().any(Scalar::is_volatile);
+    let record = postcard::to_stdvec(rewrite).ok();
+    record.filter(|record| is_repeatable && record.len() <= MOST_RECORDED_BYTES).unwrap_or_default()
+}
+
+/// Fails if the revision cannot be made again without the load.
+fn recorded(revision: &Revision) -> Result<Option<Rewrite>> {
+    let unrepeatable = || too_late("its rows, or others that lay with them, have been corrected since");
+    let rewrite: Option<Rewrite> =
+        revision.rewrite.as_deref().map(postcard::from_bytes).transpose().map_err(|_| unrepeatable())?;
+    match rewrite {
+        _ if revision.undone_load.is_some() => Err(unrepeatable()),
+        Some(Rewrite { condition: None, .. }) => Err(too_late("its rows have been corrected since")),
+        rewrite => Ok(rewrite),
+    }
+}
+
+/// It outlasts an attempt, so that the next has only what has come since.
+#[derive(Default)]
+pub(super) struct Replay<'a> {
+    /// The versions of the load and of the revisions that have been made again.
+    done: Vec<u64>,
+    segments: Segments,
+    /// They keep the sweep from what they have built.
+    deliveries: Vec<Delivery<'a, Coordinator>>,
+}
+
+/// The load that is to be left out.
+pub(super) struct Without<'a> {
+    pub load: &'a Revision,
+    pub before: &'a Segments,
+    pub later: &'a [Arc<Revision>],
+}
+
+impl Coordinator {
+    /// Returns the segments that the table would have.
+    pub(super) async fn replay<'a>(
+        &'a self,
+        replay: &mut Replay<'a>,
+        Without { load, before, later }: Without<'_>,
+        table: &Table,
+        history: &History,
+        now: &Snapshot,
+    ) -> Result<Segments> {
+        let versions: Vec<_> = [load.version].into_iter().chain(later.iter().map(|it| it.version)).collect();
+        if replay.done.is_empty() || !versions.starts_with(&replay.done) {
+            (replay.done, replay.segments) = (vec![load.version], last_seen(before.keys(), history)?);
+        }
+        let with =
+            |segments: &Segments| Table { segments: segments.values().cloned().collect(), ..table.clone() };
+        let own = with(&last_seen(&load.loaded, history)?);
+        let waiting = &later[replay.done.len() - 1..];
+        let rewrites: Vec<_> = waiting.iter().map(|revision| recorded(revision)).collect::<Result<_>>()?;
+        for (revision, rewrite) in waiting.iter().zip(rewrites) {
+            if let Some(rewrite) = rewrite {
+                let (mut matches, delivery) =
+                    (HashMap::new(), Delivery::new(self, &self.loads.uncommitted, table.definition()));
+                if !self.examine(&own, &rewrite, &mut matches, now, &delivery).await?.is_empty() {
+                    return Err(too_late("its rows have been corrected since"));
+                }
+                let others = with(&replay.segments);
+                let hit = self.examine(&others, &rewrite, &mut matches, now, &delivery).await?;
+                // The table's own segments have these very rows, and would make every key look twice as hot.
+                let alone = |build| Build { earlier: Vec::new(), ..build };
+                let builds = builds(&hit, &matches, &others, &rewrite, now, &delivery);
+                delivery.build_all(builds.into_iter().map(alone).collect()).await?;
+                hit.iter().for_each(|stored| _ = replay.segments.remove(&stored.info.id));
+                replay.segments.extend(delivery.placed().into_iter().map(stored));
+                replay.deliveries.push(delivery);
+            }
+            replay.segments.extend(last_seen(&revision.loaded, history)?);
+            replay.done.push(revision.version);
+        }
+        Ok(replay.segments.clone())
+    }
+}
+
+fn stored(Placed { info, copies }: Placed) -> (SegmentId, Arc<Stored>) {
+    (info.id, Arc::new(Stored { info, holders: copies.into_iter().map(|copy| copy.worker).collect() }))
+}
