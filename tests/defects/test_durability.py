@@ -128,12 +128,8 @@ def publishing(method, path):
     return path.endswith("/publish")
 
 
-@pytest.mark.xfail
 def test_D01_a_load_in_parts_is_acknowledged_only_while_its_rows_are_on_two_hosts(up):
-    """Two machines are destroyed after a `--replace` has staged its rows. It is acknowledged all the same, though some of
-    its rows are on no disk at all, and the table can never be read again. Any load in parts does this; with one machine
-    lost it is acknowledged on one host. Breaks docs/promises.md, promise 1. Cause: crates/cluster/src/load/publish.rs:54 and :61
-    ask no holder, and crates/catalog/src/revision.rs:133 counts the names in the catalog. Fails every time."""
+    """Two machines are destroyed after a `--replace` has staged its rows. The table keeps its old rows, or has all the new ones."""
     cluster = up("--workers 4 --copies 2")
     cluster.run("load", "t", parquet(cluster, "old.parquet", ids(0, 1000)), "--shard-key", "id")
     before = copies_by_segment(cluster)
@@ -159,12 +155,8 @@ def test_D01_a_load_in_parts_is_acknowledged_only_while_its_rows_are_on_two_host
     )
 
 
-@pytest.mark.xfail
 def test_D02_a_retention_that_has_been_ended_deletes_nothing_more(up):
-    """A retention's DELETE is held up by two paused workers. The retention is set to NULL, and old rows are then loaded and
-    acknowledged. When the workers wake, the DELETE catches up on the new load, and its rows are gone for good.
-    Breaks docs/promises.md, promise 1, and docs/loading.md, Corrections ("NULL ends it"). Cause: crates/cluster/src/correct/
-    retention.rs:24 looks at the retention once, and crates/catalog/src/revision.rs:165 never does. Fails every time."""
+    """A retention's DELETE is held up, the retention is ended, and old rows are loaded. They stay."""
     cluster = up("--workers 4 --copies 2")
     days = "SELECT range AS id, DATE '2024-01-01' + range::INT % {} AS day FROM range({}, {})"
     cluster.load("t", days.format(365, 0, 1000), "--time-column day")
@@ -207,12 +199,8 @@ def test_D03_a_backup_that_succeeds_can_be_restored_though_two_ran_at_once(up):
     assert count(cluster) == 2000
 
 
-@pytest.mark.xfail
 def test_D04_sync_loads_no_file_again_after_a_replacement_is_undone(up):
-    """A synced table is replaced by mistake, and `undo` brings its rows back, but not the record of their files. The next
-    `sync` loads every file again, so each row counts twice. Breaks docs/loading.md, Keeping a table in step ("each is
-    loaded once"). Cause: crates/cluster/src/correct/undo.rs:91 can only forget files; a Correction
-    (crates/catalog/src/revision.rs:70) has no way to remember those that the replacement forgot. Fails every time."""
+    """An undone replacement gives back the record of the table's files too."""
     cluster = up()
     source = parquet(cluster, "source/a.parquet", ids(0, 1000)).parent
     cluster.run("sync", "t", source)
@@ -244,12 +232,8 @@ def test_D05_a_load_id_still_counts_once_after_a_restore(up):
     assert count(new) == 1000
 
 
-@pytest.mark.xfail
 def test_D06_a_restore_adds_nothing_to_a_table_that_sync_has_made_meanwhile(up):
-    """A `sync` job makes its table again while a restore is on its way to it. The restore appends to that table, says
-    "Restored", and every row counts twice; `sync` then says that it is in step. Breaks docs/loading.md, Keeping a table in
-    step ("each is loaded once"). Cause: crates/ballpark/src/client/backup.rs:130 looks for the tables once, before all of
-    them, and :150 is an ordinary append, without `new_files_only`. Fails every time."""
+    """A restore is refused a table that was made while it was on its way."""
     cluster = up()
     source, folder = parquet(cluster, "source/a.parquet", ids(0, 1000)).parent, cluster.folder / "backup"
     cluster.run("sync", "t", source)
@@ -263,12 +247,8 @@ def test_D06_a_restore_adds_nothing_to_a_table_that_sync_has_made_meanwhile(up):
     assert count(cluster) == 1000
 
 
-@pytest.mark.xfail
 def test_D07_a_long_load_that_is_interrupted_at_its_end_and_run_again_counts_once(up):
-    """A load in parts is killed while it waits for the answer to its last step, and is run again as the manual says. Every
-    row then counts twice. Breaks docs/loading.md, Long loads ("After any interruption, run the same command again") and
-    docs/promises.md, promise 1. Cause: crates/ballpark/src/client/load/mod.rs:122 draws a new id for each run, and parts.rs:103
-    looks only at the staging table, which has gone. Fails every time."""
+    """It is killed while it waits for the answer to its last step."""
     cluster = up()
     files = [parquet(cluster, f"source/{n}.parquet", ids(n * 150_000, (n + 1) * 150_000)) for n in range(2)]
     command = ("load", "t", *files, "--checkpoint-every", 1)
@@ -360,11 +340,8 @@ def test_D10_an_emptied_catalog_takes_no_load_from_a_new_worker(up):
     assert count_or_none(cluster) in (1005 if load.returncode == 0 else 1000, None), load.stdout
 
 
-@pytest.mark.xfail
 def test_D11_the_embedded_catalog_refuses_a_load_on_one_host_unless_that_is_allowed(up):
-    """Without --allow-one-host, and with three copies wanted, a load is acknowledged while only one host has joined. Breaks
-    docs/promises.md, promise 1, and deploy/README.md, Setting up ("Loads are refused until workers on two hosts have joined"); only
-    the flag's help admits it. Cause: crates/ballpark/src/node/coordinator.rs:168. Fails every time."""
+    """With three copies wanted and no --allow-one-host, both catalogs refuse."""
     outcomes = {}
     for catalog in ("etcd", "embedded"):
         cluster = up(f"--workers 1 --catalog {catalog}")
@@ -478,12 +455,8 @@ def held_up(cluster, statement):
     last.update([*updates][-1])
 
 
-@pytest.mark.xfail
 def test_D16_an_insert_does_not_make_its_table_again(up):
-    """A table is renamed while an INSERT ... SELECT into it is reading. The INSERT says "inserted 1000 rows", but the table has
-    none of them: they are in a new one under the old name. After a DROP it brings the table back in the same way. Breaks
-    docs/loading.md, Corrections, and docs/promises.md ("DROP TABLE is final"). Cause: crates/cluster/src/query/write.rs:75
-    loads by name, and forgets which table the statement was planned for. Fails every time."""
+    """A table is renamed while an INSERT ... SELECT into it is reading."""
     cluster = up("--workers 4 --copies 2")
     cluster.load("t", ids(0, 5))
     with held_up(cluster, "INSERT INTO t SELECT * FROM source") as insert:
@@ -492,23 +465,16 @@ def test_D16_an_insert_does_not_make_its_table_again(up):
     assert rows == {"source": 1000, "u": 1005 if insert["state"] == "exact" else 5}, insert["rows"]
 
 
-@pytest.mark.xfail
 def test_D17_create_table_as_adds_nothing_to_a_table_that_another_has_made(up):
-    """A load creates a table while a CREATE TABLE AS of the same name is reading. That then says "created t with 1000 rows",
-    and has appended them to the other's table. Breaks docs/loading.md, Corrections ("Each is atomic"). Cause:
-    crates/cluster/src/query/write.rs:80 guards only against another CREATE TABLE AS, by a load id. Fails every time."""
+    """A load creates a table while a CREATE TABLE AS of the same name is reading."""
     cluster = up("--workers 4 --copies 2")
     with held_up(cluster, "CREATE TABLE t AS SELECT * FROM source") as create:
         cluster.load("t", ids(0, 5))
     assert (create["state"], count(cluster)) == ("failed", 5), create["rows"]
 
 
-@pytest.mark.xfail
 def test_D18_a_replacement_can_be_undone_after_the_old_workers_have_retired(up):
-    """Rows are replaced, and the two workers that held them are retired in favour of two new ones. Within the 15 minutes of
-    history `undo` then fails, since the only copies of the old rows left with those workers. Breaks docs/loading.md,
-    Corrections ("It works for as long as history is kept"). Cause: crates/cluster/src/upkeep/repair.rs:126 and :265 look only
-    at the latest snapshot's segments. Fails every time."""
+    """The two workers that have the replaced rows are retired in favour of two new ones."""
     cluster = up("--workers 2 --copies 2")
     cluster.load("t", ids(0, 1000))
     cluster.run("load", "t", parquet(cluster, "empty.parquet", ids(0, 0)), "--replace", "--load-id", "mistake")
@@ -534,12 +500,8 @@ def peak_mib(cluster, name, work):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_D19_a_correction_keeps_a_worker_within_its_memory(up):
-    """A DELETE of 1% of a million rows of 1 KB takes a worker with --memory=768 to 2.4 GiB, or, about as often, to 1.2 GiB and
-    `out_of_memory`, though the same worker loaded those rows. It grows with the table, up to 4 million rows a partition. Breaks
-    deploy/README.md, Memory. Cause: crates/cluster/src/correct/mod.rs:193 groups segments by rows alone, and
-    crates/cluster/src/load/build.rs:65 reckons 16 bytes for any value, so the build is never cut. Fails every time."""
+    """A DELETE of 1% of a million rows of 1 KB succeeds on the worker that loaded them."""
     cluster = up("--workers 1 --partitions 1 --worker-flag=--memory=768 --coordinator-flag=--memory=1500")
     rows = "SELECT range AS id, repeat(md5(range::VARCHAR), 32) AS body FROM range(1000000)"
     file = parquet(cluster, "a.parquet", rows)
@@ -591,11 +553,8 @@ def test_D20_a_join_that_was_given_up_does_not_take_a_worker_out_later(up):
     assert count_or_none(cluster, seconds=20, url=cluster.urls[1]) == 1_000_000
 
 
-@pytest.mark.xfail
 def test_D21_two_replacements_that_race_to_create_a_table_leave_the_rows_of_one(up):
-    """Two `load --replace` into a table that does not exist yet end together. Both are acknowledged, and the table has the rows of
-    both. Breaks docs/loading.md, Corrections ("That deletion and a load, in one step"). Cause: crates/cluster/src/load/
-    publish.rs:53 turns it into an append, which crates/catalog/src/rules.rs:82 lets into a table made since. Fails every time."""
+    """Both end together, and the table does not exist yet."""
     cluster = up("--workers 2")
     first, second = parquet(cluster, "a.parquet", ids(0, 10)), parquet(cluster, "b.parquet", ids(10, 110))
     for table in "tuvwx":
@@ -610,12 +569,8 @@ def test_D21_two_replacements_that_race_to_create_a_table_leave_the_rows_of_one(
         assert count(cluster, table) in (10, 100)
 
 
-@pytest.mark.xfail
 def test_D22_a_load_can_be_undone_after_another_loads_row_was_deleted(up):
-    """Four small loads are compacted, and one row of the first is deleted. The fourth then "cannot be undone, since its rows have
-    been corrected since", which they have not. Breaks docs/loading.md, Corrections ("unless the load's rows have been
-    corrected since"). Cause: crates/cluster/src/correct/undo.rs:73 unwinds a merge only while all that it made, in every
-    partition, is untouched. Fails every time."""
+    """Four small loads are compacted, and one row of the first is deleted."""
     cluster = up("--workers 2")
     for n in range(4):
         cluster.load("t", ids(n * 100, (n + 1) * 100), f"--load-id load-{n}")
@@ -652,12 +607,8 @@ def test_D24_a_backup_removes_none_of_the_users_own_files(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail(strict=False)
 def test_D25_one_stuck_disk_holds_up_neither_loads_nor_repair(up):
-    """Reads hang on the disk of one worker of five, which still answers pings. Queries go round it. But the copies of another
-    machine that is then lost are not made again, and a load mostly hangs too. Breaks docs/promises.md, promise 1 ("copied again after a
-    loss"), and docs/promises.md ("Loads carry on"). Cause: crates/cluster/src/upkeep/repair.rs:204, and crates/cluster/src/load/
-    delivery.rs:204 and :255, wait for every worker for as long as it is alive. Fails every time."""
+    """Reads hang on the disk of one worker of five, which still answers pings, and another machine is lost."""
     cluster = up("--workers 5 --coordinator-flag=--away-seconds=2")
     cluster.load("t", ids(0, 1_000_000), "--shard-key id")
     cluster.kill("worker-0")
@@ -680,12 +631,8 @@ def test_D25_one_stuck_disk_holds_up_neither_loads_nor_repair(up):
     assert outcome == {"loaded": True, "segments short of copies": 0}
 
 
-@pytest.mark.xfail
 def test_D26_an_insert_that_may_have_taken_effect_says_so(up):
-    """The catalog cannot be read for a while, just after it has taken an INSERT. The INSERT fails with a plain `catalog_unavailable`,
-    yet its row is in the table, so running it again counts it twice. Breaks docs/loading.md, Corrections, and deploy/README.md,
-    which keep `outcome_unknown` for that. Cause: crates/cluster/src/load/delivery.rs:407 reports only the last attempt's
-    error, so crates/cluster/src/query/write.rs:94 gives no warning. Fails every time."""
+    """The catalog cannot be read for a while, just after it has taken an INSERT."""
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 1))
     # Nothing looks at this entry until the one before it has been written. Then every read of the log fails.

@@ -181,13 +181,8 @@ def test_L02_an_embedded_query_sees_changes_inside_a_folder(embedded, tmp_path, 
 
 
 @pytest.mark.parametrize("mistake", ["load --replace", "sync --follow-deletions"])
-@pytest.mark.xfail
 def test_L03_sync_loads_no_file_twice_after_a_replacement_is_undone(up, tmp_path, mistake):
-    """Undoing a replacement brings the old rows back, but not the record of their files, so `sync` adds them again.
-    Breaks docs/loading.md, Keeping a table in step ("each is loaded once").
-    The replacement forgot the files (crates/cluster/src/correct/mod.rs:99), and an undo can only forget more
-    (crates/cluster/src/correct/undo.rs:86-91). Fails every time.
-    """
+    """Undoing a replacement brings back the record of the old files with their rows."""
     cluster, folder = up(SMALL), tmp_path / "in"
     write(folder / "a.csv", "file,n\na,1\n"), write(folder / "b.csv", "file,n\nb,1\n")
     cluster.run("sync", "t", folder)
@@ -355,13 +350,8 @@ def test_L11_a_later_file_loses_no_more_than_the_first_would(up, tmp_path, first
         assert str(column(cluster, "SELECT x FROM t WHERE n = 2")[0]).startswith(later)
 
 
-@pytest.mark.xfail
 def test_L12_a_long_load_that_is_run_again_after_an_interruption_counts_once(up, tmp_path):
-    """If a load in parts is interrupted while it waits for its last reply, running the same command loads it all again.
-    Breaks docs/loading.md, Long loads ("After any interruption, run the same command again"), and promise 1 of docs/promises.md.
-    The staging table is the only state, and publishing removes it. The second run has a fresh id, and the first never
-    printed its own (crates/ballpark/src/client/load/mod.rs:122, load/parts.rs:103). Fails every time.
-    """
+    """A load in parts is killed while it waits for its last reply."""
     cluster, rows = up(SMALL), 200_000
     for n in range(2):
         write(tmp_path / f"in/{n}.parquet", pa.table({"n": np.random.default_rng(n).integers(0, 2**62, rows)}))
@@ -376,13 +366,8 @@ def test_L12_a_long_load_that_is_run_again_after_an_interruption_counts_once(up,
     assert cluster.sql("SELECT COUNT(*) FROM t") == [[2 * rows]]
 
 
-@pytest.mark.xfail
 def test_L13_follow_deletions_deletes_nothing_when_no_file_has_changed_or_gone(up, tmp_path):
-    """The first `sync --follow-deletions` of a folder deletes the rows that were loaded from elsewhere, whose file is intact.
-    Without the flag it refuses, and advises the flag. Breaks docs/loading.md, Keeping a table in step (it replaces
-    "if a file that was loaded has changed or gone"). Every file that the table has ever had is expected in this one
-    source (crates/ballpark/src/client/load/sync.rs:66). Fails every time.
-    """
+    """The table has rows of a file that lies elsewhere, and is intact."""
     cluster = up(SMALL)
     cluster.run("load", "t", write(tmp_path / "history/2025.csv", "year\n2025\n"))
     accepts(cluster, "sync", "t", write(tmp_path / "incoming/2026.csv", "year\n2026\n").parent, "--follow-deletions")

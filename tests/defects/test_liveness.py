@@ -385,15 +385,22 @@ def load_long_texts(cluster):
         restart(cluster, name)
 
 
-@pytest.mark.xfail
+def test_upkeep_is_not_led_by_a_coordinator_that_reaches_no_worker(cut, start):
+    cluster = start("--workers 3 --coordinators 2")
+    cut(cluster, ["coordinator-0"], ["worker-0", "worker-1", "worker-2"])
+    leader = lambda: (json.load(cluster.http("GET", "/v1/status", url=cluster.urls[1]))["upkeep"] or {}).get("leader")
+    eventually(lambda: leader() == "coordinator-1", 30)
+    time.sleep(3)
+    assert leader() == "coordinator-1"
+
+
 def test_H13_an_update_keeps_within_memory(start):
-    """An UPDATE of a table with texts of 1 KB takes a worker to five times its --memory, which in a container is its end. Breaks
-    deploy/README.md, Memory. Cause: crates/cluster/src/load/build.rs:65 charges 16 bytes for a value of any length, and :197 then
-    decodes all the segments unasked. Compaction and the growth of partitions take the same path. Every time."""
+    """An UPDATE of a table with texts of 1 KB succeeds within the worker's --memory."""
     cluster = start("--workers 1 --partitions 2 --worker-flag=--memory=512")
     load_long_texts(cluster)
     assert Query(cluster, "UPDATE t SET a = a + 1").outcome(60) != "running"
     assert cluster.peak["worker-0"] <= 512
+    assert cluster.sql("SELECT SUM(a) FROM t") == [[1_800_000]]
 
 
 @pytest.mark.xfail

@@ -76,6 +76,8 @@ impl Coordinator {
         let rewrites: Vec<_> = waiting.iter().map(|revision| recorded(revision)).collect::<Result<_>>()?;
         for (revision, rewrite) in waiting.iter().zip(rewrites) {
             if let Some(rewrite) = rewrite {
+                // Columns may have been renamed since.
+                let rewrite = Rewrite { schema: table.schema.clone(), ..rewrite };
                 let (mut matches, delivery) =
                     (HashMap::new(), Delivery::new(self, &self.loads.uncommitted, table.definition()));
                 if !self.examine(&own, &rewrite, &mut matches, now, &delivery).await?.is_empty() {

@@ -1,0 +1,13 @@
+# D06: a restore appended to a table that was made meanwhile
+
+**How it showed.** `sync` made the table while a restore was on its way, and every row counted twice.
+
+**Cause.** The restore looked for the table once, and then made an ordinary load.
+
+**Fix.** A load can say that it must create its table (`NO_TABLE` as its `table_id`), which the catalog checks as the entry lands. A restore says so.
+
+**Test.** `test_D06_*` in `tests/defects`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# D21: two replacements that raced to create a table left both sets of rows
+
+**How it showed.** Both were acknowledged, and the table had the rows of both.
+
+**Cause.** A replacement that saw no table became an append, which the catalog let into a table made since.
+
+**Fix.** That append must create the table. If it cannot, it is made again as a replacement.
+
+**Test.** `test_D21_*` in `tests/defects`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

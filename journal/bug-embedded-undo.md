@@ -1,0 +1,13 @@
+# The embedded cluster could undo a load for only 10 s
+
+**How it showed.** The manual gives 15 minutes.
+
+**Cause.** It was started with `--history-seconds=10`, to free its disk sooner.
+
+**Fix.** A new embedded cluster keeps the usual history.
+
+**Test.** `test_the_embedded_cluster_keeps_the_usual_history` in `tests/defects`.
+
+**Cost.** The files of a dropped or replaced table stay until the cluster has run for 15 minutes more.
+
+**Who tried to break it.** Nobody yet.

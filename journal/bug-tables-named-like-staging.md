@@ -1,0 +1,13 @@
+# A table named like a staging table was left out of backups
+
+**How it showed.** A table named `x (loading y)` was silently missing from a backup, and one named `..` could not be restored.
+
+**Cause.** Nothing kept users from such names.
+
+**Fix.** They are refused for a new table or view, and in a rename.
+
+**Test.** `test_no_table_has_a_name_that_a_backup_cannot_keep` in `tests/defects`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,239 @@
+"""Every kind of write ends as a plain load does, and can be taken back. These are the siblings of test_durability.py's cases."""
+
+import contextlib
+import os
+import subprocess
+import threading
+import time
+
+import pyarrow as pa
+import pytest
+from harness import BINARY, Refused, eventually
+from test_durability import copies_by_segment, count, destroy, held, ids, parquet, peak_mib, publishing, status
+
+
+def tables(cluster):
+    return {table["name"]: table["rows"] for table in status(cluster)["tables"]}
+
+
+def two_parts(cluster):
+    for n in range(2):
+        parquet(cluster, f"source/{n}.parquet", ids(n * 150_000, (n + 1) * 150_000))
+    return cluster.folder / "source", "--checkpoint-every", 1
+
+
+@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 0"]])
+def test_D01_staged_rows_that_lost_a_copy_get_another_before_they_are_acknowledged(up, flags):
+    cluster = up("--workers 3 --copies 2")
+    cluster.load("t", ids(0, 0), "--shard-key id")
+    with held(cluster, "load", "t", *two_parts(cluster), *flags, at=publishing) as (load, release):
+        staged = copies_by_segment(cluster)
+        destroy(cluster, min(staged.values(), key=sorted).pop())
+        release()
+        found = copies_by_segment(cluster)
+        assert load.wait(30) == 0
+    assert count(cluster) == 300_000
+    # A compaction may have been under way, so only those that the table has are counted.
+    assert sum(len(holders) >= 2 for holders in found.values()) >= status(cluster)["tables"][0]["segments"]
+
+
+def test_D02_a_retention_that_is_held_up_counts_back_from_the_rows_that_are_there_afterwards(up):
+    cluster = up("--workers 4 --copies 2")
+    days = "SELECT range AS id, DATE '2024-01-01' + range::INT % {} AS day FROM range({}, {})"
+    cluster.load("t", days.format(365, 0, 1000), "--time-column day")
+    [holders] = copies_by_segment(cluster).values()
+    for name in holders:
+        cluster.pause(name)
+    cluster.sql("ALTER TABLE t SET (retention = '30 days')")
+    time.sleep(7)  # It is looked at every 5 s.
+    cluster.load("t", days.format(10, 1000, 1500), "--replace")
+    for name in holders:
+        cluster.resume(name)
+    time.sleep(6)
+    assert count(cluster) == 500
+
+
+def test_D04_a_file_that_two_loads_brought_is_forgotten_only_when_both_are_undone(up):
+    cluster = up("--workers 2")
+    file = parquet(cluster, "source/a.parquet", ids(0, 10))
+    for load in ("first", "second"):
+        cluster.run("load", "t", file, "--load-id", load)
+    cluster.run("undo", "t", "first")
+    cluster.run("sync", "t", file.parent)
+    assert count(cluster) == 10
+    cluster.run("undo", "t", "second")
+    cluster.run("sync", "t", file.parent)
+    assert count(cluster) == 10
+
+
+@pytest.mark.parametrize("flags", [[], ["--replace-where", "id < 10"]])
+def test_D07_only_the_run_after_an_interruption_is_taken_for_a_repeat(up, flags):
+    cluster = up("--workers 2")
+    command = ("load", "t", *two_parts(cluster), *flags)
+    with held(cluster, *command, at=publishing) as (_, release):
+        release(reply=False)
+    cluster.run(*command)
+    assert tables(cluster) == {"t": 300_000}
+    cluster.run(*command)
+    assert tables(cluster) == {"t": 599_990 if flags else 600_000}
+
+
+def test_D07_a_file_that_has_come_since_the_interruption_is_all_that_is_loaded(up):
+    cluster = up("--workers 2")
+    command = ("load", "t", *two_parts(cluster))
+    with held(cluster, *command, at=publishing) as (_, release):
+        release(reply=False)
+    parquet(cluster, "source/2.parquet", ids(300_000, 300_005))
+    cluster.run(*command)
+    assert tables(cluster) == {"t": 300_005}
+
+
+@pytest.mark.parametrize("flags, step", [([], "/load?"), (["--replace-where", "id < 2"], "/publish")])
+def test_D16_a_load_does_not_make_its_table_again(up, flags, step):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 5))
+    file = parquet(cluster, "a.parquet", ids(0, 100))
+    with held(cluster, "load", "t", file, *flags, at=lambda _, path: step in path) as (load, release):
+        cluster.sql("ALTER TABLE t RENAME TO u")
+        release()
+        assert load.wait(30) != 0
+    assert "t" not in tables(cluster) and tables(cluster)["u"] == 5
+
+
+def test_D16_a_load_that_is_sent_again_is_found_in_its_renamed_table(up):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 5))
+    file = parquet(cluster, "a.parquet", ids(5, 100))
+    with held(cluster, "load", "t", file, at=lambda _, path: "/load?" in path) as (load, release):
+        release(reply=False)
+        cluster.sql("ALTER TABLE t RENAME TO u")
+        assert load.wait(60) == 0
+    assert tables(cluster) == {"u": 100}
+
+
+def merged(up):
+    cluster = up("--workers 2")
+    for n in range(4):
+        cluster.load("t", ids(n * 100, (n + 1) * 100), f"--load-id load-{n}")
+    eventually(lambda: status(cluster)["tables"][0]["segments"] == 1)
+    return cluster
+
+
+def test_D22_an_undo_keeps_all_that_was_done_to_other_rows_since(up):
+    cluster = merged(up)
+    cluster.both("UPDATE t SET id = id + 1000, noise = 1 WHERE id < 50")
+    cluster.load("t", ids(0, 20))
+    cluster.both("DELETE FROM t WHERE id BETWEEN 10 AND 60")
+    cluster.run("load", "t", parquet(cluster, "wrong.parquet", ids(500, 600)), "--load-id", "wrong")
+    cluster.run("undo", "t", "wrong")
+    cluster.both("ALTER TABLE t RENAME COLUMN noise TO other")
+    assert "corrected since" in cluster.run("undo", "t", "load-0", check=False).stderr
+    for load in (3, 1):
+        cluster.run("undo", "t", f"load-{load}")
+        cluster.duckdb.execute(f"DELETE FROM t WHERE id // 100 = {load}")
+        cluster.check("SELECT * FROM t")
+
+
+def test_D22_an_undo_never_draws_random_values_again(up):
+    cluster = merged(up)
+    cluster.sql("UPDATE t SET noise = random() * 1e9 WHERE id < 50")
+    drawn = cluster.sql("SELECT * FROM t WHERE id < 50 ORDER BY id")
+    cluster.run("undo", "t", "load-3", check=False)
+    assert cluster.sql("SELECT * FROM t WHERE id < 50 ORDER BY id") == drawn
+
+
+def test_D22_two_replacements_are_undone_one_after_the_other(up):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 100))
+    for n in (1, 2):
+        cluster.run("load", "t", parquet(cluster, f"{n}.parquet", ids(0, n)), "--replace", "--load-id", n)
+    for n in (2, 1):
+        cluster.run("undo", "t", n)
+    cluster.check("SELECT * FROM t")
+
+
+def test_L13_a_pattern_follows_only_its_own_files(up):
+    cluster = up("--workers 2")
+    for name, first in (("new-1", 0), ("new-2", 10)):
+        file = parquet(cluster, f"source/{name}.parquet", ids(first, first + 10))
+    sync = ("sync", "t", file.parent / "new-*.parquet", "--follow-deletions")
+    cluster.run(*sync)
+    file.unlink()
+    cluster.run(*sync)
+    assert count(cluster) == 10
+    cluster.run("load", "t", parquet(cluster, "source/old.parquet", ids(20, 25)))
+    cluster.run(*sync, check=False)
+    assert count(cluster) == 15
+
+
+def test_a_slow_attempt_does_not_bring_back_a_load_that_was_undone(up):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 5))
+    rows = pa.table({"id": range(5, 100), "noise": pa.array(range(95), pa.uint64())})
+    with pa.ipc.new_stream(str(cluster.folder / "rows"), rows.schema) as writer:
+        writer.write_table(rows)
+    body, undone = (cluster.folder / "rows").read_bytes(), threading.Event()
+
+    def slowly():
+        yield body[:-8]
+        undone.wait(60)
+        yield body[-8:]
+
+    def attempt():
+        with contextlib.suppress(Refused):
+            cluster.http("POST", "/v1/tables/t/load?load_id=once", slowly())
+
+    first = threading.Thread(target=attempt)
+    first.start()
+    time.sleep(2)
+    cluster.http("POST", "/v1/tables/t/load?load_id=once", body)
+    cluster.run("undo", "t", "once")
+    undone.set()
+    first.join()
+    assert count(cluster) == 5
+
+
+@pytest.mark.parametrize("name", ["x (loading y)", ".."])
+def test_no_table_has_a_name_that_a_backup_cannot_keep(up, name):
+    cluster = up("--workers 1")
+    cluster.load("t", ids(0, 5))
+    for statement in ('CREATE TABLE "{}" (id INT)', 'CREATE TABLE "{}" AS SELECT 1 AS id', 'ALTER TABLE t RENAME TO "{}"'):
+        with contextlib.suppress(Refused):
+            cluster.last(statement.format(name))
+    assert tables(cluster) == {"t": 5}
+
+
+@pytest.mark.apart
+def test_H13_every_build_of_long_texts_keeps_a_worker_within_its_memory(up):
+    cluster = up("--workers 1 --partitions 1 --worker-flag=--memory=512")
+    rows = "SELECT range AS id, repeat(md5(range::VARCHAR), 32) AS body FROM range(500000)"
+    file, peaks = parquet(cluster, "a.parquet", rows), {}
+    cluster.load("short", "SELECT range AS id, 'x' AS body FROM range(500000)")
+
+    def grow():
+        cluster.run("grow", 2)
+        eventually(lambda: cluster.log("coordinator-0").count("compacting") >= 6, 120)
+
+    def run(statement):
+        return lambda: cluster.sql(statement)
+
+    steps = {
+        "load": lambda: cluster.run("load", "t", file, "--shard-key", "id"),
+        "delete by text": run("DELETE FROM t WHERE body LIKE '00%'"),
+        "add a column": run("ALTER TABLE t ADD COLUMN more INT"),
+        "lengthen": run("UPDATE short SET body = repeat(md5(id::VARCHAR), 32)"),
+        "growth": grow,
+    }
+    for name, step in steps.items():
+        done = []
+        peaks[name] = peak_mib(cluster, "worker-0", lambda: done.append(step()))
+        assert done, name
+    print(peaks)
+    assert max(peaks.values()) <= 512, peaks
+
+
+def test_the_embedded_cluster_keeps_the_usual_history(tmp_path):
+    variables = {name: value for name, value in os.environ.items() if name != "BALLPARK_URL"}
+    variables["BALLPARK_HOME"] = str(tmp_path)
+    subprocess.run([BINARY, "cluster", "hold"], env=variables, input="", text=True, capture_output=True, check=True)
+    assert "--history-seconds" not in (tmp_path / "cluster.json").read_text()
