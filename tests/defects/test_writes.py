@@ -221,14 +221,14 @@ def test_H13_every_build_of_long_texts_keeps_a_worker_within_its_memory(up):
         "load": lambda: cluster.run("load", "t", file, "--shard-key", "id"),
         "delete by text": run("DELETE FROM t WHERE body LIKE '00%'"),
         "add a column": run("ALTER TABLE t ADD COLUMN more INT"),
-        "lengthen": run("UPDATE short SET body = repeat(md5(id::VARCHAR), 32)"),
+        "lengthen": run("UPDATE short SET body = repeat(id::VARCHAR, 170)"),
         "growth": grow,
+        "copy": run("CREATE TABLE u AS SELECT * FROM t WHERE id % 10 = 0"),
     }
     for name, step in steps.items():
         done = []
         peaks[name] = peak_mib(cluster, "worker-0", lambda: done.append(step()))
         assert done, name
-    print(peaks)
     assert max(peaks.values()) <= 512, peaks
 
 

@@ -68,6 +68,10 @@ async fn catch_up(
     let mut files = listing.files.clone();
     let stale: Vec<_> =
         loaded.files.iter().filter(|(name, version)| present.get(*name) != Some(version)).collect();
+    // A slip in the name of a bucket's folder looks just the same, and so does a disk that is not mounted.
+    if !stale.is_empty() && files.is_empty() && !listing.is_table() {
+        return Err(Error::user("source_deleted", "the source has no files at all; if that is right, DROP the table"));
+    }
     let absent = stale.iter().filter(|(name, _)| !present.contains_key(*name));
     let absent: Vec<_> = absent.map(|&(name, version)| (name.clone(), version.clone())).collect();
     let (source, listed) = (target.clone(), listing.clone());
@@ -88,13 +92,6 @@ async fn catch_up(
         Some((name, _)) => {
             let fate = if present.contains_key(name) { "has changed" } else { "is no longer at the source" };
             let situation = format!("{name} was loaded into {}, and {fate}", target.table);
-            // A slip in the name of a bucket's folder looks just the same, and so does a disk that is not mounted.
-            if files.is_empty() && !listing.is_table() {
-                return Err(Error::user(
-                    "source_deleted",
-                    "the source has no files at all; if that is right, DROP the table",
-                ));
-            }
             if !follow_deletions {
                 let advice =
                     "give --follow-deletions to replace the table's rows with those that the source has now";
