@@ -84,6 +84,8 @@ def test_D07_a_file_that_has_come_since_the_interruption_is_all_that_is_loaded(u
     with held(cluster, *command, at=publishing) as (_, release):
         release(reply=False)
     parquet(cluster, "source/2.parquet", ids(300_000, 300_005))
+    with held(cluster, *command, at=lambda _, path: "/load?" in path) as (_, release):
+        release(reply=False)
     cluster.run(*command)
     assert tables(cluster) == {"t": 300_005}
 
@@ -191,6 +193,14 @@ def test_a_slow_attempt_does_not_bring_back_a_load_that_was_undone(up):
     undone.set()
     first.join()
     assert count(cluster) == 5
+
+
+def test_a_repeat_after_a_column_was_renamed_is_not_just_told_to_take_another_id(up):
+    cluster = up("--workers 1")
+    file = cluster.load("t", ids(0, 5), "--load-id once")
+    cluster.sql("ALTER TABLE t RENAME COLUMN noise TO other")
+    repeat = cluster.run("load", "t", file, "--load-id", "once", "--rename", "noise=other", check=False)
+    assert count(cluster) == 5 and (repeat.returncode == 0 or "renamed" in repeat.stderr)
 
 
 @pytest.mark.parametrize("name", ["x (loading y)", ".."])

@@ -141,7 +141,7 @@ impl Job<'_> {
                 (self.say)("Nothing was added twice.");
                 return self.drop_note().await;
             }
-            self.drop_note().await?;
+            // The note stays, so that this run too can be interrupted.
             id = None;
         }
         let id = id.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));

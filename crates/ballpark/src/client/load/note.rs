@@ -37,14 +37,15 @@ impl Job<'_> {
         Ok(note.provenance.files.get(ID).cloned())
     }
 
-    pub(super) async fn note_id(&self, load: &Load, schema: &SchemaRef) -> Result<()> {
+    /// Returns whether it made a note.
+    pub(super) async fn note_id(&self, load: &Load, schema: &SchemaRef) -> Result<bool> {
         if !self.needs_note() || self.has_note.swap(true, Ordering::Relaxed) {
-            return Ok(());
+            return Ok(false);
         }
         let schema = naming_files(schema, &[(ID.into(), load.load_id.clone().unwrap_or_default())].into());
         let note = Load { staging: Some(self.note_key()), load_id: None, ..load.clone() };
         let no_rows = || Ok(Source { schema: schema.clone(), batches: Box::new(std::iter::empty()) });
-        self.client.load(&note, no_rows).await.map(drop)
+        self.client.load(&note, no_rows).await.map(|_| true)
     }
 
     pub(super) async fn drop_note(&self) -> Result<()> {

@@ -142,9 +142,9 @@ impl Courier<'_> {
                 new_files_only,
                 replacing: replacing.clone(),
             };
-            self.job.note_id(&load, &self.reading.schema()).await?;
+            let is_noted = self.job.note_id(&load, &self.reading.schema()).await?;
             let published = client.publish(&load.table, &publish).await;
-            if published.as_ref().is_err_and(|error| !error.is_transient()) {
+            if is_noted && published.as_ref().is_err_and(|error| !error.is_transient()) {
                 // It will never land, so there is nothing to remember.
                 _ = self.job.drop_note().await;
             }

@@ -70,7 +70,10 @@ async fn catch_up(
         loaded.files.iter().filter(|(name, version)| present.get(*name) != Some(version)).collect();
     // A slip in the name of a bucket's folder looks just the same, and so does a disk that is not mounted.
     if !stale.is_empty() && files.is_empty() && !listing.is_table() {
-        return Err(Error::user("source_deleted", "the source has no files at all; if that is right, DROP the table"));
+        return Err(Error::user(
+            "source_deleted",
+            "the source has no files at all; if that is right, DROP the table",
+        ));
     }
     let absent = stale.iter().filter(|(name, _)| !present.contains_key(*name));
     let absent: Vec<_> = absent.map(|&(name, version)| (name.clone(), version.clone())).collect();
