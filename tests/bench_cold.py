@@ -194,7 +194,7 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--events", default="100e6")
     parser.add_argument("--wide", action="store_true", help="rows of 60 columns and 1.4 KB")
     parser.add_argument("--at-random", action="store_true", help="no shard key, and so no joins")
-    parser.add_argument("--shared", action="store_true", help="read by zones; it takes 16 partitions")
+    parser.add_argument("--shared", action="store_true", help="keep each partition with one holder")
     parser.add_argument("--share", type=float, default=0.08, help="about how much of its rows a run reads")
     parser.add_argument("--read-ahead-kb", type=int, default=128)
     parser.add_argument("--iops", type=int, default=3000)

@@ -276,12 +276,8 @@ def test_I13_an_infinite_answer_has_no_finite_interval(up):
     assert_covers(50 - sum(cell["high"] is not None for cell in cells), 50)
 
 
-@pytest.mark.xfail
 def test_I14_repeats_on_the_same_data_cover_while_reads_are_shared(up):
-    """With shared reads, queries of the same half minute have the same sample. Each group's interval then holds in nearly all repeats or in
-    nearly none: some lanes miss in all of 200. Workers that are short of memory turn this on by themselves. The documents admit it.
-    docs/promises.md, promise 2: "across repeats on the same stored data"; docs/disks.md, "Shared reads".
-    Cause: crates/estimate/src/rotation.rs:62 draws the panel from the clock. It fails every time."""
+    """Each query has a sample of its own, with shared reads too, so no lane is missed by every repeat."""
     cluster = up(f"{SMALL} --coordinator-flag=--share-reads=true")
     cluster.load("quotes", f"SELECT (hash(i) % 200)::INT AS lane, 470 + 60 * {uniform(1)} AS price {ROWS}")
     sql = "SELECT lane, AVG(price) FROM quotes GROUP BY lane"

@@ -206,12 +206,8 @@ def test_P07_a_first_line_or_a_refusal_comes_at_once_without_the_catalog(up):
     assert time.monotonic() - began < 1.5
 
 
-@pytest.mark.xfail
 def test_P08_repeats_cover_under_shared_reads(up):
-    """Under shared reads, queries with no seed that are asked within 30 s read the same sixteenth first. Where they
-    stop there, a group that is missed once is missed by every repeat. Breaks docs/promises.md, promise 2 ("across repeats on
-    the same stored data"), and docs/http.md (`seed`: "Default: fresh"). docs/disks.md admits it. Cause: the panel
-    follows from the clock (crates/cluster/src/query/sharing.rs:61). Fails every time."""
+    """Queries with no seed that are asked one after another have independent samples, under shared reads too."""
     cluster = up("--workers 2 --partitions 16 --layout fixed --coordinator-flag=--share-reads=true")
     sales = "i AS id, i % 400 AS shop, (hash(i) % 1000)::INTEGER AS amount"
     cluster.load("sales", f"SELECT {sales} FROM range(2000000) t(i)", "--shard-key id")

@@ -43,7 +43,7 @@ pub struct CoordinatorOptions {
     pub layout: projection::LayoutOptions,
     /// The bytes that all queries' totals may take. By default, an eighth of the machine.
     pub query_memory: Option<usize>,
-    /// Whether queries share their order of slices. If absent, they do while workers are short of memory.
+    /// Whether a partition's tasks stay with one holder. If absent, they do while workers are short of memory.
     pub share_reads: Option<bool>,
     pub exact_limits: exact::ExactLimits,
 }

@@ -15,8 +15,6 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::Rotation;
-
 /// Large enough that a slice's fixed costs vanish, small enough that its partners' index stays in cache.
 const ROWS_PER_SLICE: u64 = 128 << 10;
 /// A round reads a pair of every partition, so where those are many, slices shrink to keep the first one to this.
@@ -29,6 +27,8 @@ const LEAST_GRAIN: u64 = 32;
 /// The finest grain that `max_step` can ask for.
 const FINEST_ASKED_GRAIN: u64 = 1024;
 const FINEST_GRAIN: u64 = 1 << 16;
+/// A census fetches a partition from its disk in so many parts.
+const ZONES: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sampling {
@@ -38,8 +38,6 @@ pub struct Sampling {
     pub grain: u32,
     /// No estimate will be made before every slice has been read, so any way of cutting them will do.
     pub is_census: bool,
-    /// Absent if its order owes nothing to other queries.
-    pub rotation: Option<Rotation>,
 }
 
 /// A unit of class `h` can add `2^h` times as much to a total as an ordinary one, and is read that much sooner.
@@ -61,7 +59,7 @@ impl Sampling {
         let for_size = driver_rows / u64::from(partitions) / slice_rows;
         let for_step = max_step.map_or(0, |step| ((2.0 / step).ceil() as u64).min(FINEST_ASKED_GRAIN));
         let grain = for_size.max(for_step).clamp(LEAST_GRAIN, FINEST_GRAIN).next_power_of_two();
-        Self { seed, partitions, grain: grain as u32, is_census: false, rotation: None }
+        Self { seed, partitions, grain: grain as u32, is_census: false }
     }
 
     /// Finer, if one pair of every partition would otherwise be far more than the `wanted` rows, of so many.
@@ -101,27 +99,9 @@ impl Sampling {
         slices
     }
 
-    /// The same for slices that are ranges of positions. Neighbours among those are not alike, so they may be drawn together.
-    pub fn positions(&self, partition: u32) -> Vec<u32> {
-        let (mut slices, width) = (self.order(partition), 2 * self.zone_pairs());
-        match self.rotation.filter(|_| self.pairs() >= Rotation::ZONES) {
-            Some(rotation) => {
-                let zones = rotation.zones(partition);
-                slices.sort_by_cached_key(|slice| zones.iter().position(|&zone| zone == slice / width));
-            }
-            None if self.is_census => slices.sort_unstable(),
-            None => {}
-        }
-        slices
-    }
-
-    /// Whether each run of so many [pairs](Self::zone_pairs) is one range of positions.
-    pub fn has_zones(&self) -> bool {
-        self.is_census || self.rotation.is_some()
-    }
-
+    /// A census reads ranges of positions in their order. A *zone* is a run of so many of its pairs.
     pub fn zone_pairs(&self) -> u32 {
-        self.pairs().div_ceil(Rotation::ZONES)
+        self.pairs().div_ceil(ZONES)
     }
 }
 

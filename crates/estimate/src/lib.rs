@@ -4,7 +4,6 @@
 //!
 //! ```text
 //! design      which units are read when: strata, slices, pairs and size classes
-//! rotation    an order that queries share, where memory is short
 //! moments     totals and their variance, where one table is sampled
 //! margins     the same where both sides of a join are
 //! limits      the most that one unread unit could add
@@ -21,7 +20,6 @@ mod limits;
 mod margins;
 mod moments;
 mod replicates;
-mod rotation;
 
 pub use design::{Class, Draw, Sampling};
 pub use histogram::{Histograms, Percentile, flip};
@@ -30,7 +28,6 @@ pub use limits::{Addend, Ends, Limits, UnitShape};
 pub use margins::{Margins, Mark, TwoSided};
 pub use moments::{Moments, OneSided};
 pub use replicates::{Deviation, Pool, Sample, most_unseen};
-pub use rotation::Rotation;
 
 /// What a sample says about each group's totals. A query has a few *measures*, each a plain sum over
 /// joined rows; every aggregate and every expression over aggregates is a function of them.

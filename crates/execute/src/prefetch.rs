@@ -69,14 +69,10 @@ pub fn each_fetched_batch(
         let mut rows = rows_due(step, &part, sample, stop)?;
         let mut wanted = Vec::new();
         for (input, projected) in &cold {
-            let mut rows = rows.remove(&(*input, projected.segment.info().id)).unwrap_or_default();
-            // Other queries are about to want the rest of the zone, and it costs fewer requests than their slices would.
-            if let Some(zone) = sample.zone_of(pair).filter(|_| sample.sampling.rotation.is_some()) {
-                rows.extend(Some(projected.segment.rows_of_slice(&zone)?).filter(|rows| !rows.is_empty()));
-            }
+            let rows = rows.remove(&(*input, projected.segment.info().id)).unwrap_or_default();
             wanted.push((projected.clone(), rows));
         }
-        // What lies beyond the panel is wanted by a scan, and not again for a long time.
+        // What lies beyond the first zone is wanted by a census, and not again for a long time.
         prefetch(wanted, pair == 0, stop)?;
         part.each_batch(sample, &mut read)?;
     }

@@ -120,7 +120,7 @@ impl Program {
     ) -> Result<Sample> {
         let strata = Strata::new(Sizer { program: self, stop }, step, segments, sampling, partition)?;
         Counts::add_all(counts, &strata.counts);
-        Sample::new(strata, sampling, partition, from.span(to))
+        Ok(Sample::new(strata, sampling, partition, from.span(to)))
     }
 
     /// What an ordinary row's partners can weigh in each lookup, as far as the lookups themselves tell.

@@ -89,7 +89,7 @@ pub struct CoordinatorCommand {
     /// The most MiB that the groups of all running queries may take [default: an eighth of the machine]
     #[arg(long, env = "BALLPARK_QUERY_MEMORY")]
     query_memory: Option<u32>,
-    /// Whether queries that are asked at about the same time read the same rows [default: while workers are short of memory]
+    /// Whether each partition is read at one holder, where queries find what others have read [default: while workers are short of memory]
     #[arg(long, env = "BALLPARK_SHARE_READS")]
     share_reads: Option<bool>,
     #[command(flatten)]

@@ -82,7 +82,7 @@ fn a_focused_query_ends_exact_having_read_each_row_once() -> Result<()> {
     Ok(())
 }
 
-/// They join each other's scans wherever those have got to, and another coordinator must come the same way.
+/// Another coordinator must come the same way.
 #[test]
 fn queries_that_share_their_reads_end_exact_and_are_resumed_where_they_were() -> Result<()> {
     let harness = start_with("--partitions 16 --coordinator-flag=--share-reads=true")?;
@@ -90,7 +90,7 @@ fn queries_that_share_their_reads_end_exact_and_are_resumed_where_they_were() ->
     let clients = [0, 1].map(|at| Client::new(vec![urls[at].clone()], &token).expect("it has a URL"));
     let shuffled = QUERIES[1].replace("p.k = f.k", "p.k * 2 = f.k * 2");
     let request =
-        |sql: &str| json!({"sql": sql, "without": ["cached_lookups", "gathered_lookups", "sought_lookups"]});
+        |sql: &str| json!({"sql": sql, "max_step": 0.25, "without": ["cached_lookups", "gathered_lookups", "sought_lookups"]});
     let all = [QUERIES[0], QUERIES[2], QUERIES[3], QUERIES[5], &shuffled];
     let runs = std::thread::scope(|scope| {
         let runs = all.map(|sql| scope.spawn(|| all_updates(&clients[0], request(sql))));
@@ -102,7 +102,7 @@ fn queries_that_share_their_reads_end_exact_and_are_resumed_where_they_were() ->
         let late = updates
             .iter()
             .rfind(|it| (0.2..0.9).contains(&it.inputs["f"]))
-            .context("it took no zone at a time")?;
+            .context("it took no small steps")?;
         let mut again = request(sql);
         again["resume"] = json!(late.resume);
         let resumed = all_updates(&clients[1], again)?;
@@ -120,9 +120,9 @@ fn queries_that_share_their_reads_end_exact_and_are_resumed_where_they_were() ->
     Ok(())
 }
 
-/// Each begins while others are at any stop, and its first round, which is smaller than the panel, reads outliers from beyond it.
+/// Each begins while others are under way.
 #[test]
-fn queries_that_join_a_shared_scan_count_each_outlier_once() -> Result<()> {
+fn queries_that_share_their_reads_count_each_outlier_once() -> Result<()> {
     let harness =
         Harness::start("--workers 2 --partitions 16 --layout fixed --coordinator-flag=--share-reads=true")?;
     let values = "SELECT (hash(i) % 100 * CASE WHEN i % 997 = 0 THEN 5 ELSE 1 END)::BIGINT AS v FROM range(3000000) r(i)";

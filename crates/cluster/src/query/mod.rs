@@ -157,9 +157,7 @@ impl Coordinator {
             Some(bookmark) => (self.snapshot_of(&bookmark).await?, bookmark),
             None => {
                 let snapshot = self.newest_snapshot().await?;
-                let mut bookmark = Bookmark::new(&request, caller, asked, snapshot.version);
-                bookmark.rotation =
-                    self.queries.scans.rotation(snapshot.partitions).filter(|_| request.seed.is_none());
+                let bookmark = Bookmark::new(&request, caller, asked, snapshot.version);
                 (snapshot, bookmark)
             }
         };

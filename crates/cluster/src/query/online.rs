@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
-use ballpark_estimate::Rotation;
 use ballpark_execute::{Contender, Extent, Stop, Totals};
 use ballpark_plan::{Answer, OnlinePlan, Source};
 use ballpark_storage::PartitionId;
@@ -19,7 +18,6 @@ use super::pacing::likely_need;
 use super::ripple::Ripple;
 use super::rounds::{Question, Rounds, Step};
 use super::run::{Ending, Run};
-use super::sharing::Rider;
 use super::update::Technique;
 use crate::pool::Priority;
 use crate::task::{Effort, Harvest, Job, Stage, Supplies};
@@ -49,7 +47,6 @@ pub(super) struct Online<'a> {
     credit: Duration,
     /// Taken out while it is at work.
     ripple: Option<Ripple>,
-    rider: Rider,
 }
 
 impl<'a> Online<'a> {
@@ -57,15 +54,8 @@ impl<'a> Online<'a> {
         let rows: Vec<u64> = plan.segments.iter().map(|segments| segments.rows()).collect();
         let bookmark = run.publisher.bookmark();
         let target = run.request.until.unwrap_or(USABLE);
-        let (id, driver) = (Uuid::new_v4(), &plan.recipe.inputs[plan.recipe.rows.driver()]);
-        let rider = run.coordinator.queries.scans.rider(id, &driver.table);
-        // Even the first round reads large rows beyond the panel, so the whole order is fixed before it.
-        let busiest = rider.busiest_stop().filter(|_| bookmark.route.is_empty());
-        let rotation =
-            bookmark.rotation.map(|it| Rotation { first_stop: busiest.unwrap_or(it.first_stop), ..it });
         let question = Question {
             seed: bookmark.seed,
-            rotation,
             partitions: run.snapshot.partitions,
             driver_rows: rows[plan.recipe.rows.driver()],
             sampled_rows: plan.recipe.rows.aligned_inputs().into_iter().map(|input| rows[input]).sum(),
@@ -76,8 +66,7 @@ impl<'a> Online<'a> {
             has_second_pass: plan.second_pass.is_some(),
         };
         Ok(Self {
-            id,
-            rider,
+            id: Uuid::new_v4(),
             rounds: Rounds::new(question, bookmark.grain, bookmark.route.clone()),
             harvest: Harvest::new(&run.coordinator.queries.dispatcher, &plan.recipe)?,
             supplies: Arc::default(),
@@ -168,7 +157,6 @@ impl<'a> Online<'a> {
         }
         self.run.publisher.note_priority(self.priority);
         self.run.publisher.note_progress(self.rounds.progress());
-        self.run.publisher.note_rotation(self.rounds.sampling.rotation);
         let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
         if within(USABLE) {
             self.run.note_usable(self.analysis);
@@ -199,10 +187,6 @@ impl<'a> Online<'a> {
 
     /// Has the workers read a round from each extent to the next.
     async fn read_stage(&mut self, path: Vec<Extent>) -> Result<Effort> {
-        let stop = self.rounds.stop_of(&path[path.len() - 1]);
-        if let Some(stop) = stop.filter(|_| self.rounds.is_scanning()) {
-            self.rider.come_to(stop, self.priority == Priority::Background).await;
-        }
         let (sampling, rounds, began) = (self.rounds.sampling, path.len() - 1, Instant::now());
         let (effort, cpu) = match self.ripple.take() {
             None => {

@@ -183,7 +183,7 @@ mod tests {
 
     /// The ends of the rounds until 1%, for a query whose error would be `spread` after one pair of many.
     fn rounds(grain: u32, rows: u64, spread: f64, max_step: Option<f64>) -> Vec<u32> {
-        let sampling = Sampling { seed: 0, partitions: 32, grain, is_census: false, rotation: None };
+        let sampling = Sampling { seed: 0, partitions: 32, grain, is_census: false };
         let pacing = Pacing::new(sampling, (rows, rows), max_step);
         let (mut ends, mut done, mut error) = (Vec::new(), 0, None);
         while done < sampling.pairs() && error.is_none_or(|error| error > 0.01) {
@@ -219,7 +219,7 @@ mod tests {
     fn only_small_steps_are_named_together_and_none_beyond_the_goal() {
         let steps = |max_step, goal, affordable| {
             let pacing = Pacing::new(
-                Sampling { seed: 0, partitions: 32, grain: 256, is_census: false, rotation: None },
+                Sampling { seed: 0, partitions: 32, grain: 256, is_census: false },
                 (1 << 30, 1 << 30),
                 max_step,
             );
@@ -240,7 +240,7 @@ mod tests {
     fn no_round_exceeds_the_step_or_what_is_affordable() {
         assert_eq!(rounds(32, 100_000, 1.0, Some(0.25)), [4, 8, 12, 16]);
         let pacing = Pacing::new(
-            Sampling { seed: 0, partitions: 32, grain: 256, is_census: false, rotation: None },
+            Sampling { seed: 0, partitions: 32, grain: 256, is_census: false },
             (1 << 30, 1 << 30),
             None,
         );

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use ballpark_error::Result;
-use ballpark_estimate::Rotation;
 use ballpark_estimate::Width;
 use ballpark_plan::Answer;
 use futures::StreamExt;
@@ -198,11 +197,6 @@ impl Publisher {
             self.next.answer = Arc::new(answer);
         }
         true
-    }
-
-    /// For whoever resumes from the next update, since where a query joins a scan is known only once it is planned.
-    pub fn note_rotation(&mut self, rotation: Option<Rotation>) {
-        self.bookmark.rotation = rotation;
     }
 
     /// The query is starting again, on another plan.

@@ -1,13 +1,12 @@
 //! A query's whole state, small enough for its client to carry to another coordinator.
 //!
-//! Rounds are a pure function of the snapshot, the seed, the rotation and the grain, so those and the route are
+//! Rounds are a pure function of the snapshot, the plan, the seed and the grain, so those and the route are
 //! enough to rebuild the totals. The token is signed with a secret that only coordinators have, and is
 //! good only for the same SQL and the same owner.
 
 use std::time::{Duration, SystemTime};
 
 use ballpark_error::{Error, Result};
-use ballpark_estimate::Rotation;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use hmac::{Hmac, Mac};
@@ -35,7 +34,6 @@ pub(super) struct Bookmark {
     /// A later snapshot, in which the projections that it reads had caught up with its own.
     pub projections_of: Option<u64>,
     pub seed: u64,
-    pub rotation: Option<Rotation>,
     /// Known from the first round on.
     pub grain: Option<u32>,
     pub route: Route,
@@ -55,7 +53,6 @@ impl Bookmark {
             snapshot,
             projections_of: None,
             seed: request.seed.unwrap_or_else(rand::random),
-            rotation: None,
             grain: None,
             route: Route::default(),
             fractions: Vec::new(),
@@ -68,7 +65,6 @@ impl Bookmark {
         let seed = Sha256::digest([self.seed, block as u64].map(u64::to_le_bytes).concat());
         let seed = seed.iter().take(8).fold(0, |seed, &byte| seed << 8 | u64::from(byte));
         Self {
-            rotation: self.rotation.map(|rotation| rotation.apart(block as u32)),
             seed,
             grain: None,
             route: Route::default(),
@@ -111,7 +107,7 @@ impl Bookmark {
 
 fn signer(secret: &[u8], body: &[u8]) -> Hmac<Sha256> {
     let signer = Hmac::<Sha256>::new_from_slice(secret).expect("a key may have any length");
-    signer.chain_update(b"resume 5").chain_update(body)
+    signer.chain_update(b"resume 6").chain_update(body)
 }
 
 #[cfg(test)]

@@ -21,7 +21,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ballpark_estimate::{Rotation, Sampling, Width};
+use ballpark_estimate::{Sampling, Width};
 use ballpark_execute::{Contender, Extent};
 
 use super::costs::{Capacity, Costs, Spent};
@@ -47,7 +47,6 @@ const SILENT_ROUNDS: u32 = 3;
 #[derive(Clone, Copy)]
 pub(super) struct Question {
     pub seed: u64,
-    pub rotation: Option<Rotation>,
     pub partitions: u32,
     pub driver_rows: u64,
     /// Of the driver, and of the inputs that are aligned with it.
@@ -108,7 +107,7 @@ impl Rounds {
         let usual = Sampling::choose(seed, partitions, driver_rows, max_step);
         let first =
             if question.may_begin_again() { usual.fine(driver_rows, question.likely_need) } else { usual };
-        let sampling = Sampling { grain: grain.unwrap_or(first.grain), rotation: question.rotation, ..first };
+        let sampling = Sampling { grain: grain.unwrap_or(first.grain), ..first };
         if question.is_shuffled && !replayed.is_empty() {
             // Each owner judges the heavy keys of its own range, so other owners may find other bounds in the
             // same rows. They are shown only once there is more behind them.
@@ -144,10 +143,9 @@ impl Rounds {
                 self.begin_again(sampling);
                 return Step::BeginAgain;
             }
-            let wanted = self.within_zones(&self.wanted);
             let (pacing, goal) = match &leg {
                 Some(leg) => (self.pacing().unseen(), leg),
-                None => (self.pacing(), &wanted),
+                None => (self.pacing(), &self.wanted),
             };
             let affordable =
                 [false, true].map(|focused| self.costs.affordable(self.sampling, focused, capacity));
@@ -192,17 +190,6 @@ impl Rounds {
             .then(|| f64::from(self.done.pairs) / f64::from(self.sampling.pairs()))
     }
 
-    /// For a stage that is about to be read, the stop of the shared scan that it ends at, unless it stays in the panel.
-    pub fn stop_of(&self, end: &Extent) -> Option<u32> {
-        let zone = end.furthest().saturating_sub(1) / self.sampling.zone_pairs();
-        self.sampling.rotation.filter(|_| zone > 0).map(|rotation| rotation.stop(zone))
-    }
-
-    /// Whether it is bound for the exact answer, either in the background or because nothing less will be usable.
-    pub fn is_scanning(&self) -> bool {
-        self.wanted.pairs == self.sampling.pairs()
-    }
-
     /// A new focus does not wait for rounds that were named for the old one.
     pub fn refocus(&mut self) {
         self.named.truncate(self.at_hand);
@@ -216,16 +203,6 @@ impl Rounds {
     fn pacing(&self) -> Pacing {
         let Question { driver_rows, sampled_rows, max_step, .. } = self.question;
         Pacing::new(self.sampling, (driver_rows, sampled_rows), max_step)
-    }
-
-    /// On its way to exact, a query that shares a scan reads one zone in a round, so as to keep in step.
-    fn within_zones(&self, wanted: &Extent) -> Extent {
-        match self.sampling.rotation {
-            Some(_) if self.is_scanning() => {
-                Extent::even((self.done.pairs + 1).next_multiple_of(self.sampling.zone_pairs()))
-            }
-            _ => wanted.clone(),
-        }
     }
 
     fn is_to_be_read(&self, end: &Extent) -> bool {
@@ -258,8 +235,7 @@ impl Rounds {
         }
         let census = sampling.census(question.driver_rows);
         let is_soon_over = costs.of_a_scan(*sampling) <= SILENT_ROUNDS * capacity.full_round(census);
-        let may_scan = !question.has_second_pass && sampling.rotation.is_none();
-        if wanted.pairs == all && done.pairs <= all / 4 && is_soon_over && may_scan {
+        if wanted.pairs == all && done.pairs <= all / 4 && is_soon_over && !question.has_second_pass {
             return Some(census);
         }
         costs.cheapest(*sampling, (done, wanted)).filter(|_| done.pairs > 0)
@@ -284,7 +260,6 @@ mod tests {
 
     const LARGE: Question = Question {
         seed: 0,
-        rotation: None,
         partitions: 32,
         driver_rows: 1 << 28,
         sampled_rows: 1 << 28,

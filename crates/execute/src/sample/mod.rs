@@ -36,7 +36,7 @@ pub use self::focus::{Extent, Focus, MOST_VALUES};
 pub use self::heavy::{HeavyKeys, OutlierKeys};
 pub use self::sizes::{Remembered, Sizer};
 pub use self::strata::{Strata, large_keys};
-use self::stretch::{Order, Piece, Singles, Unit, without};
+use self::stretch::{Order, Piece, without};
 
 /// A batch of blocks has about this many rows at most, which bounds the memory of its tally.
 const BATCH_ROWS: u64 = 256 << 10;
@@ -65,10 +65,9 @@ impl Itinerary {
         Ok(Self { visits, is_labelled })
     }
 
-    /// The same in parts that each lie in one zone, with a pair of it. Without zones there is one part.
+    /// The same in parts that each lie in one zone, with a pair of it. Only a census has several.
     pub fn by_zone(&self, sample: &Sample) -> Vec<(u32, Self)> {
-        let width =
-            if sample.zoned.is_some() { sample.sampling.zone_pairs() } else { sample.sampling.pairs() };
+        let width = if sample.sampling.is_census { sample.sampling.zone_pairs() } else { sample.sampling.pairs() };
         let mut parts: Vec<(u32, Self)> = Vec::new();
         for (pairs, choice) in &self.visits {
             for first in (pairs.start / width * width..pairs.end).step_by(width as usize) {
@@ -110,47 +109,28 @@ impl Itinerary {
 /// One partition's strata, in the order of one seed.
 pub struct Sample {
     strata: Strata,
-    pub(crate) sampling: Sampling,
+    sampling: Sampling,
     order: Order,
-    /// That of its ranges of positions, if it is not that of its stretches.
-    zoned: Option<Vec<u32>>,
     /// For each of the driver's segments, its singles and its short stretches' pieces, by the pair that they are read with.
     pieces: Vec<Vec<Piece>>,
 }
 
 impl Sample {
     /// It can be asked only for these pairs.
-    pub fn new(strata: Strata, sampling: Sampling, partition: u32, pairs: Range<u32>) -> Result<Self> {
+    pub fn new(strata: Strata, sampling: Sampling, partition: u32, pairs: Range<u32>) -> Self {
         let order = Order::new(sampling, partition, strata.block_rows);
-        let zoned = (sampling.has_zones() && strata.keeps_keys).then(|| sampling.positions(partition));
-        let mut sample = Self { pieces: Vec::new(), strata, sampling, order, zoned };
-        sample.pieces =
-            sample.strata.shares.iter().map(|it| sample.short_pieces(it, &pairs)).try_collect()?;
-        Ok(sample)
+        let mut sample = Self { pieces: Vec::new(), strata, sampling, order };
+        sample.pieces = sample.strata.shares.iter().map(|it| sample.short_pieces(it, &pairs)).collect();
+        sample
     }
 
-    /// Where there are zones, a large key is drawn in the one that it lies in. It would otherwise cost a request of its own.
-    fn short_pieces(&self, share: &strata::Share, pairs: &Range<u32>) -> Result<Vec<Piece>> {
-        let (width, mut zones, mut pieces) = (self.sampling.zone_pairs(), Vec::new(), Vec::new());
-        for first in (0..self.sampling.pairs()).step_by(width as usize).filter(|_| !share.away.is_empty()) {
-            if let Some(positions) = self.zone_of(first) {
-                zones.push((share.segment.rows_of_slice(&positions)?, 2 * first..2 * (first + width)));
-            }
-        }
-        zones.sort_unstable_by_key(|(rows, _)| (rows.start, rows.end));
-        let (zoned, ranked): (Vec<_>, Vec<_>) =
-            share.singles.iter().partition(|it| !zones.is_empty() && !it.is_split);
-        ranked.into_iter().for_each(|singles| self.order.list_singles(singles, pairs, &mut pieces));
-        let short = share.stretches.iter().filter(|stretch| self.order.is_short(stretch)).cloned();
-        for stretch in short.chain(zoned.into_iter().flat_map(Singles::as_keys)) {
-            let zone = zones.get(zones.partition_point(|(rows, _)| rows.end <= stretch.rows.start));
-            match zone.filter(|_| stretch.unit == Unit::Key) {
-                Some((_, places)) => pieces.extend(self.order.draw_among(&stretch, places, pairs)),
-                None => self.order.list(&stretch, pairs, &mut pieces),
-            }
-        }
+    fn short_pieces(&self, share: &strata::Share, pairs: &Range<u32>) -> Vec<Piece> {
+        let mut pieces = Vec::new();
+        share.singles.iter().for_each(|singles| self.order.list_singles(singles, pairs, &mut pieces));
+        let short = share.stretches.iter().filter(|stretch| self.order.is_short(stretch));
+        short.for_each(|stretch| self.order.list(stretch, pairs, &mut pieces));
         pieces.sort_unstable_by_key(|(_, draw)| draw.read_with());
-        Ok(pieces)
+        pieces
     }
 
     /// Each segment that it may read, with its input.
@@ -164,7 +144,7 @@ impl Sample {
     fn by_keys(&self, pair: u32, is_labelled: bool) -> Result<Batch> {
         let Strata { shares, partners, .. } = &self.strata;
         let places = [2 * pair, 2 * pair + 1];
-        let home = places.map(|place| self.positions_of(self.slice_at(place), 1));
+        let home = places.map(|place| self.positions_at(place));
         let mut batch = Batch::new(partners.clone(), home.to_vec(), is_labelled);
         for (at, share) in shares.iter().enumerate() {
             let mut pieces = self.pieces_of(at, &(pair..pair + 1));
@@ -208,22 +188,13 @@ impl Sample {
         pieces
     }
 
-    /// All the positions of the zone that a pair lies in, if it has zones.
-    pub fn zone_of(&self, pair: u32) -> Option<RangeInclusive<Position>> {
-        let slices = 2 * self.sampling.zone_pairs();
-        self.zoned.as_ref().map(|order| self.positions_of(order[2 * pair as usize] / slices * slices, slices))
-    }
-
-    fn slice_at(&self, place: u32) -> u32 {
-        self.zoned.as_ref().map_or_else(|| self.order.slice_at(place), |order| order[place as usize])
-    }
-
-    /// Of so many slices from this one on.
-    fn positions_of(&self, slice: u32, slices: u32) -> RangeInclusive<Position> {
+    /// Of the slice that has this place in the order.
+    fn positions_at(&self, place: u32) -> RangeInclusive<Position> {
         let (first, last) =
             (u64::from(*self.strata.positions.start()), u64::from(*self.strata.positions.end()));
         let width = (last - first + 1) / u64::from(self.order.grain());
+        let slice = if self.sampling.is_census { place } else { self.order.slice_at(place) };
         let first = first + width * u64::from(slice);
-        first as Position..=(first + width * u64::from(slices) - 1) as Position
+        first as Position..=(first + width - 1) as Position
     }
 }

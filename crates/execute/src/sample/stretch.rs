@@ -43,22 +43,11 @@ impl Unit {
 pub struct Singles {
     pub rows: Box<[u32]>,
     class: Class,
-    pub is_split: bool,
+    is_split: bool,
     salt: u64,
 }
 
 impl Singles {
-    /// For drawing each by itself.
-    pub fn as_keys(&self) -> impl Iterator<Item = Stretch> {
-        let &Self { class, salt, .. } = self;
-        self.rows.iter().map(move |&row| Stretch {
-            rows: row..row + 1,
-            class,
-            unit: Unit::Key,
-            salt: mix(salt ^ u64::from(row)),
-        })
-    }
-
     pub fn take_from(stretches: &mut Vec<Stretch>) -> Vec<Self> {
         let is_single =
             |it: &mut Stretch| it.rows.len() == 1 && it.class != Class::ORDINARY && it.unit != Unit::Key;
@@ -182,14 +171,6 @@ impl Order {
         }
     }
 
-    /// Gives a stretch that stays together one of some places, and returns it if that is read with these pairs.
-    pub fn draw_among(&self, stretch: &Stretch, places: &Range<u32>, pairs: &Range<u32>) -> Option<Piece> {
-        let salt = mix(self.seed ^ stretch.salt);
-        let place = places.start + (salt as u32 & (places.len() as u32 - 1));
-        let is_due = stretch.class.places(pairs, self.grain()).contains(&place);
-        is_due.then(|| (stretch.rows.clone(), Draw::new(stretch.class, (salt >> 32) as u32, place, false)))
-    }
-
     fn pieces(&self, stretch: &Stretch) -> u32 {
         let blocks = (stretch.cut_rows() as u32).div_ceil(self.block_rows).max(1);
         if stretch.unit == Unit::Row { blocks.min(self.grain() * Draw::STRATA) } else { blocks }
@@ -243,7 +224,7 @@ mod tests {
 
     fn pieces(stretch: &Stretch, seed: u64, grain: u32, pairs: Range<u32>) -> Vec<Piece> {
         let mut pieces = Vec::new();
-        Order::new(Sampling { seed, partitions: 1, grain, is_census: false, rotation: None }, 0, 4).list(
+        Order::new(Sampling { seed, partitions: 1, grain, is_census: false }, 0, 4).list(
             stretch,
             &pairs,
             &mut pieces,

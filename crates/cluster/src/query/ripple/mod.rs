@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_error::Result;
-use ballpark_estimate::{Rotation, Sampling};
+use ballpark_estimate::Sampling;
 use ballpark_execute::shuffle::{Consignment, Routing};
 use ballpark_execute::{Blame, Contender, Extent, Rectangle, Stop, Totals};
 use ballpark_plan::Side::{Left, Right};
@@ -40,8 +40,6 @@ const DENSE: f64 = 4.0;
 const BLIND_GROWTH: f64 = 2.0;
 /// A query that is not yet usable is taken to have this many times its left rows at hand still to join.
 const URGENT_HORIZON: f64 = 4.0;
-/// Beyond the number of any block of a nested query.
-const RIGHT_ROTATION: u32 = 1 << 16;
 const REMEMBERED_ENDINGS: usize = 16;
 
 /// A coordinator's last few shuffled joins to have ended. The errands of the next ones spread the word.
@@ -75,16 +73,9 @@ impl Ripple {
         let plan = query.plan;
         let Some((join, lookup)) = plan.recipe.shuffled() else { return Ok(None) };
         let rows = [&join.left, &lookup.rows].map(|step| query.rows[step.driver()]);
-        let Sampling { seed, partitions, rotation, .. } = query.rounds.sampling;
+        let Sampling { seed, partitions, .. } = query.rounds.sampling;
         // The two orders must be independent, also where both tables have the same shard key.
-        let rotation = rotation.map(|left| Rotation { first_stop: 0, ..left.apart(RIGHT_ROTATION) });
-        let sampling = [
-            query.rounds.sampling,
-            Sampling {
-                rotation,
-                ..Sampling::choose(!seed, partitions, rows[Right], query.run.request.max_step)
-            },
-        ];
+        let sampling = [query.rounds.sampling, Sampling::choose(!seed, partitions, rows[Right], query.run.request.max_step)];
 
         let workers = owning_workers(query);
         let senders = query.run.snapshot.workers.len().clamp(1, partitions as usize);
