@@ -36,13 +36,8 @@ def cut_off(cluster, client):
 
 
 @pytest.mark.parametrize("shape, without", [("hash lookup", []), ("index lookup", ["cached_lookups"])])
-@pytest.mark.xfail
 def test_J01_a_projection_is_not_mistaken_for_its_table_after_a_delete(up, shape, without):
-    """After a DELETE, a join that looks up a projection is given the columns of its table, or the other way about, and
-    the answer is marked exact (docs/promises.md, promise 3). The DELETE gives the table and every projection that it spares the same
-    edition (crates/catalog/src/projection.rs:247), and workers know a cached index by edition, column numbers and types,
-    without the table's name (crates/execute/src/lookup.rs:118; likewise directory.rs:102). It fails every time.
-    """
+    """A DELETE gives a table and the projections that it spares the same mark. Workers must still tell their indexes apart."""
     cluster = up(f"--workers 2 {SMALL}")
     sales = "SELECT i AS id, i % 400000 AS product_id, CAST(hash(i) AS DOUBLE) AS amount FROM range(1000000) r(i)"
     cluster.load("sales", sales, "--shard-key id")
@@ -67,13 +62,8 @@ def test_J01_a_projection_is_not_mistaken_for_its_table_after_a_delete(up, shape
     cluster.check(of_the_projection, without=without)
 
 
-@pytest.mark.xfail
 def test_J02_a_partitioned_lookup_is_right_after_the_partitions_grow(up):
-    """Just after `ballpark grow`, a join counts some 30% more rows than there are, and says exact (docs/promises.md, promise 3). A
-    holder remembers each partition's pieces by index and partition number, but not of how many partitions
-    (crates/cluster/src/task/partitioned/owner.rs:107), so a new owner is given 0 of 2 for 0 of 16, and keeps that index.
-    With integer keys the query fails instead: "an owner answered another question". It has failed every time.
-    """
+    """A new owner is never given pieces of the partitions from before a growth."""
     cluster = up(f"--workers 3 --copies 1 --partitions 2 {SMALL}")
     cluster.load("sales", "SELECT i AS id, 'q' || i % 400000 AS quote FROM range(900000) r(i)", "--shard-key id")
     cluster.load("quotes", "SELECT i AS id, 'q' || i AS quote, i % 1000 AS cost FROM range(400000) r(i)", "--shard-key id")
@@ -88,13 +78,8 @@ def test_J02_a_partitioned_lookup_is_right_after_the_partitions_grow(up):
         time.sleep(0.5)
 
 
-@pytest.mark.xfail
 def test_J03_a_query_that_turned_to_a_projection_is_right_after_its_client_is_cut_off(up):
-    """The two sums come back swapped, and marked exact (docs/promises.md, promise 3). A query that has turned to a projection is
-    begun again on its first plan when its client comes back (crates/cluster/src/query/run.rs:137), but keeps the layouts of
-    the second, which are known only by the numbers of their inputs (crates/cluster/src/query/waiting.rs:112). So the
-    table's column numbers are read in the projection's segments. It fails every time.
-    """
+    """A query that is taken up again keeps the plan that it had turned to, and reads that plan's segments."""
     cluster = up(f"--workers 2 --copies 1 --partitions 4 {SMALL}")
     cluster.load("events", "SELECT i // 8 AS quote, i % 10 AS fee, 1000 + i % 7 AS revenue FROM range(800000) r(i)", "--shard-key quote")
     sql = "SELECT SUM(fee), SUM(revenue) FROM events"
@@ -120,13 +105,8 @@ def test_J03_a_query_that_turned_to_a_projection_is_right_after_its_client_is_cu
     assert_same(last["rows"], cluster.duckdb.execute(sql).fetchall())
 
 
-@pytest.mark.xfail(strict=False)
 def test_J04_a_shuffled_join_with_a_hot_key_is_right_after_a_worker_is_lost(up):
-    """One worker is killed, and the exact sum is off (docs/promises.md, promise 3; docs/architecture.md, "Why faults cost only
-    time"). A hot key's rows are dealt to the owners by their order (crates/execute/src/shuffle/routing.rs:118). But a
-    partitioned lookup lists a key's partners in the order that its pieces came (crates/cluster/src/task/partitioned/
-    owner.rs:181), so parcels that are made again hold other rows. About three kills in four give a wrong answer.
-    """
+    """A hot key's rows are dealt by their order, so parcels that are made again must list a key's partners as the first did."""
     cluster = up(f"--workers 3 --copies 2 --partitions 8 --layout fixed {SMALL}")
     tables = {
         "events": "i % 200000 AS part, CASE WHEN i % 2 = 0 THEN 0 ELSE i % 150000 END AS lane FROM range(700000)",
@@ -187,13 +167,8 @@ def test_J06_a_long_decimal_joins_the_double_that_it_equals(up, on):
     cluster.check(sql)
 
 
-@pytest.mark.xfail
 def test_J07_a_deviation_reaches_exact_when_a_filter_drops_a_sentinel(up):
-    """The query fails with the internal error "this answer needs its second pass" (docs/promises.md,
-    promise 3: an uncancelled query does reach exact). After the pilot the filter moves above the join, and the column's
-    range is forgotten (crates/plan/src/online/source.rs:170), so the variance now needs a second pass. But the new plan is
-    given the first plan's, which is none (crates/plan/src/online/pilot.rs:188). It fails every time.
-    """
+    """The plan that a pilot leads to may need a second pass which the first did not."""
     cluster = up(f"--workers 2 {SMALL}")
     cluster.load("sales", "SELECT i AS id, i % 50000 AS product_id FROM range(600000) r(i)", "--shard-key id")
     price = "CAST(CASE WHEN i = 7 THEN 999999999999.99 ELSE 1 + i % 500 END AS DECIMAL(18, 2))"
@@ -203,13 +178,8 @@ def test_J07_a_deviation_reaches_exact_when_a_filter_drops_a_sentinel(up):
     cluster.check(f"{sql} WHERE p.price < 1000000")
 
 
-@pytest.mark.xfail
 def test_J08_an_index_lookup_is_right_after_the_partitions_grow(up):
-    """Just after `ballpark grow`, a join counts some rows twice and others never, and says exact (docs/promises.md, promise 3).
-    Which keys of an index lookup are heavy depends on the number of partitions (crates/execute/src/lookup.rs:158), which is
-    no part of the key that it is kept under (lookup.rs:106). A warm worker and a cold one then cut a partition into
-    different slices, so it takes only a hedged task or a lost worker. It has failed every time.
-    """
+    """Which keys are heavy depends on the number of partitions. A warm worker and a cold one must cut the same slices."""
     cluster = up(f"--workers 2 --copies 2 --partitions 2 --layout fixed {SMALL}")
     sales = "SELECT i AS id, CAST(hash(i) % 600000 AS BIGINT) AS item, i % 1000 AS price FROM range(1800000) r(i)"
     cluster.load("sales", sales, "--shard-key id")
@@ -237,13 +207,8 @@ def test_J08_an_index_lookup_is_right_after_the_partitions_grow(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_J09_a_query_waits_when_a_whole_branch_of_the_merge_tree_is_held_up(up):
-    """On over 32 workers, a query that should say `waiting` fails with the internal error "a partial is of another query"
-    (docs/architecture.md, "Why faults cost only time": no copy answers). A merging node that got no reply answers with fresh
-    totals (crates/cluster/src/task/harvest.rs:231), and in the last round those do not fit the bare sums of another branch
-    (crates/execute/src/totals/mod.rs:148). It depends on which comes first: about one asking in three.
-    """
+    """On over 32 workers, a merging node that has had no reply in the last round leaves the query `waiting`."""
     cluster = up(f"--workers 40 --copies 1 --partitions 64 --layout fixed {SMALL}")
     sales = "SELECT i AS id, i % 100 AS shop, CASE WHEN i = 5 THEN 1000 ELSE 1 END AS price FROM range(900000) r(i)"
     cluster.load("sales", sales, "--shard-key id")

@@ -51,12 +51,8 @@ def test_P01_a_query_cannot_be_resumed_after_a_revoke(up):
     assert not shown, f"{shown} of 10 resumes were answered after the REVOKE had been acknowledged"
 
 
-@pytest.mark.xfail
 def test_P02_a_partitioned_lookup_is_exact_after_the_partitions_grow(up):
-    """A join, a growth of the partitions, the loss of one worker, the same join: it is marked exact, with rows doubled
-    and missing, and the wrong index is kept for later queries. Breaks docs/promises.md, promise 3. Cause: holders keep each
-    partition's split rows for 10 s under (identity, partition), and the identity lacks the number of partitions
-    (crates/cluster/src/task/partitioned/owner.rs:107, crates/execute/src/partitioned/mod.rs:77). Fails every time."""
+    """A join, a growth of the partitions, the loss of one worker, and the same join."""
     cluster = up("--workers 3 --copies 2 --partitions 16 --layout fixed")
     cluster.load("quotes", "SELECT i * 1000003 AS id, i % 100 AS cost FROM range(100000) t(i)", "--shard-key id")
     cluster.load("events", "SELECT i AS id, i % 100000 * 1000003 AS quote FROM range(400000) t(i)", "--shard-key id")
@@ -69,13 +65,8 @@ def test_P02_a_partitioned_lookup_is_exact_after_the_partitions_grow(up):
         cluster.start(name)
 
 
-@pytest.mark.xfail
 def test_P03_a_resumed_query_is_exact_though_its_plan_has_changed(up):
-    """A query that waits for a worker loses its projection, and begins again as a nested one. Resumed with the very
-    same request, it ends at once as exact, with no rows. Breaks docs/promises.md, promise 3. Cause: a nested query's token has
-    the grain 0 (crates/cluster/src/query/nested.rs:302) and does not say which plan it is of. The resume plans on the
-    projection again, takes that grain, and so has no slice to read (crates/cluster/src/query/rounds.rs:111 and :137).
-    Fails every time."""
+    """A query loses its projection and begins again as a nested one. Its token is then resumed on the first plan."""
     cluster = up("--workers 3 --copies 1 --layout fixed")
     cluster.load(
         "visits", "SELECT i AS id, i % 4 AS kind, i // 4 % 5000 AS guest FROM range(800000) t(i)", "--shard-key id"

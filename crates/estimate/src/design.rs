@@ -41,7 +41,7 @@ pub struct Sampling {
 }
 
 /// A unit of class `h` can add `2^h` times as much to a total as an ordinary one, and is read that much sooner.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Class(u8);
 
 /// Which slice of which stratum a row was drawn in.

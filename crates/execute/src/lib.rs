@@ -3,6 +3,7 @@
 //! A [`Program`] runs a recipe on some slices and gives a [`Partial`]. [`Totals`] merges partials, in any
 //! order, and turns them into an answer.
 
+mod basis;
 mod dictionary;
 mod directory;
 mod fold;
@@ -26,7 +27,8 @@ mod totals;
 
 pub use ballpark_estimate::Sampling;
 pub use ballpark_plan::Stop;
+pub use basis::{Basis, DISAGREEMENT, disagreement};
 pub use lookup::Prepared;
 pub use program::{Program, Segments};
-pub use sample::{Extent, Remembered};
+pub use sample::{Extent, Focus, Remembered};
 pub use totals::{Blame, Contender, Counts, Partial, Rectangle, Totals};

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use ballpark_error::{Error, Result};
-use ballpark_plan::{Edition, Lookup, Recipe, Scalar, Source, Step, Stop};
-use ballpark_storage::{PartitionId, Position, positions_of_partition};
+use ballpark_plan::{Edition, Input, Lookup, Recipe, Scalar, Source, Step, Stop};
+use ballpark_storage::{PartitionId, Position, SegmentId, positions_of_partition};
 use bytes::Bytes;
 use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3;
@@ -31,10 +31,15 @@ const GATHER_ROWS: u64 = 4 << 20;
 /// A sought table is held in memory only if a worker's memory is so many times as large.
 const DIRECTORIES: usize = 24;
 
+/// For an input: how many rows of it are read, and in which segments.
+pub type Read<'a> = &'a dyn Fn(usize) -> (u64, Vec<SegmentId>);
+
 /// A lookup that is ready. Queries may share one.
 pub struct Prepared {
     /// Random, and so unlike that of any other.
     pub(crate) identity: u128,
+    /// How many it was made of, wherever they are.
+    pub(crate) rows: u64,
     /// Of all its rows; or if it is sought, of those of its large keys.
     pub(crate) index: Index,
     /// In its place, if its keys suit one. With it come the numbers of its columns.
@@ -54,6 +59,7 @@ impl Prepared {
     pub(crate) fn of(index: Index, heavy: HeavyKeys) -> Self {
         Self {
             identity: rand::random(),
+            rows: 0,
             index,
             perfect: None,
             heavy,
@@ -76,7 +82,7 @@ impl Prepared {
         stop()?;
         let key_rows = index.weights(&count_columns(recipe, &lookup.rows), |_| 1.0)?;
         let heavy = HeavyKeys::by_rows(&key_rows, others, |ids| index.hashes(ids, &lookup.keys))?;
-        Ok(Self::of(index, heavy))
+        Ok(Self { rows: rows as u64, ..Self::of(index, heavy) })
     }
 
     fn of_outliers(pieces: Vec<OutlierKeys>, inputs: usize) -> Result<Self> {
@@ -104,31 +110,41 @@ pub(crate) fn whole_edition(recipe: &Recipe, input: usize, segments: &Segments) 
 impl Program {
     /// Equal for two lookups, of any queries, only if their indexes are the same.
     pub fn lookup_key(&self, lookup: usize, segments: &Segments) -> Result<u128> {
-        let of = &self.recipe().lookups[lookup];
+        let read = |input: usize| {
+            let infos = || segments[input].iter().map(|segment| segment.info());
+            (infos().map(|info| info.rows).sum(), infos().map(|info| info.id).collect())
+        };
         let mut hash = Xxh3::new();
-        let returned = returned_columns(self.recipe(), lookup);
-        // Two sides with no segments differ in nothing but their types.
-        postcard::to_stdvec(&(&of.rows, &of.keys, of.source, of.rows.types(self.recipe()), returned))
-            .ok()
-            .hash(&mut hash);
-        for input in of.rows.aligned_inputs() {
-            // An index of a whole table outlives a compaction. Large keys and outliers are known by segment.
-            let is_indexed = of.source == Source::Cached && !of.is_of_outliers;
-            match whole_edition(self.recipe(), input, segments).filter(|_| is_indexed) {
-                Some(edition) => edition.hash(&mut hash),
-                None => segments[input].iter().map(|it| it.info().id).collect::<Vec<_>>().hash(&mut hash),
+        self.describe_lookup(lookup, &read, &mut hash)?;
+        // An index that was itself built with another is as fresh as that one.
+        for inner in self.recipe().lookups[lookup].rows.lookups() {
+            self.lookups[inner].get().map(|inner| inner.identity).hash(&mut hash);
+        }
+        Ok(hash.digest128())
+    }
+
+    /// All that a lookup's index depends on, but for the lookups that it probes. Every key of an index is made here.
+    pub(crate) fn describe_lookup(&self, lookup: usize, read: Read, hash: &mut Xxh3) -> Result<()> {
+        let recipe = self.recipe();
+        // Each field is named, so that a new one cannot be left out by oversight.
+        let of @ Lookup { rows, keys, source, is_of_outliers, expected_rows: _ } = &recipe.lookups[lookup];
+        let ranges = (*source == Source::Partitioned).then(|| of.ranges(recipe.partitions));
+        let shape = (rows, keys, source, is_of_outliers, returned_columns(recipe, lookup));
+        postcard::to_stdvec(&(shape, recipe.partitions, ranges)).map_err(Error::bug)?.hash(hash);
+        for input in rows.aligned_inputs() {
+            let (Input { edition, types, alias: _, table: _ }, (held, segments)) =
+                (&recipe.inputs[input], read(input));
+            // An index of a whole table may outlive a compaction.
+            match held == edition.rows && recipe.depends_on_rows_alone(lookup) {
+                true => (types, Ok::<_, ()>(edition)).hash(hash),
+                false => (types, Err::<(), _>(segments)).hash(hash),
             }
         }
-        if of.is_of_outliers {
+        if *is_of_outliers {
             let sizer = Sizer { program: self, stop: &|| Ok(()) };
-            (sizer.digest(of.rows.driver())?, self.recipe().inputs.len()).hash(&mut hash);
+            (sizer.digest(rows.driver())?, recipe.inputs.len()).hash(hash);
         }
-        // An index that was itself built with another is as fresh as that one.
-        of.rows
-            .lookups()
-            .into_iter()
-            .for_each(|inner| self.lookups[inner].get().map(|inner| inner.identity).hash(&mut hash));
-        Ok(hash.digest128())
+        Ok(())
     }
 
     /// Indexes a side whose segments the worker keeps: all of a small one, or the large keys of one that is
@@ -179,6 +195,7 @@ impl Program {
         let keys: Vec<_> = of.keys.iter().map(|key| key_of(&columns, rows, key)).try_collect()?;
         match self.perfect_table(lookup, &keys, &columns, stop)? {
             Some(table) => Ok(Prepared {
+                rows: rows as u64,
                 perfect: Some((table, returned_columns(self.recipe(), lookup))),
                 ..Prepared::of(Index::new(Vec::new(), 0, &[], stop)?, HeavyKeys::new(1.0, []))
             }),

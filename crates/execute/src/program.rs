@@ -9,10 +9,11 @@ use ballpark_estimate::Sampling;
 use ballpark_plan::{Recipe, Right, Source, Step, Stop};
 use ballpark_storage::Segment;
 
+use crate::basis::{Basis, Subject};
 use crate::lineage::multiplying_sides;
 use crate::partitioned::Owners;
 use crate::prefetch::each_fetched_batch;
-use crate::sample::{Focus, HeavyKeys, Itinerary, Sample, Sizer, Strata};
+use crate::sample::{Focus, HeavyKeys, Itinerary, Sample, Sizer, Strata, digest};
 use crate::steps::{Batches, Runner};
 use crate::tally::Tally;
 use crate::{Counts, Extent, Partial, Prepared, Remembered, Totals};
@@ -68,6 +69,8 @@ impl Program {
             self.sample(step, (sampling, partition), (first, last), (segments, stop), &mut counts)
         };
         let samples = partitions.iter().map(sample).collect::<Result<Vec<_>>>()?;
+        let mut basis = self.basis();
+        samples.iter().zip(partitions).for_each(|(sample, &partition)| sample.note_in(&mut basis, partition));
         let round = |ends: &[Extent]| {
             let (runner, mut totals) = (self.runner(segments, stop), Totals::new(&self.recipe)?);
             let needs_only_sums = sampling.is_census || ends[1].pairs == sampling.pairs();
@@ -98,11 +101,21 @@ impl Program {
                     tally.add(&frame, under_way.borrow()[0])
                 })?;
             }
+            totals.rest_on(&basis)?;
             totals.count(&counts);
             totals.count(&runner.into_counts());
             totals.into_partial()
         };
         path.windows(2).map(round).collect()
+    }
+
+    /// Of the lookups that are ready.
+    pub fn basis(&self) -> Basis {
+        let mut basis = Basis::default();
+        for (at, prepared) in self.lookups.iter().enumerate().filter_map(|(at, it)| Some((at, it.get()?))) {
+            basis.note(Subject::Lookup(at), digest((prepared.rows, prepared.heavy.digest)));
+        }
+        basis
     }
 
     pub(crate) fn itinerary(&self, ends: (&Extent, &Extent), is_labelled: bool) -> Result<Itinerary> {

@@ -4,6 +4,7 @@
 //! any division of the driver's rows into slices, to the totals of the whole query. That one property
 //! gives the estimates and the exact answer alike, and everything here is chosen to keep it.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::{Index, IndexMut};
 
 use arrow::datatypes::DataType;
@@ -102,7 +103,8 @@ pub struct Input {
 impl Input {
     pub fn new(alias: String, table: &Table) -> Self {
         let types = table.schema.fields().iter().map(|field| field.data_type().clone()).collect();
-        let edition = Edition { last_loads: table.last_loads, rows: table.rows() };
+        let identity = BuildHasherDefault::<DefaultHasher>::new().hash_one((table.id, &table.name));
+        let edition = Edition { table: identity, last_loads: table.last_loads, rows: table.rows() };
         Self { alias, table: table.name.clone(), edition, types }
     }
 }
@@ -110,6 +112,8 @@ impl Input {
 /// Which rows a table holds, however they are cut into segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Edition {
+    /// A table and its projections may have the same marks, and the same number of rows.
+    pub table: u64,
     /// As in [`ballpark_catalog::Table::last_loads`].
     pub last_loads: [u64; 32],
     pub rows: u64,
@@ -118,7 +122,7 @@ pub struct Edition {
 impl Edition {
     /// Rows are only ever added. It says no of an edition that is too many loads back to tell.
     pub fn includes(&self, other: &Self) -> bool {
-        self.last_loads.contains(&other.last_loads[0])
+        self.table == other.table && self.last_loads.contains(&other.last_loads[0])
     }
 }
 
@@ -301,9 +305,12 @@ impl Recipe {
         probed.flat_map(|inner| self.lookups_under(inner).into_iter().chain([inner])).sorted().collect()
     }
 
-    /// Whether a lookup's index may be kept for other queries: it has none of this one's literals, and no sums.
+    /// Whether a lookup's index may be kept for other queries: it has none of this one's literals, no sums, and
+    /// no rows that were gathered for this one.
     pub fn is_reusable(&self, lookup: usize) -> bool {
-        self.is_plain(&self.lookups[lookup].rows)
+        let (of, is_gathered) =
+            (&self.lookups[lookup], |&at: &usize| self.lookups[at].source == Source::Gathered);
+        self.is_plain(&of.rows) && (of.is_of_outliers || !self.lookups_under(lookup).iter().any(is_gathered))
     }
 
     fn is_plain(&self, step: &Step) -> bool {
@@ -314,6 +321,14 @@ impl Recipe {
                 join.condition.is_none() && self.is_plain(&join.left) && self.is_plain(join.right.rows(self))
             }
         }
+    }
+
+    /// Whether a lookup's index serves as well when it was made from other segments with the same rows, in other
+    /// partitions. Outliers and large keys are known by segment, a fold merges the rows that lie together, and a
+    /// shuffle deals rows by their order.
+    pub fn depends_on_rows_alone(&self, lookup: usize) -> bool {
+        let of = &self.lookups[lookup];
+        !(of.is_of_outliers || of.source == Source::Sought || of.rows.folds() || self.shuffled().is_some())
     }
 
     /// The shuffled join and its right side, if there is one.
@@ -353,6 +368,17 @@ impl Step {
                 Right::Aligned { rows, .. } => [join.left.aligned_inputs(), rows.aligned_inputs()].concat(),
                 Right::Lookup(_) => join.left.aligned_inputs(),
             },
+        }
+    }
+
+    fn folds(&self) -> bool {
+        match self {
+            Self::Scan { .. } => false,
+            Self::Fold { .. } => true,
+            Self::Filter { input, .. } => input.folds(),
+            Self::Join(join) => {
+                join.left.folds() || matches!(&join.right, Right::Aligned { rows, .. } if rows.folds())
+            }
         }
     }
 

@@ -89,8 +89,7 @@ fn queries_that_share_their_reads_end_exact_and_are_resumed_where_they_were() ->
     let (urls, token) = (harness.cluster.urls()?, harness.cluster.token()?);
     let clients = [0, 1].map(|at| Client::new(vec![urls[at].clone()], &token).expect("it has a URL"));
     let shuffled = QUERIES[1].replace("p.k = f.k", "p.k * 2 = f.k * 2");
-    let request =
-        |sql: &str| json!({"sql": sql, "max_step": 0.25, "without": ["cached_lookups", "gathered_lookups", "sought_lookups"]});
+    let request = |sql: &str| json!({"sql": sql, "max_step": 0.25, "without": ["cached_lookups", "gathered_lookups", "sought_lookups"]});
     let all = [QUERIES[0], QUERIES[2], QUERIES[3], QUERIES[5], &shuffled];
     let runs = std::thread::scope(|scope| {
         let runs = all.map(|sql| scope.spawn(|| all_updates(&clients[0], request(sql))));

@@ -181,7 +181,7 @@ impl Coordinator {
             tracing::info!(owner = bookmark.owner, sql = request.sql, snapshot.version, "began")
         });
         let (publisher, feed) = Publisher::new(bookmark, self.secret, &query, &request, ticket, began);
-        let (interest, layouts) = (helm.interest.clone(), Default::default());
+        let interest = helm.interest.clone();
         let mut run = Run {
             coordinator: self.clone(),
             request,
@@ -189,7 +189,7 @@ impl Coordinator {
             urgent,
             publisher,
             interest,
-            layouts,
+            replanned: None,
             outer: None,
         };
         let query = match planning {

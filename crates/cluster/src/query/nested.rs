@@ -90,7 +90,7 @@ impl Run {
             urgent: self.urgent,
             publisher,
             interest: Default::default(),
-            layouts: Default::default(),
+            replanned: None,
             outer: Some(Outer { block, reports: reports.clone() }),
         };
         (run, feed)
@@ -299,7 +299,7 @@ impl<'a> Nested<'a> {
         let error = answer.error;
         let within = |bound: f64| error.is_some_and(|error| error.stated <= bound);
         let target = self.run.request.until.unwrap_or(USABLE);
-        self.run.publisher.round(0, &Route::even(1), &fractions, answer);
+        self.run.publisher.round(None, &Route::even(1), &fractions, answer);
         self.run.publisher.note_priority(if within(BEYOND_DOUBT * target) {
             Priority::Background
         } else {

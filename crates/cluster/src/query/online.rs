@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
-use ballpark_execute::{Contender, Extent, Stop, Totals};
+use ballpark_execute::{Contender, Extent, Stop, Totals, disagreement};
 use ballpark_plan::{Answer, OnlinePlan, Source};
 use ballpark_storage::PartitionId;
 use uuid::Uuid;
@@ -15,10 +15,12 @@ use uuid::Uuid;
 use super::analysis::Analysis;
 use super::costs::{Capacity, GUESSED_COST, Spent};
 use super::pacing::likely_need;
+use super::resume::Grain;
 use super::ripple::Ripple;
 use super::rounds::{Question, Rounds, Step};
 use super::run::{Ending, Run};
 use super::update::Technique;
+use super::waiting::Layouts;
 use crate::pool::Priority;
 use crate::task::{Effort, Harvest, Job, Stage, Supplies};
 
@@ -39,6 +41,7 @@ pub(super) struct Online<'a> {
     pub rounds: Rounds,
     pub harvest: Harvest,
     pub supplies: Arc<Supplies>,
+    pub layouts: Layouts,
     /// For each input, the rows of its segments, and how many of those have been read.
     pub rows: Vec<u64>,
     read: Vec<u64>,
@@ -65,11 +68,13 @@ impl<'a> Online<'a> {
             is_shuffled: plan.recipe.shuffled().is_some(),
             has_second_pass: plan.second_pass.is_some(),
         };
+        let (grain, route) = bookmark.way_for(&plan.recipe);
         Ok(Self {
             id: Uuid::new_v4(),
-            rounds: Rounds::new(question, bookmark.grain, bookmark.route.clone()),
+            rounds: Rounds::new(question, grain, route),
             harvest: Harvest::new(&run.coordinator.queries.dispatcher, &plan.recipe)?,
             supplies: Arc::default(),
+            layouts: Layouts::default(),
             read: vec![0; rows.len()],
             ripple: None,
             priority: if bookmark.is_background { Priority::Background } else { run.urgent },
@@ -152,7 +157,8 @@ impl<'a> Online<'a> {
             self.rounds.wanted = ripple.temper(self, self.rounds.wanted.clone());
         }
 
-        if !self.run.publisher.round(self.rounds.sampling.grain, &self.rounds.route, &fractions, answer) {
+        let grain = Grain::of(&self.plan.recipe, self.rounds.sampling.grain);
+        if !self.run.publisher.round(Some(grain), &self.rounds.route, &fractions, answer) {
             return Ok(false);
         }
         self.run.publisher.note_priority(self.priority);
@@ -294,6 +300,11 @@ impl<'a> Online<'a> {
 
     async fn finish(&mut self) -> Result<Ending> {
         let Some(second_pass) = &self.plan.second_pass else {
+            let driver = self.plan.recipe.rows.driver();
+            let (read, rows) = (self.read[driver], self.rows[driver]);
+            if read != rows {
+                return Err(disagreement(format!("the rounds read {read} rows of {rows}")));
+            }
             return Ok(Ending::Exact(self.answer(Extent::even(self.rounds.sampling.pairs())).await?.0.rows));
         };
         self.run

@@ -9,7 +9,6 @@ use ballpark_plan::{Observation, OnlinePlan};
 use super::analysis::Analysis;
 use super::online::Online;
 use super::run::{Ending, Run};
-use super::waiting::Layouts;
 use crate::task::Job;
 
 /// Each can carry a filter one table further.
@@ -35,9 +34,7 @@ impl Run {
             if plan.pilot.scans.is_empty() {
                 break;
             }
-            let observations = self.observe(&plan, analysis).await;
-            self.layouts = Layouts::default();
-            let observations = match observations {
+            let observations = match self.observe(&plan, analysis).await {
                 // A join may keep the query itself from the rows that a filter fails on.
                 Err(error) if error.kind == Kind::User && error.code != "overloaded" => break,
                 observations => observations?,

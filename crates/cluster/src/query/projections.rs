@@ -22,6 +22,9 @@ use crate::Coordinator;
 
 impl Run {
     pub async fn converge(&mut self, reading: &Reading, analysis: &mut Analysis) -> Result<Ending> {
+        if let Some(reading) = self.replanned.clone() {
+            return self.converge_unless_lost(&reading, analysis).await;
+        }
         let awaited = self.awaited(reading).await;
         if awaited.is_empty() {
             return self.converge_unless_lost(reading, analysis).await;
@@ -42,8 +45,8 @@ impl Run {
             later = in_time => later,
             ending = self.converge_unless_lost(reading, analysis) => return ending,
         };
-        self.publisher.note_projections_of(later.version);
         let reading = self.begin_again(before.with_projections_of(&later)).await?;
+        self.publisher.note_projections_of(later.version);
         self.converge_unless_lost(&reading, analysis).await
     }
 
@@ -74,10 +77,13 @@ impl Run {
         self.follow(&reading, false, analysis).await
     }
 
+    /// Nothing changes until the plan is made, since the query may be dropped meanwhile and taken up again.
     async fn begin_again(&mut self, snapshot: Snapshot) -> Result<Reading> {
+        let snapshot = Arc::new(snapshot);
+        let reading = self.plan_on(snapshot.clone()).await?;
         self.publisher.forget_route();
-        (self.snapshot, self.layouts) = (snapshot.into(), Default::default());
-        self.plan_on(self.snapshot.clone()).await
+        (self.snapshot, self.replanned) = (snapshot, Some(reading.clone()));
+        Ok(reading)
     }
 
     async fn plan_on(&self, snapshot: Arc<Snapshot>) -> Result<Reading> {

@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::admission::{Class, Ticket};
 use super::pacing::MOST_STEPS;
-use super::resume::Bookmark;
+use super::resume::{Bookmark, Grain};
 use super::route::Route;
 use super::run::Ending;
 use super::statement::Query;
@@ -184,14 +184,14 @@ impl Publisher {
     }
 
     /// Takes a whole round for the next update. Returns false for one that is behind what the client has seen.
-    pub fn round(&mut self, grain: u32, route: &Route, fractions: &[f64], answer: Answer) -> bool {
+    pub fn round(&mut self, grain: Option<Grain>, route: &Route, fractions: &[f64], answer: Answer) -> bool {
         if !self.advance_to(fractions) {
             return false;
         }
         self.next.notice.take_if(|notice| notice == REPLAYING);
         self.ticket.note_answer();
         self.bookmark.age_at_round = self.age_at_start + self.elapsed();
-        (self.bookmark.grain, self.bookmark.route) = (Some(grain), route.clone());
+        (self.bookmark.grain, self.bookmark.route) = (grain, route.clone());
         (self.next.state, self.next.unreachable) = (State::Running, Vec::new());
         if self.shows_estimates {
             self.next.answer = Arc::new(answer);

@@ -4,14 +4,18 @@
 //! enough to rebuild the totals. The token is signed with a secret that only coordinators have, and is
 //! good only for the same SQL and the same owner.
 
+use std::hash::Hash;
 use std::time::{Duration, SystemTime};
 
 use ballpark_error::{Error, Result};
+use ballpark_execute::Focus;
+use ballpark_plan::Recipe;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use hmac::{Hmac, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::QueryRequest;
 use super::route::Route;
@@ -34,12 +38,30 @@ pub(super) struct Bookmark {
     /// A later snapshot, in which the projections that it reads had caught up with its own.
     pub projections_of: Option<u64>,
     pub seed: u64,
-    /// Known from the first round on.
-    pub grain: Option<u32>,
+    /// Known from the first round on, unless the query is nested.
+    pub grain: Option<Grain>,
     pub route: Route,
     pub fractions: Vec<f64>,
     /// No analyst is waiting for it any more, so its replay, which may be of most of a table, is not urgent either.
     pub is_background: bool,
+}
+
+/// How finely one plan's rows are cut. Neither that nor a route means anything to another plan.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Grain {
+    plan: u64,
+    slices: u32,
+}
+
+impl Grain {
+    pub fn of(recipe: &Recipe, slices: u32) -> Self {
+        // Not of the whole recipe, in which `now()` is another literal each time.
+        let tables = Vec::from_iter(recipe.inputs.iter().map(|input| input.edition));
+        let order = (recipe.rows.aligned_inputs(), recipe.shuffled().is_some(), Focus::of(recipe));
+        let mut plan = Xxh3::new();
+        (tables, recipe.partitions, order).hash(&mut plan);
+        Self { plan: plan.digest(), slices }
+    }
 }
 
 impl Bookmark {
@@ -64,13 +86,14 @@ impl Bookmark {
     pub fn of_block(&self, block: usize) -> Self {
         let seed = Sha256::digest([self.seed, block as u64].map(u64::to_le_bytes).concat());
         let seed = seed.iter().take(8).fold(0, |seed, &byte| seed << 8 | u64::from(byte));
-        Self {
-            seed,
-            grain: None,
-            route: Route::default(),
-            fractions: Vec::new(),
-            ..self.clone()
-        }
+        Self { seed, grain: None, route: Route::default(), fractions: Vec::new(), ..self.clone() }
+    }
+
+    /// The grain and the route that it had, if those were for this plan. A resumed query may have another: its request
+    /// may differ, or it may have turned to or from a projection.
+    pub fn way_for(&self, recipe: &Recipe) -> (Option<u32>, Route) {
+        let grain = self.grain.filter(|grain| *grain == Grain::of(recipe, grain.slices));
+        grain.map(|grain| (Some(grain.slices), self.route.clone())).unwrap_or_default()
     }
 
     pub fn age(&self) -> Duration {

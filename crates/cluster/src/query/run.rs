@@ -7,6 +7,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use ballpark_catalog::Snapshot;
 use ballpark_error::{Error, Result};
+use ballpark_execute::DISAGREEMENT;
 use ballpark_memory::OUT_OF_MEMORY;
 use ballpark_plan::{Asked, ExactPlan, Statement};
 use futures::FutureExt;
@@ -20,7 +21,6 @@ use super::nested::{Nested, Outer};
 use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
 use super::steer::SharedInterest;
-use super::waiting::Layouts;
 use super::{QueryRequest, State};
 use crate::pool::Priority;
 use crate::reachability::Verdict;
@@ -37,7 +37,8 @@ pub(super) struct Run {
     pub urgent: Priority,
     pub publisher: Publisher,
     pub interest: SharedInterest,
-    pub layouts: Layouts,
+    /// The plan that it has turned to, if it has left its first. `snapshot` is then that one's.
+    pub replanned: Option<Reading>,
     /// Present if this is only one block of a nested query.
     pub outer: Option<Outer>,
 }
@@ -152,7 +153,11 @@ impl Run {
         });
         let ending = match self.converge(reading, &mut analysis).await {
             Err(error) if outgrew_memory(&error) && !matches!(reading, Reading::Exact(_)) => {
-                Ending::Exact(self.spill().await?)
+                Ending::Exact(self.start_again_exactly("it has outgrown the memory for them").await?)
+            }
+            Err(error) if error.code == DISAGREEMENT => {
+                tracing::error!(%error, "workers disagree");
+                Ending::Exact(self.start_again_exactly("its workers did not agree on its sample").await?)
             }
             ending => ending?,
         };
@@ -182,10 +187,9 @@ impl Run {
     }
 
     /// Starts again on the exact-only path, which shares the groups out among workers and their disks.
-    async fn spill(&mut self) -> Result<RecordBatch> {
+    async fn start_again_exactly(&mut self, reason: &'static str) -> Result<RecordBatch> {
         let (sql, snapshot) = (self.request.sql.clone(), self.snapshot.clone());
-        let plan =
-            move || ballpark_plan::plan_exactly(&sql, &snapshot, "it has outgrown the memory for them");
+        let plan = move || ballpark_plan::plan_exactly(&sql, &snapshot, reason);
         let plan = self.coordinator.queries.planner.plan(Priority::Background, plan).await?;
         self.publisher.notice(format!("This query has no more estimates, because {}.", plan.reason));
         self.publisher.publish();

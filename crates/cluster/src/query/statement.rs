@@ -21,6 +21,7 @@ pub(super) enum Query {
     Writes(Box<Write>),
 }
 
+#[derive(Clone)]
 pub(super) enum Reading {
     Online(Arc<OnlinePlan>),
     Nested(Arc<NestedPlan>),

@@ -24,7 +24,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(300);
 /// While its holders answer, a layout is kept for this long after the catalog has moved on.
 const LAYOUT_LASTS: Duration = Duration::from_secs(5);
 
-/// A query's layouts, by the inputs that they are of and the lookups that they need. Making one takes a pass over those inputs' segments.
+/// One plan's layouts, by the inputs that they are of and the lookups that they need. Making one takes a pass over those inputs' segments.
 #[derive(Default)]
 pub(super) struct Layouts(HashMap<[Vec<usize>; 2], Made>);
 
@@ -111,13 +111,13 @@ impl Online<'_> {
         let (known, recipe) = (self.run.coordinator.catalog.known(), &self.plan.recipe);
         let inputs = [stage.job.inputs(recipe), stage.job.lookups(recipe).collect()];
         let is_fresh = |made: &&Made| made.version == known.version || made.at.elapsed() < staleness;
-        if let Some(made) = self.run.layouts.0.get(&inputs).filter(is_fresh) {
+        if let Some(made) = self.layouts.0.get(&inputs).filter(is_fresh) {
             return Ok(made.layout.clone());
         }
         let (version, plan, of) = (known.version, self.plan.clone(), stage.clone());
         let pool = &self.run.coordinator.queries.dispatcher.pool;
         let layout = pool.run(self.run.urgent, move || Ok(Layout::new(&plan, &of.job, &known))).await?;
-        self.run.layouts.0.insert(inputs, Made { layout: layout.clone(), version, at: Instant::now() });
+        self.layouts.0.insert(inputs, Made { layout: layout.clone(), version, at: Instant::now() });
         Ok(layout)
     }
 

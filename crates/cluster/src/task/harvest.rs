@@ -172,8 +172,9 @@ impl Harvest {
                 Ok(Output::Pieces(crop.pieces))
             }
             Job::Shuffle(_) => {
-                let counts = vec![crop.totals.counts().to_vec()];
-                Ok(Output::Shuffled(None, Box::new(Findings { counts, ..crop.findings })))
+                let (counts, bases) =
+                    (vec![crop.totals.counts().to_vec()], vec![crop.totals.basis().clone()]);
+                Ok(Output::Shuffled(None, Box::new(Findings { counts, bases, ..crop.findings })))
             }
             Job::Rounds { ref path, .. } => {
                 let (recipe, rounds) = (stage.recipe.clone(), path.len() - 1);
@@ -200,6 +201,7 @@ impl Crop {
                 self.totals.merge(partials.remove(0), stop)?;
             }
             Output::Shuffled(partial, mut findings) => {
+                findings.bases.drain(..).try_for_each(|basis| self.totals.rest_on(&basis))?;
                 partial.map_or(Ok(()), |partial| self.totals.merge(partial, stop))?;
                 findings.counts.drain(..).for_each(|counts| self.totals.count(&counts));
                 self.findings.merge(*findings);

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ballpark_catalog::{Selected, Snapshot, Stored};
-use ballpark_plan::{OnlinePlan, Source};
+use ballpark_plan::{OnlinePlan, Recipe, Source};
 use ballpark_storage::{PartitionId, SegmentId};
 use itertools::{Itertools, chain};
 use moka::policy::EvictionPolicy;
@@ -38,6 +38,8 @@ const KNOWN_SEGMENTS: u64 = 1 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Layout {
+    /// Stands for the tables that it is of. Its lots know them only by the numbers of their inputs.
+    tables: u128,
     /// The segments of the lookups that are not gathered. Every task needs them all, or those who hold them.
     lookups: Arc<[Lot]>,
     /// Stands for those, if they are many.
@@ -149,8 +151,18 @@ impl Layout {
             .collect();
         let digest = (lookups.len() > FEW_LOTS).then(|| digest(&lookups));
         let read = job.inputs(&plan.recipe).into_iter().flat_map(|input| lots(plan, input, newest));
-        Self { digest, lookups, spanning: Vec::new(), shares: BTreeMap::new() }
-            .reading(read, plan.recipe.partitions)
+        Self {
+            tables: tables_of(&plan.recipe),
+            digest,
+            lookups,
+            spanning: Vec::new(),
+            shares: BTreeMap::new(),
+        }
+        .reading(read, plan.recipe.partitions)
+    }
+
+    pub fn is_for(&self, recipe: &Recipe) -> bool {
+        self.tables == tables_of(recipe)
     }
 
     /// With no partitions.
@@ -179,6 +191,7 @@ impl Layout {
             }
         }
         Self {
+            tables: self.tables,
             lookups: self.lookups.clone(),
             digest: self.digest,
             spanning,
@@ -212,6 +225,7 @@ impl Layout {
         let spanning =
             self.spanning.iter().filter(|(spanned, _)| shares.range(spanned.clone()).next().is_some());
         Self {
+            tables: self.tables,
             lookups: self.lookups.clone(),
             digest: self.digest,
             spanning: spanning.cloned().collect(),
@@ -248,6 +262,12 @@ impl Layout {
     /// Those of an input of a partitioned lookup.
     pub fn lots_of(&self, input: usize) -> impl Iterator<Item = &Lot> {
         self.lookups.iter().filter(move |lot| lot.is_remote && lot.input == input)
+    }
+
+    /// How many rows of an input the lookups read, and in which segments.
+    pub fn looked_up(&self, input: usize) -> (u64, Vec<SegmentId>) {
+        let lots = || self.lookups.iter().filter(|lot| lot.input == input);
+        (lots().map(|lot| lot.rows).sum(), lots().flat_map(Lot::segments).collect())
     }
 
     /// Each holder of any partition, once.
@@ -329,6 +349,10 @@ fn by_holders(segments: Vec<&Arc<Stored>>) -> Vec<Held> {
     segments.chunk_by(|a, b| a.has_holders_of(b)).map(held).collect()
 }
 
+fn tables_of(recipe: &Recipe) -> u128 {
+    digest(&recipe.inputs.iter().map(|input| (input.edition, recipe.partitions)).collect_vec())
+}
+
 fn digest(list: &[impl Hash]) -> u128 {
     let mut hash = Xxh3::new();
     list.hash(&mut hash);
@@ -357,7 +381,7 @@ mod tests {
         };
         let share = Share { lots: vec![lot], ..Share::default() };
         let (lookups, spanning) = Default::default();
-        Layout { lookups, digest: None, spanning, shares: [(0, Arc::new(share))].into() }
+        Layout { tables: 0, lookups, digest: None, spanning, shares: [(0, Arc::new(share))].into() }
     }
 
     #[test]

@@ -133,6 +133,7 @@ impl Done {
 }
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a reply has just one")]
 enum Output {
     /// For each round.
     Totals(Vec<Partial>),

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
-use ballpark_execute::{Program, Remembered, Segments};
+use ballpark_execute::{Program, Remembered, Segments, disagreement};
 use ballpark_plan::Source;
 use ballpark_storage::Reader;
 use ballpark_transport::{Lease, Peers, Router};
@@ -159,6 +159,9 @@ pub fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
 async fn answer(node: Arc<WorkerNode>, mut task: Task, lease: Lease) -> Result<Reply> {
     if !task.layout.complete(&node.tasks.layouts) {
         return Ok(Reply::LacksLayout);
+    }
+    if !task.layout.is_for(&task.stage.recipe) {
+        return Err(disagreement("a task names the segments of other tables than its plan".into()));
     }
     let run = node.tasks.run(task.stage.run);
     let recipe = &task.stage.recipe;

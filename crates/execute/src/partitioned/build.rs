@@ -98,6 +98,8 @@ impl Program {
     pub fn index_range(&self, lookup: usize, pieces: &[Bytes], stop: Stop) -> Result<RangeIndex> {
         let (recipe, of) = (self.recipe(), &self.recipe().lookups[lookup]);
         let ranges = of.ranges(recipe.partitions);
+        // Every owner must list a key's partners alike, since a shuffle above deals rows by their order.
+        let pieces = &pieces.iter().cloned().sorted().collect_vec();
         if of.is_of_outliers {
             let Prepared { heavy, mut counts, index, .. } = self.of_gathered_outliers(pieces)?;
             let (unlisted, excess) = heavy.heaviest(MOST_HEAVY_KEYS);
@@ -157,16 +159,18 @@ impl Program {
             .flat_map(|it| it.excess.iter().map(move |&(hash, excess)| (hash, excess - (usual - it.usual))));
         let heavy = HeavyKeys::new(usual, excess.filter(|&(_, excess)| excess > 0.0));
         let formats = synopses.iter().map(|it| it.format.clone());
+        let rows = synopses.iter().map(|it| it.rows).sum();
         let remote = Remote::new(
             identity,
             formats.reduce(|a, b| a?.widened(&b?)).flatten(),
             returned_columns(self.recipe(), lookup),
             synopses.len(),
-            synopses.iter().map(|it| it.rows).sum(),
+            rows,
             synopses.iter().map(|it| it.most_rows_of_a_key).max().unwrap_or(0),
         );
         Ok(Arc::new(Prepared {
             remote: Some(remote),
+            rows,
             counts: synopses.into_iter().flat_map(|it| it.counts).collect(),
             ..Prepared::of(Index::new(Vec::new(), 0, &[], &|| Ok(()))?, heavy)
         }))

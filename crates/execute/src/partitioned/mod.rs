@@ -16,8 +16,6 @@ mod build;
 mod probe;
 mod routing;
 
-use std::hash::Hash;
-
 use ballpark_error::Result;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -25,9 +23,8 @@ use xxhash_rust::xxh3::Xxh3;
 pub use self::build::RangeIndex;
 pub(crate) use self::probe::Remote;
 use crate::Program;
-use crate::lineage::returned_columns;
+use crate::lookup::Read;
 use crate::perfect::{Format, Plane};
-use crate::sample::Sizer;
 use crate::shuffle::{KeyFilter, Parcel};
 
 /// How a task reaches the owners. It is the one thing that a step ever waits for.
@@ -64,20 +61,14 @@ enum Found {
 
 impl Program {
     /// Equal for two partitioned lookups, of any queries and on any workers, only if their indexes are the same.
-    /// `segments` stands for those of its table. Outliers are known by segment, but an index outlives a compaction.
-    pub fn identity_of(&self, lookup: usize, segments: impl Hash) -> Result<u128> {
+    /// That of one which is [not reusable](ballpark_plan::Recipe::is_reusable) holds only within its query.
+    pub fn identity_of(&self, lookup: usize, read: Read) -> Result<u128> {
         let (recipe, mut hash) = (self.recipe(), Xxh3::new());
-        let of = &recipe.lookups[lookup];
-        for of in recipe.lookups_under(lookup).into_iter().chain([lookup]).map(|at| &recipe.lookups[at]) {
-            postcard::to_stdvec(&(&of.rows, &of.keys, of.is_of_outliers)).ok().hash(&mut hash);
-            for input in of.rows.aligned_inputs().into_iter().map(|at| &recipe.inputs[at]) {
-                (&input.table, input.edition, &input.types).hash(&mut hash);
-            }
-        }
-        (of.ranges(recipe.partitions), returned_columns(recipe, lookup)).hash(&mut hash);
-        if of.is_of_outliers {
-            let sizer = Sizer { program: self, stop: &|| Ok(()) };
-            (sizer.digest(of.rows.driver())?, recipe.inputs.len(), segments).hash(&mut hash);
+        // Outliers depend on other lookups only by their heavy keys, which are part of their description.
+        let under =
+            recipe.lookups_under(lookup).into_iter().filter(|_| !recipe.lookups[lookup].is_of_outliers);
+        for at in under.chain([lookup]) {
+            self.describe_lookup(at, read, &mut hash)?;
         }
         Ok(hash.digest128())
     }

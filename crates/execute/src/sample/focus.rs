@@ -91,7 +91,7 @@ pub(crate) struct Due {
 }
 
 /// The group key that a query can be focused by.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub struct Focus {
     /// Among the recipe's groups.
     pub key: usize,

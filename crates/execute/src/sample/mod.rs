@@ -34,9 +34,11 @@ use self::chosen::Choice;
 pub use self::chosen::Chosen;
 pub use self::focus::{Extent, Focus, MOST_VALUES};
 pub use self::heavy::{HeavyKeys, OutlierKeys};
-pub use self::sizes::{Remembered, Sizer};
+pub use self::sizes::{Remembered, Sizer, digest};
 pub use self::strata::{Strata, large_keys};
+pub use self::stretch::mix;
 use self::stretch::{Order, Piece, without};
+use crate::basis::{Basis, Subject};
 
 /// A batch of blocks has about this many rows at most, which bounds the memory of its tally.
 const BATCH_ROWS: u64 = 256 << 10;
@@ -67,7 +69,8 @@ impl Itinerary {
 
     /// The same in parts that each lie in one zone, with a pair of it. Only a census has several.
     pub fn by_zone(&self, sample: &Sample) -> Vec<(u32, Self)> {
-        let width = if sample.sampling.is_census { sample.sampling.zone_pairs() } else { sample.sampling.pairs() };
+        let width =
+            if sample.sampling.is_census { sample.sampling.zone_pairs() } else { sample.sampling.pairs() };
         let mut parts: Vec<(u32, Self)> = Vec::new();
         for (pairs, choice) in &self.visits {
             for first in (pairs.start / width * width..pairs.end).step_by(width as usize) {
@@ -131,6 +134,10 @@ impl Sample {
         short.for_each(|stretch| self.order.list(stretch, pairs, &mut pieces));
         pieces.sort_unstable_by_key(|(_, draw)| draw.read_with());
         pieces
+    }
+
+    pub fn note_in(&self, basis: &mut Basis, number: u32) {
+        basis.note(Subject::Partition { input: self.strata.input, number }, self.strata.digest());
     }
 
     /// Each segment that it may read, with its input.

@@ -67,7 +67,7 @@ impl Remembered {
     }
 }
 
-pub(super) fn digest(subject: impl Hash) -> u128 {
+pub fn digest(subject: impl Hash) -> u128 {
     let mut hash = Xxh3::new();
     subject.hash(&mut hash);
     hash.digest128()
@@ -84,7 +84,8 @@ impl Sizer<'_> {
     pub fn digest(self, input: usize) -> Result<u128> {
         let sizing = &self.program.recipe().sizings[input];
         let probe = |probe: &Probe| {
-            self.subject(probe).map(|it| (it, self.program.recipe().lookups[probe.lookup].rows.driver()))
+            let lookup = &self.program.recipe().lookups[probe.lookup];
+            self.subject(probe).map(|it| (it, lookup.rows.driver(), lookup.is_of_outliers))
         };
         let probes: Vec<_> = sizing.probes.iter().map(probe).try_collect()?;
         Ok(digest((postcard::to_stdvec(&sizing.columns).ok(), probes)))

@@ -65,6 +65,7 @@ pub(super) struct Cut {
     pub large: Vec<Range<u32>>,
     /// The rows of all stretches.
     pub away: Vec<Range<u32>>,
+    digest: u128,
 }
 
 impl Cut {
@@ -144,6 +145,13 @@ impl Strata {
             counts,
             positions,
         })
+    }
+
+    /// Equal only if the same rows are cut into the same units.
+    pub fn digest(&self) -> u128 {
+        let shares = self.shares.iter().map(|it| (it.segment.info().id, it.digest)).collect_vec();
+        let partners = self.partners.iter().map(|(input, it)| (input, it.info().id)).collect_vec();
+        digest((&self.positions, self.keeps_keys, self.block_rows, shares, partners))
     }
 }
 
@@ -491,6 +499,6 @@ impl Cutter<'_> {
         let singles = Singles::take_from(&mut stretches);
         stretches.sort_by_key(|stretch| std::cmp::Reverse(stretch.cut_rows()));
         stretches.shrink_to_fit();
-        Cut { stretches, singles, large, away }
+        Cut { digest: digest((&stretches, &singles)), stretches, singles, large, away }
     }
 }

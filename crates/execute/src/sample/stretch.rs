@@ -10,7 +10,7 @@ use ballpark_estimate::{Class, Draw, Sampling};
 /// Some rows that are drawn together.
 pub type Piece = (Range<u32>, Draw);
 
-#[derive(Clone)]
+#[derive(Clone, Hash)]
 pub struct Stretch {
     pub rows: Range<u32>,
     pub class: Class,
@@ -19,7 +19,7 @@ pub struct Stretch {
     pub salt: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Hash)]
 pub enum Unit {
     /// It is one key's rows in this segment. They stay together.
     Key,
@@ -40,6 +40,7 @@ impl Unit {
 
 /// The large rows of one class that are each a unit. There may be one for every few hundred rows of a table, so a round
 /// must find those that it reads without looking at the rest.
+#[derive(Hash)]
 pub struct Singles {
     pub rows: Box<[u32]>,
     class: Class,

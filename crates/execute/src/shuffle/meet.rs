@@ -76,6 +76,7 @@ impl<'a> Encounter<'a> {
             return Err(Error::bug("only an inner join can do with a sample of its right side"));
         }
         let mut totals = Totals::new(shuffle.program.recipe())?;
+        totals.rest_on(&shuffle.program.basis())?;
         if border.sampled == [false; 2] {
             totals.keep_only_sums();
         }

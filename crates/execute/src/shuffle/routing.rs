@@ -130,6 +130,13 @@ impl Routing {
         ranges
     }
 
+    /// The rows that are dealt in turn, or that owners know by their place in the common range.
+    pub(super) fn by_order(&self, hashes: &[Option<u64>], keeps_unmatched: bool) -> Vec<u32> {
+        let is_so =
+            |hash: &Option<u64>| hash.map_or(keeps_unmatched, |hash| self.spread_side(hash).is_some());
+        (0..).zip(hashes).filter(|(_, hash)| is_so(hash)).map(|(row, _)| row).collect()
+    }
+
     fn spread_side(&self, hash: u64) -> Option<Side> {
         self.hot.binary_search_by_key(&hash, |&(hash, _)| hash).ok().map(|at| self.hot[at].1)
     }

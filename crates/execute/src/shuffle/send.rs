@@ -1,22 +1,24 @@
 //! A sender's part: slices to parcels.
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use ballpark_error::Result;
 use ballpark_estimate::{Draw, Mark, Sampling};
 use ballpark_memory::compact;
-use ballpark_plan::{Reach, Scalar, Side, Step};
+use ballpark_plan::{Reach, Scalar, Side, Step, widen};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::key_filter::fingerprint;
 use super::{KeyFilter, KeySample, Parcel, Routing, Shuffle, Survey};
-use crate::dictionary::Dictionary;
+use crate::dictionary::{Dictionary, key_hashes};
 use crate::fold::{self, HashFold};
 use crate::frame::{FRAME_ROWS, Frame};
 use crate::prefetch::each_fetched_batch;
-use crate::sample::Batch;
+use crate::sample::{Batch, mix};
 use crate::steps::{Runner, Sink};
-use crate::{Counts, Extent};
+use crate::{Basis, Counts, Extent};
 
 /// Rows wait until there are this many bytes of them for each range, or less if that would be too many in all.
 const PARCEL_BYTES: usize = 256 << 10;
@@ -51,6 +53,7 @@ pub struct Sent {
     pub sifted: [u64; 2],
     /// Of the rows that are in parcels.
     pub keys: KeySample,
+    pub basis: Basis,
 }
 
 /// Takes some parcels, each with its range.
@@ -61,6 +64,8 @@ impl Shuffle<'_> {
     pub const SENDING_BYTES: usize = 4 * MOST_WAITING;
 
     /// Reads one partition into parcels. A range that has a filter gets only the rows that pass it.
+    ///
+    /// Returns a digest of the rows whose place depends on their order. Parcels can stand in for each other only if they have the same.
     pub fn send(
         self,
         consignment: &Consignment,
@@ -68,7 +73,7 @@ impl Shuffle<'_> {
         filters: &[Option<Arc<KeyFilter>>],
         sent: &mut Sent,
         ship: Ship,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let &Consignment { side, sampling, ref from, ref to, ref routing, is_sample, packing } = consignment;
         let ranges = routing.ranges() as usize;
         let mut flush = |waiting: &mut [Vec<Frame>]| {
@@ -92,12 +97,20 @@ impl Shuffle<'_> {
             (self.segments, self.stop),
             &mut counts,
         )?;
+        let (mut basis, mut dealt) = (self.program.basis(), Xxh3::new());
+        sample.note_in(&mut basis, partition);
+        sent.basis.merge(&basis)?;
+        basis.hash(&mut dealt);
         let mark = |draw| if is_sample { Mark::new(side as usize, partition, Draw(draw)).0 } else { 0 };
         let itinerary = self.program.itinerary((from, to), is_sample)?;
         each_fetched_batch(self.rows(side), &itinerary, &sample, self.stop, |batch| {
             self.read(side, (&runner, batch), &mark, &mut |frame| {
                 let hashes = self.hashes(side, &frame)?;
                 let routed = routing.route(side, &hashes, self.keeps_unmatched(side), &mut turn);
+                let by_order = routing.by_order(&hashes, self.keeps_unmatched(side));
+                if !by_order.is_empty() {
+                    self.note_dealt(side, &frame.take(&by_order.into())?, &mut dealt)?;
+                }
                 for (range, mut rows) in routed.into_iter().enumerate() {
                     let key = |row: &u32| hashes[*row as usize].map(fingerprint);
                     if let Some(Some(filter)) = filters.get(range) {
@@ -122,7 +135,19 @@ impl Shuffle<'_> {
         })?;
         Counts::add_all(&mut counts, &runner.into_counts());
         sent.counts.push(counts);
-        flush(&mut waiting)
+        flush(&mut waiting)?;
+        Ok(dealt.digest())
+    }
+
+    /// Row by row, since where frames end makes no difference.
+    fn note_dealt(self, side: Side, rows: &Frame, dealt: &mut Xxh3) -> Result<()> {
+        let mut words = vec![0; rows.rows()];
+        for (column, of) in rows.columns.iter().zip(self.rows(side).types(self.program.recipe())) {
+            let hashes = key_hashes(&[widen(column, &of)?], rows.rows())?;
+            words.iter_mut().zip(hashes).for_each(|(word, hash)| *word = mix(*word) ^ hash.unwrap_or(1));
+        }
+        words.iter().for_each(|word| word.hash(dealt));
+        Ok(())
     }
 
     /// Looks for hot join keys in the first pair of some partitions of one side.

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub use self::answer::{Blame, Contender, Rectangle};
+use crate::Basis;
 use crate::dictionary::Keys;
 use crate::frame::{Frame, pack, unpack};
 use crate::numbers::{Numbers, Sums};
@@ -69,6 +70,7 @@ impl AddAssign for Counts {
 pub struct Partial {
     /// For each input.
     pub counts: Vec<Counts>,
+    basis: Basis,
     /// The groups' keys, then their measures.
     columns: Bytes,
     spread: Spread,
@@ -84,6 +86,7 @@ pub struct Totals {
     pub(crate) replicates: Option<Box<Margins>>,
     pub(crate) distributions: Vec<Histograms>,
     counts: Vec<Counts>,
+    basis: Basis,
 }
 
 /// What is known of how slices differ.
@@ -114,16 +117,22 @@ impl Totals {
                 .then(|| Margins::new(recipe.measures.len()).into()),
             distributions: vec![Histograms::default(); recipe.distributions.len()],
             counts: vec![Counts::default(); recipe.inputs.len()],
+            basis: Basis::default(),
         })
     }
 
     pub fn merge(&mut self, partial: Partial, stop: Stop) -> Result<()> {
+        self.rest_on(&partial.basis)?;
         let (columns, groups) = unpack(&partial.columns)?;
         let foreign = || Error::bug("a partial is of another query");
         let count = self.measures.len();
         let (keys, measures) = columns.split_at(columns.len().checked_sub(count).ok_or_else(foreign)?);
         if matches!(partial.spread, Spread::Needless) {
             self.keep_only_sums();
+        } else if groups == 0 && matches!(self.spread, Spread::Needless) {
+            // A merging node that has had no reply cannot tell that this is the last round.
+            self.count(&partial.counts);
+            return Ok(());
         }
         let mut ids = Vec::with_capacity(groups);
         for first in (0..groups).step_by(GROUPS_IN_A_STEP) {
@@ -167,6 +176,7 @@ impl Totals {
         Ok(Partial {
             columns: pack(&columns, self.groups())?,
             counts: self.counts,
+            basis: self.basis,
             spread: self.spread,
             replicates: self.replicates,
             distributions: self.distributions,
@@ -277,6 +287,15 @@ impl Totals {
                 )?)
             }
         }
+    }
+
+    pub fn basis(&self) -> &Basis {
+        &self.basis
+    }
+
+    /// Fails if what has been added so far rests on other lookups, or on other slices of the same partitions.
+    pub fn rest_on(&mut self, basis: &Basis) -> Result<()> {
+        self.basis.merge(basis)
     }
 
     pub fn count(&mut self, counts: &[Counts]) {

@@ -165,7 +165,8 @@ impl OnlinePlan {
         }
     }
 
-    /// The plan that follows from what each scan of its pilot found. `None` if that is no online one.
+    /// The plan that follows from what each scan of its pilot found. `None` if that is no online one, or if it takes a
+    /// second pass that this one does not.
     pub fn informed_by(&self, observations: &[Observation]) -> Option<Self> {
         let Origin { logical, inputs, snapshot, avoided, known } = self.pilot.origin.as_deref()?;
         let measured = |(scan, found): (&PilotScan, &Observation)| {
@@ -180,8 +181,11 @@ impl OnlinePlan {
             Measured { input: *input, table: self.recipe.inputs[*input].table.clone(), rows, ranges }
         };
         let known = known.iter().cloned().chain(self.pilot.scans.iter().zip(observations).map(measured));
-        let (mut plan, _) =
+        let (mut plan, second_pass) =
             plan_knowing(logical, inputs, self.schema.clone(), snapshot, avoided, known.collect()).ok()?;
+        if second_pass.is_some() && self.second_pass.is_none() {
+            return None;
+        }
         self.pilot.block.into_iter().for_each(|is_pooled| plan.make_a_block(is_pooled));
         // The query is watching only those, for one that is given up.
         let is_read = |new: &Arc<Projection>| self.projections.iter().any(|old| old.name == new.name);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ballpark_error::Result;
+use ballpark_execute::disagreement;
 use ballpark_execute::shuffle::Verdicts;
 use itertools::Itertools;
 
@@ -79,7 +80,14 @@ impl Ripple {
             query.fan_out(stage, &apart, |layout| layout.again(&avoided)).await?;
             for receipt in apart.take_findings().receipts {
                 let same = lost.iter().find(|&&at| self.receipts[at].partition == receipt.partition);
-                same.into_iter().for_each(|&at| self.receipts[at] = receipt.clone());
+                let Some(&at) = same else { continue };
+                if self.receipts[at].dealt != receipt.dealt {
+                    return Err(disagreement(format!(
+                        "partition {} was dealt in two ways",
+                        receipt.partition
+                    )));
+                }
+                self.receipts[at] = receipt;
             }
         }
         Ok(())

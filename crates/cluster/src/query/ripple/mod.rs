@@ -75,7 +75,10 @@ impl Ripple {
         let rows = [&join.left, &lookup.rows].map(|step| query.rows[step.driver()]);
         let Sampling { seed, partitions, .. } = query.rounds.sampling;
         // The two orders must be independent, also where both tables have the same shard key.
-        let sampling = [query.rounds.sampling, Sampling::choose(!seed, partitions, rows[Right], query.run.request.max_step)];
+        let sampling = [
+            query.rounds.sampling,
+            Sampling::choose(!seed, partitions, rows[Right], query.run.request.max_step),
+        ];
 
         let workers = owning_workers(query);
         let senders = query.run.snapshot.workers.len().clamp(1, partitions as usize);

@@ -67,8 +67,7 @@ impl Client {
     pub async fn prepare(&self, program: &Arc<Program>, lookup: usize) -> Result<()> {
         let (recipe, tasks) = (&self.stage.recipe, &self.node.tasks);
         let (of, is_reusable) = (&recipe.lookups[lookup], recipe.is_reusable(lookup));
-        let segments = self.layout.lots_of(of.rows.driver()).flat_map(|lot| lot.segments()).collect_vec();
-        let mut identity = program.identity_of(lookup, segments)?;
+        let mut identity = program.identity_of(lookup, &|input| self.layout.looked_up(input))?;
         if !is_reusable {
             identity = xxh3_128(&[identity.to_le_bytes(), self.stage.run.into_bytes()].concat());
         }

@@ -29,7 +29,7 @@ use std::time::Duration;
 use ballpark_error::Result;
 use ballpark_estimate::Sampling;
 use ballpark_execute::shuffle::{Consignment, KeySample, Routing, Shuffle, Survey, Verdicts};
-use ballpark_execute::{Counts, Program, Segments};
+use ballpark_execute::{Basis, Counts, Program, Segments};
 use ballpark_plan::{Recipe, Side};
 use ballpark_transport::Lease;
 use parking_lot::Mutex;
@@ -85,6 +85,8 @@ pub struct Receipt {
     pub side: Side,
     pub consignment: u32,
     pub partition: u32,
+    /// A digest of how its rows were dealt to the ranges.
+    pub dealt: u64,
     pub sender: Address,
     /// Over all ranges.
     pub rows: u64,
@@ -119,6 +121,7 @@ pub struct Findings {
     /// For each side, of the rows that were sent.
     pub keys: [KeySample; 2],
     pub counts: Vec<Vec<Counts>>,
+    pub bases: Vec<Basis>,
     /// The receipts whose parcels an owner could not get.
     pub missing: Vec<usize>,
     pub verdicts: Verdicts,
@@ -152,7 +155,8 @@ impl Errand {
 
 impl Receipt {
     fn label(&self, range: u32) -> Label {
-        Label { side: self.side, consignment: self.consignment, partition: self.partition, range }
+        let &Self { side, consignment, partition, dealt, .. } = self;
+        Label { side, consignment, partition, dealt, range }
     }
 }
 
@@ -162,6 +166,7 @@ impl Findings {
         self.receipts.extend(other.receipts);
         self.keys.iter_mut().zip(other.keys).for_each(|(ours, theirs)| ours.merge(theirs));
         self.counts.extend(other.counts);
+        self.bases.extend(other.bases);
         self.missing.extend(other.missing);
         self.verdicts.merge(other.verdicts);
     }

@@ -105,7 +105,7 @@ impl Workplace {
         let (mut sent, mut findings) = (Sent::default(), Findings::default());
         for &partition in partitions {
             let mut stocks = vec![Vec::new(); filters.len()];
-            shuffle.send(consignment, partition, &filters, &mut sent, &mut |mut parcels| {
+            let dealt = shuffle.send(consignment, partition, &filters, &mut sent, &mut |mut parcels| {
                 let spilled_bytes = self.room().keep(&mut parcels)?;
                 self.note(Traffic { spilled_bytes, ..Traffic::default() });
                 parcels.into_iter().for_each(|(range, parcel)| stocks[range].push(parcel));
@@ -115,6 +115,7 @@ impl Workplace {
                 side,
                 consignment: *number,
                 partition,
+                dealt,
                 sender: self.node.address.as_str().into(),
                 rows: stocks.iter().flatten().map(|parcel| parcel.rows() as u64).sum(),
                 bytes: stocks.iter().flatten().map(|parcel| parcel.bytes.len() as u64).sum(),
@@ -125,7 +126,7 @@ impl Workplace {
             findings.receipts.push(receipt);
         }
         self.note(Traffic::sifted(side, sent.sifted));
-        (findings.keys[side], findings.counts) = (sent.keys, sent.counts);
+        (findings.keys[side], findings.counts, findings.bases) = (sent.keys, sent.counts, vec![sent.basis]);
         Ok(findings)
     }
 

@@ -17,6 +17,8 @@ pub struct Label {
     pub side: Side,
     pub consignment: u32,
     pub partition: u32,
+    /// As in the receipt.
+    pub dealt: u64,
     pub range: u32,
 }
 
