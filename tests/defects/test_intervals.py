@@ -291,12 +291,8 @@ def test_I14_repeats_on_the_same_data_cover_while_reads_are_shared(up):
     assert most_misses(seed=None) <= 30, "one lane's interval missed so many times in 200"
 
 
-@pytest.mark.xfail
 def test_I15_the_fraction_of_a_joined_table_is_true(up):
-    """Where an aligned join's keys are long, and where a projection holds the partner's columns, the partner is reported as wholly processed
-    from the first round on, when under a fifth of its rows can have been read. docs/promises.md, promise 4: "It is the true fraction".
-    Cause: crates/execute/src/sample/mod.rs:188; crates/cluster/src/query/online.rs:330 takes a partner with no rows of its own for done.
-    Both fail every time."""
+    """A partner whose rows are sought by long keys, or whose columns are in a projection, is no further than the rows that were read."""
     cluster = up(SMALL)
     cluster.load("events", f"SELECT i // 100 AS quote, {uniform(1)} AS revenue {ROWS}", "--shard-key quote")
     cluster.load("quotes", f"SELECT i AS quote, {uniform(2)} AS cost FROM range(20000) AS rows(i)", "--shard-key quote")

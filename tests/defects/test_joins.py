@@ -230,13 +230,8 @@ def test_J09_a_query_waits_when_a_whole_branch_of_the_merge_tree_is_held_up(up):
     cluster.check(sql)
 
 
-@pytest.mark.xfail
 def test_J10_a_projection_does_not_outlive_its_key_and_hold_up_its_table(up):
-    """A key is dropped and added with another type, in one statement. The projection stays, fails to build for ever, and its
-    table is never again compacted or split (docs/projections.md: one that loses a column goes, and one that is behind
-    costs only time). Its columns are checked by name alone (crates/catalog/src/projection.rs:138), and pending segments
-    are never merged (crates/cluster/src/upkeep/compact.rs:97). It fails every time.
-    """
+    """A key is dropped and added with another type, in one statement. Its projection must not keep the table from being split."""
     cluster = up(f"--workers 2 --partitions 2 {SMALL}")
     for table in ("sales", "control"):
         cluster.load(table, "SELECT i AS id, 'shop ' || i % 100 AS shop FROM range(600000) r(i)", "--shard-key id")

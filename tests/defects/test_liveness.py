@@ -498,11 +498,8 @@ def test_H19_a_query_that_has_begun_is_never_shed(start):
     assert {outcome for outcome, query in zip(outcomes, queries) if "state" in query.lines[0]} == {"exact"}, outcomes
 
 
-@pytest.mark.xfail
 def test_H20_a_long_query_survives_a_workers_restart(start):
-    """An exact-only query has run for longer than --history-seconds, and its table has been compacted. Its files are kept for it, yet the
-    clean restart of one worker fails it with `snapshot_gone`. Breaks promise 3 and "a rolling restart fails no query". Cause:
-    crates/cluster/src/coordinator.rs:182 takes the files for gone, though upkeep/sweep.rs spares them. Every time."""
+    """An exact-only query outlasts --history-seconds and a compaction, and then a worker is restarted."""
     cluster = start("--workers 3 --layout fixed --coordinator-flag=--history-seconds=2")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     cluster.load("u", "SELECT i AS id FROM range(300) r(i)")
@@ -661,11 +658,8 @@ def test_H29_a_run_to_exact_does_not_starve_behind_another_coordinators(start):
         ended.set()
 
 
-@pytest.mark.xfail
 def test_H30_a_long_export_outlives_a_correction(start):
-    """An export of a table breaks off if it lasts longer than --history-seconds and the table is corrected or compacted meanwhile, since its files
-    are swept. Breaks docs/loading.md ("a table streams through", of any size). Cause: crates/server/src/http/export.rs:74 pins no snapshot as a
-    query does, and crates/cluster/src/upkeep/backup.rs `segment_file` needs the old snapshot. Every time."""
+    """An export that lasts longer than --history-seconds keeps the files of its snapshot."""
     cluster = start("--workers 2 --layout fixed --coordinator-flag=--history-seconds=2")
     cluster.load("t", ROWS.format(4_000_000), "--shard-key id")
     cluster.load("u", "SELECT 1 AS id")
@@ -723,11 +717,8 @@ def test_H32_a_projection_catches_up_under_a_trickle_of_loads(start):
         eventually(is_current_after_a_load, 60)
 
 
-@pytest.mark.xfail
 def test_H33_a_join_ends_when_workers_cannot_reach_each_other(cut, start):
-    """The coordinator reaches every worker, but they do not reach each other. A join without estimates falls back on the coordinator and ends. With
-    them it says `waiting` for as long as the cut lasts. Breaks docs/promises.md promise 3: every partition has a reachable copy. Cause: only the holders of
-    a lookup can supply it (crates/cluster/src/copies/read.rs), and crates/cluster/src/scatter/schedule.rs tries for ever. Every time."""
+    """The coordinator reaches every worker, but they do not reach each other. A join with estimates ends without them."""
     cluster = start("--workers 2 --copies 1 --layout fixed")
     cluster.load("t", ROWS.format(1_000_000), "--shard-key id")
     cluster.load("u", "SELECT i AS a, i * 2 AS v FROM range(10) r(i)")
@@ -737,11 +728,8 @@ def test_H33_a_join_ends_when_workers_cannot_reach_each_other(cut, start):
     assert Query(cluster, sql).outcome(30) == "exact"
 
 
-@pytest.mark.xfail
 def test_H34_an_explain_is_sent_away_by_a_coordinator_that_is_cut_off(cut, start):
-    """On a coordinator that is cut off from the workers, a query ends with `cut_off` in 2 s, but its EXPLAIN says `waiting` for as long as the cut
-    lasts, if it has a pilot. Breaks docs/overload.md, A coordinator that is cut off. Cause: crates/cluster/src/query/run.rs:100 runs the pilot outside
-    `read_while`, and so also outside the statement's time limit. Every time."""
+    """The pilot of an EXPLAIN is run like a query, so a coordinator that is cut off from the workers says so."""
     cluster = start("--workers 2 --coordinators 2 --layout fixed")
     cluster.load("t", ROWS.format(1_000_000), "--shard-key id")
     cluster.load("u", "SELECT i AS h, i % 7 AS r, i % 13 AS fee FROM range(100000) r(i)", "--shard-key h")

@@ -88,13 +88,8 @@ def test_P03_a_resumed_query_is_exact_though_its_plan_has_changed(up):
 
 
 @pytest.mark.parametrize("fault", ["one_worker", "outage"])
-@pytest.mark.xfail
 def test_P04_a_running_query_keeps_its_snapshot_beyond_the_history(up, fault):
-    """A query that has run for longer than `--history-seconds`, on segments that were since replaced, fails for good
-    with `snapshot_gone`: with no estimates at the loss of one worker of three, and with them at the briefest outage.
-    Breaks docs/promises.md, promise 3, and docs/loading.md, Corrections: "Queries that have begun keep their snapshot". Cause:
-    crates/cluster/src/coordinator.rs:187 takes files that the history no longer lists for removed, though the sweep
-    spares them for running queries. Fails every time."""
+    """A query outlasts `--history-seconds` on segments that were since replaced, and then meets a fault. Its files are still there."""
     cluster = up(
         "--workers 3 --copies 3 --layout fixed --coordinator-flag=--history-seconds=2 --worker-flag=--threads=1"
     )
@@ -216,12 +211,8 @@ def test_P08_repeats_cover_under_shared_reads(up):
 
 
 @pytest.mark.parametrize("without", [[], ["estimates"]], ids=["estimated", "exact_only"])
-@pytest.mark.xfail
 def test_P09_a_query_finds_segments_that_moved_before_they_were_replaced(up, without):
-    """A query begins. A worker is lost and its copies are made again; an UPDATE replaces the segments; a second worker
-    is lost. Every segment still has a copy in reach, but the query says `waiting` until its snapshot is gone. Breaks
-    docs/promises.md, promise 3. Cause: a segment that has been replaced is looked for only where it was when the query began
-    (crates/cluster/src/task/layout.rs:289, crates/exact/src/scan/pieces.rs:91). Fails every time."""
+    """A query begins, its segments are repaired elsewhere and then replaced, and their last old holder is lost."""
     cluster = up("--workers 4 --copies 2 --layout fixed --coordinator-flag=--away-seconds=2")
     cluster.load("events", "SELECT i AS id, i % 7 AS amount FROM range(3000000) t(i)", "--shard-key id")
     sql = "SELECT COUNT(*), SUM(amount) FROM events"

@@ -128,6 +128,14 @@ impl ProjectionDefinition {
         first..first + self.joins[join].keys.len()
     }
 
+    /// The columns that it is joined, sharded and clustered by, each with its source.
+    fn keys(&self) -> impl Iterator<Item = (usize, &String)> {
+        let joined = (1..).zip(&self.joins).flat_map(|(source, join)| {
+            join.keys.iter().flat_map(move |(outer, inner)| [(join.parent, outer), (source, inner)])
+        });
+        joined.chain(self.shard_key.iter().chain(&self.cluster_by).map(|(source, column)| (*source, column)))
+    }
+
     pub fn position(&self, column: &SourceColumn) -> Option<usize> {
         self.columns.iter().position(|held| held == column)
     }
@@ -345,6 +353,23 @@ impl Snapshot {
     /// After the table's rows or columns have changed, or it is gone.
     pub(crate) fn restart_projections_of(&mut self, table: &str) {
         self.projections_of(table).iter().for_each(|name| self.restart(name, None));
+    }
+
+    /// Drops those that are joined, sharded or clustered by a column which is about to become one of another kind. They
+    /// might never be built again, and would keep their sources from being compacted.
+    pub(crate) fn drop_projections_keyed_by_changes(&mut self, old: &Table, new: &Definition) {
+        let changes = |column: &String| {
+            let [old, new] =
+                [&old.schema, &new.schema].map(|it| it.field_with_name(column).ok().map(Field::data_type));
+            old != new && ![old, new].iter().all(|of| of.is_some_and(DataType::is_signed_integer))
+        };
+        for name in self.projections_of(&old.name) {
+            let definition = &self.projections[&name].definition;
+            let sources: Vec<_> = definition.sources().collect();
+            if definition.keys().any(|(source, column)| *sources[source] == old.name && changes(column)) {
+                self.projections.remove(&name);
+            }
+        }
     }
 
     fn restart(&mut self, name: &str, broken_join: Option<usize>) {

@@ -299,6 +299,7 @@ impl Snapshot {
         self.tables.insert(name.clone(), Arc::new(empty));
         self.append(&correction.table, kept.chain(added).collect(), &Provenance::default());
         Arc::make_mut(&mut self.tables[name]).last_loads[0] = *mark;
+        self.drop_projections_keyed_by_changes(&table, &correction.table);
         self.restart_projections_of(&old_name);
         for projection in spared.into_iter().filter(|it| it.stored.rows() == self.tables[name].rows()) {
             self.projections.insert(projection.name.clone(), Arc::new(projection));

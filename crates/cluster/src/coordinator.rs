@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::{Backend, Catalog, Change, Settings, Stored};
+use ballpark_catalog::{Backend, Catalog, Change, Settings};
 use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::{Backoff, Credentials, Peers, Router};
@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::history::{self, History};
+use crate::copies::Whereabouts;
 use crate::{exact, load, membership, projection, query, reachability, upkeep, witness};
 
 /// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
@@ -66,6 +67,7 @@ pub struct Coordinator {
     /// Cancelled once the catalog has caught up with the workers.
     catching_up: CancellationToken,
     pub(crate) loads: load::Loads,
+    pub(crate) whereabouts: Whereabouts,
     pub(crate) upkeep: upkeep::Upkeep,
     pub(crate) projections: projection::Projections,
     pub(crate) queries: query::Queries,
@@ -108,6 +110,7 @@ impl Coordinator {
             reachability: reachability::Reachability::default(),
             catching_up: CancellationToken::new(),
             loads: load::Loads::new(allowed_sources.clone(), load::Spooler::new(dir, address)),
+            whereabouts: Whereabouts::default(),
             projections: projection::Projections::new(*layout),
             upkeep: upkeep::Upkeep::new(*upkeep),
             exact: exact::Lanes::new(dir, *exact_limits),
@@ -176,21 +179,6 @@ impl Coordinator {
             runtime.block_on(stop.run_until_cancelled(coordinator.keep_up()))
         })?;
         ended.await.map_err(|_| Error::bug("upkeep panicked"))
-    }
-
-    /// A query waits out an outage, but files that have been removed will never come back.
-    pub(crate) async fn require_files(
-        &self,
-        snapshot: u64,
-        segments: &[impl AsRef<[Arc<Stored>]>],
-    ) -> Result<()> {
-        if let Err(gone) = self.catalog.at(snapshot).await {
-            let kept = self.catalog.referenced();
-            if segments.iter().flat_map(AsRef::as_ref).any(|stored| !kept.contains(&stored.info.id)) {
-                return Err(gone);
-            }
-        }
-        Ok(())
     }
 
     async fn follow_catalog(&self) {

@@ -32,6 +32,10 @@ impl Cluster for Coordinator {
         self.catalog.known()
     }
 
+    fn locate(&self, stored: &Arc<Stored>, latest: &Snapshot) -> Arc<Stored> {
+        self.whereabouts.of(stored, latest)
+    }
+
     fn is_suspect(&self, address: &str) -> bool {
         self.queries.is_shunned(address)
     }

@@ -22,6 +22,7 @@ pub use access::history::HistoryEntry;
 pub use access::{Caller, Role};
 pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;
+pub use copies::PinnedSnapshot;
 pub use exact::ExactLimits;
 pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
 pub use projection::LayoutOptions;

@@ -73,10 +73,13 @@ pub trait Cluster: Send + Sync {
     /// The newest snapshot that it knows, for where copies are now.
     fn latest(&self) -> Arc<Snapshot>;
 
+    /// A segment with the holders that it has now, though `latest` may no longer list it.
+    fn locate(&self, stored: &Arc<Stored>, latest: &Snapshot) -> Arc<Stored>;
+
     /// Whether other queries have found a worker slow.
     fn is_suspect(&self, address: &str) -> bool;
 
-    /// Fails for good once any of these segments of an old snapshot has been removed.
+    /// Has them looked for if they have been replaced. Fails for good once any of these segments of an old snapshot has been removed.
     async fn require_segments(&self, snapshot: u64, segments: &[Vec<Arc<Stored>>]) -> Result<()>;
 }
 

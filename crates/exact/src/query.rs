@@ -140,7 +140,7 @@ impl Query<'_> {
         loop {
             let is_suspect =
                 |worker: &String| tactics.estranged.contains(worker) || self.cluster.is_suspect(worker);
-            let pieces = Arc::new(Pieces::locate(plan, &self.cluster.latest(), peers, is_suspect));
+            let pieces = Arc::new(Pieces::locate(plan, self.cluster, is_suspect));
             let unreachable = pieces.unreachable();
             let held_up = !unreachable.is_empty();
             self.progress.send_modify(|progress| progress.unreachable = unreachable);

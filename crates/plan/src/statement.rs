@@ -80,6 +80,8 @@ pub struct OnlinePlan {
     pub segments: Vec<Selection>,
     /// Those that it reads in the place of tables.
     pub projections: Vec<Arc<Projection>>,
+    /// Each input whose columns are in one of those, with the input that reads it.
+    pub absorbed: Vec<(usize, usize)>,
     /// What should be measured, so that a better plan can take its place.
     pub pilot: Pilot,
     /// What a joined row can add to each measure.

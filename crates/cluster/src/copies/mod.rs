@@ -13,6 +13,7 @@
 //! - `custody`: when a file may be removed.
 //! - `scrub`: finding copies that have rotted.
 //! - `stuck`: noticing a disk that has stopped answering.
+//! - `whereabouts`: finding and keeping the segments that only old snapshots have.
 //! - `fleet`: the cluster as the protocols that place copies see it.
 
 mod crowd;
@@ -22,6 +23,7 @@ mod fleet;
 mod read;
 mod scrub;
 mod stuck;
+mod whereabouts;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -40,6 +42,9 @@ use tokio::task::JoinSet;
 pub(crate) use self::custody::{Custody, Stamp};
 pub(crate) use self::fetch::download;
 pub(crate) use self::fleet::{Fleet, home_partition};
+use self::whereabouts::Find;
+pub use self::whereabouts::PinnedSnapshot;
+pub(crate) use self::whereabouts::Whereabouts;
 use crate::WorkerNode;
 
 /// A segment is whole in memory while it is fetched. Readers and keepers each have this many places, so
@@ -205,6 +210,9 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
             node,
             |node, Evict(segments)| async move { node.unless_stuck(node.evict(segments)).await },
         ))
+        .call(with(node, |node, Find(ids)| async move {
+            node.on_disk(|node| Ok(ids.into_iter().filter(|&id| node.store.keeps(id)).collect())).await
+        }))
 }
 
 /// A handler that is given its own reference to the node.

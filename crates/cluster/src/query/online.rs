@@ -323,7 +323,13 @@ impl<'a> Online<'a> {
 
     fn fractions(&self) -> Vec<f64> {
         let fraction = |(&read, &rows): (&u64, &u64)| if rows == 0 { 1.0 } else { read as f64 / rows as f64 };
-        self.read.iter().zip(&self.rows).map(fraction).collect()
+        let mut fractions: Vec<f64> = self.read.iter().zip(&self.rows).map(fraction).collect();
+        // A partner in a projection is as far as that is, unless the plan before this one had read more of it.
+        let shown = &self.run.publisher.bookmark().fractions;
+        for &(partner, projection) in &self.plan.absorbed {
+            fractions[partner] = fractions[projection].max(shown.get(partner).copied().unwrap_or(0.0));
+        }
+        fractions
     }
 
     fn set_read(&mut self, input: usize, rows: u64) {

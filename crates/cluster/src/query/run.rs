@@ -21,6 +21,7 @@ use super::nested::{Nested, Outer};
 use super::publisher::Publisher;
 use super::statement::{Query, Reading, lines};
 use super::steer::SharedInterest;
+use super::waiting::ESTRANGED;
 use super::{QueryRequest, State};
 use crate::pool::Priority;
 use crate::reachability::Verdict;
@@ -47,6 +48,14 @@ pub(super) enum Ending {
     Exact(RecordBatch),
     /// The last answer is as good as was asked for.
     Stopped,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Wanted {
+    Answer,
+    Analysis,
+    /// Only its pilots are run.
+    Plan,
 }
 
 impl Run {
@@ -92,16 +101,13 @@ impl Run {
             match query {
                 Query::Answered(_) => Ok(None),
                 Query::Reads { reading, analyze } => {
-                    let overdue = overdue(timeout, self.urgent.age());
-                    tokio::select! {
-                        ending = self.read_while(has_client, &reading, analyze) => ending.map(Some),
-                        error = overdue => Err(error),
-                    }
+                    let wanted = if analyze { Wanted::Analysis } else { Wanted::Answer };
+                    self.read_within(timeout, has_client, &reading, wanted).await.map(Some)
                 }
-                Query::Explains(plan) => {
-                    let plan = Arc::unwrap_or_clone(self.piloted(&plan, &mut Analysis::default()).await?);
-                    Ok(Some(Ending::Exact(lines("plan", Statement::Online(plan).explain()))))
-                }
+                Query::Explains(plan) => self
+                    .read_within(timeout, has_client, &Reading::Online(plan), Wanted::Plan)
+                    .await
+                    .map(Some),
                 Query::Writes(write) => {
                     let coordinator = self.coordinator.clone();
                     let advice = "this may have taken effect, so look before you run it on another";
@@ -120,13 +126,27 @@ impl Run {
         }
     }
 
+    async fn read_within(
+        &mut self,
+        timeout: Option<Duration>,
+        has_client: impl Fn() -> bool,
+        reading: &Reading,
+        wanted: Wanted,
+    ) -> Result<Ending> {
+        let overdue = overdue(timeout, self.urgent.age());
+        tokio::select! {
+            ending = self.read_while(has_client, reading, wanted) => ending,
+            error = overdue => Err(error),
+        }
+    }
+
     /// A client that is out of reach may have cancelled, so its query is dropped. If it comes back, the query is
     /// resumed, just as on another coordinator.
     async fn read_while(
         &mut self,
         has_client: impl Fn() -> bool,
         reading: &Reading,
-        analyze: bool,
+        wanted: Wanted,
     ) -> Result<Ending> {
         self.coordinator.queries.planner.give_way().await;
         let (coordinator, says_that_it_waits) = (self.coordinator.clone(), self.publisher.is_waiting());
@@ -135,7 +155,7 @@ impl Run {
             || says_that_it_waits() || matches!(reading, Reading::Exact(_)) && coordinator.is_isolated();
         loop {
             tokio::select! {
-                ending = self.read(reading, analyze) => return ending,
+                ending = self.read(reading, wanted) => return ending,
                 error = until_better_elsewhere(&coordinator, &is_waiting) => return Err(error),
                 () = until(|| !has_client()) => tracing::info!("its client is out of reach"),
             }
@@ -143,7 +163,11 @@ impl Run {
         }
     }
 
-    async fn read(&mut self, reading: &Reading, analyze: bool) -> Result<Ending> {
+    async fn read(&mut self, reading: &Reading, wanted: Wanted) -> Result<Ending> {
+        if let (Reading::Online(plan), Wanted::Plan) = (reading, wanted) {
+            let plan = Arc::unwrap_or_clone(self.piloted(plan, &mut Analysis::default()).await?);
+            return Ok(Ending::Exact(lines("plan", Statement::Online(plan).explain())));
+        }
         let (coordinator, sql) = (self.coordinator.clone(), self.request.sql.clone());
         // Most queries end by being dropped.
         let mut analysis = scopeguard::guard(Analysis::default(), |analysis| {
@@ -159,12 +183,15 @@ impl Run {
                 tracing::error!(%error, "workers disagree");
                 Ending::Exact(self.start_again_exactly("its workers did not agree on its sample").await?)
             }
+            Err(error) if error.code == ESTRANGED => {
+                Ending::Exact(self.start_again_exactly("its workers cannot reach each other").await?)
+            }
             ending => ending?,
         };
         if matches!(ending, Ending::Exact(_)) {
             self.note_usable(&mut analysis);
         }
-        if !analyze {
+        if wanted == Wanted::Answer {
             return Ok(ending);
         }
         Ok(Ending::Exact(lines("analysis", analysis.lines(&ending, self.publisher.elapsed()))))

@@ -133,6 +133,8 @@ pub struct Scatter<W: Work> {
     running: JoinSet<Outcome<W::Reply>>,
     attempts: HashMap<AttemptId, (AbortHandle, Vec<usize>)>,
     reported: (Vec<usize>, Time),
+    /// When an attempt last failed.
+    pub failed: Option<Instant>,
     /// Never comes for urgent work.
     next_turn: BoxFuture<'static, Turn>,
     turn: Option<Turn>,
@@ -157,6 +159,7 @@ impl<W: Work> Scatter<W> {
             running: JoinSet::new(),
             attempts: HashMap::new(),
             reported: Default::default(),
+            failed: None,
         }
     }
 
@@ -247,6 +250,7 @@ impl<W: Work> Scatter<W> {
             }
             Err(error) if error.is_transient() => {
                 self.crew.failures.inc();
+                self.failed = Some(self.crew.epoch + at);
                 self.schedule.failed(attempt, at, roster);
                 Ok(None)
             }

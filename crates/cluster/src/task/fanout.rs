@@ -106,6 +106,11 @@ impl Fanout {
         self.scatter.work.priority()
     }
 
+    /// When a task last did.
+    pub fn failed(&self) -> Option<std::time::Instant> {
+        self.scatter.failed
+    }
+
     /// The same segments, with other holders.
     pub fn relocate(&mut self, layout: Layout) {
         self.scatter.work.layout = layout;

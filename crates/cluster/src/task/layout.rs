@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::Job;
+use crate::copies::Whereabouts;
 use crate::scatter::Address;
 
 /// A worker is asked for a partition only if it holds this much of what the best reachable one does.
@@ -138,7 +139,8 @@ impl Share {
 }
 
 impl Layout {
-    pub fn new(plan: &OnlinePlan, job: &Job, newest: &Snapshot) -> Self {
+    pub fn new(plan: &OnlinePlan, job: &Job, newest: &Snapshot, whereabouts: &Whereabouts) -> Self {
+        let lots = |input| lots(plan, input, newest, whereabouts);
         let lookups = job.lookups(&plan.recipe).map(|lookup| &plan.recipe.lookups[lookup]);
         let lookups: Arc<[Lot]> = lookups
             .filter(|lookup| lookup.source != Source::Gathered)
@@ -147,10 +149,10 @@ impl Layout {
                 lookup.rows.aligned_inputs().into_iter().map(move |input| (input, is_remote))
             })
             .unique()
-            .flat_map(|(input, is_remote)| lots(plan, input, newest).map(move |lot| Lot { is_remote, ..lot }))
+            .flat_map(|(input, is_remote)| lots(input).map(move |lot| Lot { is_remote, ..lot }))
             .collect();
         let digest = (lookups.len() > FEW_LOTS).then(|| digest(&lookups));
-        let read = job.inputs(&plan.recipe).into_iter().flat_map(|input| lots(plan, input, newest));
+        let read = job.inputs(&plan.recipe).into_iter().flat_map(lots);
         Self {
             tables: tables_of(&plan.recipe),
             digest,
@@ -299,17 +301,20 @@ impl Layout {
 }
 
 /// An input's.
-fn lots<'a>(plan: &'a OnlinePlan, input: usize, newest: &'a Snapshot) -> impl Iterator<Item = Lot> + 'a {
+fn lots<'a>(
+    plan: &'a OnlinePlan,
+    input: usize,
+    newest: &'a Snapshot,
+    whereabouts: &'a Whereabouts,
+) -> impl Iterator<Item = Lot> + 'a {
     let table = newest.stored_table(&plan.recipe.inputs[input].table).map(|table| &table.segments);
     plan.segments[input].lists().iter().flat_map(move |selected| {
         let Selected { partition, list, kept, .. } = selected;
         let held = if table.is_some_and(|table| table.still_has(selected)) {
             list.remembered(0, || by_holders(list.segments().iter().collect()))
         } else {
-            // A segment that has been compacted or dropped since the snapshot is looked for where it was then.
-            let current =
-                |old: &'a Arc<Stored>| table.and_then(|table| table.get(old.info.id)).unwrap_or(old);
-            Arc::new(by_holders(list.segments().iter().map(current).collect()))
+            let located = list.segments().iter().map(|old| whereabouts.of(old, newest)).collect_vec();
+            Arc::new(by_holders(located.iter().collect()))
         };
         let lot = |Held { places, ids, digest, names }: &Held| {
             let clipped = kept.iter().map(|it| it.start.max(places.start)..it.end.min(places.end));

@@ -10,8 +10,7 @@ use ballpark_storage::SegmentId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::copies::download;
-use crate::{Coordinator, Located};
+use crate::Coordinator;
 
 /// Every table, at one snapshot.
 #[derive(Serialize, Deserialize)]
@@ -112,15 +111,8 @@ impl Coordinator {
     /// The file of a segment that the snapshot has, or that the latest one still does.
     pub async fn segment_file(&self, snapshot: u64, id: SegmentId) -> Result<Bytes> {
         let latest = self.catalog.latest().await?;
-        let located = match latest.segment(id) {
-            Some(stored) => Located::of(stored, &latest),
-            None => {
-                let earlier = self.catalog.at(snapshot).await?;
-                let stored = earlier.segment(id);
-                let unknown = || Error::user("not_found", format!("snapshot {snapshot} has no segment {id}"));
-                Located::of(stored.ok_or_else(unknown)?, &latest)
-            }
-        };
-        download(&self.peers, &located).await
+        let listing = if latest.segment(id).is_some() { latest } else { self.catalog.at(snapshot).await? };
+        let unknown = || Error::user("not_found", format!("snapshot {snapshot} has no segment {id}"));
+        self.file_of(listing.segment(id).ok_or_else(unknown)?).await
     }
 }

@@ -217,7 +217,11 @@ impl Coordinator {
     }
 
     fn in_use_here(&self) -> InUse {
-        InUse { uncommitted: self.loads.uncommitted.list(), oldest_snapshot: self.queries.oldest_snapshot() }
+        let oldest = [self.queries.oldest_snapshot(), self.whereabouts.oldest_pinned()];
+        InUse {
+            uncommitted: self.loads.uncommitted.list(),
+            oldest_snapshot: oldest.into_iter().flatten().min(),
+        }
     }
 }
 

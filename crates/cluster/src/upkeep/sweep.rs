@@ -36,7 +36,7 @@ const REMOVALS_AT_ONCE: usize = 16;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct InUse {
     pub uncommitted: Vec<SegmentId>,
-    /// The oldest snapshot that a running query reads.
+    /// The oldest snapshot that a running query or export reads.
     pub oldest_snapshot: Option<u64>,
 }
 

@@ -8,16 +8,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use ballpark_catalog::{Snapshot, Stored};
+use ballpark_catalog::Stored;
 use ballpark_plan::ExactPlan;
 use ballpark_storage::{Position, SegmentId, positions_of_partition};
-use ballpark_transport::Peers;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::Progress;
+use crate::{Cluster, Progress};
 
 /// Fewer than the most only where a segment has long texts, and never less than one of its pages.
 const PIECE_ROWS: RangeInclusive<u64> = 256..=1 << 17;
@@ -55,17 +54,17 @@ impl Unit {
 }
 
 /// Every piece's input, segment and rows, in the order of their numbers.
-fn cut(plan: &ExactPlan) -> impl Iterator<Item = (usize, &Stored, Range<u32>)> {
+fn cut(plan: &ExactPlan) -> impl Iterator<Item = (usize, &Arc<Stored>, Range<u32>)> {
     let segments = plan.segments.iter().enumerate();
-    segments
-        .flat_map(|(input, segments)| segments.iter().map(move |stored| (input, stored.as_ref())))
-        .flat_map(|(input, stored)| {
+    segments.flat_map(|(input, segments)| segments.iter().map(move |stored| (input, stored))).flat_map(
+        |(input, stored)| {
             let rows = stored.info.rows as u32;
             let text_bytes: u64 = stored.info.columns.each().map(|stats| u64::from(stats.longest_text)).sum();
             let most = (PIECE_BYTES / text_bytes.max(1)).clamp(*PIECE_ROWS.start(), *PIECE_ROWS.end()) as u32;
             let starts = (0..rows).step_by(most as usize);
             starts.map(move |start| (input, stored, start..rows.min(start.saturating_add(most))))
-        })
+        },
+    )
 }
 
 #[derive(Debug)]
@@ -75,20 +74,17 @@ pub struct Pieces {
 }
 
 impl Pieces {
-    /// Copies may have moved since the plan was made, so `latest` is asked too.
-    pub fn locate(
-        plan: &ExactPlan,
-        latest: &Snapshot,
-        peers: &Peers,
-        is_suspect: impl Fn(&String) -> bool,
-    ) -> Self {
+    /// Copies may have moved since the plan was made.
+    pub fn locate(plan: &ExactPlan, cluster: &dyn Cluster, is_suspect: impl Fn(&String) -> bool) -> Self {
+        let (latest, peers) = (cluster.latest(), cluster.peers());
         // While some segments have yet to be split, the partitions are still theirs.
         let selected = plan.segments.iter().flat_map(|segments| segments.iter());
         let partitions = selected.filter_map(|stored| Some(stored.info.partition?.of)).min();
         let partitions = partitions.unwrap_or(latest.partitions);
         let mut by_input = vec![Vec::new(); plan.segments.len()];
         for (number, (input, stored, rows)) in (0..).zip(cut(plan)) {
-            let names = latest.segment(stored.info.id).map_or(stored, Arc::as_ref).holders.iter();
+            let stored = cluster.locate(stored, &latest);
+            let names = stored.holders.iter();
             let mut holders =
                 names.filter_map(|name| Some(latest.workers.get(name)?.address.clone())).collect_vec();
             let mut spares = holders.extract_if(.., |holder| peers.is_silent(holder)).collect_vec();

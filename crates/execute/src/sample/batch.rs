@@ -31,6 +31,8 @@ pub struct Batch {
     pub chosen: Option<Chosen>,
     /// For each input, the rows that count as read by this batch and by no other.
     pub(super) covered: Vec<(usize, u64)>,
+    /// The same for partners that are only sought.
+    pub(super) sought: Vec<(usize, u64)>,
     /// Of the inputs that are aligned with it.
     partners: Partners,
     /// Most of its rows lie at these positions, whose partners are best read without seeking each.
@@ -84,8 +86,8 @@ impl Batch {
 
     /// For each input, the rows that this reading of it has done. The scan counts a chosen driver's.
     pub fn done(&self) -> Result<Vec<(usize, u64)>> {
-        let Some(chosen) = &self.chosen else { return Ok(self.covered.clone()) };
-        let mut done = Vec::new();
+        let Some(chosen) = &self.chosen else { return Ok([&self.covered[..], &self.sought].concat()) };
+        let mut done = if chosen.is_last() { self.sought.clone() } else { Vec::new() };
         for partners in self.partners.chunk_by(|a, b| a.0 == b.0) {
             for home in &self.home {
                 let mut rows = Rows::new();

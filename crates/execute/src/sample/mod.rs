@@ -166,13 +166,16 @@ impl Sample {
         Ok(batch)
     }
 
-    /// Partners are sought by key, like those of a lookup. So all of them count as read from the start.
+    /// Partners are sought by key, and some of them with every pair. So each pair counts for an equal share of them.
     fn by_blocks(&self, share: usize, pairs: Range<u32>, is_labelled: bool) -> Batch {
         let Strata { input, shares, partners, partner_rows, .. } = &self.strata;
         let mut batch = Batch::new(partners.clone(), Vec::new(), is_labelled);
         batch.cover(*input, &shares[share].segment, self.pieces_of(share, &pairs));
-        if (share, pairs.start) == (0, 0) {
-            batch.covered.extend(partner_rows);
+        if share == 0 {
+            let until = |rows: u64, pair: u32| rows * u64::from(pair) / u64::from(self.sampling.pairs());
+            let done =
+                |&(input, rows): &(usize, u64)| (input, until(rows, pairs.end) - until(rows, pairs.start));
+            batch.sought = partner_rows.iter().map(done).collect();
         }
         batch
     }

@@ -214,6 +214,7 @@ fn laid_out(
     let are_keys_long = scope.facts(chain.driver).has_long_keys();
     let plan = OnlinePlan {
         projections: substitutions.iter().map(|it| it.projection.clone()).collect(),
+        absorbed: substitutions.iter().flat_map(Substitution::absorbed).collect(),
         pilot,
         finish,
         recipe,

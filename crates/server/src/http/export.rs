@@ -76,12 +76,12 @@ async fn rows_of(
     let (snapshot, coordinator) = (coordinator.catalog.latest().await?, coordinator.clone());
     caller.require_not_shut_out(&snapshot.access)?;
     caller.require_read(&snapshot.access, table)?;
-    let (table, version) = (snapshot.table(table)?.clone(), snapshot.version);
+    let (table, pinned) = (snapshot.table(table)?.clone(), Arc::new(coordinator.pin(&snapshot)));
     let schema = table.schema.clone();
     let batches = stream::iter(Vec::from_iter(table.segments.iter().cloned())).map(move |stored| {
-        let (coordinator, schema) = (coordinator.clone(), table.schema.clone());
+        let (coordinator, schema, pinned) = (coordinator.clone(), table.schema.clone(), pinned.clone());
         async move {
-            let file = coordinator.segment_file(version, stored.info.id).await?;
+            let (file, _pinned) = (coordinator.file_of(&stored).await?, pinned);
             let decode = move || Arc::new(Segment::from_bytes(file)?).batches(&schema).collect();
             spawn_blocking(decode).await.map_err(Error::bug)?
         }

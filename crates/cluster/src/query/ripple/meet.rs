@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_error::Result;
 use ballpark_execute::disagreement;
@@ -12,12 +12,17 @@ use itertools::Itertools;
 use super::Ripple;
 use super::ranges::owning_workers;
 use crate::query::online::Online;
+use crate::query::waiting::Deadlock;
 use crate::task::shuffle::{Duty, Meeting, Meetings, Met, Owners};
 use crate::task::{Harvest, Layout};
 
 /// Seconds that an owner takes for each row of its border.
 const COST_PER_ROW: f64 = 80e-9;
 const COST_PER_SENDER: Duration = Duration::from_millis(1);
+/// Meetings that still fail after so long are arranged again, if there is news of segments.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// If owners miss parcels so many times in a row, though those are made again each time, they cannot reach their senders.
+const MOST_MISSES: u32 = 3;
 
 impl Ripple {
     /// Has these ranges met, each as `like` says, and returns all their verdicts.
@@ -34,24 +39,38 @@ impl Ripple {
         let cost = Duration::from_secs_f64(COST_PER_ROW * rows as f64 / f64::from(ranges))
             + COST_PER_SENDER * senders as u32;
         let mut verdicts = Verdicts::default();
+        let (mut deadlock, mut misses) = (Deadlock::default(), 0);
         for attempt in 0.. {
+            let (searches, began) = (coordinator.whereabouts.searches(), Instant::now());
             let (known, receipts) = (coordinator.catalog.known(), Arc::new(self.receipts.clone()));
             let job =
                 |range| self.job(Duty::Meet(Meeting { range, receipts: receipts.clone(), ..like.clone() }));
             let stages = due.iter().map(|&range| query.describe(job(range), 0.0)).collect();
-            let layout = Layout::new(query.plan, &job(0), &known);
+            let layout = Layout::new(query.plan, &job(0), &known, &coordinator.whereabouts);
             let dispatcher = &coordinator.queries.dispatcher;
             let mut meetings = Meetings::new(dispatcher, &query.supplies, stages, layout, &self.owners, cost);
             while let Some(met) = meetings.next(&query.harvest, &mut self.owners).await? {
                 match met {
-                    Met::Harvested(range) => drop(due.remove(&range)),
+                    Met::Harvested(range) => {
+                        due.remove(&range);
+                        (deadlock, misses) = Default::default();
+                    }
                     // It may be the owner that is cut off.
                     Met::Missing(range) if attempt > 0 => self.owners.pass_on(range),
                     Met::Missing(_) => {}
                     Met::Stranded => {
-                        query.report_unreachable(&self.sending(&[self.consignments.len() as u32 - 1]));
+                        let is_in_reach =
+                            query.report_unreachable(&self.sending(&[self.consignments.len() as u32 - 1]));
+                        deadlock.note(is_in_reach, meetings.failed())?;
+                        query.require_files().await?;
                         if coordinator.catalog.known().workers != known.workers {
                             self.owners = Owners::new(owning_workers(query), ranges as usize, 0);
+                            break;
+                        }
+                        // Its lookups' segments may have been found elsewhere.
+                        if coordinator.whereabouts.searches() != searches
+                            && meetings.failed() > Some(began + PATIENCE)
+                        {
                             break;
                         }
                     }
@@ -61,6 +80,10 @@ impl Ripple {
             verdicts.merge(findings.verdicts);
             if due.is_empty() {
                 break;
+            }
+            misses += u32::from(!findings.missing.is_empty());
+            if misses > MOST_MISSES {
+                deadlock.note(true, Some(Instant::now()))?;
             }
             self.send_again(query, findings.missing).await?;
         }

@@ -95,6 +95,11 @@ impl Meetings {
         Self { scatter: Scatter::new(&dispatcher.crew, appointments) }
     }
 
+    /// When a task last did.
+    pub fn failed(&self) -> Option<Instant> {
+        self.scatter.failed
+    }
+
     pub async fn next(&mut self, harvest: &Harvest, owners: &mut Owners) -> Result<Option<Met>> {
         let (stage, (worker, done)) = match self.scatter.next().await? {
             Some(Event::Reply { items, reply }) => (&self.scatter.work.stages[items[0]], reply),

@@ -94,6 +94,11 @@ impl Substitution {
         [(0, self.root)].into_iter().chain(self.joins.iter().map(|(source, edge)| (*source, edge.child)))
     }
 
+    /// Each partner's input, and the one that now has its columns.
+    pub fn absorbed(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.joins.iter().map(|(_, edge)| (edge.child, self.root))
+    }
+
     fn inputs(&self) -> Inputs {
         self.sources().fold(0, |inputs, (_, input)| inputs | 1 << input)
     }

@@ -1,0 +1,186 @@
+//! Where segments are once they have left the catalog.
+//!
+//! A query or an export may read a snapshot for longer than the history is kept, and the sweep spares its files. But the
+//! catalog no longer says where a replaced segment is, and its copies may have moved between the snapshot and its
+//! replacement. So a reader that is held up has the workers asked, and only their word shows that a file is gone.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use ballpark_catalog::{Snapshot, Stored};
+use ballpark_error::Result;
+use ballpark_storage::SegmentId;
+use ballpark_transport::{Peers, Request};
+use bytes::Bytes;
+use futures::future::join_all;
+use itertools::Itertools;
+use moka::sync::Cache;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::{Located, download};
+use crate::Coordinator;
+
+/// Readers that are held up together share a search for so long.
+const ASK_EVERY: Duration = Duration::from_secs(2);
+const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+const REMEMBER_FOR: Duration = Duration::from_secs(3600);
+/// A silent worker that was never known to have a segment may have it all the same, and is given so long to return.
+const WAIT_FOR_OTHERS: Duration = Duration::from_secs(60);
+
+/// Say which of these segments you keep.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Find(pub Vec<SegmentId>);
+
+impl Request for Find {
+    const METHOD: &'static str = "find";
+    type Reply = Vec<SegmentId>;
+}
+
+#[derive(Clone)]
+pub(crate) struct Whereabouts {
+    sightings: Cache<SegmentId, Sighting>,
+    sought: Cache<SegmentId, ()>,
+    searches: Arc<AtomicU64>,
+    /// For each snapshot, how many readers other than queries it has.
+    pins: Arc<Mutex<BTreeMap<u64, usize>>>,
+}
+
+#[derive(Clone)]
+struct Sighting {
+    /// The workers that have it, and those that had it and have not answered.
+    holders: Vec<String>,
+    /// Since when there has been none.
+    missing_since: Option<Instant>,
+    is_gone: bool,
+}
+
+/// While it lives, the sweep spares the files of a snapshot.
+pub struct PinnedSnapshot {
+    pins: Arc<Mutex<BTreeMap<u64, usize>>>,
+    version: u64,
+}
+
+impl Default for Whereabouts {
+    fn default() -> Self {
+        Self {
+            sightings: Cache::builder().time_to_idle(REMEMBER_FOR).build(),
+            sought: Cache::builder().time_to_live(ASK_EVERY).build(),
+            searches: Arc::default(),
+            pins: Arc::default(),
+        }
+    }
+}
+
+impl Whereabouts {
+    /// A segment of any snapshot, with the holders that it was last known to have.
+    pub fn of(&self, stored: &Arc<Stored>, latest: &Snapshot) -> Arc<Stored> {
+        if let Some(listed) = latest.segment(stored.info.id) {
+            return listed.clone();
+        }
+        let seen = |Sighting { holders, .. }| Arc::new(Stored { info: stored.info.clone(), holders });
+        self.sightings.get(&stored.info.id).map_or_else(|| stored.clone(), seen)
+    }
+
+    /// It rises whenever there may be news.
+    pub fn searches(&self) -> u64 {
+        self.searches.load(Relaxed)
+    }
+
+    pub fn oldest_pinned(&self) -> Option<u64> {
+        self.pins.lock().keys().next().copied()
+    }
+
+    /// Asks the last known holders of each, and then all workers about those which none of them has.
+    async fn search(self, peers: Peers, latest: Arc<Snapshot>, segments: Vec<Arc<Stored>>) {
+        let segments = segments.iter().map(|stored| self.of(stored, &latest)).collect_vec();
+        let held = segments.iter().flat_map(|it| it.holders.iter().map(|name| (name, it.info.id)));
+        let answers = ask(&peers, &latest, held.into_group_map()).await;
+        let ids = segments.iter().map(|stored| stored.info.id);
+        let found: HashSet<_> = answers.values().flatten().copied().collect();
+        let unfound = ids.filter(|id| !found.contains(id)).collect_vec();
+        let everyone = latest.workers.keys().filter(|_| !unfound.is_empty());
+        let widely = ask(&peers, &latest, everyone.map(|name| (name, unfound.clone())).collect()).await;
+        let have_all_answered = widely.len() == latest.workers.len();
+        let mut keepers = HashMap::<_, Vec<_>>::new();
+        for (name, ids) in answers.iter().chain(&widely) {
+            ids.iter().for_each(|id| keepers.entry(*id).or_default().push(name.clone()));
+        }
+
+        for Stored { info, holders } in segments.iter().map(Arc::as_ref) {
+            let is_silent =
+                |name: &&String| latest.workers.contains_key(*name) && !answers.contains_key(*name);
+            let keepers = keepers.remove(&info.id).unwrap_or_default().into_iter();
+            let holders = keepers.chain(holders.iter().filter(is_silent).cloned()).unique().collect_vec();
+            let before = self.sightings.get(&info.id).and_then(|seen| seen.missing_since);
+            let missing_since = holders.is_empty().then(|| before.unwrap_or_else(Instant::now));
+            let is_gone = missing_since.is_some_and(|it| have_all_answered || it.elapsed() > WAIT_FOR_OTHERS);
+            self.sightings.insert(info.id, Sighting { holders, missing_since, is_gone });
+        }
+        self.searches.fetch_add(1, Relaxed);
+    }
+}
+
+/// What each worker that answers has, of what it is asked about.
+async fn ask(
+    peers: &Peers,
+    latest: &Snapshot,
+    questions: HashMap<&String, Vec<SegmentId>>,
+) -> HashMap<String, Vec<SegmentId>> {
+    let answers = questions.into_iter().map(|(name, ids)| async move {
+        let address = &latest.workers.get(name).filter(|it| !peers.is_silent(&it.address))?.address;
+        Some((name.clone(), timeout(ANSWER_WITHIN, peers.call(address, &Find(ids))).await.ok()?.ok()?))
+    });
+    join_all(answers.collect_vec()).await.into_iter().flatten().collect()
+}
+
+impl Coordinator {
+    pub fn pin(&self, snapshot: &Snapshot) -> PinnedSnapshot {
+        let (pins, version) = (self.whereabouts.pins.clone(), snapshot.version);
+        *pins.lock().entry(version).or_default() += 1;
+        PinnedSnapshot { pins, version }
+    }
+
+    /// For a query that is held up. It waits out an outage, but files that have been removed will never come back.
+    pub(crate) async fn require_files(
+        &self,
+        snapshot: u64,
+        segments: &[impl AsRef<[Arc<Stored>]>],
+    ) -> Result<()> {
+        let (whereabouts, latest) = (&self.whereabouts, self.catalog.known());
+        let all = segments.iter().flat_map(AsRef::as_ref);
+        let departed = all.filter(|stored| latest.segment(stored.info.id).is_none()).collect_vec();
+        let is_due = |stored: &&Arc<Stored>| whereabouts.sought.entry(stored.info.id).or_default().is_fresh();
+        let due = departed.iter().copied().filter(is_due).cloned().collect_vec();
+        if !due.is_empty() {
+            // The query has replies to take meanwhile.
+            tokio::spawn(whereabouts.clone().search(self.peers.clone(), latest, due));
+        }
+        let is_gone = |it: &&Arc<Stored>| whereabouts.sightings.get(&it.info.id).is_some_and(|it| it.is_gone);
+        if departed.iter().any(is_gone) { self.catalog.at(snapshot).await.map(drop) } else { Ok(()) }
+    }
+
+    /// The file of a segment of any snapshot.
+    pub async fn file_of(&self, stored: &Arc<Stored>) -> Result<Bytes> {
+        let fetch = async |latest: &Snapshot| {
+            download(&self.peers, &Located::of(&self.whereabouts.of(stored, latest), latest)).await
+        };
+        let (fetched, latest) = (fetch(&self.catalog.known()).await, self.catalog.known());
+        if fetched.is_ok() || latest.segment(stored.info.id).is_some() {
+            return fetched;
+        }
+        self.whereabouts.clone().search(self.peers.clone(), latest.clone(), vec![stored.clone()]).await;
+        fetch(&latest).await
+    }
+}
+
+impl Drop for PinnedSnapshot {
+    fn drop(&mut self) {
+        let mut pins = self.pins.lock();
+        pins.entry(self.version).and_modify(|readers| *readers -= 1);
+        pins.retain(|_, readers| *readers > 0);
+    }
+}
