@@ -27,4 +27,7 @@ def up(tmp_path):
     yield start
     for cluster in clusters:
         cluster.down()
+    logs = [log.read_text(errors="replace") for cluster in clusters for log in cluster.dir.glob("logs/coordinator*.log")]
     shutil.rmtree(tmp_path, ignore_errors=True)
+    # Such a query still ends exact, on the exact-only path. No test may pass that way.
+    assert not [line for log in logs for line in log.splitlines() if "workers disagree" in line]

@@ -62,6 +62,25 @@ def test_J01_a_projection_is_not_mistaken_for_its_table_after_a_delete(up, shape
     cluster.check(of_the_projection, without=without)
 
 
+def test_J01_two_projections_of_one_table_are_told_apart_after_a_delete(up):
+    """They have the same id, the same mark and as many rows, and here the same types in the same places too."""
+    cluster = up(f"--workers 2 --layout fixed {SMALL}")
+    cluster.load("sales", "SELECT i AS id, i % 400000 AS product_id FROM range(1000000) r(i)", "--shard-key id")
+    products = "SELECT i AS id, i % 100 AS brand_id, i % 50 AS maker_id FROM range(400000) r(i)"
+    cluster.load("products", products, "--shard-key id")
+    queries = []
+    for table, key, values in [("brands", "brand_id", 3), ("makers", "maker_id", 11)]:
+        cluster.load(table, f"SELECT i AS id, i % {values} AS tier FROM range(100) r(i)", "--shard-key id")
+        joined = f"LEFT JOIN {table} b ON b.id = p.{key}"
+        cluster.sql(f"CREATE PROJECTION with_{table} WITH (shard_key = id) AS SELECT p.id, b.tier FROM products p {joined}")
+        queries.append(f"SELECT SUM(b.tier) FROM sales s JOIN products p ON p.id = s.product_id {joined}")
+    until_built(cluster)
+    cluster.both("DELETE FROM products WHERE id = 5")
+    for sql in queries:
+        assert "from projection" in plan(cluster, sql)
+        cluster.check(sql)
+
+
 def test_J02_a_partitioned_lookup_is_right_after_the_partitions_grow(up):
     """A new owner is never given pieces of the partitions from before a growth."""
     cluster = up(f"--workers 3 --copies 1 --partitions 2 {SMALL}")
@@ -122,6 +141,34 @@ def test_J04_a_shuffled_join_with_a_hot_key_is_right_after_a_worker_is_lost(up):
 
     wanted = cluster.duckdb.execute(sql).fetchall()
     for worker in ["worker-0", "worker-1", "worker-2"] * 2:
+        for update in cluster.updates(sql, max_step=0.05):
+            if update["inputs"]["e"] > 0.2 and cluster.alive(worker):
+                cluster.kill(worker)
+        assert update["state"] == "exact", update
+        assert_same(update["rows"], wanted)
+        cluster.start(worker)
+        time.sleep(2)
+
+
+def test_J04_a_shuffle_is_right_above_indexes_from_before_and_after_a_compaction(up):
+    """A small table's index outlives a compaction, which lists its rows in another order. One worker has the old index, and
+    one the new. A shuffle above must not take one's parcels for the other's."""
+    cluster = up(f"--workers 3 --copies 3 --partitions 8 --layout fixed {SMALL}")
+    events = "i % 5000 AS part, CASE WHEN i % 2 = 0 THEN 0 ELSE i % 150000 END AS lane FROM range(700000)"
+    cluster.load("events", f"SELECT i AS id, {events} r(i)", "--shard-key id")
+    quotes = "CASE WHEN i % 20000 = 0 THEN 0 ELSE i % 150000 END AS lane FROM range(450000)"
+    cluster.load("quotes", f"SELECT i AS id, {quotes} r(i)", "--shard-key id")
+    sql = """SELECT COUNT(*), SUM(p.weight) FROM events e
+        JOIN parts p ON p.part = e.part AND p.id <> e.id JOIN quotes q ON q.lane = e.lane AND q.id <> e.id"""
+    for first in range(0, 10000, 2500):
+        parts = f"SELECT i AS id, i % 5000 AS part, hash(i) % 1000 AS weight FROM range({first}, {first + 2500}) r(i)"
+        cluster.load("parts", parts, "--shard-key id")
+    assert "hash lookup" in plan(cluster, sql) and "shuffled" in plan(cluster, sql)
+    cluster.check(sql, max_step=0.05)
+    eventually(lambda: "p: 1 of 1 segments" in plan(cluster, "SELECT SUM(weight) FROM parts p"))
+
+    wanted = cluster.duckdb.execute(sql).fetchall()
+    for worker in ["worker-0", "worker-1", "worker-2"]:
         for update in cluster.updates(sql, max_step=0.05):
             if update["inputs"]["e"] > 0.2 and cluster.alive(worker):
                 cluster.kill(worker)

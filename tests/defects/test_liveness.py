@@ -561,11 +561,8 @@ def test_H23_a_rollup_under_a_window_spills(start):
     assert Query(cluster, sql).outcome(80) == "exact"
 
 
-@pytest.mark.xfail
 def test_H24_a_hot_key_is_not_listed_before_a_third_table_drops_it(start):
-    """Two tables share one hot key, and a third drops all but a thousandth of its 2 x 10^10 pairs. Without estimates that takes under a
-    second; with them, there is no end in 30 s. Breaks docs/promises.md, "Filter and fan-out blowup", as docs/sql.md, The rest, admits.
-    Cause: joins are ordered by their average fan-out (crates/plan/src/online/sizes.rs:83), in which a hot key hides. Every time."""
+    """Two tables share one hot key, and a third, of which the statistics leave little, drops all but a few of its 2 x 10^10 pairs."""
     cluster = start("--workers 2 --layout fixed")
     cluster.load("a", "SELECT i AS id, if(i % 40 = 0, 0, i) AS k FROM range(4000000) r(i)", "--shard-key k")
     cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(400000) r(i)", "--shard-key k")
@@ -690,11 +687,8 @@ def test_H31_a_rolling_restart_fails_no_statement(start):
         assert not [error for error in errors if "error" in error], sql
 
 
-@pytest.mark.xfail(strict=False)
 def test_H32_a_projection_catches_up_under_a_trickle_of_loads(start):
-    """With a small load of partners every second, and a refresh that takes over 4 s, a projection that falls behind never catches up, so no query reads
-    it, and many loads wait 4 s in vain. Breaks docs/promises.md ("current within 60 s"). Cause: crates/cluster/src/projection/mod.rs:136
-    throws a load's refresh away, and the leader's step takes in only what was pending as it began. Every time that one core needs over 4 s."""
+    """With a small load of partners every second, and a refresh that takes over 4 s, loads wait until the projection is current."""
     cluster = start("--workers 2")
     values = ", ".join(f"(hash(i + {n}) % 1000)::INT AS x{n}" for n in range(1, 9))
     cluster.load("e", f"SELECT i AS id, (hash(i) % 200000)::BIGINT AS k, {values} FROM range(14000000) r(i)", "--shard-key id")
@@ -726,6 +720,20 @@ def test_H33_a_join_ends_when_workers_cannot_reach_each_other(cut, start):
     sql = "SELECT SUM(t.x * u.v) FROM t JOIN u USING (a)"
     cluster.check(sql, without=["estimates"])
     assert Query(cluster, sql).outcome(30) == "exact"
+
+
+@pytest.mark.parametrize("shape", ["partitioned lookup", "shuffled"])
+def test_H33_a_join_of_large_tables_ends_when_workers_cannot_reach_each_other(cut, start, shape):
+    """The same where workers need each other for their partners, or for each other's parcels."""
+    cluster = start("--workers 2 --copies 1 --layout fixed")
+    cluster.load("t", ROWS.format(600_000), "--shard-key id")
+    key = "i % 100000" if shape == "shuffled" else "i"
+    cluster.load("u", f"SELECT i AS id, ({key})::INT AS h FROM range(500000) r(i)", "--shard-key id")
+    cut(cluster, ["worker-0"], ["worker-1"])
+    sql, without = "SELECT COUNT(*) FROM t JOIN u ON t.h = u.h AND t.id <> u.id", ["cached_lookups", "gathered_lookups"]
+    without += [] if shape == "shuffled" else ["shuffled_joins"]
+    assert any(shape in line for (line,) in cluster.sql(f"EXPLAIN {sql}", without=without))
+    cluster.check(sql, without=without, seconds=60)
 
 
 def test_H34_an_explain_is_sent_away_by_a_coordinator_that_is_cut_off(cut, start):

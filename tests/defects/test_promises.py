@@ -87,6 +87,19 @@ def test_P03_a_resumed_query_is_exact_though_its_plan_has_changed(up):
     cluster.check(sql, max_step=0.1, resume=resume)
 
 
+def test_P03_a_query_is_exact_when_it_is_resumed_with_other_techniques(up):
+    """With its projection it is a plain query, and without, a nested one. The token of either serves the other."""
+    cluster = up("--workers 2 --layout fixed")
+    visits = "SELECT i AS id, i % 4 AS kind, i // 4 % 5000 AS guest FROM range(800000) t(i)"
+    cluster.load("visits", visits, "--shard-key id")
+    cluster.sql("CREATE PROJECTION by_guest WITH (shard_key = guest) AS SELECT guest, kind FROM visits")
+    eventually(lambda: cluster.sql("SHOW PROJECTIONS")[0][1] == "current")
+    sql = "SELECT kind, COUNT(DISTINCT guest) FROM visits GROUP BY 1"
+    for before, after in ((["projections"], []), ([], ["projections"])):
+        resume = next(it for it in cluster.updates(sql, max_step=0.1, without=before) if it["rows"])["resume"]
+        cluster.check(sql, max_step=0.1, without=after, resume=resume)
+
+
 @pytest.mark.parametrize("fault", ["one_worker", "outage"])
 def test_P04_a_running_query_keeps_its_snapshot_beyond_the_history(up, fault):
     """A query outlasts `--history-seconds` on segments that were since replaced, and then meets a fault. Its files are still there."""
@@ -230,3 +243,48 @@ def test_P09_a_query_finds_segments_that_moved_before_they_were_replaced(up, wit
     cluster.sql("UPDATE events SET amount = 0")
     cluster.kill("worker-1")
     cluster.check(sql, without=without, resume=resume, seconds=20)
+
+
+def test_P09_a_query_finds_a_lookup_that_moved_before_it_was_replaced(up):
+    """The same for a small table, which the workers that are left have never fetched to read."""
+    cluster = up("--workers 4 --copies 2 --layout fixed --coordinator-flag=--away-seconds=2")
+    cluster.load("events", "SELECT i AS id, i % 100 AS shop FROM range(300000) t(i)", "--shard-key id")
+    files = lambda name: set(map(str, Path(cluster.nodes[name]["data_dir"]).glob("**/*segment*/**/*")))  # noqa: E731
+    before = {name: files(name) for name in workers(cluster)}
+    cluster.load("shops", "SELECT i AS shop, i % 7 AS region FROM range(100) t(i)")
+    first, second = [name for name in workers(cluster) if files(name) != before[name]]
+    sql = "SELECT COUNT(*), SUM(region) FROM events JOIN shops USING (shop)"
+    list(map(cluster.pause, workers(cluster)))
+    resume = next(cluster.updates(sql))["resume"]
+    for name in workers(cluster):
+        cluster.kill(name)
+    for name in set(workers(cluster)) - {first}:
+        cluster.start(name)
+
+    def is_repaired():
+        upkeep = json.load(cluster.http("GET", "/v1/status"))["upkeep"]
+        return upkeep and upkeep["away"] == [first] and not upkeep["short_segments"]
+
+    eventually(is_repaired)
+    cluster.sql("UPDATE shops SET region = 0")
+    cluster.kill(second)
+    cluster.check(sql, resume=resume, seconds=30)
+
+
+@pytest.mark.parametrize("without", [[], ["estimates"]], ids=["estimated", "exact_only"])
+def test_P09_a_query_whose_files_no_worker_has_does_not_wait_for_ever(up, without):
+    """Its segments were replaced, its snapshot has left the history, and every worker says that it lacks them."""
+    cluster = up("--workers 2 --copies 1 --layout fixed --coordinator-flag=--history-seconds=2")
+    cluster.load("events", "SELECT i AS id, i % 7 AS amount FROM range(600000) t(i)", "--shard-key id")
+    cluster.load("other", "SELECT 1 AS id")
+    cluster.kill("worker-1")
+    updates = cluster.updates("SELECT SUM(amount) FROM events", without=without, seconds=60)
+    next(update for update in updates if update["state"] == "waiting")
+    cluster.sql("DROP TABLE events")
+    for file in Path(cluster.nodes["worker-1"]["data_dir"]).glob("**/*segment*/**/*"):
+        if file.is_file():
+            file.unlink()
+    cluster.start("worker-1")
+    for update in updates:
+        cluster.sql("CREATE OR REPLACE VIEW moving AS SELECT * FROM other")
+    assert update["error"]["code"] == "snapshot_gone", update

@@ -23,6 +23,16 @@ pub struct Harness {
     dir: TempDir,
 }
 
+/// A query whose workers disagree still ends exact, on the exact-only path. No test may pass that way.
+impl Drop for Harness {
+    fn drop(&mut self) {
+        let logs = fs::read_dir(self.cluster.dir().join("logs")).into_iter().flatten().flatten();
+        for log in logs.flat_map(|log| fs::read_to_string(log.path())).filter(|_| !thread::panicking()) {
+            assert_eq!(log.lines().find(|line| line.contains("workers disagree")), None);
+        }
+    }
+}
+
 impl Harness {
     /// `flags` go to `ballpark cluster up`: `--workers 3 --coordinators 2`, say. `BALLPARK_BINARY` names
     /// another build to test, such as a copy that compiling will not replace during a long run.

@@ -67,6 +67,8 @@ pub(crate) struct Projections {
     pub demand: Demand,
     /// Held by the one load that is refreshing, since two at once would spoil each other's work.
     turn: Mutex<Missed>,
+    /// By table.
+    paces: parking_lot::Mutex<HashMap<String, Pace>>,
     /// For each projection that a query has found behind: its last refresh, and when that was first seen to be too old.
     behind: parking_lot::Mutex<HashMap<String, (u64, Instant)>>,
 }
@@ -74,6 +76,13 @@ pub(crate) struct Projections {
 /// The projections that a load has given up waiting for, each with the version of its last refresh. They are left to the
 /// leader until that moves. Otherwise every load would begin the same work again, and together they would starve it.
 type Missed = HashMap<String, u64>;
+
+/// How the last load of a table fared with its refreshes.
+#[derive(Clone, Copy)]
+enum Pace {
+    Took(Duration),
+    Missed,
+}
 
 /// The refreshes that go with a load. It must be kept until the load is committed.
 #[derive(Default)]
@@ -86,8 +95,8 @@ pub(crate) struct Carried<'a> {
 
 impl Projections {
     pub fn new(options: LayoutOptions) -> Self {
-        let (turn, behind) = Default::default();
-        Self { options, demand: Demand::new(options.budget > 0.0), turn, behind }
+        let (turn, paces, behind) = Default::default();
+        Self { options, demand: Demand::new(options.budget > 0.0), turn, paces, behind }
     }
 
     /// How much longer queries should wait for it. All have one deadline, so a refresh that is stuck holds up only the first.
@@ -126,15 +135,36 @@ impl Coordinator {
         let rows =
             known.projections_of(&table.name).into_iter().map(|name| known.projections[&name].stored.rows());
         if let Some(rows) = rows.max() {
-            let seconds =
-                (rows / ROWS_WORTH_A_SECOND).clamp(CARRIED_WITHIN_SECONDS.0, CARRIED_WITHIN_SECONDS.1);
-            match timeout(Duration::from_secs(seconds), self.carry(&load, &table.name, &mut carried)).await {
-                Ok(Ok(())) => {}
-                Ok(Err(error)) => tracing::warn!(table.name, %error, "a load leaves a projection behind"),
+            let (least, most) = CARRIED_WITHIN_SECONDS;
+            let [usual, longest] =
+                [(rows / ROWS_WORTH_A_SECOND).clamp(least, most), most].map(Duration::from_secs);
+            let pace = self.projections.paces.lock().get(&table.name).copied();
+            // Where loads come faster than a refresh is made, only their waiting lets a projection ever be current.
+            let is_outrun =
+                matches!(pace, Some(Pace::Missed)) && !behind_by_little(&known, &table.name).is_empty();
+            let patience = match pace {
+                _ if is_outrun => longest,
+                Some(Pace::Took(last)) => (2 * last).clamp(usual, longest),
+                _ => usual,
+            };
+            let (began, carrying) = (Instant::now(), self.carry(&load, &table.name, is_outrun, &mut carried));
+            let pace = match timeout(patience, carrying).await {
+                Ok(Ok(())) if carried.refreshes.is_empty() => pace,
+                Ok(Ok(())) => Some(Pace::Took(began.elapsed())),
+                Ok(Err(error)) => {
+                    tracing::warn!(table.name, %error, "a load leaves a projection behind");
+                    None
+                }
                 Err(_) => {
                     tracing::warn!(table.name, "a load is not waiting for its projections");
                     carried.turn.iter_mut().for_each(|missed| missed.extend(carried.unfinished.drain()));
+                    (patience < longest).then_some(Pace::Missed)
                 }
+            };
+            if carried.turn.is_some() {
+                let mut paces = self.projections.paces.lock();
+                paces.retain(|name, _| *name != table.name && known.tables.contains_key(name));
+                paces.extend(pace.map(|pace| (table.name.clone(), pace)));
             }
         }
         carried
@@ -152,8 +182,24 @@ impl Coordinator {
         }
     }
 
-    async fn carry<'a>(&'a self, load: &Change, table: &str, carried: &mut Carried<'a>) -> Result<()> {
+    async fn carry<'a>(
+        &'a self,
+        load: &Change,
+        table: &str,
+        is_outrun: bool,
+        carried: &mut Carried<'a>,
+    ) -> Result<()> {
         let missed = carried.turn.insert(self.projections.turn.lock().await);
+        // The leader is at work on those, and would spoil this load's refresh. One that it is stuck at is not waited for.
+        let is_moving =
+            |it: &Arc<Projection>| missed.get(&it.name).is_some_and(|&basis| basis != it.refreshed);
+        let began = Instant::now();
+        while is_outrun
+            && began.elapsed() < LONGEST_WAIT / 2
+            && behind_by_little(&self.catalog.known(), table).iter().any(is_moving)
+        {
+            sleep(LOOK_EVERY).await;
+        }
         let mut now = self.catalog.latest().await?;
         loop {
             let (then, most) = (now.after(load), CARRIED_ROWS * now.workers.len() as u64);
@@ -270,6 +316,12 @@ impl Coordinator {
         delivery.clear_away().await;
         outcome
     }
+}
+
+/// Those of a table that lack no more than a load could bring.
+fn behind_by_little(snapshot: &Snapshot, table: &str) -> Vec<Arc<Projection>> {
+    let all = snapshot.projections_of(table).into_iter().map(|name| snapshot.projections[&name].clone());
+    all.filter(|it| !it.is_current() && it.broken_join.is_none() && !is_being_built(it, snapshot)).collect()
 }
 
 /// Whether it lacks most of its rows, or more than a load would wait for.

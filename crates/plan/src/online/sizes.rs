@@ -77,11 +77,11 @@ pub fn satellites_of(
     helpers.chain(sieve_of(input, joined, tables, predicates, scope)).unique().collect()
 }
 
-/// A small table that hangs on `input` alone, and without which every pair that `input` makes would be listed, most of
+/// A table that hangs on `input` alone, and without which every pair that `input` makes would be listed, most of
 /// them only to be dropped.
 ///
-/// That is so where the small table would undo a large fan-out, or where it asks for a column that leaves nothing to
-/// fold. A small average then says little, since one key may be hot.
+/// That is so where a small table would undo a large fan-out, or where it asks for a column that leaves nothing to
+/// fold. A small average then says little, since one key may be hot. A larger one must be likely to drop most rows.
 fn sieve_of(
     input: usize,
     joined: Inputs,
@@ -102,11 +102,24 @@ fn sieve_of(
         let spoils_fold =
             |it: &Expr| matches!(it, Expr::BinaryExpr(it) if is_unique(&it.left) || is_unique(&it.right));
         let adds_no_rows = partners(other, 1 << input, predicates, scope) < 1.5;
-        scope.facts(other).table_rows() <= TRIFLING_ROWS
-            && between.clone().all(|it| scope.inputs_of(it) == 1 << input | 1 << other)
-            && (undoes_it || may_fan_out && adds_no_rows && between.any(spoils_fold))
+        let (rows, left) = (scope.facts(other).table_rows(), expected_rows(other, scope));
+        let in_range = keys.iter().map(|(ours, theirs)| share_in_range(theirs, ours, scope)).fold(1.0, f64::min);
+        let drops_most = (rows <= CACHED_ROWS || left <= GATHERED_ROWS) && left * in_range <= SELECTIVE * values;
+        let is_small = rows <= TRIFLING_ROWS;
+        let pays = if is_small { adds_no_rows } else { drops_most };
+        between.clone().all(|it| scope.inputs_of(it) == 1 << input | 1 << other)
+            && (is_small && undoes_it || may_fan_out && pays && between.any(spoils_fold))
     };
     tables.iter().copied().filter(|&other| other != input).find(is_sieve)
+}
+
+/// Of the range of a stored key, the share that lies within that of another.
+fn share_in_range(key: &Expr, other: &Expr, scope: &Scope) -> f64 {
+    let span = |key| scope.stored(scope.uncast(key)).and_then(|(input, at)| scope.facts(input).span(at));
+    match span(key).zip(span(other)) {
+        Some(((low, high), (least, most))) if low < high => ((high.min(most) - low.max(least)) / (high - low)).max(0.0),
+        _ => 1.0,
+    }
 }
 
 /// The largest table's rows, thinned by the filters of all.
