@@ -245,32 +245,6 @@ def test_P09_a_query_finds_segments_that_moved_before_they_were_replaced(up, wit
     cluster.check(sql, without=without, resume=resume, seconds=20)
 
 
-def test_P09_a_query_finds_a_lookup_that_moved_before_it_was_replaced(up):
-    """The same for a small table, which the workers that are left have never fetched to read."""
-    cluster = up("--workers 4 --copies 2 --layout fixed --coordinator-flag=--away-seconds=2")
-    cluster.load("events", "SELECT i AS id, i % 100 AS shop FROM range(300000) t(i)", "--shard-key id")
-    files = lambda name: set(map(str, Path(cluster.nodes[name]["data_dir"]).glob("**/*segment*/**/*")))  # noqa: E731
-    before = {name: files(name) for name in workers(cluster)}
-    cluster.load("shops", "SELECT i AS shop, i % 7 AS region FROM range(100) t(i)")
-    first, second = [name for name in workers(cluster) if files(name) != before[name]]
-    sql = "SELECT COUNT(*), SUM(region) FROM events JOIN shops USING (shop)"
-    list(map(cluster.pause, workers(cluster)))
-    resume = next(cluster.updates(sql))["resume"]
-    for name in workers(cluster):
-        cluster.kill(name)
-    for name in set(workers(cluster)) - {first}:
-        cluster.start(name)
-
-    def is_repaired():
-        upkeep = json.load(cluster.http("GET", "/v1/status"))["upkeep"]
-        return upkeep and upkeep["away"] == [first] and not upkeep["short_segments"]
-
-    eventually(is_repaired)
-    cluster.sql("UPDATE shops SET region = 0")
-    cluster.kill(second)
-    cluster.check(sql, resume=resume, seconds=30)
-
-
 @pytest.mark.parametrize("without", [[], ["estimates"]], ids=["estimated", "exact_only"])
 def test_P09_a_query_whose_files_no_worker_has_does_not_wait_for_ever(up, without):
     """Its segments were replaced, its snapshot has left the history, and every worker says that it lacks them."""

@@ -14,7 +14,7 @@ use arrow::array::RecordBatch;
 use ballpark_error::{Error, Result};
 use ballpark_estimate::Width;
 use ballpark_execute::Contender;
-use ballpark_plan::{Answer, Block, ExactPlan, Found, NestedPlan, Statement};
+use ballpark_plan::{Answer, Block, ExactPlan, Found, NestedPlan, OnlinePlan, Statement};
 use futures::StreamExt;
 use futures::stream::{FuturesUnordered, select_all};
 use itertools::Itertools;
@@ -257,8 +257,13 @@ impl<'a> Nested<'a> {
     fn fractions(&self, has_tables: bool) -> Vec<f64> {
         let mut fractions = vec![None::<f64>; self.plan.inputs.len()];
         for (block, standing) in self.plan.blocks.iter().zip(&self.blocks) {
-            for ((_, inputs), &fraction) in block.inputs.iter().zip(&standing.fractions) {
+            let OnlinePlan { absorbed, recipe, .. } = &*block.plan;
+            for ((alias, inputs), &fraction) in block.inputs.iter().zip(&standing.fractions) {
+                // As in a plain query, a plan before this one may have read more of a partner that is now in a projection.
+                let is_absorbed = absorbed.iter().any(|&(partner, _)| recipe.inputs[partner].alias == *alias);
                 inputs.iter().for_each(|&at| {
+                    let shown = self.run.publisher.bookmark().fractions.get(at).filter(|_| is_absorbed);
+                    let fraction = fraction.max(shown.copied().unwrap_or(0.0));
                     fractions[at] = Some(fractions[at].map_or(fraction, |it| it.min(fraction)))
                 });
             }

@@ -183,9 +183,9 @@ impl Run {
                 tracing::error!(%error, "workers disagree");
                 Ending::Exact(self.start_again_exactly("its workers did not agree on its sample").await?)
             }
-            Err(error) if error.code == ESTRANGED => {
-                Ending::Exact(self.start_again_exactly("its workers cannot reach each other").await?)
-            }
+            Err(error) if error.code == ESTRANGED => Ending::Exact(
+                self.start_again_exactly("its workers cannot get what they need from each other").await?,
+            ),
             ending => ending?,
         };
         if matches!(ending, Ending::Exact(_)) {

@@ -103,8 +103,10 @@ fn sieve_of(
             |it: &Expr| matches!(it, Expr::BinaryExpr(it) if is_unique(&it.left) || is_unique(&it.right));
         let adds_no_rows = partners(other, 1 << input, predicates, scope) < 1.5;
         let (rows, left) = (scope.facts(other).table_rows(), expected_rows(other, scope));
-        let in_range = keys.iter().map(|(ours, theirs)| share_in_range(theirs, ours, scope)).fold(1.0, f64::min);
-        let drops_most = (rows <= CACHED_ROWS || left <= GATHERED_ROWS) && left * in_range <= SELECTIVE * values;
+        let in_range =
+            keys.iter().map(|(ours, theirs)| share_in_range(theirs, ours, scope)).fold(1.0, f64::min);
+        let drops_most =
+            (rows <= CACHED_ROWS || left <= GATHERED_ROWS) && left * in_range <= SELECTIVE * values;
         let is_small = rows <= TRIFLING_ROWS;
         let pays = if is_small { adds_no_rows } else { drops_most };
         between.clone().all(|it| scope.inputs_of(it) == 1 << input | 1 << other)
@@ -117,7 +119,9 @@ fn sieve_of(
 fn share_in_range(key: &Expr, other: &Expr, scope: &Scope) -> f64 {
     let span = |key| scope.stored(scope.uncast(key)).and_then(|(input, at)| scope.facts(input).span(at));
     match span(key).zip(span(other)) {
-        Some(((low, high), (least, most))) if low < high => ((high.min(most) - low.max(least)) / (high - low)).max(0.0),
+        Some(((low, high), (least, most))) if low < high => {
+            ((high.min(most) - low.max(least)) / (high - low)).max(0.0)
+        }
         _ => 1.0,
     }
 }

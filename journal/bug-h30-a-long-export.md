@@ -1,0 +1,13 @@
+# H30: a long export was swept from under
+
+**How it showed.** An export of a table broke off if it outlasted `--history-seconds`, and the table was corrected or compacted meanwhile.
+
+**Cause.** Only queries kept their snapshots from the sweep, and each file was located through the history.
+
+**Fix.** An export pins its snapshot for as long as it runs, and locates files from its own list of segments, or else [by asking](bug-p09-segments-that-moved.md).
+
+**Test.** `test_H30_*` in `tests/defects/test_liveness.py`.
+
+**Cost.** Replaced files stay on the disks until the oldest export ends.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# J09: a branch with no reply failed the query
+
+**How it showed.** On over 32 workers, a query that should have said `waiting` failed with "a partial is of another query".
+
+**Cause.** A merging node that had no reply answered with fresh totals, which keep moments. In the last round the other branches have bare sums.
+
+**Fix.** Totals with no groups merge into bare sums.
+
+**Test.** `test_J09_*` in `tests/defects/test_joins.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
