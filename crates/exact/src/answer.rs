@@ -62,7 +62,16 @@ pub async fn whole(mut rows: Rows, schema: SchemaRef, disk: &Spill) -> Result<Re
     if is_all {
         return Ok(concat_batches(&schema, &first)?);
     }
-    let (mut spool, mut rows) = (Spool::new(schema, disk)?, futures::stream::iter(first).map(Ok).chain(rows));
+    spooled(first, rows, schema, disk).await
+}
+
+pub async fn spooled(
+    first: Vec<RecordBatch>,
+    rest: Rows,
+    schema: SchemaRef,
+    disk: &Spill,
+) -> Result<RecordBatch> {
+    let (mut spool, mut rows) = (Spool::new(schema, disk)?, futures::stream::iter(first).map(Ok).chain(rest));
     while let Some(batch) = rows.try_next().await? {
         spool.push(&batch)?;
     }

@@ -100,7 +100,7 @@ impl Attempt<'_> {
         let schema = if order.is_some() { RECEIPTS.clone() } else { plan.schema.clone() };
         let work = async move {
             let planner = setting.into_planner(known, pieces, joins);
-            let steps = Steps { planner, network, results, members: vouching };
+            let steps = Steps { planner, network, results, members: vouching, disk: disk.clone() };
             let rows = steps.start(with_inputs(&plan)?, schema.clone(), order).await?;
             answer::whole(rows, schema, &disk).await
         };

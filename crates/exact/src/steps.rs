@@ -1,7 +1,7 @@
 //! Runs a plan part by part, and remembers the parts' rows for as long as the query lasts.
 //!
-//! Three kinds of part are run before the plan that holds them: an aggregate that it holds more than once, such as a
-//! CTE's; a subquery used as a value; and whatever the optimizer proposes. Each is *materialized* on the coordinator.
+//! Four kinds of part are run before the plan that holds them: one that must be run only once, however large; an aggregate
+//! that it holds more than once; a subquery used as a value; and whatever the optimizer proposes. Each is *materialized* on the coordinator.
 //! The same plan gives the same parts, so an attempt after a loss finds done all that the last one had finished.
 
 use std::collections::HashMap;
@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
+use ballpark_plan::Once;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -19,8 +20,9 @@ use futures::future::{BoxFuture, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use crate::answer::{Rows, conformed, nullable, up_to};
+use crate::answer::{Rows, conformed, nullable, spooled, up_to};
 use crate::members::Members;
+use crate::node::Spill;
 use crate::optimize::{Candidate, Estimated, Input, Materialized, Network, optimize, scanned};
 use crate::physical::{Batches, Planner};
 
@@ -41,6 +43,8 @@ pub struct Results(Mutex<Known>);
 struct Known {
     rows: HashMap<LogicalPlan, Arc<Materialized>>,
     too_large: Vec<LogicalPlan>,
+    /// By the number of each [`Once`].
+    once: HashMap<usize, Arc<Materialized>>,
 }
 
 pub struct Steps {
@@ -48,6 +52,7 @@ pub struct Steps {
     pub network: Network,
     pub results: Arc<Results>,
     pub members: Members,
+    pub disk: Spill,
 }
 
 impl Steps {
@@ -63,6 +68,12 @@ impl Steps {
     /// What is left of a plan once all the parts that come first have been run.
     fn prepare(&self, mut plan: LogicalPlan) -> BoxFuture<'_, Result<Estimated>> {
         let prepared = async move {
+            while let Some(once) = outermost_once(&plan)? {
+                let rows = self.run_once(&once).await?;
+                plan = self.with_rows(plan, &rows, |step| {
+                    Once::of(step).is_some_and(|it| it.number == once.number)
+                })?;
+            }
             while let Some(shared) = self.shared_part(&plan)? {
                 let part = self.prepare(shared.clone()).await?;
                 self.materialize(&shared, &part).await?;
@@ -117,15 +128,42 @@ impl Steps {
         Ok(())
     }
 
+    async fn run_once(&self, Once { number, input }: &Once) -> Result<Arc<Materialized>> {
+        if let Some(rows) = self.results.0.lock().once.get(number) {
+            return Ok(rows.clone());
+        }
+        let part = self.prepare(input.clone()).await?;
+        let schema = nullable(part.plan.schema().as_arrow());
+        let mut rest = self.stream(&part, schema.clone(), None).await?;
+        let rows = match up_to(self.network.most_bytes, &mut rest).await? {
+            (batches, true) => Batches::new(schema, batches),
+            (first, false) => {
+                Batches::on_disk(&spooled(first, rest, schema, &self.disk).await?, self.planner.batch_rows())
+            }
+        };
+        self.members.vouch().await?;
+        let rows = Arc::new(Materialized::new(rows, part.estimate));
+        Ok(self.results.0.lock().once.entry(*number).or_insert(rows).clone())
+    }
+
     /// With its rows in each place of `part`, if they were few enough to keep.
     fn with_result(&self, plan: LogicalPlan, part: &LogicalPlan) -> Result<LogicalPlan> {
         let Some(rows) = self.results.0.lock().rows.get(part).cloned() else { return Ok(plan) };
+        self.with_rows(plan, &rows, |step| step == part)
+    }
+
+    fn with_rows(
+        &self,
+        plan: LogicalPlan,
+        rows: &Arc<Materialized>,
+        is_place: impl Fn(&LogicalPlan) -> bool,
+    ) -> Result<LogicalPlan> {
         let replaced = plan.transform_down_with_subqueries(|node| {
-            if node != *part {
+            if !is_place(&node) {
                 return Ok(Transformed::no(node));
             }
             let mut inputs = Vec::new();
-            node.apply(|step| {
+            node.apply_with_subqueries(|step| {
                 inputs.extend(scanned::<Input>(step).map(|input| input.number));
                 Ok(TreeNodeRecursion::Continue)
             })?;
@@ -169,6 +207,15 @@ impl Steps {
         }
         Ok(None)
     }
+}
+
+fn outermost_once(plan: &LogicalPlan) -> Result<Option<Once>> {
+    let mut first = None;
+    plan.apply_with_subqueries(|node| {
+        first = Once::of(node).cloned();
+        Ok(if first.is_some() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    })?;
+    Ok(first)
 }
 
 fn innermost_scalar_subquery(logical: &LogicalPlan) -> Result<Option<Subquery>> {

@@ -27,6 +27,8 @@ pub use nested::{Block, Found, NestedPlan};
 pub use online::{Observation, Pilot, PilotScan};
 pub use recipe::*;
 pub use scalar::{Scalar, widen};
+pub use sql::once::Once;
+pub use sql::order::Outline;
 pub use sql::{
     Avoided, Barrier, check_limits, condition, names_in, plan, plan_avoiding, plan_exactly, quoted, spelled,
     stored_type_named, type_name, wishes,

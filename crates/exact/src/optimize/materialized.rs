@@ -71,6 +71,9 @@ impl Materialized {
     }
 
     pub fn keys(&self, column: usize) -> Option<Arc<KeyFilter>> {
+        if self.rows.is_on_disk {
+            return None;
+        }
         self.keys[column].get_or_init(|| KeyFilter::of(&self.rows.column(column)).ok()?.map(Arc::new)).clone()
     }
 
@@ -80,6 +83,7 @@ impl Materialized {
             (self.estimate.columns[column].clone(), (column, keys.id()));
         let kept = keys.count_within(range);
         if self.estimate.rows < LEAST_FILTERED_ROWS
+            || self.rows.is_on_disk
             || kept > MOST_PASSING * domain
             || self.passed.contains(&filter)
         {

@@ -3,7 +3,8 @@
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, RecordBatch, new_empty_array};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array, new_empty_array};
+use arrow::compute::take_record_batch;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -14,18 +15,28 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 
 use super::{Leaf, LeafExec};
+use crate::scan::compacted;
 
 pub type BatchesExec = LeafExec<Arc<Batches>>;
 
 pub struct Batches {
     pub schema: SchemaRef,
     pub batches: Vec<RecordBatch>,
+    /// They are views of files, and too many to travel.
+    pub is_on_disk: bool,
     encoded: OnceLock<Result<Bytes>>,
 }
 
 impl Batches {
     pub fn new(schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {
-        Self { schema, batches, encoded: OnceLock::new() }
+        Self { schema, batches, is_on_disk: false, encoded: OnceLock::new() }
+    }
+
+    pub fn on_disk(rows: &RecordBatch, batch_rows: usize) -> Self {
+        let count = rows.num_rows();
+        let batches =
+            (0..count).step_by(batch_rows).map(|first| rows.slice(first, batch_rows.min(count - first)));
+        Self { is_on_disk: true, ..Self::new(rows.schema(), batches.collect()) }
     }
 
     /// Each batch gets a buffer of its own. DataFusion would count a shared one once for each.
@@ -80,7 +91,16 @@ impl Leaf for Arc<Batches> {
         schema: SchemaRef,
         _: Arc<TaskContext>,
     ) -> datafusion::common::Result<SendableRecordBatchStream> {
-        let batches = futures::stream::iter(self.batches.clone().into_iter().map(Ok));
+        let is_on_disk = self.is_on_disk;
+        // DataFusion would count the whole file for each batch.
+        let own = move |batch: RecordBatch| {
+            if !is_on_disk {
+                return Ok(batch);
+            }
+            let copy = take_record_batch(&batch, &UInt32Array::from_iter_values(0..batch.num_rows() as u32))?;
+            Ok(compacted(&copy)?)
+        };
+        let batches = futures::stream::iter(self.batches.clone().into_iter().map(own));
         Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches)))
     }
 

@@ -10,7 +10,6 @@ use datafusion::config::ConfigOptions;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::projection_pushdown::ProjectionPushdown;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::filter::FilterExec;
@@ -104,7 +103,7 @@ impl Fuse {
             Some(&input) => self.0.in_runs(input),
             None => self.0.by_partition(&inputs),
         };
-        let plan = YieldAfterJoins.optimize(ProjectionPushdown::new().optimize(plan, options)?, options)?;
+        let plan = YieldAfterJoins.optimize(plan, options)?;
         let (steps, streams) = (Arc::new(Steps::new(plan)), options.execution.target_partitions);
         Ok(Fragment { steps, units, replayed: Vec::new(), streams }.into_plan())
     }
@@ -224,7 +223,8 @@ fn kind_of(join: &Plan) -> Option<JoinType> {
     hashed.map(|it| *it.join_type()).or(looped.map(|it| *it.join_type())).or(crossed)
 }
 
-/// Materialized rows, perhaps with a key computed from them.
+/// Materialized rows in memory, perhaps with a key computed from them.
 fn is_batches(plan: &Plan) -> bool {
-    plan.is::<BatchesExec>() || plan.downcast_ref::<ProjectionExec>().is_some_and(|it| is_batches(it.input()))
+    plan.downcast_ref::<BatchesExec>().is_some_and(|it| !it.leaf.is_on_disk)
+        || plan.downcast_ref::<ProjectionExec>().is_some_and(|it| is_batches(it.input()))
 }

@@ -1,12 +1,14 @@
 //! From an optimized plan to one that runs.
 //!
-//! DataFusion makes the physical plan, and datafusion-distributed cuts it into stages (`session`). Before they place
-//! any shuffle, the steps that need none are fused with their scans (`fuse`) into a leaf that they cannot see into: a
+//! DataFusion makes the physical plan, and datafusion-distributed cuts it into stages (`session`). Before any sort or
+//! shuffle is placed (`arrange`), the steps that need none are fused with their scans (`fuse`) into a leaf that they cannot see into: a
 //! *fragment* (`fragment`). A fragment runs where its rows are, and what it has given survives a loss (`checkpoint`).
 
+mod arrange;
 mod batches;
 mod checkpoint;
 mod codec;
+mod distinct;
 mod fragment;
 mod fuse;
 mod interrupt;

@@ -19,7 +19,8 @@ use datafusion::execution::{
 };
 use datafusion::logical_expr::{AggregateUDF, LogicalPlan, ScalarUDF};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
-use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
+use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::{ExecutionPlan, Partitioning, displayable, execute_stream};
@@ -33,16 +34,18 @@ use datafusion_distributed::{
 use datafusion_proto::bytes::physical_plan_to_bytes_with_extension_codec;
 use url::Url;
 
+use super::arrange::{Arrange, require_kept};
 use super::codec::Codec;
+use super::distinct::{CountTexts, with_small_sets};
 use super::fragment::{Fragment, FragmentExec};
 use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
-use super::opaque::{Barriers, HideFacts};
+use super::opaque::Barriers;
 use super::sink::SinkExec;
 use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
 use crate::Sink;
 use crate::node::Sandbox;
-use crate::optimize::Estimated;
+use crate::optimize::{Estimated, Materialized, scanned};
 use crate::scan::{Pieces, Reader, SMALL_ROWS};
 
 /// How many streams each task works on at once.
@@ -115,9 +118,6 @@ impl Setting {
         optimizer.enable_join_dynamic_filter_pushdown = false;
         optimizer.enable_topk_dynamic_filter_pushdown = false;
         optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-        // These push a LIMIT too far: through one window into another that looks ahead, and through a DISTINCT.
-        optimizer.enable_window_limits = false;
-        optimizer.enable_topk_aggregation = false;
         Ok(Self { config, environment: sandbox.environment.clone() })
     }
 
@@ -129,6 +129,7 @@ impl Setting {
         static AGGREGATES: LazyLock<Vec<Arc<AggregateUDF>>> = LazyLock::new(|| {
             let mut all = SessionStateDefaults::default_aggregate_functions();
             all.extend(ballpark_plan::aggregate_functions().into_iter().map(Arc::new));
+            all.push(Arc::new(CountTexts.into()));
             all.iter().flat_map(|function| [function.clone(), Stoppable::of(function)]).collect()
         });
         SessionStateBuilder::new()
@@ -202,14 +203,18 @@ impl Planner {
         let config = self.setting.config.clone().with_target_partitions(streams);
         let mut session =
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
-        let logical = stoppable(plan.clone())?;
+        let logical = stoppable(with_small_sets(plan.clone())?)?;
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(Barriers)]);
         let mut physical = planner.create_physical_plan(&logical, &session).await?;
+        require_kept(&logical, &physical)?;
         if let Some(order) = sink {
             physical = SinkExec::over(physical, order);
         }
         tracing::debug!(?estimate.below, "planned\n{}", displayable(physical.as_ref()).indent(false));
-        if estimate.below.scanned >= SMALL_ROWS as f64 && !self.members.is_empty() && can_travel(&physical) {
+        let is_on_disk =
+            plan.exists(|step| Ok(scanned::<Materialized>(step).is_some_and(|it| it.rows.is_on_disk)))?;
+        let is_large = estimate.below.scanned >= SMALL_ROWS as f64;
+        if is_large && !self.members.is_empty() && !is_on_disk && can_travel(&physical) {
             let receivers = (batches(estimate.below.shuffled) / BATCHES_A_RECEIVER).ceil().max(1.0) as usize;
             let planned = self.setting.builder(config).with_query_planner(Arc::new(Planned(physical)));
             session = pinned(planned, &self.members, receivers)?;
@@ -218,16 +223,15 @@ impl Planner {
         execute_stream(physical, session.task_ctx())
     }
 
+    /// None of DataFusion's that rewrite a plan is among them. Too many have changed an answer.
     fn rules(&self) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-        let mut rules = PhysicalOptimizer::new().rules;
-        // It moves a filter through a projection by the bare names of its columns, and so takes `a.x` for `b.x`.
-        // Filters have already been moved in the logical plan.
-        rules.retain(|rule| !rule.name().starts_with("FilterPushdown") && rule.name() != "join_selection");
-        let places_shuffles = rules.iter().position(|rule| rule.name() == "EnsureRequirements");
-        let at = places_shuffles.expect("DataFusion has this rule");
-        rules.splice(at..at, [Arc::new(Fuse(self.pieces.clone())) as _, Arc::new(HideFacts) as _]);
-        rules.push(Arc::new(YieldAfterJoins));
-        rules
+        vec![
+            Arc::new(Fuse(self.pieces.clone())),
+            Arc::new(Arrange),
+            Arc::new(EnsureCooperative::new()),
+            Arc::new(SanityCheckPlan::new()),
+            Arc::new(YieldAfterJoins),
+        ]
     }
 }
 

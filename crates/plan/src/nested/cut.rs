@@ -130,7 +130,8 @@ impl Cutter<'_> {
         let inner = match plan {
             LogicalPlan::Aggregate(ref it) => Above { is_pooled: true, is_counted: !it.aggr_expr.is_empty() },
             LogicalPlan::Window(_) => Above { is_pooled: true, is_counted: false },
-            LogicalPlan::Join(_) => Above { is_counted: false, ..above },
+            // A part that is run once for several places must be cut alike in all of them.
+            LogicalPlan::Join(_) | LogicalPlan::Extension(_) => Above { is_counted: false, ..above },
             _ => above,
         };
         plan.map_subqueries(|subquery| self.cut(subquery, Above::default()).map(Transformed::yes))?

@@ -29,6 +29,7 @@ use itertools::Itertools;
 use super::cut::{columns, largest_table, named_as};
 use crate::online::{Decorrelated, Planned, constants, is_float};
 use crate::sql::Typed;
+use crate::sql::once::{self, Once};
 use crate::{ExactPlan, Input, OnlinePlan, Source, Statement};
 
 /// A list or a CASE travels with every task.
@@ -38,6 +39,8 @@ const MOST_VALUES: usize = 30_000;
 #[derive(Clone, Debug)]
 pub struct Deferred {
     pub subqueries: Vec<ExactPlan>,
+    /// As they stand in `logical`.
+    written: Vec<LogicalPlan>,
     pub(super) is_pooled: bool,
     logical: LogicalPlan,
     inputs: Vec<Input>,
@@ -54,15 +57,19 @@ impl Deferred {
             let values =
                 fields.map(|field| ScalarValue::new_default(field.data_type())?.to_array()).try_collect()?;
             let rows = RecordBatch::try_new(super::Part::schema(subquery.schema().as_arrow()), values)?;
-            subqueries.push(subquery);
+            if !subqueries.contains(&subquery) {
+                subqueries.push(subquery);
+            }
             Ok(rows)
         })?;
         let largest = subqueries.iter().map(largest_table).fold_ok(0, u64::max)?;
-        if subqueries.is_empty() || largest > largest_table(&example)? {
+        // One that is answered apart cannot share its rows with the rest of the query.
+        let is_shared = subqueries.iter().any(|it| once::has(it, |step| Once::of(step).is_some()));
+        if subqueries.is_empty() || is_shared || largest > largest_table(&example)? {
             return Ok(None);
         }
         let (plan, mut exact) = (block.part(example)?.0.online(avoided)??, Vec::new());
-        for subquery in subqueries {
+        for subquery in subqueries.iter().cloned() {
             let groups = aggregation_of(&subquery).map(|it| LogicalPlan::Aggregate(it.clone()));
             if let Some(groups) = groups.filter(|_| subquery.schema().fields().len() > 1)
                 && block.part(groups)?.0.online(avoided)?.is_ok_and(|it| it.most_values > MOST_VALUES as f64)
@@ -72,7 +79,17 @@ impl Deferred {
             exact.push(block.part(subquery)?.0.exact("the rest of the query needs its value")?);
         }
         let (logical, inputs) = (block.logical.clone(), block.inputs.clone());
-        Ok(Some((plan, Self { subqueries: exact, is_pooled: false, logical, inputs, began: block.began })))
+        Ok(Some((
+            plan,
+            Self {
+                subqueries: exact,
+                written: subqueries,
+                is_pooled: false,
+                logical,
+                inputs,
+                began: block.began,
+            },
+        )))
     }
 
     /// The block, given the rows of each of its subqueries. It runs exactly if they are too many to write in.
@@ -83,10 +100,10 @@ impl Deferred {
         avoided: &[Source],
     ) -> Result<Statement, Error> {
         let (logical, inputs) = (self.logical.clone(), self.inputs.clone());
-        let (block, mut answers) =
-            (Typed { sql, snapshot, logical, inputs, began: self.began }, answers.into_iter());
-        let written = write_in(block.logical.clone(), &mut |_| match answers.next() {
-            Some(rows) if rows.num_rows() <= MOST_VALUES => Ok(rows),
+        let block = Typed { sql, snapshot, logical, inputs, began: self.began };
+        let answer = |to: &LogicalPlan| answers.get(self.written.iter().position(|it| it == to)?);
+        let written = write_in(block.logical.clone(), &mut |subquery| match answer(&subquery) {
+            Some(rows) if rows.num_rows() <= MOST_VALUES => Ok(rows.clone()),
             _ => exec_err!("too many rows"),
         });
         if let Ok(written) = written
@@ -101,7 +118,7 @@ impl Deferred {
 
 type Answers<'a> = &'a mut dyn FnMut(LogicalPlan) -> Result<RecordBatch>;
 
-/// The plan with the `answers` in place of its subqueries, which are asked for in the same order every time.
+/// The plan with the `answers` in place of its subqueries, of which an empty answer may make others needless.
 fn write_in(plan: LogicalPlan, answers: Answers) -> Result<LogicalPlan> {
     let plan = match plan {
         LogicalPlan::Join(join) => looked_up(&join, answers)?.unwrap_or(LogicalPlan::Join(join)),

@@ -272,6 +272,7 @@ pub fn reason_against(plan: &LogicalPlan) -> &'static str {
         LogicalPlan::Distinct(_) => "it uses DISTINCT or UNION, and no sample tells which values it missed",
         LogicalPlan::RecursiveQuery(_) => "it is recursive",
         LogicalPlan::Union(_) => "it uses UNION",
+        LogicalPlan::Extension(_) => "it uses one part twice, which must have the same rows both times",
         LogicalPlan::Limit(_) | LogicalPlan::Sort(_) => "it has a LIMIT inside a subquery",
         LogicalPlan::EmptyRelation(_) | LogicalPlan::Values(_) => "some of its rows come from no table",
         _ => SUBQUERY,

@@ -1,8 +1,8 @@
 //! Clauses that analysts and their tools write, spelled out in what DataFusion plans, and plans well.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query, Select,
-    SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
+    BinaryOperator, Expr, GroupByExpr, Ident, JoinOperator, LimitClause, OrderByExpr, OrderByKind, Query,
+    Select, SelectItem, SetExpr, TableFactor, UnaryOperator, Value,
 };
 use itertools::Itertools;
 
@@ -28,6 +28,7 @@ pub fn of_query(query: &mut Query) {
         query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
     }
 
+    order_union(query);
     let (Some(OrderByKind::Expressions(order)), SetExpr::Select(select)) =
         (query.order_by.as_mut().map(|by| &mut by.kind), &*query.body)
     else {
@@ -43,6 +44,49 @@ pub fn of_query(query: &mut Query) {
     // In `SELECT SUM(a) AS a .. ORDER BY SUM(a)`, DataFusion would take the last `a` for the sum.
     for by in order.iter_mut().filter(|by| !matches!(by.expr, Expr::Identifier(_) | Expr::Value(_))) {
         if let Some(at) = columns.iter().position(|&column| *column == by.expr) {
+            by.expr = number(at + 1);
+        }
+    }
+}
+
+/// As in DuckDB, a column of a UNION may be ordered by the name that it has in any branch.
+fn order_union(query: &mut Query) {
+    let (Some(OrderByKind::Expressions(order)), SetExpr::SetOperation { .. }) =
+        (query.order_by.as_mut().map(|by| &mut by.kind), &*query.body)
+    else {
+        return;
+    };
+    let (mut rest, mut branches) = (vec![&*query.body], Vec::new());
+    while let Some(body) = rest.pop() {
+        match body {
+            SetExpr::SetOperation { left, right, set_quantifier, .. }
+                if !set_quantifier.to_string().contains("NAME") =>
+            {
+                rest.extend([&**right, left])
+            }
+            SetExpr::Query(inner) => rest.push(&inner.body),
+            SetExpr::Select(it) if it.projection.iter().all(|item| one_column(item).is_some()) => {
+                branches.push(&it.projection)
+            }
+            _ => break,
+        }
+    }
+    let meant = |name: &Ident| {
+        if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }
+    };
+    let name_of = |item: &SelectItem| match item {
+        SelectItem::ExprWithAlias { alias: name, .. } | SelectItem::UnnamedExpr(Expr::Identifier(name)) => {
+            Some(meant(name))
+        }
+        SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) => parts.last().map(meant),
+        _ => None,
+    };
+    for by in order {
+        let Expr::Identifier(name) = &by.expr else { continue };
+        let name = Some(meant(name));
+        if let Some(at) =
+            branches.iter().find_map(|items| items.iter().position(|item| name_of(item) == name))
+        {
             by.expr = number(at + 1);
         }
     }
@@ -94,7 +138,11 @@ fn open_key_lists(select: &mut Select) {
     if keys.is_empty() {
         return;
     }
-    let open = |key| if let Expr::Tuple(fields) = key { fields } else { vec![key] };
+    let open = |key| match key {
+        Expr::Tuple(fields) => fields,
+        Expr::GroupingSets(sets) if sets == [[]] => Vec::new(),
+        key => vec![key],
+    };
     *keys = keys.drain(..).flat_map(open).collect();
     if keys.is_empty() {
         select.having = match &select.having {

@@ -99,7 +99,8 @@ fn has_one_row(plan: &LogicalPlan) -> bool {
 }
 
 fn is_join(mut step: &LogicalPlan, used: Use) -> bool {
-    let mut having = None;
+    // DataFusion gives a total its row where nothing matches only if nothing regroups it.
+    let (mut having, mut is_regrouped) = (None, false);
     while is_correlated(step) {
         let may_pass = match step {
             LogicalPlan::Projection(_) | LogicalPlan::Distinct(Distinct::All(_)) => true,
@@ -109,7 +110,7 @@ fn is_join(mut step: &LogicalPlan, used: Use) -> bool {
             }
             LogicalPlan::Limit(limit) => used == Use::Exists && limit.skip.is_none(),
             LogicalPlan::Aggregate(total) if total.group_expr.is_empty() => match having {
-                None => used == Use::Value,
+                None => used == Use::Value && !is_regrouped,
                 Some(having) => drops_empty(having, total),
             },
             LogicalPlan::Aggregate(it) => {
@@ -119,6 +120,9 @@ fn is_join(mut step: &LogicalPlan, used: Use) -> bool {
         };
         if !may_pass {
             return false;
+        }
+        if matches!(step, LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(_)) {
+            (having, is_regrouped) = (None, true);
         }
         step = step.inputs()[0];
     }

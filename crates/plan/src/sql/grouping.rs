@@ -4,8 +4,8 @@
 use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
-use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, not_impl_err};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self as logical, Aggregate, LogicalPlan, Projection};
@@ -63,6 +63,10 @@ pub fn compute_keys_first(plan: LogicalPlan) -> Planned<LogicalPlan> {
             return Ok(Transformed::no(node));
         };
         let mut keys = grouping_set_to_exprlist(&aggregate.group_expr)?;
+        if keys.is_empty() {
+            // DataFusion would take them for no sets at all.
+            return not_impl_err!("grouping sets that are all empty are not supported; write GROUP BY ()");
+        }
         keys.retain(|key| !matches!(key, logical::Expr::Column(_)));
         if keys.is_empty() {
             return Ok(Transformed::no(node));

@@ -21,6 +21,7 @@ use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast;
 
 use super::Reference;
+use super::once::Ctes;
 use super::rules::{self, KeylessTables};
 use super::views::Expansions;
 use crate::dialect::{self, Dialect, Json, Kernel, Spelling};
@@ -40,7 +41,6 @@ pub struct Library {
     pub analyzer: Analyzer,
     pub all_rules: Optimizer,
     pub online_rules: Optimizer,
-    pub outer_rules: Optimizer,
 }
 
 pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
@@ -72,7 +72,6 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         analyzer: Analyzer::new(),
         all_rules: rules::all(),
         online_rules: rules::online(),
-        outer_rules: rules::outer(),
     }
 });
 
@@ -103,7 +102,8 @@ impl<'a> Names<'a> {
 
     pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
         self.snapshot.inspect(|snapshot| super::fields::name_as_columns(&mut statement, snapshot));
-        self.planner().sql_statement_to_plan(statement)
+        let ctes = Ctes::of(&statement);
+        ctes.label(self.planner().sql_statement_to_plan(statement)?)
     }
 
     pub fn planner(&self) -> SqlToRel<'_, Self> {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Column, Result, not_impl_err};
+use datafusion::common::{Column, Result, internal_err, not_impl_err, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, Sort, WindowFunctionDefinition};
 
 /// What becomes of the order in which a step gives its rows.
@@ -20,6 +20,59 @@ enum Order {
 
 pub fn settle(plan: LogicalPlan) -> Result<LogicalPlan> {
     sorted(plan, Order::Seen).data()
+}
+
+/// What a plan says of its answer's rows: the direction of each key that they are sorted by, and how many are skipped and
+/// kept. A limit that is not yet a number counts as none.
+#[derive(Debug, Default, PartialEq)]
+pub struct Outline {
+    pub descending: Vec<bool>,
+    pub skip: usize,
+    pub fetch: Option<usize>,
+}
+
+impl Outline {
+    /// `None` if the plan is known to have no rows.
+    pub fn of(plan: &LogicalPlan) -> Option<Self> {
+        match plan {
+            LogicalPlan::EmptyRelation(it) if !it.produce_one_row => None,
+            LogicalPlan::Sort(it) => Some(Self {
+                descending: it.expr.iter().map(|by| !by.asc).collect(),
+                skip: 0,
+                fetch: it.fetch,
+            }),
+            LogicalPlan::Limit(it) => {
+                let (skip, fetch) = (plan.skip().ok().flatten(), plan.fetch().ok().flatten());
+                Some(Self::of(&it.input)?.limited(skip.unwrap_or(0), fetch))
+            }
+            LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) if !becomes_a_join(plan) => Self::of(plan.inputs()[0]),
+            _ => Some(Self::default()),
+        }
+    }
+
+    pub fn limited(self, skip: usize, fetch: Option<usize>) -> Self {
+        let left = self.fetch.map(|before| before.saturating_sub(skip));
+        Self { skip: self.skip.saturating_add(skip), fetch: left.into_iter().chain(fetch).min(), ..self }
+    }
+
+    /// Whether it has the first key of the other's order, and leaves out as much. Later keys may have proved needless.
+    pub fn keeps(&self, asked: &Self) -> bool {
+        asked.descending.first().is_none_or(|first| self.descending.first() == Some(first))
+            && self.skip >= asked.skip
+            && asked.fetch.is_none_or(|most| self.fetch.is_some_and(|fetch| fetch <= most))
+    }
+}
+
+/// An error is better than rows in another order than was asked for, or more of them, or other columns.
+pub fn require_kept(asked: &LogicalPlan, optimized: &LogicalPlan) -> Result<()> {
+    let has_columns = asked.schema().columns() == optimized.schema().columns();
+    match (Outline::of(asked), Outline::of(optimized)) {
+        (Some(asked), Some(kept)) if !kept.keeps(&asked) => {
+            internal_err!("{asked:?} was planned as {kept:?}")
+        }
+        _ if !has_columns => internal_err!("{} was planned as {}", asked.schema(), optimized.schema()),
+        _ => Ok(()),
+    }
 }
 
 fn sorted(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
@@ -37,6 +90,12 @@ fn sorted(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
         LogicalPlan::Sort(sort) if let Some(name) = hidden_column(sort) => {
             return not_impl_err!("in this ORDER BY, {name} is both a column and an alias; rename the alias");
         }
+        // DataFusion adds such a column to just the branches that have it.
+        LogicalPlan::Union(it)
+            if it.inputs.iter().any(|branch| branch.schema().fields().len() != it.schema.fields().len()) =>
+        {
+            return plan_err!("a UNION can be ordered only by the columns that it gives");
+        }
         LogicalPlan::Limit(_) if order == Order::Unseen => Order::Seen,
         LogicalPlan::Limit(_)
         | LogicalPlan::Projection(_)
@@ -48,6 +107,17 @@ fn sorted(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
     };
     plan.map_subqueries(|subquery| sorted(subquery, Order::Unseen))?
         .transform_sibling(|plan| plan.map_children(|input| sorted(input, below)))
+}
+
+/// Whether a step has a subquery that is more than a constant.
+fn becomes_a_join(step: &LogicalPlan) -> bool {
+    let joins = |expr: &Expr| {
+        Ok(match expr {
+            Expr::ScalarSubquery(it) => !it.outer_ref_columns.is_empty(),
+            _ => matches!(expr, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)),
+        })
+    };
+    step.expressions().iter().any(|expr| expr.exists(joins).unwrap_or(true))
 }
 
 fn takes_rows_as_they_come(expr: &Expr) -> bool {

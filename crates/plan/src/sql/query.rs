@@ -20,7 +20,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
-use super::{barrier, bulk, correlated, duplicates, errors, grouping, order, unknowns};
+use super::{barrier, bulk, correlated, duplicates, errors, grouping, once, order, unknowns};
 use crate::{ExactPlan, Input, OnlinePlan, Source, Statement, dialect, nested, online};
 
 /// One use of a table in a query.
@@ -59,7 +59,7 @@ pub struct Typed<'a> {
 
 impl<'a> Typed<'a> {
     pub fn new(query: Box<ast::Query>, sql: &'a str, snapshot: &'a Snapshot) -> Result<Self> {
-        let numbered = analyze(query, snapshot).and_then(number_inputs);
+        let numbered = analyze(query, snapshot).and_then(once::mark).and_then(number_inputs);
         let (logical, inputs) = numbered.map_err(|error| errors::of_planner(error, sql))?;
         Ok(Self { sql, snapshot, logical, inputs, began: Utc::now() })
     }
@@ -92,6 +92,7 @@ impl<'a> Typed<'a> {
 
     pub fn exact(&self, reason: &str) -> Result<ExactPlan> {
         let logical = self.optimized(&LIBRARY.all_rules, 3)?;
+        order::require_kept(&self.logical, &logical)?;
         let segments = online::prune(&logical, self.inputs.len())?;
         let logical = duplicates::drop_in_subqueries(logical)
             .and_then(dialect::mend_floats_in)
@@ -135,7 +136,7 @@ impl<'a> Typed<'a> {
 
     /// With its joins and subqueries in the form that an outer query's estimates are made from.
     pub fn outer(&self) -> Result<LogicalPlan> {
-        self.optimized(&LIBRARY.outer_rules, 2)
+        self.with(once::unmark(self.logical.clone())?).optimized(&LIBRARY.all_rules, 3)
     }
 
     fn optimized(&self, rules: &Optimizer, passes: u8) -> Result<LogicalPlan> {

@@ -1,134 +1,158 @@
-//! DataFusion's optimiser, kept from what it gets wrong.
+//! The rules that a logical plan goes through.
+//!
+//! They are let in by name. Those of DataFusion's that are here either make a plan runnable at all, by turning
+//! subqueries into joins and finding the keys of joins, or are short enough to have been read and believed. Where one
+//! was needed and had been wrong, a plainer one of our own stands in its place.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{FunctionalDependencies, Result};
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
 };
-use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::optimizer::push_down_filter::PushDownFilter;
+use datafusion::logical_expr::{Aggregate, Distinct, Expr, Limit, LogicalPlan, Projection, Union, lit};
+use datafusion::optimizer::decorrelate_predicate_subquery::DecorrelatePredicateSubquery;
+use datafusion::optimizer::eliminate_filter::EliminateFilter;
+use datafusion::optimizer::eliminate_limit::EliminateLimit;
+use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
+use datafusion::optimizer::extract_equijoin_predicate::ExtractEquijoinPredicate;
+use datafusion::optimizer::optimize_projections::OptimizeProjections;
+use datafusion::optimizer::push_down_limit::PushDownLimit;
+use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
+use datafusion::optimizer::scalar_subquery_to_join::ScalarSubqueryToJoin;
+use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
 use itertools::Itertools;
 
 use super::null_keys::NullKeys;
+use super::{filters, simplify};
+
+const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::step);
 
 /// The few that the online path needs.
 pub fn online() -> Optimizer {
-    const NAMES: [&str; 4] = [
-        "rewrite_set_comparison",
-        "simplify_expressions",
-        "decorrelate_predicate_subquery",
-        "eliminate_outer_join",
-    ];
-    let mut optimizer = Optimizer::new();
-    optimizer.rules.retain(|rule| NAMES.contains(&rule.name()));
-    optimizer
-}
-
-/// An interval is carried through a whole expression better than through its parts, so those are left whole.
-pub fn outer() -> Optimizer {
-    let mut optimizer = all();
-    optimizer.rules.retain(|rule| rule.name() != "common_sub_expression_eliminate");
-    optimizer
+    Optimizer::with_rules(vec![
+        Arc::new(RewriteSetComparison::new()),
+        Arc::new(SIMPLIFY),
+        Arc::new(DecorrelatePredicateSubquery::new()),
+        Arc::new(EliminateOuterJoin::new()),
+    ])
 }
 
 pub fn all() -> Optimizer {
-    let guarded = |rule: Arc<dyn OptimizerRule + Send + Sync>| -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-        match rule.name() {
-            "extract_equijoin_predicate" => vec![Arc::new(NullKeys), rule],
-            "common_sub_expression_eliminate" => vec![Arc::new(UnlessWindowsRepeat(rule))],
-            "push_down_filter" => vec![Arc::new(FilterAfterTotals)],
-            "replace_distinct_aggregate"
-            | "eliminate_join"
-            | "eliminate_duplicated_expr"
-            | "optimize_projections" => vec![Arc::new(ForgetKeys), rule],
-            _ => vec![rule],
-        }
-    };
-    Optimizer::with_rules(Optimizer::new().rules.into_iter().flat_map(guarded).collect())
+    Optimizer::with_rules(vec![
+        Arc::new(RewriteSetComparison::new()),
+        Arc::new(Rule("flatten_unions", Some(ApplyOrder::BottomUp), |plan, _| Ok(flatten_unions(plan)))),
+        Arc::new(SIMPLIFY),
+        Arc::new(Rule("plain_groups", Some(ApplyOrder::BottomUp), |plan, _| plain_groups(plan))),
+        Arc::new(DecorrelatePredicateSubquery::new()),
+        Arc::new(ScalarSubqueryToJoin::new()),
+        Arc::new(EliminateFilter::new()),
+        Arc::new(EliminateLimit::new()),
+        Arc::new(EliminateOuterJoin::new()),
+        Arc::new(Rule("push_down_filters", Some(ApplyOrder::TopDown), |plan, _| filters::push_down(plan))),
+        Arc::new(NullKeys),
+        Arc::new(ExtractEquijoinPredicate::new()),
+        Arc::new(PushDownLimit::new()),
+        Arc::new(SingleDistinctToGroupBy::new()),
+        Arc::new(Rule("drop_unused_columns", None, drop_unused_columns)),
+    ])
 }
 
-/// DataFusion moves a filter that names no column below an aggregate. But a grand total has its row even if nothing
-/// is summed, so `kind = 'a'` over `SELECT 'b' AS kind, COUNT(*)` would give a count of zero, and not nothing.
+/// A name, the order in which it visits the steps unless it takes the whole plan, and what it makes of each.
 #[derive(Debug)]
-struct FilterAfterTotals;
+struct Rule(&'static str, Option<ApplyOrder>, fn(LogicalPlan, &dyn OptimizerConfig) -> Result<LogicalPlan>);
 
-impl OptimizerRule for FilterAfterTotals {
+impl OptimizerRule for Rule {
     fn name(&self) -> &str {
-        "filter_after_totals"
+        self.0
     }
 
     fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::TopDown)
+        self.1
     }
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let mut filtered = &plan;
-        while let LogicalPlan::Filter(filter) = filtered {
-            filtered = &filter.input;
-        }
-        match filtered {
-            LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [] | [Expr::GroupingSet(_), ..]) => {
-                Ok(Transformed::no(plan))
-            }
-            _ => PushDownFilter::new().rewrite(plan, config),
-        }
+        self.2(plan, config).map(Transformed::yes)
     }
 }
 
-/// Two window calls that have been simplified to the same would be shared like any expression, in a step that cannot
-/// compute them.
-#[derive(Debug)]
-struct UnlessWindowsRepeat(Arc<dyn OptimizerRule + Send + Sync>);
-
-impl OptimizerRule for UnlessWindowsRepeat {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let found = plan.apply_with_subqueries(|node| match node {
-            LogicalPlan::Window(it)
-                if !it.window_expr.iter().map(|it| it.clone().unalias_nested().data).all_unique() =>
+/// A long chain of unions would be too deep to send to a worker.
+fn flatten_unions(plan: LogicalPlan) -> LogicalPlan {
+    let flat = |union: &Union, is_distinct: bool| {
+        let branches = union.inputs.iter().flat_map(|branch| match &**branch {
+            LogicalPlan::Union(inner) => inner.inputs.clone(),
+            LogicalPlan::Distinct(Distinct::All(rows))
+                if is_distinct && let LogicalPlan::Union(inner) = &**rows =>
             {
-                Ok(TreeNodeRecursion::Stop)
+                inner.inputs.clone()
             }
-            _ => Ok(TreeNodeRecursion::Continue),
-        })?;
-        if found == TreeNodeRecursion::Stop {
-            Ok(Transformed::no(plan))
-        } else {
-            self.0.rewrite(plan, config)
+            _ => vec![branch.clone()],
+        });
+        LogicalPlan::Union(Union { inputs: branches.collect(), schema: union.schema.clone() })
+    };
+    match &plan {
+        LogicalPlan::Union(union) => flat(union, false),
+        LogicalPlan::Distinct(Distinct::All(rows)) if let LogicalPlan::Union(union) = &**rows => {
+            LogicalPlan::Distinct(Distinct::All(flat(union, true).into()))
         }
+        _ => plan,
     }
 }
 
-/// DataFusion tracks which columns determine the others, and drops a DISTINCT, or keys of a sort or a grouping, that
-/// seem needless. But it takes a subquery's key for a key of any grouping that includes it, even after a join has
-/// repeated it. So it is made to forget all keys before each rule that would use them.
-#[derive(Debug)]
-struct ForgetKeys;
-
-impl OptimizerRule for ForgetKeys {
-    fn name(&self) -> &str {
-        "forget_keys"
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        Some(ApplyOrder::BottomUp)
-    }
-
-    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        without_keys(plan)
-    }
+/// DISTINCT as a grouping by every column, and each key of a grouping only once.
+fn plain_groups(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let (input, keys, calls) = match plan {
+        LogicalPlan::Distinct(Distinct::All(input)) if input.schema().fields().is_empty() => {
+            return Ok(LogicalPlan::Limit(Limit { skip: None, fetch: Some(lit(1i64).into()), input }));
+        }
+        LogicalPlan::Distinct(Distinct::All(input)) => {
+            let columns = input.schema().columns().into_iter().map(Expr::Column).collect();
+            (input, columns, Vec::new())
+        }
+        LogicalPlan::Aggregate(it) if !it.group_expr.iter().all_unique() => {
+            (it.input, it.group_expr.into_iter().unique().collect(), it.aggr_expr)
+        }
+        other => return Ok(other),
+    };
+    Aggregate::try_new(input, keys, calls).map(LogicalPlan::Aggregate)
 }
 
-/// As [`ForgetKeys`], for each item of a FROM, since a GROUP BY is given all the columns that its keys seem to
-/// determine. One for each query.
+/// No plan can do without DataFusion's rule for this. But it also drops a projection that is spelled like the one below,
+/// which is wrong if that gives a new value an old name, as `x * 2 AS x` does. So such a one is put under a limit that
+/// limits nothing, until the rule is done.
+fn drop_unused_columns(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    let reuses_a_name = |it: &Projection| {
+        let mut columns = it.schema.columns().into_iter().zip(&it.expr);
+        columns.any(|(name, expr)| {
+            it.input.schema().has_column(&name) && expr.try_as_col().is_none_or(|it| it.name != name.name)
+        })
+    };
+    let apart = plan.transform_up_with_subqueries(|node| {
+        Ok(Transformed::yes(match without_keys(node)?.data {
+            LogicalPlan::Projection(mut above) if matches!(&*above.input, LogicalPlan::Projection(it) if reuses_a_name(it)) => {
+                above.input = LogicalPlan::Limit(Limit { skip: None, fetch: None, input: above.input }).into();
+                LogicalPlan::Projection(above)
+            }
+            other => other,
+        }))
+    });
+    let narrow = OptimizeProjections::new().rewrite(apart?.data, config)?.data;
+    narrow
+        .transform_up_with_subqueries(|node| match node {
+            LogicalPlan::Limit(Limit { skip: None, fetch: None, input }) => {
+                Ok(Transformed::yes(Arc::unwrap_or_clone(input)))
+            }
+            other => Ok(Transformed::no(other)),
+        })
+        .data()
+}
+
+/// Forgets the keys of each item of a FROM, since a GROUP BY is given all the columns that its keys seem to determine.
+/// One for each query.
 #[derive(Debug, Default)]
 pub struct KeylessTables {
     /// Asking DataFusion to plan the item leads back here first.
@@ -149,6 +173,8 @@ impl RelationPlanner for KeylessTables {
     }
 }
 
+/// DataFusion tracks which columns determine the others, and drops keys of a grouping that seem needless. But it takes a
+/// subquery's key for a key of any grouping that includes it, even after a join has repeated it.
 fn without_keys(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if plan.schema().functional_dependencies().is_empty() {
         return Ok(Transformed::no(plan));

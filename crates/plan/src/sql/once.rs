@@ -1,0 +1,201 @@
+//! Parts of a query that are used twice, and might not give the same rows twice.
+//!
+//! A CTE or a view is written out at each use. But floats add up otherwise in another order, a LIMIT or a window breaks
+//! ties as the rows come, and `random()` is new each time. So such a part is put under a [`Once`], through which no
+//! rule moves anything. It is run for one of its places, and its rows stand in all of them.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchemaRef, Result};
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, Extension, LogicalPlan, SubqueryAlias, UserDefinedLogicalNodeCore,
+};
+use datafusion::sql::sqlparser::ast::{Query, Statement, Visit, Visitor};
+
+use super::Reference;
+
+/// The alias that tells a CTE from a view or a subquery, whose every use has random numbers of its own.
+const CTE: &str = "#cte";
+/// The aggregates whose value does not depend on the order of their floats.
+const STEADY: [&str; 4] = ["count", "min", "max", "median"];
+/// And those that depend on the order of any values, or of their ties.
+const ORDERED: [&str; 5] = ["string_agg", "first_value", "last_value", "nth_value", "any_value"];
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Hash)]
+pub struct Once {
+    /// The same in all its places.
+    pub number: usize,
+    pub input: LogicalPlan,
+}
+
+impl Once {
+    pub fn of(step: &LogicalPlan) -> Option<&Self> {
+        let LogicalPlan::Extension(Extension { node }) = step else { return None };
+        node.as_any().downcast_ref()
+    }
+}
+
+impl UserDefinedLogicalNodeCore for Once {
+    fn name(&self) -> &str {
+        "Once"
+    }
+
+    fn inputs(&self) -> Vec<&LogicalPlan> {
+        vec![&self.input]
+    }
+
+    fn schema(&self) -> &DFSchemaRef {
+        self.input.schema()
+    }
+
+    fn expressions(&self) -> Vec<Expr> {
+        Vec::new()
+    }
+
+    fn fmt_for_explain(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Once: part {}", self.number)
+    }
+
+    fn with_exprs_and_inputs(&self, _: Vec<Expr>, mut inputs: Vec<LogicalPlan>) -> Result<Self> {
+        Ok(Self { number: self.number, input: inputs.swap_remove(0) })
+    }
+}
+
+/// The names of a statement's CTEs, in lower case.
+pub struct Ctes(Vec<String>);
+
+impl Ctes {
+    pub fn of(statement: &Statement) -> Self {
+        let mut ctes = Self(Vec::new());
+        let _ = statement.visit(&mut ctes);
+        ctes
+    }
+
+    /// Leaves a sign on those that call `random()` or the like, for [`mark`].
+    pub fn label(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if self.0.is_empty() {
+            return Ok(plan);
+        }
+        super::bulk::check(&plan)?;
+        plan.transform_up_with_subqueries(|node| match node {
+            LogicalPlan::SubqueryAlias(it)
+                if self.0.contains(&it.alias.table().to_lowercase()) && has(&it.input, is_volatile) =>
+            {
+                let labelled = LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(it.input, CTE)?);
+                Ok(Transformed::yes(LogicalPlan::SubqueryAlias(SubqueryAlias::try_new(
+                    labelled.into(),
+                    it.alias,
+                )?)))
+            }
+            other => Ok(Transformed::no(other)),
+        })
+        .data()
+    }
+}
+
+impl Visitor for Ctes {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        let ctes = query.with.iter().flat_map(|with| &with.cte_tables);
+        self.0.extend(ctes.map(|cte| cte.alias.name.value.to_lowercase()));
+        ControlFlow::Continue(())
+    }
+}
+
+pub fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut uses = HashMap::new();
+    plan.apply_with_subqueries(|node| {
+        if !has(node, is_unsteady) {
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        let number = uses.len();
+        uses.entry(node.clone()).or_insert((number, 0)).1 += 1;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    uses.retain(|_, (_, count)| *count > 1);
+    if uses.is_empty() { Ok(plan) } else { marked(plan, &uses, 1, false).data() }
+}
+
+/// `uses` has each repeated part's number and count. It is marked if it has more than the `copies` of the one around it.
+fn marked(
+    plan: LogicalPlan,
+    uses: &HashMap<LogicalPlan, (usize, usize)>,
+    copies: usize,
+    is_in_cte: bool,
+) -> Result<Transformed<LogicalPlan>> {
+    plan.transform_down_with_subqueries(|node| {
+        let is_cte = matches!(&node, LogicalPlan::SubqueryAlias(it) if it.alias.table() == CTE);
+        let is_in_cte = is_in_cte || is_cte;
+        let shared = uses.get(&node).copied().filter(|&(_, count)| {
+            count > copies && stands_alone(&node) && (is_in_cte || !has(&node, is_volatile))
+        });
+        if shared.is_none() && !is_cte {
+            return Ok(Transformed::no(node));
+        }
+        let inner = |plan| marked(plan, uses, shared.map_or(copies, |(_, count)| count), is_in_cte);
+        let input = node.map_subqueries(inner)?.data.map_children(inner)?.data;
+        let node = match shared {
+            Some((number, _)) => LogicalPlan::Extension(Extension { node: Arc::new(Once { number, input }) }),
+            None => input,
+        };
+        Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
+    })
+}
+
+/// For estimates, which need not agree to the last digit.
+pub fn unmark(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| match Once::of(&node) {
+        Some(once) => Ok(Transformed::yes(once.input.clone())),
+        None => Ok(Transformed::no(node)),
+    })
+    .data()
+}
+
+/// Whether any of its steps, or of its subqueries', is so.
+pub fn has(plan: &LogicalPlan, is_so: fn(&LogicalPlan) -> bool) -> bool {
+    let stop = |step: &LogicalPlan| {
+        Ok(if is_so(step) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    plan.apply_with_subqueries(stop).is_ok_and(|end| end == TreeNodeRecursion::Stop)
+}
+
+/// Whether it needs neither an outer row, nor the last turn of a recursive CTE around it.
+fn stands_alone(plan: &LogicalPlan) -> bool {
+    let needs_turn = plan.apply_with_subqueries(|step| {
+        Ok(match step {
+            LogicalPlan::RecursiveQuery(_) => TreeNodeRecursion::Jump,
+            LogicalPlan::TableScan(scan) if Reference::of(scan).is_none() => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    });
+    !matches!(plan, LogicalPlan::Subquery(_))
+        && plan.all_out_ref_exprs().is_empty()
+        && needs_turn.is_ok_and(|end| end != TreeNodeRecursion::Stop)
+}
+
+fn is_volatile(step: &LogicalPlan) -> bool {
+    let stop = |expr: &Expr| {
+        Ok(if expr.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    step.apply_expressions(stop).is_ok_and(|end| end == TreeNodeRecursion::Stop)
+}
+
+fn is_unsteady(step: &LogicalPlan) -> bool {
+    let depends_on_order = match step {
+        LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
+        LogicalPlan::Aggregate(it) => it.aggr_expr.iter().any(|call| {
+            let Expr::AggregateFunction(call) = call.clone().unalias() else { return false };
+            let is_float = |arg: &Expr| arg.get_type(it.input.schema()).is_ok_and(|of| of.is_floating());
+            // The last digit of a grand total picks no group, and a block may need its value first.
+            let rounds = !it.group_expr.is_empty() && call.params.args.iter().any(is_float);
+            ORDERED.contains(&call.func.name()) || rounds && !STEADY.contains(&call.func.name())
+        }),
+        _ => false,
+    };
+    depends_on_order || is_volatile(step)
+}
