@@ -53,11 +53,8 @@ def with_orders(up):
     return cluster
 
 
-@pytest.mark.xfail
 def test_Q01_the_best_group_of_a_cte_equals_its_own_maximum(up):
-    """`WITH totals AS (.. SUM(double) ..)`, joined to its own MAX, loses some of the best groups, and others each time. Breaks
-    docs/promises.md promise 3. Each use of a CTE is optimised apart, and crates/exact/src/steps.rs:150 shares only those that are still
-    alike, so the floats are summed twice, in two orders. Nearly every asking fails; there are five here."""
+    """`WITH totals AS (.. SUM(double) ..)`, joined to its own MAX, keeps the best of every group. Asked five times, since floats add up in any order."""
     cluster = up(FLAGS)
     cluster.load("sales", SALES, "--shard-key id")
     best = """
@@ -80,11 +77,8 @@ def test_Q01_the_best_group_of_a_cte_equals_its_own_maximum(up):
     ],
     ids=["shuffled", "ties", "sampled", "numbered"],
 )
-@pytest.mark.xfail
 def test_Q02_a_cte_that_is_used_twice_has_the_same_rows_both_times(up, rows):
-    """A CTE with random(), or with ties under LIMIT or ROW_NUMBER, has other rows at each use, even as MATERIALIZED. DuckDB and
-    PostgreSQL compute it once. Breaks docs/promises.md promise 3. It is pasted in at each use (crates/plan/src/sql/query.rs:149), and
-    crates/exact/src/steps.rs:153 shares only aggregates and windows that stay alike. Nearly every asking fails; there are five."""
+    """A CTE with random(), or with ties under LIMIT or ROW_NUMBER, is computed once. Asked five times."""
     cluster = up(FLAGS)
     cluster.load("sales", SALES, "--shard-key id")
     strangers = f"""
@@ -154,11 +148,8 @@ def test_Q04_a_column_keeps_values_as_its_declared_type_says(up, of, value, show
     ],
     ids=["equal", "bound", "nan"],
 )
-@pytest.mark.xfail
 def test_Q05_two_tests_of_one_column_both_hold(up, condition):
-    """Over a view with `state = 'a'`, `WHERE 'a' = state` finds no rows; `day >= D AND D < day` keeps day D. Breaks docs/promises.md promise 3.
-    DataFusion's PushDownFilter (crates/plan/src/sql/rules.rs:78) merges a column's comparisons as if each constant stood on the
-    right, and orders NaN by its sign. Every time, on the exact-only path; the same count with estimates is right."""
+    """Neither a view's comparison nor the query's is lost, whichever side its constant is on."""
     cluster = with_orders(up)
     in_view, in_query = condition.split(" AND ")
     cluster.both(f"CREATE VIEW chosen AS SELECT * FROM orders WHERE {in_view}")
@@ -166,11 +157,8 @@ def test_Q05_two_tests_of_one_column_both_hold(up, condition):
     cluster.check(f"SELECT id FROM chosen WHERE {in_query}")
 
 
-@pytest.mark.xfail
 def test_Q06_not_in_a_subquery_with_a_null_passes_nothing_beside_another_in(up):
-    """`x IN (..) AND x NOT IN (subquery that aggregates or has a UNION)` forgets the subquery's NULL, and counts hundreds of rows
-    where there are none. Breaks docs/promises.md promise 3. crates/plan/src/nested/inline.rs:152 writes the answer in as a list, after the
-    guard in crates/plan/src/dialect/adapt.rs:160 has run, and DataFusion subtracts one list from the other. Every time."""
+    """The NULL of a subquery that is written in as a list counts, also beside another list."""
     cluster = with_orders(up)
     banned = "kind NOT IN (SELECT kind FROM orders GROUP BY kind HAVING MIN(id) >= 4)"
     sql = f"SELECT COUNT(*) FROM orders WHERE kind IN (1, 2) AND {banned}"
@@ -188,28 +176,22 @@ def test_Q06_not_in_a_subquery_with_a_null_passes_nothing_beside_another_in(up):
     ],
     ids=["lists", "ors", "null"],
 )
-@pytest.mark.xfail
 def test_Q07_a_delete_spares_the_rows_whose_condition_is_null(up, condition):
-    """Two lists about one column are merged as sets, so a condition that is NULL becomes true. A SELECT counts those rows, and a DELETE
-    removes them. Breaks docs/promises.md promise 3, and loses rows. The guard in crates/plan/src/dialect/adapt.rs:170 sees only two lists
-    that are already side by side, and not those that DataFusion makes of NOT and OR. Every time, on both paths."""
+    """Two lists about one column are not merged as sets, which would make a NULL condition true."""
     cluster = with_orders(up)
     cluster.both(f"DELETE FROM orders WHERE {condition}")
     cluster.check("SELECT COUNT(*) FROM orders")
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_Q08_a_distinct_count_of_texts_keeps_a_worker_within_its_memory(up):
-    """COUNT(DISTINCT text) by 30,000 groups of one row fails with `out_of_memory`, and a worker with --memory=512 then grows to about 2 GB,
-    which a container would kill. Breaks docs/sql.md, Memory and disk. DataFusion gives each group a table of tens of kilobytes
-    (crates/plan/src/sql/library.rs:60), counted only between batches, and goes on after the sandbox has closed. Every time."""
+    """COUNT(DISTINCT text) by 30,000 groups is answered, and no node with --memory=512 grows beyond that."""
     cluster = up(f"{FLAGS} --worker-flag=--memory=512 --coordinator-flag=--memory=512")
     visits = "SELECT i // 2 AS visitor, i % 4 AS code, chr(97 + (i % 4)::INTEGER) AS page, DATE '2026-01-01' AS day FROM range(60000) t(i)"
     cluster.load("visits", visits)
     sql = "SELECT visitor, COUNT(DISTINCT {}), COUNT(*), MAX(day) FROM visits GROUP BY 1 ORDER BY 1 LIMIT 3"
     cluster.check(sql.format("code"))
-    cluster.last(sql.format("page"))
+    cluster.check(sql.format("page"))
     time.sleep(6)
     for name, node in cluster.nodes.items():
         peak = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) >> 10
@@ -237,11 +219,8 @@ def test_Q09_a_sum_of_decimals_does_not_wrap(up, value):
     ],
     ids=["distinct", "sum", "count"],
 )
-@pytest.mark.xfail
 def test_Q10_a_correlated_total_has_its_row_where_nothing_matches(up, value):
-    """A correlated total under DISTINCT or under another aggregate loses its row for a key with no partners: NULL for 0, and 0 for 1.
-    Breaks docs/promises.md promise 3. crates/plan/src/sql/correlated.rs:112 lets a total with no GROUP BY pass at any depth, but
-    DataFusion mends only the topmost. Every time."""
+    """A correlated total under DISTINCT or another aggregate is right for a key with no partners, or is refused."""
     cluster = with_orders(up)
     cluster.load("kinds", "SELECT i::INTEGER AS kind FROM range(3, 8) t(i)")
     cluster.check("SELECT kind, (SELECT COUNT(*) FROM orders o WHERE o.kind = k.kind) FROM kinds k")
@@ -309,19 +288,13 @@ def test_Q13_there_is_one_nan_and_one_zero(up, sql):
     ],
     ids=["internal", "wrong"],
 )
-@pytest.mark.xfail
 def test_Q14_a_filtered_total_over_a_count_is_its_own(up, sql):
-    """A total with a FILTER, over a COUNT(*) whose size is known, is replaced by that inner count: an internal error, or 3 for 0 where
-    it is materialized. Breaks docs/promises.md promise 3. DataFusion's rule `aggregate_statistics` looks past a filtered aggregate to the
-    next one down, and crates/exact/src/physical/session.rs:223 keeps it. Every time."""
+    """A total with a FILTER is not replaced by the COUNT(*) below it."""
     with_orders(up).check(sql, without=["estimates"])
 
 
-@pytest.mark.xfail
 def test_Q15_the_empty_grouping_set_alone_has_its_row(up):
-    """GROUP BY GROUPING SETS (()) gives no row at all on the exact-only path, once the table is not small. Breaks docs/promises.md
-    promise 3. crates/plan/src/sql/grouping.rs:37 passes it on, and DataFusion takes sets with no keys for no sets; `GROUP BY ()`
-    was mended in crates/plan/src/sql/clauses.rs:92. Every time."""
+    """GROUP BY GROUPING SETS (()) gives one row, on a table that is not small."""
     cluster = up(FLAGS)
     cluster.load("sales", SALES, "--shard-key id")
     cluster.check("SELECT SUM(amount), MAX(day) FROM sales GROUP BY ()")
@@ -476,11 +449,8 @@ def test_Q23_plain_sql_gets_its_answer(up, sql):
     cluster.check(sql)
 
 
-@pytest.mark.xfail
 def test_Q24_a_limit_does_not_shrink_a_window_over_all_rows(up):
-    """With a window by region beside it, `COUNT(*) OVER ()` under `ORDER BY region LIMIT 5` is 5, and a share of 0.6% is given as 20%, since
-    it is of five rows. Breaks docs/promises.md promise 3. DataFusion's sort pushdown hands its limit to any step that already has the order, a window
-    too, and crates/exact/src/physical/opaque.rs:46 does not stop it. Every time, unless the table is small."""
+    """`COUNT(*) OVER ()` counts every row under ORDER BY and LIMIT, also with a window by region beside it."""
     cluster = up(FLAGS)
     cluster.load("sales", SALES, "--shard-key id")
     shares = """
@@ -501,11 +471,8 @@ def test_Q24_a_limit_does_not_shrink_a_window_over_all_rows(up):
     ],
     ids=["limit", "order", "numbers"],
 )
-@pytest.mark.xfail
 def test_Q25_an_order_holds_over_two_windows(up, sql):
-    """Over a window by (region, product) and one in the order of region, `ORDER BY region, product, id LIMIT 5` gives every row, and not in
-    that order; a ROW_NUMBER in that order is wrong. Breaks docs/promises.md promise 3. DataFusion drops the last sort, with its limit, and then
-    merges the streams by region alone; crates/exact/src/physical/opaque.rs:54 hides nothing of a window. Every time, unless the table is small."""
+    """ORDER BY, LIMIT and a third window keep their whole order over two windows that share its first keys."""
     cluster = up(FLAGS)
     cluster.load("sales", SALES, "--shard-key id")
     cluster.both(
@@ -521,11 +488,8 @@ def test_Q25_an_order_holds_over_two_windows(up, sql):
     ["SELECT kind, SUM(price) AS price FROM orders GROUP BY kind", "SELECT kind, price FROM orders UNION ALL SELECT 9, 1"],
     ids=["groups", "union"],
 )
-@pytest.mark.xfail
 def test_Q26_a_step_that_is_written_twice_is_taken_twice(up, rows):
-    """`SELECT x * 2 AS x FROM (SELECT x * 2 AS x FROM (..))` doubles once. Breaks docs/promises.md promise 3. DataFusion's `optimize_projections`
-    (crates/plan/src/sql/rules.rs:48) drops a projection that is spelled like the one below it, as it is where subqueries have no
-    alias. Every time, on the exact-only path."""
+    """`SELECT x * 2 AS x FROM (SELECT x * 2 AS x FROM (..))` doubles twice."""
     cluster = with_orders(up)
     steps = "SELECT kind, price * {} AS price FROM (SELECT kind, price * 2 AS price FROM ({}))"
     cluster.check(steps.format(3, rows), without=["estimates"])
@@ -542,11 +506,8 @@ def test_Q26_a_step_that_is_written_twice_is_taken_twice(up, rows):
     ],
     ids=["column", "type"],
 )
-@pytest.mark.xfail
 def test_Q27_a_filter_over_three_branches_tests_the_column_that_they_give(up, sql):
-    """Over a UNION ALL whose third branch has a wider type, `WHERE state = 'a'` tests `o.state` in a branch that gives `r.state`; or the
-    query fails. Breaks docs/promises.md promise 3. crates/plan/src/dialect/casts.rs:127 puts a projection over the inner union, and DataFusion's
-    `optimize_unions` copies it to each branch with the union's own names and types. Every time, on the exact-only path."""
+    """Over a UNION ALL whose third branch has a wider type, a filter tests `r.state` in a branch that gives that, and not `o.state`."""
     cluster = with_orders(up)
     cluster.load("refunds", "SELECT i * 7 AS id, chr(97 + (i % 3)::INTEGER) AS state FROM range(50) t(i)")
     cluster.check(sql.replace("price", "id"))
@@ -554,11 +515,8 @@ def test_Q27_a_filter_over_three_branches_tests_the_column_that_they_give(up, sq
 
 
 @pytest.mark.parametrize("value", ["b.boxes * b.price", "s.boxes * s.price"], ids=["wrong", "internal"])
-@pytest.mark.xfail
 def test_Q28_an_outer_join_gives_the_key_of_the_side_that_is_named(up, value):
-    """`SELECT s.id, .. FROM billed b FULL JOIN shipped s .. WHERE b.id IS NULL` gives `b.id`, so all NULL, or an internal error. Breaks
-    docs/promises.md promise 3. DataFusion's ProjectionPushdown swaps a projection with a filter that already holds one, and matches columns by bare
-    name and place. crates/exact/src/physical/session.rs:223 leaves out only the filter's rule for this. Every time."""
+    """`SELECT s.id, .. FROM billed b FULL JOIN shipped s .. WHERE b.id IS NULL` gives `s.id`, and not `b.id`."""
     cluster = up(FLAGS)
     for table, rows in (("billed", 3), ("shipped", 6)):
         cluster.load(table, f"SELECT i AS id, i + 1 AS boxes, i + 10 AS price FROM range({rows}) t(i)")
@@ -579,19 +537,13 @@ def test_Q28_an_outer_join_gives_the_key_of_the_side_that_is_named(up, value):
     ],
     ids=["sorted", "constant", "join"],
 )
-@pytest.mark.xfail
 def test_Q29_a_query_with_windows_reaches_exact(up, sql):
-    """A second window fails with "Expects PARTITION BY expression to be ordered" (docs/sql.md admits it only "now and then", of constants), and
-    an ORDER BY of a window's total with a dump of the plan. Breaks docs/promises.md promise 3. The plan counts on an order or a constant that a shuffle
-    (crates/exact/src/physical/session.rs:213) or a join then forgets. Every time, on a table of this size."""
+    """No window or sort counts on an order or a constant that a shuffle or a join has lost."""
     cluster = up(FLAGS)
     cluster.load("sales", SALES, "--shard-key id")
     cluster.check(sql)
 
 
-@pytest.mark.xfail
 def test_Q30_ordering_a_union_by_a_later_branchs_name_is_no_panic(up):
-    """`SELECT a .. UNION ALL SELECT b .. ORDER BY b` panics with "index out of bounds", and is reported as an internal error. DuckDB answers
-    it, and PostgreSQL refuses it. DataFusion adds the missing column to only one branch, and crates/plan/src/dialect/casts.rs:109
-    takes all to be of one width. Breaks docs/sql.md. Every time."""
+    """`SELECT a .. UNION ALL SELECT b .. ORDER BY b` is no internal error."""
     check_unless_refused(with_orders(up), "SELECT id FROM orders UNION ALL SELECT kind FROM orders ORDER BY kind")

@@ -188,7 +188,10 @@ impl Steps {
     fn shared_part(&self, plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
         let mut parts = Vec::new();
         plan.apply_with_subqueries(|node| {
-            if matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
+            let is_random = |step: &LogicalPlan| Ok(step.expressions().iter().any(Expr::is_volatile));
+            if matches!(node, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_))
+                && !node.exists(is_random)?
+            {
                 parts.push(node.clone());
             }
             // Its steps depend on the rows of the last turn.

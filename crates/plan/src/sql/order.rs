@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result, internal_err, not_impl_err, plan_err};
-use datafusion::logical_expr::{Expr, LogicalPlan, Sort, WindowFunctionDefinition};
+use datafusion::functions_window::expr_fn::row_number;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Sort, WindowFunctionDefinition};
 
 /// What becomes of the order in which a step gives its rows.
 #[derive(Clone, Copy, PartialEq)]
@@ -45,7 +46,9 @@ impl Outline {
                 let (skip, fetch) = (plan.skip().ok().flatten(), plan.fetch().ok().flatten());
                 Some(Self::of(&it.input)?.limited(skip.unwrap_or(0), fetch))
             }
-            LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) if !becomes_a_join(plan) => Self::of(plan.inputs()[0]),
+            LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) if !becomes_a_join(plan) => {
+                Self::of(plan.inputs()[0])
+            }
             _ => Some(Self::default()),
         }
     }
@@ -105,8 +108,36 @@ fn sorted(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
         LogicalPlan::Window(it) if it.window_expr.iter().any(takes_rows_as_they_come) => Order::ReliedOn,
         _ => Order::Unseen,
     };
-    plan.map_subqueries(|subquery| sorted(subquery, Order::Unseen))?
-        .transform_sibling(|plan| plan.map_children(|input| sorted(input, below)))
+    let plan = plan
+        .map_subqueries(|subquery| sorted(subquery, Order::Unseen))?
+        .transform_sibling(|plan| plan.map_children(|input| sorted(input, below)))?;
+    let passes_rows = matches!(plan.data, LogicalPlan::Filter(_) | LogicalPlan::Projection(_));
+    if order == Order::Seen && passes_rows && becomes_a_join(&plan.data) && is_sorted(&plan.data) {
+        return sorted_again(plan.data).map(Transformed::yes);
+    }
+    Ok(plan)
+}
+
+fn is_sorted(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Filter, Limit, Projection, Sort, SubqueryAlias};
+    match plan {
+        Limit(_) | Projection(_) | Filter(_) | SubqueryAlias(_) => is_sorted(plan.inputs()[0]),
+        other => matches!(other, Sort(_)),
+    }
+}
+
+/// A join keeps no order. So the rows are numbered on their way into this step, and sorted by that on their way out.
+fn sorted_again(step: LogicalPlan) -> Result<LogicalPlan> {
+    let (columns, place) = (step.schema().columns(), Expr::from(Column::from_name("#place")));
+    let numbered = |rows| LogicalPlanBuilder::from(rows).window([row_number().alias("#place")]);
+    let rows = match step {
+        LogicalPlan::Filter(it) => numbered(it.input)?.filter(it.predicate)?,
+        LogicalPlan::Projection(it) => {
+            numbered(it.input)?.project(it.expr.into_iter().chain([place.clone()]))?
+        }
+        other => return Ok(other),
+    };
+    rows.sort([place.sort(true, false)])?.project(columns.into_iter().map(Expr::Column))?.build()
 }
 
 /// Whether a step has a subquery that is more than a constant.

@@ -10,13 +10,14 @@ use crate::harness::Harness;
 
 pub const TABLES: [&str; 3] = ["big", "mid", "tiny"];
 
-pub fn load(harness: &Harness, dice: &Dice) -> Result<()> {
-    // The largest sizes are enough for a load to be partitioned, and for a join to be shuffled.
-    let sizes = [
-        dice.pick(&[2000, 30_000, 270_000, 360_000]),
-        dice.pick(&[300, 5000, 40_000, 320_000]),
-        dice.pick(&[1, 40, 400]),
-    ];
+/// For each table. The largest are enough for a load to be partitioned, and for a join to be shuffled.
+pub const ANY_SIZES: [&[usize]; 3] =
+    [&[2000, 30_000, 270_000, 360_000], &[300, 5000, 40_000, 320_000], &[1, 40, 400]];
+/// Enough for a plan to have several streams, on several workers.
+pub const LARGE_SIZES: [&[usize]; 3] = [&[70_000, 270_000], &[5000, 60_000], &[40, 400]];
+
+pub fn load(harness: &Harness, dice: &Dice, sizes: &[&[usize]; 3]) -> Result<()> {
+    let sizes = sizes.map(|choices| dice.pick(choices));
     for (table, rows) in TABLES.into_iter().zip(sizes) {
         let columns = Columns { dice, rows };
         harness

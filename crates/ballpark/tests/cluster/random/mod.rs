@@ -3,7 +3,11 @@
 //! A *world* is a cluster, three tables and 260 queries, all fixed by one seed. `WORLDS=100..600` runs
 //! other worlds than the usual few, `FLAT=0` asks only the nested ones, and `SQL='SELECT ...'` asks that instead, to narrow down a failure.
 //! In a *projected* world the tables have projections, most joins are ones that those have made, and the rows change.
+//! A *changing* world has large tables, and queries that are composed of any steps. Between them rows are deleted, the partitions
+//! grow and projections come and go, and some are resumed. `COMPOSED=1000` asks so many in each.
 
+mod changing;
+mod composed;
 mod data;
 mod expression;
 mod nested;
@@ -14,17 +18,19 @@ use std::cell::RefCell;
 use std::env;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use ballpark_referee::{DuckDbError, Oracle, Table, Update};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
+use self::changing::Changes;
 use crate::harness::Harness;
 use crate::partitioned::OTHER_SHAPES;
 
 const FLAT_QUERIES: usize = 200;
 const NESTED_QUERIES: usize = 60;
+const COMPOSED_QUERIES: usize = 150;
 const QUERIES_BETWEEN_CHANGES: usize = 25;
 /// Skewed keys can join to billions of rows, which DuckDB would list one by one.
 const MOST_JOINED_ROWS: u64 = 1_000_000;
@@ -72,22 +78,27 @@ struct Tally {
 
 #[test]
 fn random_queries_equal_duckdb() -> Result<()> {
-    explore_all("0..4", false).map(drop)
+    explore_all("0..4", |seed, tally| explore(seed, false, tally)).map(drop)
 }
 
 #[test]
 fn random_queries_of_projections_equal_duckdb() -> Result<()> {
-    let tally = explore_all("0..1", true)?;
+    let tally = explore_all("0..1", |seed, tally| explore(seed, true, tally))?;
     ensure!(env::var("SQL").is_ok() || tally.projected > tally.equal / 4, "{tally:?}");
     Ok(())
 }
 
-fn explore_all(usual_worlds: &str, is_projected: bool) -> Result<Tally> {
+#[test]
+fn composed_queries_of_changing_tables_equal_duckdb() -> Result<()> {
+    explore_all("0..1", explore_changing).map(drop)
+}
+
+fn explore_all(usual_worlds: &str, explore: fn(u64, &mut Tally) -> Result<()>) -> Result<Tally> {
     let worlds = env::var("WORLDS").unwrap_or(usual_worlds.into());
     let (first, end) = worlds.split_once("..").context("write WORLDS as FIRST..END")?;
     let mut tally = Tally::default();
     for seed in first.parse()?..end.parse()? {
-        explore(seed, is_projected, &mut tally).with_context(|| format!("in world {seed}"))?;
+        explore(seed, &mut tally).with_context(|| format!("in world {seed}"))?;
         println!("after world {seed}: {tally:?}");
     }
     ensure!(tally.failed == 0 && tally.unjudged <= tally.equal / 1000, "{tally:?}");
@@ -97,10 +108,8 @@ fn explore_all(usual_worlds: &str, is_projected: bool) -> Result<Tally> {
 fn explore(seed: u64, is_projected: bool, tally: &mut Tally) -> Result<()> {
     let dice = Dice { random: StdRng::seed_from_u64(seed).into(), is_projected };
     let (workers, partitions) = (dice.pick(&[2, 3, 4]), dice.pick(&[8, 32]));
-    let harness = Harness::start(&format!("--workers {workers} --copies 2 --partitions {partitions}"))?;
-    // With this optimiser DuckDB 2.0.1 is itself wrong about once in 20,000 of these queries.
-    harness.duckdb.execute("SET threads = 1; SET disabled_optimizers = 'statistics_propagation'")?;
-    data::load(&harness, &dice)?;
+    let harness = start(workers, partitions)?;
+    data::load(&harness, &dice, &data::ANY_SIZES)?;
     if is_projected {
         projections::create(&harness, &dice)?;
     }
@@ -117,38 +126,69 @@ fn explore(seed: u64, is_projected: bool, tally: &mut Tally) -> Result<()> {
         if is_projected && number % QUERIES_BETWEEN_CHANGES == 0 {
             projections::change(&harness, &dice)?;
         }
-        let seed = dice.below(1 << 30);
-        // Tables as small as these would seldom be partitioned.
-        let without = if seed.is_multiple_of(3) { &OTHER_SHAPES[..] } else { &[] };
-        let mut request = json!({"sql": sql, "seed": seed, "without": without});
-        if dice.one_in(2) {
-            request["max_step"] = json!(dice.pick(&[0.25, 0.5]));
+        ask(&harness, &dice, &sql, false, tally)?;
+    }
+    Ok(())
+}
+
+fn explore_changing(seed: u64, tally: &mut Tally) -> Result<()> {
+    let dice = Dice { random: StdRng::seed_from_u64(seed).into(), is_projected: false };
+    let partitions = dice.pick(&[2, 8]);
+    let harness = start(dice.pick(&[2, 3]), partitions)?;
+    data::load(&harness, &dice, &data::LARGE_SIZES)?;
+    if let Ok(sql) = env::var("SQL") {
+        return sql.split(';').try_for_each(|sql| ask(&harness, &dice, sql, true, tally));
+    }
+    let mut changes = Changes::new(&harness, &dice, partitions)?;
+    for number in 1..=env::var("COMPOSED").map_or(Ok(COMPOSED_QUERIES), |count| count.parse())? {
+        if number % QUERIES_BETWEEN_CHANGES == 0 {
+            changes.make_one(&harness, &dice)?;
+            for sql in
+                changes.lookups(&dice).into_iter().chain([affordable_query(&harness, || query::draw(&dice))?])
+            {
+                ask(&harness, &dice, &sql, true, tally)?;
+            }
         }
-        let cpu = harness.cluster.cpu()?;
-        let outcome = compare(&harness, &sql, request.clone());
-        let cpu = harness.cluster.cpu()? - cpu;
-        if cpu > COSTLY {
-            println!("COSTLY in world {seed}: {cpu:.1?} of CPU\n  {request}{}", explain(&harness, &sql));
+        ask(&harness, &dice, &composed::draw(&dice), true, tally)?;
+    }
+    Ok(())
+}
+
+fn start(workers: usize, partitions: usize) -> Result<Harness> {
+    let harness = Harness::start(&format!("--workers {workers} --copies 2 --partitions {partitions}"))?;
+    // With this optimiser DuckDB 2.0.1 is itself wrong about once in 20,000 of these queries.
+    harness.duckdb.execute("SET threads = 1; SET disabled_optimizers = 'statistics_propagation'")?;
+    Ok(harness)
+}
+
+fn ask(harness: &Harness, dice: &Dice, sql: &str, resumes: bool, tally: &mut Tally) -> Result<()> {
+    let seed = dice.below(1 << 30);
+    // Tables as small as these would seldom be partitioned.
+    let without = if seed.is_multiple_of(3) { &OTHER_SHAPES[..] } else { &[] };
+    let mut request = json!({"sql": sql, "seed": seed, "without": without});
+    if dice.one_in(2) {
+        request["max_step"] = json!(dice.pick(&[0.25, 0.5]));
+    }
+    let cpu = harness.cluster.cpu()?;
+    let outcome = compare(harness, sql, request.clone(), resumes);
+    let cpu = harness.cluster.cpu()? - cpu;
+    if cpu > COSTLY {
+        println!("COSTLY: {cpu:.1?} of CPU\n  {request}{}", explain(harness, sql));
+    }
+    match outcome {
+        Ok(estimated) => {
+            tally.equal += 1;
+            tally.estimated += usize::from(estimated);
+            tally.projected +=
+                usize::from(dice.is_projected && explain(harness, sql).contains("from projection"));
         }
-        match outcome {
-            Ok(estimated) => {
-                tally.equal += 1;
-                tally.estimated += usize::from(estimated);
-                tally.projected +=
-                    usize::from(is_projected && explain(&harness, &sql).contains("from projection"));
-            }
-            Err(error) if error.is::<DuckDbError>() => {
-                tally.unjudged += 1;
-                println!("UNJUDGED in world {seed}: {}\n  {request}", error.root_cause());
-            }
-            Err(error) => {
-                tally.failed += 1;
-                println!(
-                    "FAILED in world {seed}: {}\n  {request}{}",
-                    error.root_cause(),
-                    explain(&harness, &sql)
-                );
-            }
+        Err(error) if error.is::<DuckDbError>() => {
+            tally.unjudged += 1;
+            println!("UNJUDGED: {}\n  {request}", error.root_cause());
+        }
+        Err(error) => {
+            tally.failed += 1;
+            println!("FAILED: {}\n  {request}{}", error.root_cause(), explain(harness, sql));
         }
     }
     Ok(())
@@ -177,7 +217,7 @@ fn explain(harness: &Harness, sql: &str) -> String {
 }
 
 /// Returns whether the query showed an estimate before its exact answer.
-fn compare(harness: &Harness, sql: &str, request: serde_json::Value) -> Result<bool> {
+fn compare(harness: &Harness, sql: &str, request: serde_json::Value, resumes: bool) -> Result<bool> {
     let updates = harness
         .client()
         .within(Duration::from_secs(60))
@@ -185,6 +225,12 @@ fn compare(harness: &Harness, sql: &str, request: serde_json::Value) -> Result<b
         .collect::<Result<Vec<_>>>()?;
     let (last, earlier) = updates.split_last().context("no update")?;
     last.table.must_answer(sql, &harness.duckdb)?;
+    if resumes && let Some(token) = earlier.get(earlier.len() / 2).and_then(|update| update.resume.as_ref()) {
+        let mut resumed = request.clone();
+        resumed["resume"] = json!(token);
+        let table = harness.client().within(Duration::from_secs(60)).query(resumed)?.finish()?.table;
+        table.must_answer(sql, &harness.duckdb).map_err(|error| anyhow!("once resumed: {error:#}"))?;
+    }
     if coverage(earlier, &last.table) < SUSPECT {
         must_cover(harness, request, &last.table)?;
     }

@@ -1,0 +1,149 @@
+"""No rewrite of a plan changes its answer. These are the siblings of the optimiser's bugs in test_sql.py."""
+
+import pytest
+from test_sql import FLAGS, ORDERS, SALES, rows_or_refusal, with_orders
+
+EXACT = {"without": ["estimates"]}
+
+
+def with_sales(up, flags=""):
+    cluster = up(f"{FLAGS} {flags}")
+    cluster.load("sales", SALES, "--shard-key id")
+    return cluster
+
+
+def on_both_paths(cluster, sql, **options):
+    cluster.check(sql, **options)
+    cluster.check(sql, **options, **EXACT)
+
+
+def test_Q01_a_view_or_a_repeated_subquery_of_floats_equals_itself(up):
+    cluster = with_sales(up)
+    totals = "SELECT region, product, AVG(amount) AS mean, MAX(day) AS last FROM sales GROUP BY 1, 2"
+    cluster.both(f"CREATE VIEW totals AS {totals}")
+    for _ in range(3):
+        for rows in ("totals", f"({totals})"):
+            best = f"SELECT MAX(mean) FROM {rows} m WHERE m.region = t.region"
+            on_both_paths(cluster, f"SELECT region, product, last FROM {rows} t WHERE mean = ({best})")
+
+
+def test_Q02_a_cte_is_computed_once_wherever_it_is_used(up):
+    cluster = with_sales(up)
+    cluster.both(
+        """CREATE VIEW strangers AS WITH picked AS (SELECT id, amount FROM sales WHERE random() < 0.01 ORDER BY id)
+           SELECT id FROM picked WHERE amount >= 0 EXCEPT SELECT id FROM (SELECT * FROM picked LIMIT 400000)"""
+    )
+    on_both_paths(cluster, "SELECT COUNT(*) FROM strangers")
+    on_both_paths(cluster, "WITH one AS (SELECT random() AS r) SELECT COUNT(*) FROM one a, one b WHERE a.r = b.r")
+    on_both_paths(
+        cluster,
+        """WITH picked AS (SELECT id FROM sales WHERE random() < 0.01), halves AS (SELECT id FROM picked WHERE random() < 0.5)
+           SELECT (SELECT COUNT(*) FROM halves) - (SELECT COUNT(*) FROM halves a JOIN picked b ON a.id = b.id)""",
+    )
+
+
+def test_Q02_a_cte_that_outgrows_memory_is_computed_once_too(up):
+    """A coordinator with --memory=512 keeps results of up to 8 MiB in memory. This one has about 20."""
+    cluster = with_sales(up, "--coordinator-flag=--memory=512")
+    cluster.check(
+        """WITH picked AS (SELECT id, random() AS r, amount, day, 'a rather long text, ' || id AS note FROM sales)
+           SELECT COUNT(*), MAX(a.note), MAX(b.day) FROM picked a JOIN picked b ON a.id = b.id AND a.r = b.r"""
+    )
+
+
+def test_subqueries_that_are_written_alike_have_random_numbers_of_their_own(up):
+    cluster = with_orders(up)
+    cluster.both("CREATE VIEW drawn AS SELECT kind, MAX(random()) AS r FROM orders GROUP BY kind")
+    cluster.check("SELECT COUNT(DISTINCT r) FROM (SELECT * FROM drawn UNION ALL SELECT * FROM drawn)")
+
+
+def test_a_random_condition_is_asked_of_each_joined_row(up):
+    """Below the join it would keep or drop all 600 partners of a row together."""
+    cluster = with_orders(up)
+    kept = "SELECT a.id, COUNT(*) AS n FROM orders a, orders b WHERE random() < 0.5 GROUP BY a.id"
+    assert cluster.sql(f"SELECT COUNT(*), MAX(n) < 600 FROM ({kept})") == [[600, True]]
+
+
+def test_Q07_no_rewrite_of_an_expression_loses_a_null(up):
+    cluster = with_orders(up)
+    for value in [
+        "kind IN (1) AND kind IN (2)",
+        "NOT kind IN (1, 2) OR NOT kind IN (3, 4)",
+        "(kind = 1 OR kind = 2) AND (kind = 3 OR kind = 4)",
+        "power(weight, 0)",
+        "log(weight + 2, 1)",
+        "-(kind & 3)",
+        "(id & 0) + (id | -id) + (id & -id)",
+    ]:
+        cluster.check(f"SELECT id, {value} FROM orders")
+    cluster.both("UPDATE orders SET price = 0 WHERE NOT state IN ('a', 'b') OR NOT state IN ('c', 'd')")
+    cluster.check("SELECT * FROM orders")
+
+
+def test_a_condition_guards_the_next_in_a_delete(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT IF(i % 3 = 0, 'n/a', i::VARCHAR) AS s FROM range(30) t(i)")
+    cluster.sql("DELETE FROM t WHERE s <> 'n/a' AND CAST(s AS INT) > 5")
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[14]]
+
+
+@pytest.mark.apart
+def test_Q08_distinct_texts_are_counted_within_memory_beside_anything(up):
+    cluster = up(f"{FLAGS} --worker-flag=--memory=512 --coordinator-flag=--memory=512")
+    cluster.load("visits", "SELECT i // 2 AS visitor, i % 4 AS code, NULLIF('p' || i % 7, 'p0') AS page FROM range(120000) t(i)")
+    counts = "COUNT(DISTINCT page) FILTER (WHERE code > 0) AS a, COUNT(DISTINCT page || code) AS b"
+    for rows in [
+        f"SELECT {counts} FROM visits GROUP BY visitor",
+        f"SELECT {counts} FROM visits GROUP BY ROLLUP (visitor)",
+        "SELECT COUNT(DISTINCT page) OVER (PARTITION BY visitor ORDER BY code) AS a, 1 AS b FROM visits",
+    ]:
+        cluster.check(f"SELECT SUM(a), SUM(b) FROM ({rows})", **EXACT)
+
+
+def test_Q26_a_step_is_taken_twice_also_with_another_between(up):
+    cluster = with_orders(up)
+    rows = "SELECT kind, SUM(price) AS price FROM orders GROUP BY kind"
+    for step in ("kind, -price AS price", "price, kind", "kind, -price AS price", "kind, -price AS price"):
+        rows = f"SELECT {step} FROM ({rows})"
+        cluster.check(rows, **EXACT)
+
+
+def test_Q27_the_last_branch_of_a_union_keeps_its_own_columns(up):
+    cluster = with_orders(up)
+    rows = "SELECT id, id + 1 AS next FROM orders"
+    cluster.check(f"SELECT id, next FROM ({rows}) WHERE false UNION ALL SELECT next, id FROM ({rows})")
+    cluster.check(" UNION ALL ".join(f"SELECT id + {step} FROM orders WHERE id < 3" for step in range(60)))
+
+
+def test_Q30_a_union_is_ordered_by_a_later_branchs_name(up):
+    cluster = with_orders(up)
+    cluster.check("SELECT id FROM orders UNION ALL SELECT kind FROM orders ORDER BY kind DESC", ordered=True)
+    assert rows_or_refusal(cluster, "SELECT id FROM orders UNION ALL SELECT price + 1 FROM (SELECT price FROM orders) ORDER BY day") is None
+
+
+def test_a_total_of_few_rows_is_given_once_beside_a_large_table(up):
+    """Every task of the stage that scans the large table would give it."""
+    cluster = with_sales(up)
+    cluster.load("orders", ORDERS)
+    kinds = "WITH kinds AS (SELECT kind, MAX(state) AS state FROM orders GROUP BY kind)"
+    totals = "SELECT COUNT(state) FROM kinds UNION ALL SELECT COUNT(kind) + COUNT(state) FROM kinds"
+    cluster.check(f"{kinds} {totals} UNION ALL SELECT id FROM sales WHERE id % 100000 = 7", **EXACT)
+
+
+def test_a_subquerys_order_holds_through_a_condition_or_a_value_that_is_a_join(up):
+    cluster = with_sales(up)
+    dearest = "(SELECT id, region FROM sales ORDER BY amount DESC, id) d"
+    wanted = cluster.duckdb.execute("SELECT id FROM sales WHERE id % 2 = 0 ORDER BY amount DESC, id LIMIT 5").fetchall()
+    assert cluster.sql(f"SELECT id FROM {dearest} WHERE id IN (SELECT id * 2 FROM sales) LIMIT 5") == [list(it) for it in wanted]
+    wanted = cluster.duckdb.execute("SELECT id, 1 FROM sales ORDER BY amount DESC, id LIMIT 5").fetchall()
+    rows = cluster.sql(f"SELECT id, (SELECT COUNT(*) FROM sales s WHERE s.id = d.id) FROM {dearest} LIMIT 5")
+    assert rows == [list(it) for it in wanted]
+
+
+def test_an_empty_answer_does_not_hand_later_answers_to_other_subqueries(up):
+    """The first IN has no rows, so what it seeks is dropped, with the subquery inside that."""
+    cluster = with_orders(up)
+    sought = "(SELECT MIN(b.id) FROM orders b WHERE b.kind = a.kind AND b.id > (SELECT MIN(id) + 7 FROM orders))"
+    nothing = "SELECT MAX(id) FROM orders GROUP BY kind HAVING COUNT(*) > 1000"
+    some = "(SELECT * FROM orders WHERE id < (SELECT MAX(id) - 99 FROM orders)) a"
+    on_both_paths(cluster, f"SELECT COUNT(*) FROM {some} WHERE kind = 1 OR {sought} IN ({nothing})")
