@@ -117,8 +117,10 @@ pub fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {
         uses.entry(node.clone()).or_insert((number, 0)).1 += 1;
         Ok(TreeNodeRecursion::Continue)
     })?;
-    uses.retain(|_, (_, count)| *count > 1);
-    if uses.is_empty() { Ok(plan) } else { marked(plan, &uses, 1, false).data() }
+    uses.retain(|part, (_, count)| {
+        *count > 1 && stands_alone(part) && (is_random_cte(part) || !has(part, is_volatile))
+    });
+    if uses.is_empty() { Ok(plan) } else { marked(plan, &uses, 1).data() }
 }
 
 /// `uses` has each repeated part's number and count. It is marked if it has more than the `copies` of the one around it.
@@ -126,25 +128,21 @@ fn marked(
     plan: LogicalPlan,
     uses: &HashMap<LogicalPlan, (usize, usize)>,
     copies: usize,
-    is_in_cte: bool,
 ) -> Result<Transformed<LogicalPlan>> {
     plan.transform_down_with_subqueries(|node| {
-        let is_cte = matches!(&node, LogicalPlan::SubqueryAlias(it) if it.alias.table() == CTE);
-        let is_in_cte = is_in_cte || is_cte;
-        let shared = uses.get(&node).copied().filter(|&(_, count)| {
-            count > copies && stands_alone(&node) && (is_in_cte || !has(&node, is_volatile))
-        });
-        if shared.is_none() && !is_cte {
+        let Some(&(number, count)) = uses.get(&node).filter(|(_, count)| *count > copies) else {
             return Ok(Transformed::no(node));
-        }
-        let inner = |plan| marked(plan, uses, shared.map_or(copies, |(_, count)| count), is_in_cte);
-        let input = node.map_subqueries(inner)?.data.map_children(inner)?.data;
-        let node = match shared {
-            Some((number, _)) => LogicalPlan::Extension(Extension { node: Arc::new(Once { number, input }) }),
-            None => input,
         };
-        Ok(Transformed::new(node, true, TreeNodeRecursion::Jump))
+        let inner = |plan| marked(plan, uses, count);
+        let input = node.map_subqueries(inner)?.data.map_children(inner)?.data;
+        let once = LogicalPlan::Extension(Extension { node: Arc::new(Once { number, input }) });
+        Ok(Transformed::new(once, true, TreeNodeRecursion::Jump))
     })
+}
+
+/// Its uses must stay alike until they have been marked.
+pub fn is_random_cte(step: &LogicalPlan) -> bool {
+    matches!(step, LogicalPlan::SubqueryAlias(it) if it.alias.table() == CTE)
 }
 
 /// For estimates, which need not agree to the last digit.

@@ -11,6 +11,8 @@ use datafusion::common::{Column, Result, internal_err, not_impl_err, plan_err};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Sort, WindowFunctionDefinition};
 
+use super::once;
+
 /// What becomes of the order in which a step gives its rows.
 #[derive(Clone, Copy, PartialEq)]
 enum Order {
@@ -100,6 +102,7 @@ fn sorted(plan: LogicalPlan, order: Order) -> Result<Transformed<LogicalPlan>> {
             return plan_err!("a UNION can be ordered only by the columns that it gives");
         }
         LogicalPlan::Limit(_) if order == Order::Unseen => Order::Seen,
+        _ if order == Order::Unseen && once::is_random_cte(&plan) => Order::Seen,
         LogicalPlan::Limit(_)
         | LogicalPlan::Projection(_)
         | LogicalPlan::Filter(_)

@@ -9,6 +9,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{InList, ScalarFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::preimage::PreimageResult;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction};
 use datafusion::logical_expr::{
@@ -88,7 +89,7 @@ impl Simplifier {
                     _ => (*left, op, *right),
                 };
                 self.uncast(&mut left, std::slice::from_mut(&mut right));
-                binary_expr(left, op, right)
+                self.as_range(&left, op, &right)?.unwrap_or_else(|| binary_expr(left, op, right))
             }
             Expr::InList(InList { mut expr, mut list, negated }) => {
                 self.uncast(&mut expr, &mut list);
@@ -114,6 +115,27 @@ impl Simplifier {
             constants.clone_from_slice(&narrow);
             *value = std::mem::take(&mut cast.expr);
         }
+    }
+
+    /// A comparison of a year as one of its times, which can rule out segments.
+    fn as_range(&self, part: &Expr, op: Operator, year: &Expr) -> Result<Option<Expr>> {
+        let range = match part {
+            Expr::ScalarFunction(call) if call.name() == "date_part" && !part.is_volatile() => {
+                call.func.preimage(&call.args, year, &self.0)?
+            }
+            _ => PreimageResult::None,
+        };
+        let PreimageResult::Range { expr: time, interval } = range else { return Ok(None) };
+        let [began, ended] =
+            [interval.lower(), interval.upper()].map(|it| time.clone().gt_eq(lit(it.clone())));
+        Ok(Some(match op {
+            Operator::GtEq => began,
+            Operator::Gt => ended,
+            Operator::Lt => negated(began),
+            Operator::LtEq => negated(ended),
+            Operator::Eq => began.and(negated(ended)),
+            _ => negated(began).or(ended),
+        }))
     }
 
     fn without_dead_branches(&self, mut case: Case) -> Result<Expr> {

@@ -7,7 +7,8 @@ use ballpark_catalog::{Definition, Snapshot, Table};
 use ballpark_error::{Error, Result};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, cast, lit};
 use itertools::Itertools;
 
 use super::typed;
@@ -97,5 +98,13 @@ pub(super) fn bind_condition(expr: &Expr, schema: &SchemaRef) -> Result<Scalar> 
             "the condition calls a function that gives a new value each time",
         ));
     }
-    bind(&cast(expr.clone(), DataType::Boolean).is_true(), schema)
+    // As in a SELECT, each condition is asked only of the rows that have passed those before it.
+    let mut tests =
+        split_conjunction(expr).into_iter().map(|it| cast(it.clone(), DataType::Boolean)).collect_vec();
+    let last = tests.pop().unwrap_or_default().is_true();
+    if tests.is_empty() {
+        return bind(&last, schema);
+    }
+    let guards = tests.into_iter().map(|test| (test.is_not_true().into(), lit(false).into())).collect();
+    bind(&Expr::Case(Case::new(None, guards, Some(last.into()))), schema)
 }
