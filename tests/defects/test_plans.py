@@ -140,3 +140,14 @@ def test_a_subquerys_order_holds_through_a_condition_or_a_value_that_is_a_join(u
     wanted = cluster.duckdb.execute("SELECT id, 1 FROM sales ORDER BY amount DESC, id LIMIT 5").fetchall()
     rows = cluster.sql(f"SELECT id, (SELECT COUNT(*) FROM sales s WHERE s.id = d.id) FROM {dearest} LIMIT 5")
     assert rows == [list(it) for it in wanted]
+
+
+def test_an_empty_answer_does_not_hand_later_answers_to_other_subqueries(up):
+    """The IN has no rows, so what it seeks is dropped, with the subquery inside that."""
+    cluster = with_sales(up)
+    cluster.load("orders", ORDERS)
+    some = "(SELECT * FROM sales WHERE id < (SELECT MAX(id) - 99 FROM orders)) a"
+    sought = "region + (SELECT 1 + (SELECT MIN(id) + 7 FROM orders))"
+    nothing = "SELECT MAX(id) FROM orders GROUP BY kind HAVING COUNT(*) > 1000"
+    cluster.check(f"SELECT COUNT(*) FROM {some} WHERE {sought} NOT IN ({nothing})")
+    cluster.check(f"SELECT COUNT(*) FROM {some} WHERE region = 1 OR {sought} IN ({nothing})")
