@@ -429,15 +429,14 @@ def test_Q22_values_may_be_computed(up, of, values):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT COALESCE(day, '2026-01-01') FROM orders",
-        "SELECT CEIL(0.5)",
+        pytest.param("SELECT COALESCE(day, '2026-01-01') FROM orders", marks=pytest.mark.xfail),
+        pytest.param("SELECT CEIL(0.5)", marks=pytest.mark.xfail),
         "SELECT id FROM orders WHERE CASE WHEN kind <> 0 THEN 100 % kind = 0 END",
         "DELETE FROM orders WHERE CASE WHEN kind <> 0 THEN 100 % kind = 0 ELSE false END",
-        "SELECT id FROM orders WHERE kind = 1 OR id IN (SELECT n FROM (SELECT COUNT(*) AS n FROM orders GROUP BY kind))",
+        pytest.param("SELECT id FROM orders WHERE kind = 1 OR id IN (SELECT n FROM (SELECT COUNT(*) AS n FROM orders GROUP BY kind))", marks=pytest.mark.xfail),
     ],
     ids=["coalesce", "ceil", "guard", "delete", "or"],
 )
-@pytest.mark.xfail
 def test_Q23_plain_sql_gets_its_answer(up, sql):
     """None of these is listed as refused (docs/sql.md), and each fails. COALESCE takes no quoted date (crates/plan/src/dialect/adapt.rs:203);
     CEIL has no digit to carry into (line 215); and DataFusion's simplifier (crates/plan/src/sql/rules.rs:23) makes AND and OR of a
