@@ -288,13 +288,9 @@ def keep_catalog(cluster):
     return put_back
 
 
-@pytest.mark.xfail(strict=False)
 def test_D09_a_rolled_back_catalog_catches_up_from_workers_that_joined_since(up):
-    """Three workers become twelve, a load is acknowledged, and the catalog is put back to before that. With every worker up,
-    the coordinator answers without the load, for good, and sweeps its copies off the old workers. Breaks docs/promises.md, promises 1
-    and 3, and deploy/README.md ("catches up by itself"). Cause: crates/cluster/src/witness/mod.rs:235 mirrors a Join only on
-    the witnesses that it makes, so hearing.rs:48 is certain on the word of those that it displaced. Two tries in three
-    fail, and there are five."""
+    """Three workers become twelve, which displaces every witness. A load is acknowledged, and the catalog is put back
+    to before all that. It depends on a race, so there are five tries."""
     for _ in range(5):
         cluster = up("--workers 3 --coordinator-flag=--history-seconds=4")
         cluster.load("t", ids(0, 1000), "--shard-key id")
@@ -321,12 +317,8 @@ def test_D09_a_rolled_back_catalog_catches_up_from_workers_that_joined_since(up)
         cluster.down()
 
 
-@pytest.mark.xfail
 def test_D10_an_emptied_catalog_takes_no_load_from_a_new_worker(up):
-    """The machine with the embedded catalog and one of three workers is replaced by an empty one. The new worker joins a new
-    cluster, the next load is acknowledged with one copy, and the table's exact count has only its rows. Copying a mirror back
-    then loses that load. Breaks docs/promises.md, promises 1 and 3, and docs/promises.md ("it refuses queries, and takes no load").
-    Cause: crates/catalog/src/catalog.rs:56 founds a cluster unasked, and running workers never join again. Fails every time."""
+    """The machine with the embedded catalog and one of three workers is replaced by an empty one."""
     cluster = up()
     cluster.load("t", ids(0, 1000))
     destroy(cluster, "coordinator-0")
@@ -356,12 +348,8 @@ def test_D11_the_embedded_catalog_refuses_a_load_on_one_host_unless_that_is_allo
     assert outcomes == {"etcd": "refused", "embedded": "refused"}
 
 
-@pytest.mark.xfail
 def test_D12_a_drop_or_a_revoke_that_was_acknowledged_outlives_a_rollback(up):
-    """With two of three workers down, DROP TABLE and REVOKE succeed though no worker has mirrored them, not even the one that is
-    up. The catalog is put back, every worker answers, and the table and the grant are there again. SET (retention) and views go
-    the same way. Breaks docs/promises.md ("DROP TABLE is final") and docs/loading.md, Corrections ("as durable as a load").
-    Cause: crates/cluster/src/query/statement.rs:144 throws the witnesses' failure away. Fails every time."""
+    """With two of three workers down, no two hosts can mirror them. Then the catalog is put back."""
     cluster = up()
     cluster.load("t", ids(0, 1000))
     cluster.load("salaries", ids(0, 10))
@@ -386,12 +374,8 @@ def test_D12_a_drop_or_a_revoke_that_was_acknowledged_outlives_a_rollback(up):
     assert not any(back.values()), f"rows that can be read again: {back}"
 
 
-@pytest.mark.xfail
 def test_D13_a_coordinator_that_slept_through_a_rollback_gives_no_answer_without_the_load(up):
-    """One coordinator is paused while a load goes through another and the catalog is put back. It wakes, leads upkeep, talks to
-    the mirrors that have the load, and goes on answering without it. Breaks docs/promises.md, promises 1 and 3; journal/bugs-catalog.md
-    admits it. Cause: crates/cluster/src/witness/mod.rs:158 asks each worker once, and crates/catalog/src/mirror.rs:137 hides
-    from its reply that the mirror is longer than the catalog. Fails every time."""
+    """One coordinator is paused while a load goes through another and the catalog is put back."""
     cluster = up("--workers 3 --coordinators 2")
     cluster.load("t", ids(0, 1000))
     put_back = keep_catalog(cluster)
@@ -404,11 +388,9 @@ def test_D13_a_coordinator_that_slept_through_a_rollback_gives_no_answer_without
     assert count_or_none(cluster, url=cluster.urls[1]) in (1005, None)
 
 
-@pytest.mark.xfail
 def test_D14_a_rolled_back_catalog_gives_no_answer_while_the_witnesses_of_a_load_are_down(up):
-    """A load is acknowledged with one worker down. The catalog is put back, and only that worker is up when the coordinator
-    starts. It answers without the load, as exact. Breaks docs/promises.md, promises 1 and 3, as docs/promises.md admits under "Where
-    the stricter reading is not met". Cause: crates/cluster/src/witness/hearing.rs:64 serves in doubt. Fails every time."""
+    """A load is acknowledged with one worker down. The catalog is put back, and only that worker is up when the
+    coordinator starts."""
     cluster = up()
     cluster.load("t", ids(0, 1000))
     put_back = keep_catalog(cluster)
@@ -423,12 +405,8 @@ def test_D14_a_rolled_back_catalog_gives_no_answer_while_the_witnesses_of_a_load
     assert count_or_none(cluster) in (1005, None)
 
 
-@pytest.mark.xfail
 def test_D15_an_emptied_catalog_catches_up_from_the_mirrors(up):
-    """The embedded catalog's folder is lost. Every row and three mirrors are in reach, and no query is answered until an operator
-    copies a folder by hand. Breaks docs/promises.md, promise 3 ("an uncancelled query does reach exact"), as docs/promises.md admits.
-    Cause: crates/catalog/src/catalog.rs:56 founds another cluster, and crates/cluster/src/membership.rs:63 turns away the
-    workers that could mend it. Fails every time."""
+    """The embedded catalog's folder is lost while every node is down."""
     cluster = up()
     cluster.load("t", ids(0, 1000))
     for name in cluster.nodes:
@@ -515,12 +493,9 @@ def test_D19_a_correction_keeps_a_worker_within_its_memory(up):
     assert peak < 2 * 768 and last["state"] == "exact", (peak, last.get("error"))
 
 
-@pytest.mark.xfail
 def test_D20_a_join_that_was_given_up_does_not_take_a_worker_out_later(up):
-    """Two workers ask to join a coordinator that is still starting, are killed, and come back on other addresses through another.
-    When the first coordinator next admits anyone, it puts their old addresses back, and queries wait though every worker is up.
-    Breaks docs/promises.md, promise 3, and deploy/README.md ("may come back on other addresses"). Cause: crates/cluster/src/
-    membership.rs:70 leaves a dropped request in `waiting`, and :78 commits it with the next. Fails every time."""
+    """Two workers ask to join a coordinator that is still starting, are killed, and come back on other addresses
+    through another. Then the first coordinator admits a new worker."""
     cluster = up("--workers 4 --copies 2 --coordinators 2")
     cluster.load("t", ids(0, 1_000_000), "--shard-key id")
     workers = [name for name in cluster.nodes if name.startswith("worker")]

@@ -575,11 +575,8 @@ def test_H24_a_hot_key_is_not_listed_before_a_third_table_drops_it(start):
 # Other promises
 
 
-@pytest.mark.xfail
 def test_H25_a_coordinator_without_its_catalog_says_so_at_once(start):
-    """With the catalog paused, a query gets neither a line nor a refusal for 5 s. Breaks docs/http.md (the first line at once, and one a
-    second), as docs/promises.md admits. Cause: crates/cluster/src/query/mod.rs:157 waits for the snapshot before anything is sent,
-    and only planning has an outline. Every time."""
+    """With the catalog paused, a query gets a line or a refusal within 1.5 s."""
     cluster = start("--workers 2 --catalog etcd")
     cluster.load("t", ROWS.format(1000))
     for name in cluster.nodes:

@@ -28,12 +28,8 @@ def cores_in_use(cluster, seconds):
     return (sum(map(used, cluster.nodes)) - before) / seconds
 
 
-@pytest.mark.xfail
 def test_P01_a_query_cannot_be_resumed_after_a_revoke(up):
-    """After a REVOKE is acknowledged, another coordinator still resumes the query, and sends the closed table's rows.
-    Breaks docs/sharing.md, Grants: "cannot be resumed". A new query through that coordinator is refused at once. Cause:
-    a resume reads no newer catalog, and is planned with the grants last heard of (crates/cluster/src/query/mod.rs:155
-    and :228). That lasts 0.5 s, or for as long as it is cut off from the catalog. Fails every time."""
+    """Through another coordinator, the moment that the REVOKE has been acknowledged."""
     cluster = up("--workers 2 --coordinators 2")
     cluster.load("payroll", "SELECT i AS id, 1000 + i AS salary FROM range(100) t(i)")
     cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
@@ -189,11 +185,8 @@ def test_P06_queries_that_fit_alone_reach_exact_together(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_P07_a_first_line_or_a_refusal_comes_at_once_without_the_catalog(up):
-    """A coordinator that cannot reach the catalog says nothing for 5 s. Breaks docs/http.md, Queries over HTTP: "the
-    first at once", and "at least one a second". docs/promises.md admits it. Cause: the reply begins only after the
-    newest snapshot has been read (crates/cluster/src/query/mod.rs:157). Fails every time."""
+    """Even if the catalog was there until a moment ago."""
     cluster = up("--workers 2 --catalog etcd")
     cluster.load("events", "SELECT i AS id FROM range(100) t(i)")
     for name in cluster.nodes:

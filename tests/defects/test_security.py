@@ -255,11 +255,8 @@ def test_S11_a_restore_gives_a_closed_table_no_other_readers(up, told):
     assert ask(cluster, "SELECT pay FROM payroll", user) != [[7654321]]
 
 
-@pytest.mark.xfail
 def test_S12_a_query_cannot_be_resumed_after_a_revoke(up):
-    """For up to half a second after a REVOKE is acknowledged, another coordinator resumes the query and runs it to its end.
-    Breaks docs/sharing.md, Grants ("is not stopped by a REVOKE, but cannot be resumed"). Cause: crates/cluster/src/query/mod.rs:155
-    does not read the latest catalog for a resume, so :228 has old grants. Nearly every one of the ten trials gets through."""
+    """Through another coordinator, the moment that the REVOKE has been acknowledged."""
     cluster = up(f"{ONE} --coordinators 2")
     cluster.load("t", "SELECT i FROM range(1000) r(i)")
     sql, there = "SELECT SUM(i) FROM t", {"token": cluster.tokens["reader"], "url": cluster.urls[1]}
@@ -390,11 +387,8 @@ def test_S19_a_group_with_a_users_name_does_not_get_that_users_role(up):
         assert role(cluster, session("eve")) != "admin"
 
 
-@pytest.mark.xfail
 def test_S20_a_workers_disk_does_not_hold_the_key_to_an_admins_session(up):
-    """Sessions are signed with the secret that workers mirror, and settings that are no secret. So one worker's disk, or an old copy
-    of it, makes an admin's token, and that secret cannot be changed. Breaks deploy/README.md, Setting up (the catalog's keys go "never to
-    workers"; a mirror is said to sign only resume tokens). Cause: crates/server/src/listen.rs:85, oidc.rs:82. Fails always."""
+    """No 32 bytes of the first entry of a worker's mirror, with the settings that are no secret, sign a session."""
 
     def encoded(data):
         return base64.urlsafe_b64encode(data).rstrip(b"=").decode()
@@ -653,11 +647,8 @@ def test_S35_long_errors_do_not_swell_the_history(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S36_a_reader_cannot_fill_the_catalog_by_saving_one_query(up):
-    """Each save of the same query is a new entry of up to 256 KiB, at any rate. 130 fill a quota of 32 MiB, so about 8,000 fill the
-    usual one. Then no load, REVOKE or node's start succeeds until an operator steps in. Breaks docs/sharing.md, Who is asking (what a
-    reader may). Cause: crates/catalog/src/access.rs:118 limits what is kept, and not what is written. Fails always."""
+    """Each save is an entry of up to 256 KiB, and 130 of those would fill this quota."""
     cluster = up(f"{ONE} --catalog etcd", ETCD_QUOTA_BACKEND_BYTES=str(32 << 20))
     cluster.load("t", "SELECT 1 AS x")
     for at in range(200):

@@ -14,13 +14,9 @@ def newest_entry(mirror):
     return max((int(file.stem) for file in mirror.rglob("*") if file.stem.isdigit()), default=0)
 
 
-@pytest.mark.xfail(strict=False)
 def test_R01_a_snapshot_that_a_client_has_seen_never_comes_to_mean_other_rows(up):
-    """Queries see entries of the catalog before any worker mirrors them. Once the catalog is made anew from a mirror,
-    as deploy/README.md says, those numbers go to later loads, and a token carries on over other rows under the same number.
-    Breaks docs/promises.md, promises 1 and 3: a query has one snapshot. `make faults FAULTS="--seed 7919 old_catalog"` broke
-    `exact_is_exact` when number 280 was used twice. Cause: crates/cluster/src/query/resume.rs:34 names a snapshot by its
-    number alone. Failed 3 runs of 4: it must catch the mirrors lagging."""
+    """If a query sees entries that no mirror has, and the catalog is then made anew from a mirror, their numbers go to
+    later loads. A token must not carry on over those."""
     cluster = up("--workers 3 --layout fixed")
     cluster.load("t", "SELECT range AS id, range % 1000 AS x FROM range(2000000)", "--shard-key id")
     truth = [list(row) for row in cluster.duckdb.execute(SQL).fetchall()]

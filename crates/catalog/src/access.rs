@@ -80,6 +80,12 @@ pub struct BackedUpAccess {
     saved: Vec<SavedQuery>,
 }
 
+impl SavedQuery {
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.name.len() + self.sql.len() + self.team.as_ref().map_or(0, String::len)
+    }
+}
+
 impl Default for Access {
     fn default() -> Self {
         Self {
@@ -128,13 +134,10 @@ impl Access {
         }
     }
 
-    pub(crate) fn check(&self, change: &AccessChange) -> Result<()> {
+    pub fn check(&self, change: &AccessChange) -> Result<()> {
         let AccessChange::Save(new) = change else { return Ok(()) };
         let kept = self.saved.iter().filter(|old| old.owner == new.owner && old.name != new.name);
-        let bytes = |it: &SavedQuery| {
-            size_of::<SavedQuery>() + it.name.len() + it.sql.len() + it.team.as_ref().map_or(0, String::len)
-        };
-        if kept.chain([new]).map(bytes).sum::<usize>() > MOST_SAVED_BYTES_EACH {
+        if kept.chain([new]).map(SavedQuery::bytes).sum::<usize>() > MOST_SAVED_BYTES_EACH {
             let most = MOST_SAVED_BYTES_EACH >> 10;
             return Err(Error::user(
                 "too_large",

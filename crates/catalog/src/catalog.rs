@@ -8,14 +8,19 @@ use std::time::{Duration, Instant};
 use ballpark_error::{Error, Result};
 
 use crate::follower::{Follower, aside};
-use crate::history::{History, encode};
+use crate::history::{History, decode, encode};
 use crate::log::Log;
 use crate::log::embedded::Embedded;
 use crate::log::etcd::Etcd;
-use crate::{Change, EtcdAccess, Excerpt, Receipt, Snapshot, Swap, rules};
+use crate::mirror::forked;
+use crate::{Change, EtcdAccess, Excerpt, Fingerprint, LAPSE, Receipt, Snapshot, Standing, Swap, rules};
 
 /// How long a commit keeps trying to learn whether an unanswered append went in.
 const SETTLE_WITHIN: Duration = Duration::from_secs(10);
+/// A reader in a hurry looks for the log's members after the first of these, and gives them the second to answer.
+const HURRY: (Duration, Duration) = (Duration::from_millis(700), Duration::from_millis(500));
+/// No election takes so long.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub enum Backend {
@@ -31,45 +36,111 @@ pub struct Settings {
     pub copies: u32,
 }
 
-pub struct Catalog {
-    log: Arc<dyn Log>,
-    follower: Follower,
-    /// This coordinator's commits take turns, so that they race only with other coordinators'.
-    turn: tokio::sync::Mutex<()>,
-}
-
-impl Catalog {
-    /// Reads the catalog, and founds the cluster if it is empty.
-    pub async fn open(backend: &Backend, Settings { partitions, copies }: Settings) -> Result<Self> {
-        if !partitions.is_power_of_two() || copies == 0 {
+impl Settings {
+    pub fn check(self) -> Result<Self> {
+        if !self.partitions.is_power_of_two() || self.copies == 0 {
             return Err(Error::user(
                 "bad_settings",
                 "partitions must be a power of two, and copies at least 1",
             ));
         }
-        let log: Box<dyn Log> = match backend {
-            Backend::Embedded(path) => Box::new(Embedded::open(path)?),
-            Backend::Etcd(access) => Box::new(Etcd::connect(access).await?),
-        };
-        let catalog = Self::over(log);
-        match catalog
-            .commit(Change::Found { cluster: rand::random(), secret: rand::random(), partitions, copies })
-            .await
-        {
+        Ok(self)
+    }
+}
+
+impl Backend {
+    async fn connect(&self) -> Result<Box<dyn Log>> {
+        Ok(match self {
+            Self::Embedded(path) => Box::new(Embedded::open(path)?),
+            Self::Etcd(access) => Box::new(Etcd::connect(access).await?),
+        })
+    }
+}
+
+pub struct Catalog {
+    log: Arc<dyn Log>,
+    follower: Follower,
+    /// This coordinator's commits take turns, so that they race only with other coordinators'.
+    turn: tokio::sync::Mutex<()>,
+    /// Mirrors take turns apart from them, since a commit may be waiting for what a mirror has.
+    mending: tokio::sync::Mutex<()>,
+}
+
+impl Catalog {
+    /// Reads the catalog and takes its word. Founds the cluster if it is empty.
+    pub async fn open(backend: &Backend, settings: Settings) -> Result<Self> {
+        let catalog = Self::over(backend.connect().await?);
+        catalog.found(settings).await.map(|()| catalog)
+    }
+
+    /// Reads the catalog, which may be empty. It answers only while its [`Standing`] is kept confirmed.
+    pub async fn open_in_doubt(backend: &Backend) -> Result<Self> {
+        let catalog = Self::over(backend.connect().await?);
+        catalog.unconfirmed().await?;
+        catalog.standing().watch();
+        Ok(catalog)
+    }
+
+    /// Founds the cluster, unless there is one.
+    pub async fn found(&self, settings: Settings) -> Result<()> {
+        let Settings { partitions, copies } = settings.check()?;
+        let found = Change::Found { cluster: rand::random(), secret: rand::random(), partitions, copies };
+        match self.append(found, false).await {
             Err(error) if error.code != "founded" => Err(error),
-            _ => Ok(catalog),
+            _ => Ok(()),
         }
+    }
+
+    /// Commits the entry with which a coordinator begins, and which must come before any other of its own.
+    pub async fn enrol(&self, name: &str, address: &str) -> Result<()> {
+        self.append(Change::Coordinator { name: name.into(), address: address.into() }, false).await.map(drop)
+    }
+
+    pub fn standing(&self) -> &Standing {
+        self.follower.standing()
     }
 
     /// A catalog on any log, of which it has read nothing yet.
     pub fn over(log: Box<dyn Log>) -> Self {
         let log = Arc::<dyn Log>::from(log);
-        Self { follower: Follower::new(log.clone()), log, turn: tokio::sync::Mutex::default() }
+        let (turn, mending) = Default::default();
+        Self { follower: Follower::new(log.clone()), log, turn, mending }
     }
 
     /// A snapshot with every change that anyone committed before this call. Never a stale one.
     pub async fn latest(&self) -> Result<Arc<Snapshot>> {
+        self.follower.latest().await?;
+        self.standing().until_confirmed().await?;
+        Ok(self.known())
+    }
+
+    /// The same, for a client that is owed a word at once. It does not wait for a log that is out of reach.
+    pub async fn latest_in_a_hurry(&self) -> Result<Arc<Snapshot>> {
+        let until_lost = async {
+            tokio::time::sleep(HURRY.0).await;
+            loop {
+                let (is_in_sight, ()) =
+                    tokio::join!(self.log.is_in_sight(HURRY.1), tokio::time::sleep(HURRY.1));
+                if self.standing().unread_for() >= if is_in_sight { GIVEN_UP_AFTER } else { LAPSE } {
+                    break;
+                }
+            }
+        };
+        let message = "the catalog has no quorum that this coordinator can reach; try again";
+        tokio::select! {
+            biased;
+            latest = self.latest() => latest,
+            () = until_lost => Err(Error::transient("catalog_unavailable", message)),
+        }
+    }
+
+    /// What the log says now, though it may have been rolled back. It is for finding that out.
+    pub async fn unconfirmed(&self) -> Result<Arc<Snapshot>> {
         Ok(self.follower.latest().await?.latest().clone())
+    }
+
+    pub fn has_renounced(&self) -> bool {
+        self.follower.has_renounced()
     }
 
     /// From now on, every read and commit fails with this error.
@@ -81,7 +152,7 @@ impl Catalog {
     pub async fn excerpt(&self, after: u64) -> Result<Excerpt> {
         let tail = self.log.read(after).await?;
         if tail.end != self.known().version || self.follower.has_renounced() {
-            self.latest().await?;
+            self.unconfirmed().await?;
         }
         Ok(Excerpt { lineage: self.follower.known().lasting.lineage.clone(), tail })
     }
@@ -90,13 +161,76 @@ impl Catalog {
     /// with `catalog_forked` if the mirror is of another history.
     pub async fn catch_up(&self, excerpt: &Excerpt) -> Result<u64> {
         if excerpt.end() <= self.known().version {
-            return excerpt.must_follow(&self.follower.known().lasting.lineage, excerpt.end()).map(|()| 0);
+            return self.must_agree_with(excerpt).map(|()| 0);
         }
-        let _turn = self.turn.lock().await;
-        let end = self.latest().await?.version;
-        excerpt.must_follow(&self.follower.known().lasting.lineage, end)?;
+        let _turn = self.mending.lock().await;
+        let end = self.unconfirmed().await?.version;
+        self.must_agree_with(excerpt)?;
+        if excerpt.end() <= end {
+            return Ok(0);
+        }
         excerpt.add_to(self.log.as_ref(), end, end).await?;
-        Ok(self.latest().await?.version.min(excerpt.end()).saturating_sub(end))
+        let reached = self.unconfirmed().await?.version;
+        // Another coordinator may have written meanwhile.
+        self.must_agree_with(excerpt)?;
+        Ok(reached.min(excerpt.end()).saturating_sub(end))
+    }
+
+    fn must_agree_with(&self, excerpt: &Excerpt) -> Result<()> {
+        let history = self.follower.known();
+        excerpt.must_follow(&history.lasting.lineage, history.latest().version)?;
+        for (version, record) in &excerpt.tail.entries {
+            // An entry begins with its nonce.
+            if let Some(nonce) = history.nonce(*version)
+                && nonce != decode::<u128>(record)?
+            {
+                return Err(forked());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a coordinator has begun on the mirror's history in place of this log's last entries, and none has
+    /// begun on those. It had made sure that they were never acknowledged.
+    pub fn is_superseded_by(&self, excerpt: &Excerpt) -> bool {
+        let history = self.follower.known();
+        let (own, end) = (&history.lasting.lineage.0, history.latest().version);
+        let next_start = excerpt.lineage.0.strip_prefix(&own[..]).and_then(<[_]>::first);
+        next_start.is_some_and(|(version, _)| *version <= end) && excerpt.end() > end
+    }
+
+    /// Gives up this log for a mirror that supersedes it. `pages` are the whole mirror, in order.
+    pub async fn give_way_to(&self, pages: Vec<Excerpt>) -> Result<()> {
+        let _turn = self.mending.lock().await;
+        self.unconfirmed().await?;
+        if !pages.last().is_some_and(|page| self.is_superseded_by(page)) {
+            return Ok(());
+        }
+        let fold = move || {
+            let history =
+                pages.iter().try_fold(History::default(), |so_far, page| so_far.followed_by(&page.tail))?;
+            Ok((history.latest().version, encode(&(history.latest(), &history.lasting))?))
+        };
+        let (version, record) = aside(fold).await?;
+        if version > self.known().version {
+            self.log.checkpoint(version, &record).await?;
+        }
+        self.unconfirmed().await.map(drop)
+    }
+
+    /// The snapshots after which more workers joined, from version `since` on, as far as history has them.
+    pub fn before_workers_joined(&self, since: u64) -> Vec<Arc<Snapshot>> {
+        let history = self.follower.known();
+        let before_more = |version| {
+            let (before, after) = (history.at(version)?, history.at(version + 1)?);
+            (after.workers.len() > before.workers.len()).then_some(before)
+        };
+        (since.max(history.oldest())..history.latest().version).filter_map(before_more).collect()
+    }
+
+    /// Of a version that is known.
+    pub fn fingerprint(&self, version: u64) -> Fingerprint {
+        self.follower.known().fingerprint(version)
     }
 
     /// The first version that can still be read.
@@ -124,11 +258,18 @@ impl Catalog {
     /// that it made. After the errors `outcome_unknown` and `catalog_full`, or if this future is dropped, the
     /// change may yet go in, once. After any other error it never will.
     pub async fn commit(&self, change: Change) -> Result<Arc<Snapshot>> {
+        self.append(change, true).await
+    }
+
+    async fn append(&self, change: Change, must_be_confirmed: bool) -> Result<Arc<Snapshot>> {
         // Without a quorum everyone fails here, together, instead of one after another in the queue.
         let entry = self.follower.latest().await?.next_entry(change);
         let record = encode(&entry)?;
         let _turn = self.turn.lock().await;
         loop {
+            if must_be_confirmed {
+                self.standing().until_confirmed().await?;
+            }
             let history = self.follower.known();
             rules::check(&history, &entry.change)?;
             let version = history.latest().version + 1;
@@ -144,7 +285,7 @@ impl Catalog {
         let began = Instant::now();
         loop {
             let offered = self.log.append(version, record).await;
-            let trouble = match self.latest().await {
+            let trouble = match self.unconfirmed().await {
                 Ok(latest) if latest.version < version => offered.err(),
                 Ok(_) => match self.follower.known().nonce(version) {
                     Some(winner) => return Ok(winner == nonce),
@@ -182,6 +323,8 @@ impl Catalog {
 
     /// Folds into a checkpoint the versions that stopped being the latest more than `age` ago.
     pub async fn forget_older_than(&self, age: Duration) -> Result<()> {
+        // A checkpoint beyond the end of a log that has been rolled back would hide that.
+        self.latest().await?;
         let history = self.follower.known();
         let encoded = move || history.checkpoint(age).map(|it| Ok((it.0.version, encode(&it)?))).transpose();
         let Some((version, record)) = aside(encoded).await? else { return Ok(()) };

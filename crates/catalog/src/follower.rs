@@ -13,6 +13,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 
+use crate::Standing;
 use crate::history::History;
 use crate::log::{Log, Tail};
 
@@ -30,12 +31,13 @@ struct Replica {
     /// Set for good if the log is ever found to have lost entries. Whatever it grows into after that does
     /// not follow from them.
     renounced: OnceLock<Error>,
+    standing: Standing,
 }
 
 impl Follower {
     pub fn new(log: Arc<dyn Log>) -> Self {
-        let (history, renounced, read) = Default::default();
-        Self { replica: Arc::new(Replica { log, history, renounced }), read }
+        let (history, renounced, standing, read) = Default::default();
+        Self { replica: Arc::new(Replica { log, history, renounced, standing }), read }
     }
 
     /// As far as the last read.
@@ -61,7 +63,11 @@ impl Follower {
 
     /// From now on, every read fails with this error.
     pub fn renounce(&self, error: Error) {
-        self.replica.renounced.get_or_init(|| error);
+        self.standing().refuse(self.replica.renounced.get_or_init(|| error).clone());
+    }
+
+    pub fn standing(&self) -> &Standing {
+        &self.replica.standing
     }
 
     pub fn has_renounced(&self) -> bool {
@@ -79,6 +85,7 @@ impl Replica {
         loop {
             let (oldest, after) = (self.known().oldest(), self.known().latest().version);
             let tail = self.log.read(after).await?;
+            self.standing.note_read();
             if tail.end < after {
                 let message = "the catalog has lost changes that this coordinator saw; restart every \
                                coordinator, and it will catch up from the workers";

@@ -44,6 +44,21 @@ pub struct Receipt {
     pub digest: u128,
 }
 
+/// Tells a version from one that gets the same number after the catalog has lost its last entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fingerprint {
+    /// Of the last coordinator's start.
+    start: u64,
+    /// Of the entry itself, until a checkpoint has replaced it.
+    entry: Option<u64>,
+}
+
+impl Fingerprint {
+    pub fn matches(self, other: Self) -> bool {
+        self.start == other.start && self.entry.zip(other.entry).is_none_or(|(own, its)| own == its)
+    }
+}
+
 /// What outlives every version. Receipts are kept for as long as their table.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Lasting {
@@ -130,6 +145,11 @@ impl History {
     /// Of the entry that made a version.
     pub(crate) fn nonce(&self, version: u64) -> Option<u128> {
         self.version(version)?.nonce
+    }
+
+    pub(crate) fn fingerprint(&self, version: u64) -> Fingerprint {
+        let start = self.lasting.lineage.up_to(version).last().map_or(0, |(_, nonce)| *nonce as u64);
+        Fingerprint { start, entry: self.nonce(version).map(|nonce| nonce as u64) }
     }
 
     pub(crate) fn swap(&self, version: u64) -> Option<Arc<Swap>> {

@@ -11,6 +11,7 @@
 //! - `snapshot`, `placement`, `access`, `view`: what is true at one version, and `viewer`: one user's sight of it.
 //! - `segments`, `partition`, `selection`: a table's segments, and those that a query reads.
 //! - `history`: the versions that can still be read, and `follower`: keeping them up with the log.
+//! - `standing`: whether the log may be believed, or might have been rolled back unseen.
 //! - `log`: the two places where the log can live, and `mirror`: a worker's copy of it.
 
 mod access;
@@ -28,6 +29,7 @@ mod rules;
 mod segments;
 mod selection;
 mod snapshot;
+mod standing;
 #[cfg(test)]
 mod tests;
 mod view;
@@ -36,7 +38,7 @@ mod viewer;
 pub use access::{Access, AccessChange, BackedUpAccess, PUBLIC, QUERY_HISTORY, SavedQuery, Setting};
 pub use catalog::{Backend, Catalog, Settings};
 pub use change::{Change, Definition, Holder, HolderChange, NO_TABLE, Placed};
-pub use history::{History, Receipt};
+pub use history::{Fingerprint, History, Receipt};
 pub use log::etcd::{Etcd, EtcdAccess};
 pub use log::{Log, Tail};
 pub use mirror::{Excerpt, Mirror, Reach};
@@ -50,5 +52,6 @@ pub use revision::{
 pub use segments::Segments;
 pub use selection::{LongestText, Selected, Selection, Summary};
 pub use snapshot::{Snapshot, Stored, Table, Worker};
+pub use standing::{LAPSE, Standing};
 pub use view::View;
 pub use viewer::{Viewer, Viewpoint};

@@ -44,6 +44,12 @@ impl Excerpt {
         self.tail.end
     }
 
+    /// The last version that it has a record of, if it has any.
+    pub fn last(&self) -> Option<u64> {
+        let checkpoint = self.tail.checkpoint.as_ref().map(|_| self.tail.oldest);
+        self.tail.entries.last().map(|(version, _)| *version).or(checkpoint)
+    }
+
     /// Fails with `catalog_forked` unless a log with this lineage and end is the same history.
     pub(crate) fn must_follow(&self, lineage: &Lineage, end: u64) -> Result<()> {
         let shared = end.min(self.tail.end);
@@ -107,6 +113,8 @@ impl Mirror {
 
     /// Syncs what is new in the excerpt. The reach ends no later than the excerpt's own records.
     pub async fn keep(&self, excerpt: &Excerpt) -> Result<Reach> {
+        // A damaged record differs from the mirror's own, and is no sign of a fork.
+        excerpt.tail.entries.iter().try_for_each(|(_, record)| verified(record).map(drop))?;
         let mut place = self.open.lock().await;
         let mut open = self.opened(place.take()).await?;
         let Reach { oldest, end } = open.reach;
@@ -135,6 +143,27 @@ impl Mirror {
         open.reach = Reach { oldest, end };
         *place = Some(open);
         Ok(Reach { oldest, end: end.min(entries.last().map_or(excerpt.end(), |(last, _)| *last)) })
+    }
+
+    /// `None` if there is no mirror.
+    pub async fn reach(&self) -> Result<Option<Reach>> {
+        let mut place = self.open.lock().await;
+        if !self.dir.try_exists()? {
+            return Ok(place.take().map(|_| Reach::default()));
+        }
+        let open = self.opened(place.take()).await?;
+        Ok(Some(place.insert(open).reach))
+    }
+
+    /// Reads every record, and begins again if any has been damaged or lost since it was written.
+    pub async fn scrub(&self) -> Result<()> {
+        let Some(believed) = self.reach().await? else { return Ok(()) };
+        // No load waits for this look. It may be misled by one, so it only decides whether to look again.
+        if !self.read_whole().await.is_ok_and(|found| found.reach.end >= believed.end) {
+            *self.open.lock().await = None;
+            self.reach().await?;
+        }
+        Ok(())
     }
 
     pub async fn discard(&self) -> Result<()> {
@@ -193,7 +222,7 @@ async fn read_verified(log: &Embedded, after: u64) -> Result<Tail> {
     Ok(tail)
 }
 
-fn forked() -> Error {
+pub(crate) fn forked() -> Error {
     let message = "the catalog was rolled back and then written to, so it lacks changes that a worker has; put \
                    back its newest data, or give them up by starting every coordinator with --trust-catalog";
     Error::transient("catalog_forked", message)

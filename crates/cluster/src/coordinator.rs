@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::{Backend, Catalog, Change, Settings};
+use ballpark_catalog::{Backend, Catalog, Settings};
 use ballpark_error::{Error, Result};
 use ballpark_lake::Places;
 use ballpark_transport::{Backoff, Credentials, Peers, Router};
@@ -19,9 +19,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::history::{self, History};
 use crate::copies::Whereabouts;
-use crate::{exact, load, membership, projection, query, reachability, upkeep, witness};
+use crate::{access, exact, load, membership, projection, query, reachability, upkeep, witness};
 
-/// How stale [`Catalog::known`] gets on a coordinator that nobody is querying.
+/// How stale [`Catalog::known`] gets on a coordinator that nobody is querying. It is well within a lapse.
 const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 /// For each segment, so that checkpoints take about a megabyte a second. etcd keeps old ones for some minutes.
 const CHECKPOINT_PAUSE: Duration = Duration::from_micros(1500);
@@ -38,6 +38,8 @@ pub struct CoordinatorOptions {
     pub allow_one_host: bool,
     /// Whether to serve without waiting for the workers, and to give up what they have of another history.
     pub trust_catalog: bool,
+    /// Whether an empty catalog is known to be a new one, and not one that has lost its data.
+    pub new_cluster: bool,
     /// The places in object stores that workers may load from.
     pub allowed_sources: Places,
     pub upkeep: upkeep::UpkeepOptions,
@@ -56,13 +58,13 @@ pub struct Coordinator {
     pub dir: PathBuf,
     pub catalog: Catalog,
     pub peers: Peers,
-    /// Shared by all coordinators, to sign what a client carries from one to another.
-    pub(crate) secret: [u8; 32],
     /// How long a snapshot, and so its files, can still be read after a later one has been committed.
     pub(crate) history: Duration,
     pub(crate) allow_one_host: bool,
+    pub(crate) allowances: access::Allowances,
     pub(crate) arrivals: membership::Arrivals,
     pub(crate) witnesses: witness::Witnesses,
+    pub(crate) doubts: witness::Doubts,
     pub(crate) reachability: reachability::Reachability,
     /// Cancelled once the catalog has caught up with the workers.
     catching_up: CancellationToken,
@@ -76,7 +78,7 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Opens the catalog. No client may be served before [`Self::until_caught_up`] returns.
+    /// Opens the catalog. It refuses every client until [`Self::until_caught_up`] returns.
     pub async fn open(options: &CoordinatorOptions, credentials: &Credentials) -> Result<Arc<Self>> {
         let CoordinatorOptions {
             name,
@@ -87,6 +89,7 @@ impl Coordinator {
             history,
             allow_one_host,
             trust_catalog,
+            new_cluster,
             allowed_sources,
             upkeep,
             layout,
@@ -94,7 +97,8 @@ impl Coordinator {
             share_reads,
             exact_limits,
         } = options;
-        let catalog = patiently(|| Catalog::open(backend, *settings)).await?;
+        let doubts = witness::Doubts::new(dir, settings.check()?, *trust_catalog, *new_cluster)?;
+        let catalog = patiently(|| Catalog::open_in_doubt(backend)).await?;
         let peers = Peers::new(credentials);
         Ok(Arc::new(Self {
             name: name.clone(),
@@ -102,11 +106,12 @@ impl Coordinator {
             dir: dir.clone(),
             queries: query::Queries::new(&peers, *query_memory, *share_reads),
             peers,
-            secret: catalog.secret(),
             history: *history,
             allow_one_host: *allow_one_host,
+            allowances: access::Allowances::default(),
             arrivals: membership::Arrivals::default(),
-            witnesses: witness::Witnesses::new(*trust_catalog),
+            witnesses: witness::Witnesses::default(),
+            doubts,
             reachability: reachability::Reachability::default(),
             catching_up: CancellationToken::new(),
             loads: load::Loads::new(allowed_sources.clone(), load::Spooler::new(dir, address)),
@@ -128,6 +133,7 @@ impl Coordinator {
     ) -> Result<()> {
         let mut router = Router::new();
         router = membership::routes(router, self);
+        router = witness::coordinator_routes(router, self);
         router = load::coordinator_routes(router, self);
         router = reachability::routes(router, self);
         router = upkeep::routes(router, self);
@@ -154,11 +160,10 @@ impl Coordinator {
 
     async fn work(self: &Arc<Self>) -> Result<()> {
         self.catch_up().await?;
-        let here = Change::Coordinator { name: self.name.clone(), address: self.address.clone() };
-        patiently(|| self.catalog.commit(here.clone())).await?;
         self.catching_up.cancel();
         tokio::select! {
-            () = self.ask_latecomers() => Ok(()),
+            () = self.stay_caught_up() => Ok(()),
+            () = self.make_offers() => Ok(()),
             () = self.follow_catalog() => Ok(()),
             () = self.bound_history() => Ok(()),
             () = self.repeat_cancels() => Ok(()),
@@ -185,7 +190,7 @@ impl Coordinator {
         let mut was_reachable = true;
         loop {
             sleep(FOLLOW_EVERY).await;
-            let latest = self.catalog.latest().await;
+            let latest = self.catalog.unconfirmed().await;
             match &latest {
                 Err(error) if was_reachable => tracing::warn!(%error, "lost the catalog"),
                 Ok(snapshot) if !was_reachable => tracing::info!(snapshot.version, "the catalog is back"),

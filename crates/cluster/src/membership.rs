@@ -1,7 +1,7 @@
 //! How workers enter and leave the cluster.
 //!
 //! A worker joins each time it starts, through any coordinator, with its address and the identity of
-//! its disk. It sends no heartbeats: whoever needs a worker finds out by asking it.
+//! its disk. Nothing tracks whether it is up: whoever needs a worker finds out by asking it.
 //!
 //! A disk remembers its cluster and joins no other. Otherwise a catalog that was lost and founded again
 //! would take every file on it for an orphan.
@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ballpark_catalog::{Change, Snapshot, Worker};
+use ballpark_catalog::{Change, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_storage::replace_file;
 use ballpark_transport::{Backoff, Request, Router};
@@ -26,10 +26,10 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
-struct Join {
-    worker: Worker,
+pub(crate) struct Join {
+    pub worker: Worker,
     /// The cluster that the disk belongs to, unless it is new.
-    cluster: Option<u128>,
+    pub cluster: Option<u128>,
 }
 
 impl Request for Join {
@@ -44,12 +44,12 @@ pub(crate) struct Arrivals {
     committing: tokio::sync::Mutex<()>,
 }
 
-impl Arrivals {
-    /// The snapshot's workers and those that wait to join, each at its newest address.
-    pub fn and_known(&self, snapshot: &Snapshot) -> impl Iterator<Item = Worker> + use<> {
-        let mut workers = snapshot.workers.as_ref().clone();
-        workers.extend(self.waiting.lock().iter().map(|worker| (worker.name.clone(), worker.clone())));
-        workers.into_values()
+/// A place among those that wait, which is given up with the request. The worker may have moved by the next commit.
+struct Waiting<'a>(&'a Arrivals, Worker);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiting.lock().retain(|worker| *worker != self.1);
     }
 }
 
@@ -59,16 +59,22 @@ pub(crate) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
 }
 
 impl Coordinator {
-    async fn admit(self: Arc<Self>, Join { worker, cluster }: Join) -> Result<u128> {
-        if cluster.is_some_and(|cluster| cluster != self.catalog.cluster()) {
-            let advice = "restore that cluster's catalog, or give the worker an empty folder";
-            return Err(Error::user(
-                "other_cluster",
-                format!("{} has another cluster's data; {advice}", worker.name),
-            ));
+    async fn admit(self: Arc<Self>, join: Join) -> Result<u128> {
+        if !self.has_caught_up() {
+            self.meet(&join).await?;
+            self.until_caught_up().await;
         }
+        // However long the request has waited, the worker must still be where it says.
+        self.meet(&join).await?;
+        let version = self.commit_join(join.worker).await?;
+        self.offer_to_witnesses(version).await;
+        Ok(self.catalog.cluster())
+    }
+
+    /// Returns a version that has the worker.
+    async fn commit_join(&self, worker: Worker) -> Result<u64> {
         self.arrivals.waiting.lock().push(worker.clone());
-        self.until_caught_up().await;
+        let _waiting = Waiting(&self.arrivals, worker.clone());
         let asked_at = self.catalog.known().version;
         let _turn = self.arrivals.committing.lock().await;
         let is_in = |known: &Worker| {
@@ -84,7 +90,7 @@ impl Coordinator {
             let snapshot = self.catalog.commit(Change::Join(joining)).await?;
             tracing::info!(workers, snapshot.version, "workers joined");
         }
-        Ok(self.catalog.cluster())
+        Ok(self.catalog.known().version)
     }
 
     /// Starts moving the worker's copies elsewhere. It leaves the catalog once it holds none.
@@ -95,18 +101,17 @@ impl Coordinator {
         } else {
             Change::Retire { worker: node.into() }
         };
-        self.catalog.commit(change).await.map(drop)
+        self.define(change).await
     }
 
     /// Raises the number of partitions. Loads and queries use it at once, and compaction splits the older segments.
     pub async fn grow(&self, partitions: u32) -> Result<()> {
-        self.catalog.commit(Change::Grow { partitions }).await.map(drop)
+        self.define(Change::Grow { partitions }).await
     }
 }
 
 impl WorkerNode {
-    /// Keeps trying the coordinators at these addresses until one admits this worker, or refuses it.
-    pub async fn join(&self, coordinators: &[String]) -> Result<()> {
+    pub(crate) fn introduction(&self) -> Join {
         let worker = Worker {
             name: self.name.clone(),
             host: self.host.clone(),
@@ -115,7 +120,12 @@ impl WorkerNode {
             joined: 0,
             retiring: false,
         };
-        let join = Join { worker, cluster: self.cluster.get().copied() };
+        Join { worker, cluster: self.cluster.get().copied() }
+    }
+
+    /// Keeps trying the coordinators at these addresses until one admits this worker, or refuses it.
+    pub async fn join(&self, coordinators: &[String]) -> Result<()> {
+        let join = self.introduction();
         let mut backoff = Backoff::new(FIRST_PAUSE, LONGEST_PAUSE);
         for address in coordinators.iter().cycle().skip(rand::random::<u8>().into()) {
             match self.peers.call(address, &join).await {
@@ -130,10 +140,14 @@ impl WorkerNode {
     }
 
     fn remember_cluster(&self, cluster: u128) -> Result<()> {
-        replace_file(&self.dir, CLUSTER_FILE, uuid::Uuid::from_u128(cluster).to_string().as_bytes())?;
+        remember_cluster(&self.dir, cluster)?;
         self.cluster.get_or_init(|| cluster);
         Ok(())
     }
+}
+
+pub(crate) fn remember_cluster(dir: &Path, cluster: u128) -> Result<()> {
+    Ok(replace_file(dir, CLUSTER_FILE, uuid::Uuid::from_u128(cluster).to_string().as_bytes())?)
 }
 
 pub(crate) fn remembered_cluster(dir: &Path) -> Result<Option<u128>> {

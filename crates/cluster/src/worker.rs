@@ -108,6 +108,7 @@ impl WorkerNode {
         tokio::select! {
             served = router.serve(listener, credentials, shutdown.cancelled_owned()) => served,
             () = self.scrub() => Ok(()),
+            () = self.scrub_mirror() => Ok(()),
             () = self.trim_cache() => Ok(()),
             () = self.tasks.tidy() => Ok(()),
         }

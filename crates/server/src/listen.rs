@@ -84,7 +84,7 @@ pub async fn serve(
     shutdown: CancellationToken,
 ) -> Result<()> {
     let door = Door::new(shutdown);
-    let oidc = oidc.map(|options| Oidc::new(options, coordinator.catalog.secret())).transpose()?;
+    let oidc = oidc.map(Oidc::new).transpose()?;
     let gateway = Arc::new(Gateway::new(coordinator, tokens, oidc, door.clone()));
     let server = Arc::new(Server {
         routes: http::routes(&gateway),

@@ -37,6 +37,8 @@ pub struct OidcOptions {
     pub session: Duration,
     /// A PEM certificate to trust besides the public authorities.
     pub authority: Option<Vec<u8>>,
+    /// What sessions are signed with. All coordinators must have the same, and no worker may.
+    pub secret: String,
 }
 
 pub struct Oidc {
@@ -71,8 +73,7 @@ struct Discovery {
 }
 
 impl Oidc {
-    /// `secret` is the one that all coordinators share.
-    pub fn new(options: OidcOptions, secret: [u8; 32]) -> Result<Self> {
+    pub fn new(options: OidcOptions) -> Result<Self> {
         let unusable =
             |error| Error::user("bad_settings", format!("cannot reach out to the provider: {error}"));
         require_tls(&options.issuer)?;
@@ -83,7 +84,7 @@ impl Oidc {
         }
         // So changing the provider, or who has which role, ends every session.
         let terms = format!("sign-in {} {} {:?}", options.issuer, options.client_id, options.roles);
-        let key = Sha256::new().chain_update(terms).chain_update(secret).finalize().into();
+        let key = Sha256::new().chain_update(terms).chain_update(&options.secret).finalize().into();
         Ok(Self { options, http: http.build().map_err(unusable)?, key })
     }
 

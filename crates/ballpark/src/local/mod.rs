@@ -10,6 +10,7 @@ mod process;
 
 use std::collections::HashSet;
 use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -232,14 +233,23 @@ fn lacks_others(cluster: &Manifest, node: usize) -> bool {
     }
     let hosts: HashSet<_> = stopped(Role::Worker).map(|worker| &worker.host).collect();
     let (members, coordinators) = (stopped(Role::Catalog).count(), stopped(Role::Coordinator).count());
-    // A coordinator listens for clients only once it has heard from the workers.
-    let listens = |other: &Node| TcpStream::connect(other.client_address()).is_ok();
     let lacks_workers =
         hosts.len() > 1 || stopped(Role::Worker).count() == cluster.with_role(Role::Worker).count();
     members > 1
         || coordinators == cluster.with_role(Role::Coordinator).count()
         || lacks_workers
-            && (node.role == Role::Coordinator || !cluster.with_role(Role::Coordinator).any(listens))
+            && (node.role == Role::Coordinator || !cluster.with_role(Role::Coordinator).any(serves))
+}
+
+/// A coordinator that is waiting for the workers either does not listen yet, or says that it is not ready.
+fn serves(coordinator: &Node) -> bool {
+    let Ok(mut stream) = TcpStream::connect(coordinator.client_address()) else { return false };
+    let mut status = [0; 12];
+    let asked = stream
+        .set_read_timeout(Some(FAIL_WITHIN))
+        .and_then(|()| stream.write_all(b"GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+        .and_then(|()| stream.read_exact(&mut status));
+    asked.is_err() || !status.ends_with(b"503")
 }
 
 async fn start(dir: &Path, name: &str, within: Duration) -> Result<()> {

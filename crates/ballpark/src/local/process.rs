@@ -49,6 +49,10 @@ pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     // In a group of its own, Ctrl-C in the terminal does not reach it.
     command.args(cluster.arguments(node)).process_group(0);
+    if node.role == Role::Coordinator && node.pid == 0 {
+        // It has never run, so its cluster has just been made.
+        command.env("BALLPARK_NEW_CLUSTER", "true");
+    }
     if cluster.nodes.len() > cores() {
         // Huge pages would nearly treble what each of a great many idle workers holds.
         command.env("MIMALLOC_ALLOW_THP", "0");

@@ -22,6 +22,8 @@ use super::{
 const FIRST_PARTITIONS: u32 = 32;
 /// One thread reads so many to exact in a third of a second, and a sample of them costs more than its visits do.
 const PARTITION_ROWS: u64 = 16_000_000;
+/// How long a coordinator that is catching up keeps its port for clients closed.
+const SILENT_FOR: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct CoordinatorCommand {
@@ -65,6 +67,9 @@ pub struct CoordinatorCommand {
     /// Serve without waiting for the workers. If the catalog is older than it was, loads may be lost
     #[arg(long, env = "BALLPARK_TRUST_CATALOG")]
     trust_catalog: bool,
+    /// If the catalog is empty, found a cluster at once, without waiting for workers that know of an earlier one
+    #[arg(long, env = "BALLPARK_NEW_CLUSTER")]
+    new_cluster: bool,
     /// A place such as s3://bucket/folder, from which workers may load with their own credentials. May be repeated
     #[arg(long, env = "BALLPARK_ALLOW_SOURCE", value_name = "PLACE", value_delimiter = ',')]
     allow_source: Vec<String>,
@@ -115,7 +120,7 @@ impl CoordinatorCommand {
         let _folder = occupy(&self.node.data_dir)?;
         let credentials = Credentials::load(&self.node.credentials)?;
         let tokens = Tokens::open(&self.tokens.clone().unwrap_or(self.node.credentials.join("tokens")))?;
-        let oidc = self.oidc.options()?;
+        let oidc = self.oidc.options(&self.node.credentials)?;
         let tls = self.tls_certificate.as_ref().zip(self.tls_key.as_ref());
         let tls = tls.map(|(certificate, key)| Tls::load(certificate, key)).transpose()?;
         if tls.is_none() && !self.clients.ip().is_loopback() {
@@ -128,15 +133,22 @@ impl CoordinatorCommand {
         let (shutdown, drained) = (CancellationToken::new(), CancellationToken::new());
         let serving_clients = async {
             let _then = drained.drop_guard_ref();
-            if shutdown.run_until_cancelled(coordinator.until_caught_up()).await.is_none() {
+            // One that has to wait long for the workers tells its clients why.
+            let catching_up = tokio::time::timeout(SILENT_FOR, coordinator.until_caught_up());
+            if shutdown.run_until_cancelled(catching_up).await.is_none() {
                 return Ok(());
             }
             let clients = listen(self.clients)?;
-            announce_ready();
+            let ready = async {
+                coordinator.until_caught_up().await;
+                announce_ready();
+                std::future::pending().await
+            };
             // SIGTERM waits for queries and loads to end. Ctrl-C does not.
             tokio::select! {
                 served = ballpark_server::serve(clients, coordinator.clone(), tokens, oidc, tls, shutdown.clone()) => served,
                 interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
+                never = ready => never,
             }
         };
         let serving_nodes = coordinator.run(nodes, &credentials, drained.clone());
@@ -167,6 +179,7 @@ impl CoordinatorCommand {
             history: Duration::from_secs(self.history_seconds.unsigned_abs()),
             allow_one_host: self.allow_one_host,
             trust_catalog: self.trust_catalog,
+            new_cluster: self.new_cluster,
             allowed_sources: Places::new(&self.allow_source)?,
             share_reads: self.share_reads,
             query_memory: self.query_memory.map(|mebibytes| (mebibytes as usize) << 20),

@@ -62,6 +62,11 @@ impl CredentialsCommand {
     }
 }
 
+/// The catalog's key, which every coordinator has. The secret in the catalog's log will not do: workers mirror it.
+pub(super) fn session_secret(credentials: &Path) -> Result<String> {
+    Ok(catalog_access(credentials, Vec::new()).map_err(|error| error.during("sign-in"))?.key.trim().into())
+}
+
 pub fn catalog_access(credentials: &Path, members: Vec<String>) -> Result<EtcdAccess> {
     let read = |file| {
         let path = credentials.join(CATALOG_FOLDER).join(file);

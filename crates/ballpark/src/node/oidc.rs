@@ -1,10 +1,12 @@
 //! A coordinator's flags for signing in through OpenID Connect.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ballpark_error::{Error, Result};
 use ballpark_server::{OidcOptions, Role, parse_role};
+
+use super::credentials::session_secret;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Signing in through OpenID Connect")]
@@ -37,7 +39,7 @@ pub struct OidcFlags {
 }
 
 impl OidcFlags {
-    pub fn options(&self) -> Result<Option<OidcOptions>> {
+    pub fn options(&self, credentials: &Path) -> Result<Option<OidcOptions>> {
         let Some((issuer, client_id)) = self.oidc_issuer.clone().zip(self.oidc_client_id.clone()) else {
             return Ok(None);
         };
@@ -59,6 +61,7 @@ impl OidcFlags {
             roles: self.oidc_role.clone(),
             session: Duration::from_secs(self.oidc_session_seconds.into()),
             authority: self.oidc_ca.as_ref().map(read).transpose()?.map(String::into_bytes),
+            secret: session_secret(credentials)?,
         }))
     }
 }

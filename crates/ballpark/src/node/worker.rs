@@ -68,7 +68,7 @@ impl WorkerCommand {
         let worker = WorkerNode::open(options, &credentials)?;
 
         let shutdown = CancellationToken::new();
-        let joining = async { worker.join(&join).await.map(|()| announce_ready()) };
+        let joining = worker.belong(&join, announce_ready);
         let joining = async { shutdown.run_until_cancelled(joining).await.unwrap_or(Ok(())) };
         let serving = worker.run(listener, &credentials, shutdown.clone());
         let keep_freed = if crowded { KEEP_FREED_IF_CROWDED } else { KEEP_FREED };

@@ -81,13 +81,19 @@ fn nodes_whose_ports_were_taken_come_back_on_others() -> Result<()> {
 }
 
 #[test]
-fn workers_refuse_a_catalog_that_was_lost_and_keep_their_data() -> Result<()> {
+fn workers_refuse_a_catalog_that_was_founded_again_and_keep_their_data() -> Result<()> {
     let harness = Harness::start("--workers 2")?;
     harness.load("t", ROWS, "--shard-key k")?;
     harness.cluster.down()?;
     let (catalog, aside) = (harness.cluster.dir().join("catalog"), harness.path("catalog"));
     fs::rename(&catalog, &aside)?;
+    let path = harness.cluster.dir().join("cluster.json");
+    let described = fs::read(&path)?;
+    let mut manifest: Value = serde_json::from_slice(&described)?;
+    manifest["nodes"][0]["flags"] = serde_json::json!(["--new-cluster"]);
+    fs::write(&path, manifest.to_string())?;
     assert!(format!("{:#}", harness.cluster.up_again().unwrap_err()).contains("another cluster's data"));
+    fs::write(&path, described)?;
 
     fs::remove_dir_all(&catalog)?;
     fs::rename(&aside, &catalog)?;

@@ -131,7 +131,7 @@ fn a_damaged_mirror_is_made_again_and_can_stand_in_for_a_lost_catalog() -> Resul
 
 /// The workers that are up have no mirror, so nothing can tell the coordinator of the load until another returns.
 #[test]
-fn a_rollback_that_no_running_worker_knows_of_removes_nothing_and_is_found_out() -> Result<()> {
+fn a_rollback_that_no_running_worker_knows_of_is_waited_out_and_removes_nothing() -> Result<()> {
     let harness = Harness::start(&format!("--workers 4 --copies 4 {SHORT_HISTORY}"))?;
     harness.load("t", &rows(0..1000), LAYOUT)?;
     let old = OldDisks::take(&harness)?;
@@ -144,10 +144,30 @@ fn a_rollback_that_no_running_worker_knows_of_removes_nothing_and_is_found_out()
     let files = hosts(&harness, &[])?;
 
     start(&harness, &["coordinator-0", "worker-0", "worker-1"])?;
-    eventually("the coordinator serves", || Ok(harness.client().get("/readyz").is_ok()))?;
     // Long enough for several sweeps.
     sleep(Duration::from_secs(8));
     assert_eq!(hosts(&harness, &[])?, files);
+    assert!(harness.client().refusal(TOTALS)?.message.contains("worker-2, worker-3"));
+    start(&harness, &["worker-2", "worker-3"])?;
+    answers(&harness)
+}
+
+/// Every disk that is up is as old as the catalog, which nothing can show until the last worker returns.
+#[test]
+fn a_fork_is_found_out_and_an_operator_can_choose_a_history() -> Result<()> {
+    let harness = Harness::start("--workers 3")?;
+    harness.load("t", &rows(0..1000), LAYOUT)?;
+    let old = OldDisks::take(&harness)?;
+    harness.load("t", &rows(1000..2000), "")?;
+    harness.cluster.down()?;
+    old.put_back()?;
+    for worker in ["worker-0", "worker-1"] {
+        let (catalog, mirror) = (harness.cluster.dir().join("catalog"), mirror(&harness, worker)?);
+        OldDisks(vec![(catalog.join("entries"), mirror.join("entries"))]).put_back()?;
+    }
+
+    start(&harness, &["coordinator-0", "worker-0", "worker-1"])?;
+    eventually("the coordinator serves", || Ok(harness.client().get("/readyz").is_ok()))?;
     // It may be refused, since the coordinator stops.
     let _ = harness.cluster.start("worker-2");
     eventually("the coordinator refuses", || {
@@ -167,7 +187,7 @@ fn a_rollback_that_no_running_worker_knows_of_removes_nothing_and_is_found_out()
 }
 
 #[test]
-fn a_coordinator_serves_nobody_until_a_worker_has_answered_or_it_is_told_to() -> Result<()> {
+fn a_coordinator_serves_nobody_until_all_hosts_but_one_have_answered_or_it_is_told_to() -> Result<()> {
     let harness = Harness::start("--workers 3")?;
     let old = OldDisks::take(&harness)?;
     harness.load("t", &rows(0..1000), LAYOUT)?;
@@ -177,8 +197,7 @@ fn a_coordinator_serves_nobody_until_a_worker_has_answered_or_it_is_told_to() ->
     let log = harness.cluster.dir().join("logs/coordinator-0.log");
     eventually("it says what it waits for", || Ok(fs::read_to_string(&log)?.contains("--trust-catalog")))?;
     assert!(harness.client().answer("SHOW TABLES").is_err());
-    // One copy of every partition is enough.
-    harness.cluster.start("worker-2")?;
+    start(&harness, &["worker-2", "worker-1"])?;
     answers(&harness)?;
 
     harness.cluster.down()?;
@@ -191,13 +210,12 @@ fn a_coordinator_serves_nobody_until_a_worker_has_answered_or_it_is_told_to() ->
 fn an_emptied_catalog_does_not_say_that_there_are_no_tables() -> Result<()> {
     let harness = Harness::start("--workers 2")?;
     harness.load("t", &rows(0..1000), LAYOUT)?;
-    crash(&harness, &["coordinator-0"])?;
+    harness.cluster.down()?;
     fs::remove_dir_all(harness.cluster.dir().join("catalog"))?;
     start(&harness, &["coordinator-0"])?;
+    eventually("it listens", || Ok(harness.client().get("/healthz").is_ok()))?;
     assert_eq!(harness.client().refusal("SHOW TABLES")?.code, "no_workers");
 
-    crash(&harness, &["coordinator-0"])?;
-    restore_from_mirror(&harness, "worker-0")?;
-    start(&harness, &["coordinator-0"])?;
+    start(&harness, &["worker-0", "worker-1"])?;
     answers(&harness)
 }

@@ -18,8 +18,10 @@
 //!
 //! Every request is safe to repeat, so one that a member is slow to answer is also sent to the next.
 //! Reads are linearizable: a member without a quorum gives no answer, never an old one.
+//!
+//! A member whose files are damaged while it runs goes on answering from them, and may even decide an append
+//! otherwise than the rest. So a read counts only once two members have given the same answer.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -28,12 +30,13 @@ use etcd_client::{
     Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, GetOptions, Identity, KeyValue,
     KvClient, TlsOptions, Txn, TxnOp, TxnOpResponse, TxnResponse,
 };
+use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
-use xxhash_rust::xxh3::xxh3_128;
+use tokio::time::{Instant, sleep_until, timeout};
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::{Log, PAGE, Tail};
 
@@ -54,6 +57,8 @@ const MOST_WHOLE_BYTES: usize = 64 << 10;
 const MOST_RACES: u64 = 96;
 const FIRST_HEDGE: Duration = Duration::from_millis(40);
 const LONGEST_HEDGE: Duration = Duration::from_millis(250);
+/// Members' answers also differ when an append falls between them. All are asked again after this, and then ever later.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(5);
 /// Long enough for several elections.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 
@@ -100,8 +105,8 @@ struct Packed {
 
 pub struct Etcd {
     members: Vec<KvClient>,
-    /// The member that answered last, and is asked first.
-    favourite: AtomicUsize,
+    /// The order in which members are asked. Those whose answers counted last come first.
+    favourites: Mutex<Vec<usize>>,
     /// The last record that was offered. One is enough, since a coordinator's commits take turns.
     offered: Mutex<Option<Packed>>,
 }
@@ -113,33 +118,47 @@ impl Etcd {
             let client = access.client(member).await?.kv_client();
             members.push(client.max_decoding_message_size(2 * PAGE * CHUNK_BYTES));
         }
-        Ok(Self { members, favourite: AtomicUsize::new(0), offered: Mutex::default() })
+        Ok(Self { favourites: Mutex::new((0..members.len()).collect()), members, offered: Mutex::default() })
     }
 
     /// Sends the transaction to one member after another, without giving up on any, until one answers.
     async fn send(&self, transaction: Txn) -> Result<TxnResponse> {
-        self.send_hedging_after(FIRST_HEDGE, transaction).await
+        self.ask(FIRST_HEDGE, false, transaction).await
     }
 
-    async fn send_hedging_after(&self, mut patience: Duration, transaction: Txn) -> Result<TxnResponse> {
-        let (began, first) = (Instant::now(), self.favourite.load(Ordering::Relaxed));
-        let mut next_at = began;
-        let mut attempts = FuturesUnordered::new();
-        let mut trouble = "no member answered".to_string();
+    /// With `needs_two`, it goes on until two members have found the same.
+    async fn ask(&self, mut patience: Duration, needs_two: bool, transaction: Txn) -> Result<TxnResponse> {
+        let (began, order) = (Instant::now(), self.favourites.lock().clone());
+        let needs_two = needs_two && order.len() > 1;
+        let (mut next_at, mut at_once) = (began, 1 + usize::from(needs_two));
+        let (mut attempts, mut answers) = (FuturesUnordered::new(), Vec::new());
+        let mut trouble = "too few members answered".to_string();
         let (mut sent, mut is_full) = (0, false);
         while began.elapsed() < GIVE_UP_AFTER {
             if Instant::now() >= next_at {
-                let member = (first + sent) % self.members.len();
-                let (mut client, transaction) = (self.members[member].clone(), transaction.clone());
-                attempts.push(async move { (member, client.txn(transaction).await) });
-                (next_at, patience, sent) =
-                    (Instant::now() + patience, LONGEST_HEDGE.min(patience * 2), sent + 1);
+                for &member in order.iter().cycle().skip(sent).take(at_once) {
+                    let (mut client, transaction) = (self.members[member].clone(), transaction.clone());
+                    attempts.push(async move { (member, client.txn(transaction).await) });
+                }
+                (next_at, patience) = (Instant::now() + patience, LONGEST_HEDGE.min(patience * 2));
+                (sent, at_once) = (sent + at_once, 1);
             }
             tokio::select! {
                 Some((member, reply)) = attempts.next() => match reply {
                     Ok(reply) => {
-                        self.favourite.store(member, Ordering::Relaxed);
-                        return Ok(reply);
+                        let digest = needs_two.then(|| digest(&reply));
+                        let others = || answers.iter().filter(|(other, _)| *other != member);
+                        let seconder = others().find(|(_, its)| *its == digest).map(|(other, _)| *other);
+                        if !needs_two || seconder.is_some() {
+                            self.favourites.lock().sort_by_key(|&it| it != member && Some(it) != seconder);
+                            return Ok(reply);
+                        }
+                        if others().next().is_some() {
+                            trouble = "its members disagree".into();
+                            let again_at = Instant::now() + ASK_AGAIN_AFTER * (answers.len() as u32 - 1);
+                            (next_at, at_once) = (next_at.min(again_at), order.len());
+                        }
+                        answers.push((member, digest));
                     }
                     Err(error) => {
                         trouble = match error {
@@ -170,7 +189,7 @@ impl Etcd {
     /// for reads can be stale, or crash, after a member was paused (etcd's issues 20418 and 14891).
     async fn get<const N: usize>(&self, reads: [TxnOp; N]) -> Result<[Vec<KeyValue>; N]> {
         let transaction = Txn::new().and_then(reads).or_else([TxnOp::delete("ballpark/nothing", None)]);
-        let mut replies = self.send(transaction).await?.op_responses().into_iter();
+        let mut replies = self.ask(FIRST_HEDGE, true, transaction).await?.op_responses().into_iter();
         Ok(std::array::from_fn(|_| match replies.next() {
             Some(TxnOpResponse::Get(mut reply)) => reply.take_kvs(),
             _ => Vec::new(),
@@ -232,10 +251,10 @@ impl Etcd {
         Ok(Some(records))
     }
 
-    /// A chunk never changes, so any member that has it can send it, without Raft's log. Only its absence needs that.
+    /// A chunk never changes, so members that have it can send it, without Raft's log. Only its absence needs that.
     async fn chunk(&self, key: &str) -> Result<Option<KeyValue>> {
         let local = TxnOp::get(key, Some(GetOptions::new().with_serializable()));
-        let reply = self.send_hedging_after(LONGEST_HEDGE, Txn::new().and_then([local])).await?;
+        let reply = self.ask(LONGEST_HEDGE, true, Txn::new().and_then([local])).await?;
         if let Some(TxnOpResponse::Get(mut reply)) = reply.op_responses().pop()
             && let Some(chunk) = reply.take_kvs().pop()
         {
@@ -317,7 +336,7 @@ impl Log for Etcd {
             |prefix: &KeyValue| TxnOp::delete(prefix.value(), Some(DeleteOptions::new().with_prefix()));
         let mut writes = vec![
             TxnOp::txn(Txn::new().when([is_beyond_end]).and_then([TxnOp::put(END, digits(version), None)])),
-            TxnOp::put(CHECKPOINT, value, None),
+            TxnOp::put(CHECKPOINT, value.clone(), None),
             TxnOp::put(OLDEST, digits(version), None),
             remove_before(ENTRIES, version + 1),
             remove_before(CHUNKED, version + 1),
@@ -327,9 +346,38 @@ impl Log for Etcd {
         writes.extend(recent.iter().map(remove_chunks));
         let is_later = Compare::value(OLDEST, CompareOp::Less, digits(version));
         let is_stored = chunks.and_then(|(prefix, chunks)| has_chunks(&prefix, chunks));
-        let conditions: Vec<_> = [is_later].into_iter().chain(is_stored).collect();
-        self.send(Txn::new().when(conditions).and_then(writes)).await.map(drop)
+        let with_chunks = |condition| Vec::from_iter([condition].into_iter().chain(is_stored.clone()));
+        // An empty log, which a mirror is filling, has no keys to compare.
+        let begin = Txn::new().when(with_chunks(Compare::version(END, CompareOp::Equal, 0))).and_then([
+            TxnOp::put(END, digits(version), None),
+            TxnOp::put(CHECKPOINT, value, None),
+            TxnOp::put(OLDEST, digits(version), None),
+        ]);
+        let replace = Txn::new().when(with_chunks(is_later)).and_then(writes);
+        self.send(replace.or_else([TxnOp::txn(begin)])).await.map(drop)
     }
+
+    async fn is_in_sight(&self, within: Duration) -> bool {
+        let answers = self.members.iter().map(async |member| {
+            let mut member = member.clone();
+            let local = member.get(END, Some(GetOptions::new().with_serializable()));
+            matches!(timeout(within, local).await, Ok(Ok(_)))
+        });
+        2 * join_all(answers).await.into_iter().filter(|&answered| answered).count() > self.members.len()
+    }
+}
+
+/// Of the keys and values that a transaction's reads found.
+fn digest(reply: &TxnResponse) -> u128 {
+    let mut digest = Xxh3::new();
+    for response in reply.op_responses() {
+        let TxnOpResponse::Get(response) = response else { continue };
+        for part in response.kvs().iter().flat_map(|found| [found.key(), found.value()]) {
+            digest.update(&part.len().to_le_bytes());
+            digest.update(part);
+        }
+    }
+    digest.digest128()
 }
 
 /// That a record's first `count` chunks are stored.

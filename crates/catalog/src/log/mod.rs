@@ -4,6 +4,8 @@
 pub mod embedded;
 pub mod etcd;
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use ballpark_error::Result;
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,11 @@ pub trait Log: Send + Sync {
     /// Puts the record in place of the entries up to `version`, unless a later checkpoint is there.
     /// A log that ended before `version` then ends at it.
     async fn checkpoint(&self, version: u64, record: &[u8]) -> Result<()>;
+
+    /// Whether enough of its members show signs of life within that time. If so, a slow read is worth waiting for.
+    async fn is_in_sight(&self, _within: Duration) -> bool {
+        true
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! A statement is planned on a snapshot as its caller sees it, and the planner checks the grants on each name as it
 //! resolves it. Every way in plans through [`plan`], so none has a rule of its own.
 
+mod allowance;
 mod caller;
 pub(crate) mod history;
 mod statements;
@@ -11,6 +12,7 @@ use ballpark_catalog::{AccessChange, Change, SavedQuery, Snapshot};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Avoided, Statement};
 
+pub(crate) use self::allowance::Allowances;
 pub use self::caller::{Caller, Role};
 pub(crate) use self::statements::lists_projections;
 use crate::Coordinator;
@@ -51,14 +53,19 @@ impl Coordinator {
                 format!("{} is not in {team}, and so cannot share with it", caller.name),
             ));
         }
-        self.define(Change::Access(AccessChange::Save(SavedQuery { owner: caller.name.clone(), ..query })))
-            .await
+        let query = SavedQuery { owner: caller.name.clone(), ..query };
+        let (bytes, save) = (query.bytes(), AccessChange::Save(query));
+        // One that is too large to keep costs nothing, and is told so.
+        self.catalog.latest().await?.access.check(&save)?;
+        self.allowances.spend(&caller.name, bytes)?;
+        self.define(Change::Access(save)).await
     }
 
     pub async fn unsave_query(&self, name: String, caller: &Caller) -> Result<()> {
         if !self.saved_queries(caller).await?.iter().any(|it| it.owner == caller.name && it.name == name) {
             return Err(Error::user("not_found", format!("you have saved no query as {name}")));
         }
+        self.allowances.spend(&caller.name, name.len())?;
         self.define(Change::Access(AccessChange::Unsave { owner: caller.name.clone(), name })).await
     }
 }

@@ -132,7 +132,7 @@ impl Coordinator {
     /// Plans a statement without running it. It is admitted, and waits its turn, like any query.
     pub async fn plan(&self, sql: &str, caller: &Caller) -> Result<Statement> {
         let (_ticket, admitted) = self.admit_query(caller, None)?;
-        let snapshot = self.newest_snapshot().await?;
+        let snapshot = self.newest_snapshot(false).await?;
         let plan = self.planning(&QueryRequest::new(sql), caller.sight_of(&snapshot, &snapshot), caller);
         let share = Share::new(&caller.name, admitted.rivals);
         self.queries.planner.plan(Priority::urgent_for(Duration::ZERO).of(share), plan).await
@@ -148,7 +148,11 @@ impl Coordinator {
     ) -> Result<BoxStream<'static, Update>> {
         let (began, asked) = (Instant::now(), SystemTime::now());
         request.check()?;
-        let open = |token: &String| Bookmark::open(token, &self.secret, &request.sql, caller);
+        if request.resume.is_some() {
+            // It reads its own snapshot, but under the grants of the moment.
+            self.newest_snapshot(request.may_leave).await?;
+        }
+        let open = |token: &String| Bookmark::open(token, &self.catalog.secret(), &request.sql, caller);
         let resumed = request.resume.as_ref().map(open).transpose()?;
         let (ticket, admitted) = self.admit_query(caller, resumed.as_ref())?;
         let _arriving = self.queries.planner.arrive();
@@ -156,8 +160,9 @@ impl Coordinator {
         let (snapshot, bookmark) = match resumed {
             Some(bookmark) => (self.snapshot_of(&bookmark).await?, bookmark),
             None => {
-                let snapshot = self.newest_snapshot().await?;
-                let bookmark = Bookmark::new(&request, caller, asked, snapshot.version);
+                let snapshot = self.newest_snapshot(request.may_leave).await?;
+                let mut bookmark = Bookmark::new(&request, caller, asked, snapshot.version);
+                bookmark.fingerprint = self.catalog.fingerprint(snapshot.version);
                 (snapshot, bookmark)
             }
         };
@@ -180,7 +185,8 @@ impl Coordinator {
         span.in_scope(|| {
             tracing::info!(owner = bookmark.owner, sql = request.sql, snapshot.version, "began")
         });
-        let (publisher, feed) = Publisher::new(bookmark, self.secret, &query, &request, ticket, began);
+        let (publisher, feed) =
+            Publisher::new(bookmark, self.catalog.secret(), &query, &request, ticket, began);
         let interest = helm.interest.clone();
         let mut run = Run {
             coordinator: self.clone(),
@@ -258,20 +264,23 @@ impl Coordinator {
 
     async fn snapshot_of(&self, bookmark: &Bookmark) -> Result<Arc<Snapshot>> {
         let snapshot = self.catalog.at(bookmark.snapshot).await?;
+        if !self.catalog.fingerprint(snapshot.version).matches(bookmark.fingerprint) {
+            let message =
+                format!("snapshot {} was lost with the catalog; run the query again", snapshot.version);
+            return Err(Error::user("snapshot_gone", message));
+        }
         let Some(later) = bookmark.projections_of else { return Ok(snapshot) };
         Ok(snapshot.with_projections_of(&*self.catalog.at(later).await?).into())
     }
 
-    /// A catalog that has lost its disk looks just like a new one, until a worker joins it or refuses to.
-    async fn newest_snapshot(&self) -> Result<Arc<Snapshot>> {
-        let snapshot = self.catalog.latest().await?;
+    /// A client that `may_leave` is soon told of a catalog that is out of reach, and can ask another coordinator.
+    async fn newest_snapshot(&self, may_leave: bool) -> Result<Arc<Snapshot>> {
+        let snapshot =
+            if may_leave { self.catalog.latest_in_a_hurry().await? } else { self.catalog.latest().await? };
         if snapshot.workers.is_empty() && snapshot.tables.is_empty() {
-            let advice = "start one, or if this cluster had data, put its catalog back as the runbook says";
-            return Err(Error::transient(
-                "no_workers",
-                format!("no worker has joined this catalog; {advice}"),
-            ));
+            return Err(Error::transient("no_workers", "no worker has joined this catalog; start one"));
         }
+        self.offer_to_witnesses(snapshot.version).await;
         Ok(snapshot)
     }
 }

@@ -81,8 +81,14 @@ impl Run {
         let (bookmark, ticket) =
             (self.publisher.bookmark().of_block(block), Arc::<Admission>::default().readmit());
         let query = Query::Reads { reading, analyze: false };
-        let (publisher, feed) =
-            Publisher::new(bookmark, self.coordinator.secret, &query, &request, ticket, Instant::now());
+        let (publisher, feed) = Publisher::new(
+            bookmark,
+            self.coordinator.catalog.secret(),
+            &query,
+            &request,
+            ticket,
+            Instant::now(),
+        );
         let run = Self {
             coordinator: self.coordinator.clone(),
             request,

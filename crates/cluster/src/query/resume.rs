@@ -7,6 +7,7 @@
 use std::hash::Hash;
 use std::time::{Duration, SystemTime};
 
+use ballpark_catalog::Fingerprint;
 use ballpark_error::{Error, Result};
 use ballpark_execute::Focus;
 use ballpark_plan::Recipe;
@@ -35,6 +36,7 @@ pub(super) struct Bookmark {
     /// How old it was at its last round, by clocks that cannot jump.
     pub age_at_round: Duration,
     pub snapshot: u64,
+    pub fingerprint: Fingerprint,
     /// A later snapshot, in which the projections that it reads had caught up with its own.
     pub projections_of: Option<u64>,
     pub seed: u64,
@@ -73,6 +75,7 @@ impl Bookmark {
             asked,
             age_at_round: Duration::ZERO,
             snapshot,
+            fingerprint: Fingerprint::default(),
             projections_of: None,
             seed: request.seed.unwrap_or_else(rand::random),
             grain: None,

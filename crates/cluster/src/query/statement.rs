@@ -138,13 +138,6 @@ impl Coordinator {
             |name| format!("there is no table or view {name}, so this holds only once there is one");
         relations.iter().filter(|name| !exists(name)).map(warning).collect()
     }
-
-    pub(crate) async fn define(&self, change: Change) -> Result<()> {
-        let version = self.catalog.commit(change).await?.version;
-        // No row depends on it yet, so it need not wait for workers that are down.
-        let _ = self.witness(version).await;
-        Ok(())
-    }
 }
 
 /// One column of text.

@@ -147,12 +147,12 @@ impl Coordinator {
     /// Leads whenever no senior coordinator can.
     pub(crate) async fn keep_up(&self) {
         loop {
-            while self.ask_seniors().await.is_some() {
+            while self.catalog.has_renounced() || self.ask_seniors().await.is_some() {
                 sleep(TICK).await;
             }
             tracing::info!("leading upkeep");
             let outranked = async {
-                while self.ask_seniors().await.is_none() {
+                while !self.catalog.has_renounced() && self.ask_seniors().await.is_none() {
                     sleep(TICK).await;
                 }
             };
@@ -191,10 +191,7 @@ impl Coordinator {
                 Some(UpkeepStatus { leader: self.name.clone(), ..repairs.status.clone() });
             steward.repair(repairs).await
         };
-        let sweep = || async {
-            let is_certain = self.witnesses.are_certain(&self.catalog.known());
-            if is_certain { steward.sweep(grace, self.in_use()).await } else { Ok(()) }
-        };
+        let sweep = || steward.sweep(grace, self.in_use());
         let mirror = || async {
             if self.catalog.known().workers.is_empty() { Ok(()) } else { self.tend_mirrors().await }
         };

@@ -1,11 +1,11 @@
-//! Which workers a coordinator has heard from since it started, and whether that is enough.
+//! Which workers a coordinator has heard from since it last doubted the catalog, and whether that is enough.
 //!
 //! Any two hosts may have been the witnesses, so it is *certain* that the catalog lacks nothing once all hosts
-//! but one have answered. With more down it cannot be, though every partition may have a copy in reach. It then
-//! makes do with one of the usual witnesses, and sweeps nothing.
+//! but one have answered. With more down it cannot be, though every partition may have a copy in reach: a healthy
+//! catalog then looks just like one that has lost what only those hosts know.
 //!
-//! Either way it first lets the workers finish arriving. A worker's disk may be as old as the catalog's, as when
-//! they share it, and that cannot be seen.
+//! Even then it gives the last host a moment. A worker's disk may be as old as the catalog's, as when they share
+//! it, and that cannot be seen.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
@@ -14,55 +14,64 @@ use ballpark_catalog::{Snapshot, Worker};
 
 use super::usual_witnesses;
 
-const PATIENCE_WHEN_CERTAIN: Duration = Duration::from_secs(1);
-const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(1);
 
-/// For each worker that the catalog has caught up with, whether it had a mirror.
+/// What is known of a worker that the catalog has caught up with.
+#[derive(Clone)]
+pub(super) struct Word {
+    pub disk: String,
+    pub has_mirror: bool,
+}
+
 #[derive(Clone, Default)]
-pub(super) struct Hearing(HashMap<String, bool>);
+pub(super) struct Hearing {
+    /// An answer to a question of an earlier round may be older than the lapse.
+    pub round: u64,
+    words: HashMap<String, Word>,
+}
 
 impl Hearing {
-    pub fn note(&mut self, worker: &Worker, had_mirror: bool) {
-        self.0.insert(worker.name.clone(), had_mirror);
+    pub fn begin_again(&mut self) {
+        *self = Self { round: self.round + 1, words: HashMap::new() };
     }
 
-    pub fn has_heard(&self, worker: &Worker) -> bool {
-        self.0.contains_key(&worker.name)
+    pub fn note(&mut self, round: u64, worker: &Worker, word: Word) {
+        if round == self.round {
+            self.words.insert(worker.name.clone(), word);
+        }
+    }
+
+    pub fn word_of(&self, worker: &Worker) -> Option<&Word> {
+        self.words.get(&worker.name)
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.words.len()
     }
 
-    fn unheard<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
-        snapshot.workers.values().filter(|worker| !self.has_heard(worker)).collect()
+    /// One that is retiring has witnessed nothing later than this snapshot.
+    pub fn unheard<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
+        snapshot.workers.values().filter(|it| !it.retiring && self.word_of(it).is_none()).collect()
     }
 
-    /// A usual witness that has no mirror has lost it, and its word counts for nothing.
-    fn witnesses_without_word<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
-        let mut homes = usual_witnesses(snapshot);
-        homes.retain(|home| self.0.get(&home.name) != Some(&true));
-        homes
-    }
-
-    pub fn is_certain(&self, snapshot: &Snapshot) -> bool {
-        let (unheard, mute) = (self.unheard(snapshot), self.witnesses_without_word(snapshot));
-        let hosts: HashSet<_> = unheard.iter().chain(&mute).map(|worker| &worker.host).collect();
-        unheard.is_empty() || hosts.len() < snapshot.hosts_needed()
+    /// Those with another disk, and usual witnesses with no mirror. Their word counts for nothing.
+    fn forgetful<'s>(&self, snapshot: &'s Snapshot) -> Vec<&'s Worker> {
+        let mut forgetful = usual_witnesses(snapshot);
+        forgetful.retain(|home| self.word_of(home).is_some_and(|word| !word.has_mirror));
+        let is_wiped = |worker: &&Worker| self.word_of(worker).is_some_and(|word| word.disk != worker.disk);
+        forgetful.extend(snapshot.workers.values().filter(|worker| !worker.retiring).filter(is_wiped));
+        forgetful
     }
 
     /// For how long after the last answer to wait for another. `None` is for as long as it takes.
     pub fn patience(&self, snapshot: &Snapshot) -> Option<Duration> {
-        let unheard = self.unheard(snapshot).len();
-        let homes = usual_witnesses(snapshot);
-        if unheard == 0 {
-            Some(Duration::ZERO)
-        } else if self.is_certain(snapshot) {
-            Some(PATIENCE_WHEN_CERTAIN)
-        } else {
-            let is_one_of_several = unheard == 1 && snapshot.workers.len() > 1;
-            (is_one_of_several || homes.iter().any(|home| self.has_heard(home))).then_some(PATIENCE_IN_DOUBT)
+        let unheard = self.unheard(snapshot);
+        if unheard.is_empty() {
+            return Some(Duration::ZERO);
         }
+        let hosts: HashSet<_> =
+            unheard.into_iter().chain(self.forgetful(snapshot)).map(|it| &it.host).collect();
+        (hosts.len() < snapshot.hosts_needed()).then_some(PATIENCE)
     }
 }
 
@@ -89,13 +98,15 @@ mod tests {
         let snapshot = catalog.commit(Change::Join(workers.to_vec())).await.unwrap();
         let patience = |mirrors: &[bool]| {
             let mut hearing = Hearing::default();
-            workers.iter().zip(mirrors).for_each(|(worker, &had_mirror)| hearing.note(worker, had_mirror));
+            for (worker, &has_mirror) in workers.iter().zip(mirrors) {
+                hearing.note(0, worker, Word { disk: worker.disk.clone(), has_mirror });
+            }
             hearing.patience(&snapshot)
         };
         assert_eq!(patience(&[]), None);
-        assert_eq!(patience(&[true]), Some(PATIENCE_IN_DOUBT));
-        assert_eq!(patience(&[true, true]), Some(PATIENCE_WHEN_CERTAIN));
-        assert_eq!(patience(&[true, false]), Some(PATIENCE_IN_DOUBT));
+        assert_eq!(patience(&[true]), None);
+        assert_eq!(patience(&[true, true]), Some(PATIENCE));
+        assert_eq!(patience(&[true, false]), None);
         assert_eq!(patience(&[false, false, false]), Some(Duration::ZERO));
     }
 }

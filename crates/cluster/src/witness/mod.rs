@@ -1,40 +1,49 @@
 //! Keeping the catalog's log on the workers too, so that a catalog on an old disk catches up before it answers.
 //!
 //! The *witnesses* are the homes of the first partition, or whoever stands in for them. Each keeps a mirror of
-//! the log. No load is acknowledged, and no file swept, before the entry for it is synced on as many hosts as
-//! a segment must be. So a coordinator that starts asks the workers first, and adds what the catalog lacks.
+//! the log. No change is acknowledged, and no file swept, before the entry for it is synced on as many hosts as
+//! a segment must be. A catalog from before some workers joined would not know to ask those, so their joining is
+//! also mirrored on as many of the earlier ones.
 //!
-//! Some workers may be down, and `hearing` says when to stop waiting for them. The coordinator goes on asking
-//! while it serves. If a latecomer shows that the catalog had been rolled back after all, it stops answering.
+//! - `doubt`: how a coordinator that has started, or lost sight of the log, makes sure of it before it answers.
+//! - `hearing`: when enough workers have answered for that.
+//! - `announce`: how workers make themselves known to a catalog that has forgotten them.
 
+mod announce;
+mod doubt;
 mod hearing;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use ballpark_catalog::{Excerpt, Reach, Snapshot, Worker};
+use ballpark_catalog::{Change, Excerpt, Reach, Snapshot, Worker};
 use ballpark_error::{Error, Result};
 use ballpark_transport::{Request, Router};
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
-use self::hearing::Hearing;
-use crate::coordinator::patiently;
+pub(crate) use self::doubt::Doubts;
 use crate::copies::with;
 use crate::{Coordinator, WorkerNode};
 
 const PARTITION: u32 = 0;
-const ASKED_AT_ONCE: usize = 128;
 const ASK_EVERY: Duration = Duration::from_millis(50);
-const ASK_LATECOMERS_EVERY: Duration = Duration::from_millis(500);
-const WARN_AFTER: Duration = Duration::from_secs(3);
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// How long a load that has been committed waits for witnesses to come back.
-const WITNESS_WITHIN: Duration = Duration::from_secs(20);
+const LOAD_WITHIN: Duration = Duration::from_secs(20);
+/// The same for a change that is cheap to repeat, and whose client hears nothing meanwhile.
+const DEFINITION_WITHIN: Duration = Duration::from_secs(1);
+/// How long a snapshot is kept from a query, for its number to be on the witnesses first.
+const SNAPSHOT_WITHIN: Duration = Duration::from_millis(400);
+const SCRUB_EVERY: Duration = Duration::from_secs(5);
+/// A large mirror is left alone for so many times as long as it took to read.
+const SCRUB_PAUSES: u32 = 200;
 
 /// Addresses are reused, so this names the worker that it is meant for.
 #[derive(Serialize, Deserialize)]
@@ -51,7 +60,8 @@ struct ReadMirror {
 
 impl Request for ToWorker<ReadMirror> {
     const METHOD: &'static str = "read_mirror";
-    type Reply = Excerpt;
+    /// With the identity of the worker's disk.
+    type Reply = (Excerpt, String);
 }
 
 impl Request for ToWorker<Excerpt> {
@@ -75,15 +85,39 @@ fn usual_witnesses(snapshot: &Snapshot) -> Vec<&Worker> {
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     router
         .call(with(node, |node, request: ToWorker<ReadMirror>| async move {
-            node.mirror.excerpt(request.if_for(&node)?.after).await
+            let (after, disk) = (request.if_for(&node)?.after, node.store.disk().into());
+            Ok((to_the_end(async move { node.mirror.excerpt(after).await }).await?, disk))
         }))
         .call(with(node, |node, request: ToWorker<Excerpt>| async move {
-            node.mirror.keep(&request.if_for(&node)?).await
+            let excerpt = request.if_for(&node)?;
+            to_the_end(async move { node.mirror.keep(&excerpt).await }).await
         }))
         .call(with(node, |node, request: ToWorker<DiscardMirror>| async move {
             request.if_for(&node)?;
             node.mirror.discard().await
         }))
+}
+
+pub(crate) fn coordinator_routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    doubt::routes(announce::routes(router, coordinator), coordinator)
+}
+
+/// Goes on if the asker goes away. A mirror that is interrupted has to be read again from its start.
+async fn to_the_end<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
+    tokio::spawn(work).await.map_err(Error::bug)?
+}
+
+impl WorkerNode {
+    /// A mirror that has rotted is begun again. Coordinators learn of that from the next announcement.
+    pub(crate) async fn scrub_mirror(&self) {
+        loop {
+            let began = Instant::now();
+            if let Err(error) = self.mirror.scrub().await {
+                tracing::warn!(%error, "could not check the catalog's mirror");
+            }
+            sleep((began.elapsed() * SCRUB_PAUSES).clamp(SCRUB_EVERY, 60 * SCRUB_EVERY)).await;
+        }
+    }
 }
 
 impl<T> ToWorker<T> {
@@ -97,100 +131,22 @@ impl<T> ToWorker<T> {
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
-    hearing: Mutex<Hearing>,
     /// By the worker's name and start.
     reaches: Mutex<HashMap<(String, u64), Reach>>,
-    /// The operator vouches for the catalog, against any worker.
-    is_trusted: bool,
-}
-
-impl Witnesses {
-    pub fn new(is_trusted: bool) -> Self {
-        Self { is_trusted, ..Self::default() }
-    }
-
-    pub fn are_certain(&self, snapshot: &Snapshot) -> bool {
-        self.is_trusted || self.hearing.lock().is_certain(snapshot)
-    }
+    /// Up to this version, every joining of workers is known to be mirrored on earlier ones.
+    handed_over: AtomicU64,
+    /// The last version that has been sent to the witnesses, whether or not they took it.
+    offered: watch::Sender<u64>,
+    wanted: Notify,
 }
 
 impl Coordinator {
-    /// Returns once the catalog may be written to and answered from.
-    pub(crate) async fn catch_up(&self) -> Result<()> {
-        let (mut heard, mut last_arrival, mut has_warned) = (0, Instant::now(), false);
-        loop {
-            self.ask_unheard().await?;
-            let snapshot = patiently(|| self.catalog.latest()).await?;
-            let hearing = self.witnesses.hearing.lock().clone();
-            if hearing.len() > heard {
-                (heard, last_arrival) = (hearing.len(), Instant::now());
-            }
-            match hearing.patience(&snapshot) {
-                _ if self.witnesses.is_trusted => return Ok(()),
-                Some(patience) if last_arrival.elapsed() >= patience => {
-                    if !hearing.is_certain(&snapshot) {
-                        tracing::warn!("serving, but sweeping nothing until more workers have answered");
-                    }
-                    return Ok(());
-                }
-                None if last_arrival.elapsed() > WARN_AFTER && !has_warned => {
-                    let homes = usual_witnesses(&snapshot);
-                    let witnesses: Vec<_> = homes.iter().map(|home| &home.name).collect();
-                    tracing::warn!(?witnesses, "waiting for a witness; if all are lost, add --trust-catalog");
-                    has_warned = true;
-                }
-                _ => sleep(ASK_EVERY).await,
-            }
-        }
-    }
-
-    pub(crate) async fn ask_latecomers(&self) {
-        loop {
-            sleep(ASK_LATECOMERS_EVERY).await;
-            // The catalog now gives this error to everyone who reads it.
-            let _ = self.ask_unheard().await;
-        }
-    }
-
-    /// Fails only if the catalog has forked.
-    async fn ask_unheard(&self) -> Result<()> {
-        let workers = self.arrivals.and_known(&self.catalog.known());
-        let unheard = workers.filter(|worker| !self.witnesses.hearing.lock().has_heard(worker));
-        let asking: Vec<_> = unheard.map(|worker| self.hear(worker)).collect();
-        let outcomes: Vec<_> = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect().await;
-        outcomes
-            .into_iter()
-            .filter_map(Result::err)
-            .find(|error| error.code == "catalog_forked")
-            .map_or(Ok(()), Err)
-    }
-
-    async fn hear(&self, worker: Worker) -> Result<()> {
-        loop {
-            let after = self.catalog.known().version;
-            let excerpt = self.order(&worker, ReadMirror { after }).await?;
-            match self.catalog.catch_up(&excerpt).await {
-                Ok(0) => {}
-                Ok(versions) => tracing::warn!(
-                    worker = worker.name,
-                    versions,
-                    "the catalog was rolled back, and catches up"
-                ),
-                Err(error) => self.overrule(&worker, error).await?,
-            }
-            if excerpt.end() <= self.catalog.known().version {
-                self.witnesses.hearing.lock().note(&worker, excerpt.end() > 0);
-                return Ok(());
-            }
-        }
-    }
-
     /// A fork ends this coordinator's work, or else the worker's mirror. Any other error is passed on.
     async fn overrule(&self, worker: &Worker, error: Error) -> Result<()> {
         if error.code != "catalog_forked" {
             return Err(error);
         }
-        if self.witnesses.is_trusted {
+        if self.doubts.is_trusted {
             tracing::warn!(worker = worker.name, "giving up changes that the catalog lacks");
             return self.order(worker, DiscardMirror).await;
         }
@@ -199,19 +155,64 @@ impl Coordinator {
         Err(error)
     }
 
-    /// Waits until enough hosts have the log as far as a load's entry.
-    pub(crate) async fn witness_load(&self, version: u64) -> Result<()> {
-        let began = Instant::now();
-        while let Err(error) = self.witness(version).await {
-            if began.elapsed() > WITNESS_WITHIN {
-                return Err(Error::transient(
-                    "outcome_unknown",
-                    format!("the load is not safe yet: {error}"),
-                ));
+    /// Commits a change that brings no rows, and returns once it may be acknowledged.
+    pub(crate) async fn define(&self, change: Change) -> Result<()> {
+        match self.catalog.commit(change).await {
+            Ok(snapshot) => self.make_safe(snapshot.version, DEFINITION_WITHIN).await,
+            // It may be the repetition of a change that is not safe yet, which IF EXISTS would then acknowledge.
+            Err(error) if ["table_exists", "unknown_table"].contains(&error.code.as_str()) => {
+                self.make_safe(self.catalog.known().version, DEFINITION_WITHIN).await.and(Err(error))
             }
-            sleep(ASK_LATECOMERS_EVERY).await;
+            Err(error) => Err(error),
         }
-        Ok(())
+    }
+
+    /// Returns once a load or a correction that has this version may be acknowledged.
+    pub(crate) async fn witness_load(&self, version: u64) -> Result<()> {
+        self.make_safe(version, LOAD_WITHIN).await
+    }
+
+    /// What comes before every acknowledgment: enough hosts have the log this far, and the other coordinators
+    /// have read it, or else will doubt it.
+    async fn make_safe(&self, version: u64, within: Duration) -> Result<()> {
+        let witnessed = async {
+            let began = Instant::now();
+            while let Err(error) = self.witness(version).await {
+                if began.elapsed() > within {
+                    let message = format!("the change is made, but is not safe yet: {error}");
+                    return Err(Error::transient("outcome_unknown", message));
+                }
+                sleep(TRY_AGAIN_AFTER).await;
+            }
+            Ok(())
+        };
+        tokio::join!(witnessed, self.tell_others()).0
+    }
+
+    /// Gives the witnesses a moment to mirror a version that is about to be shown. If the catalog then lost it, its
+    /// number would go to other rows. But an answer does not depend on them, so it goes ahead if they cannot.
+    pub(crate) async fn offer_to_witnesses(&self, version: u64) {
+        let mut offered = self.witnesses.offered.subscribe();
+        if *offered.borrow() < version {
+            self.witnesses.wanted.notify_one();
+            if timeout(SNAPSHOT_WITHIN, offered.wait_for(|offered| *offered >= version)).await.is_err() {
+                self.note_offered(version);
+            }
+        }
+    }
+
+    /// One offer at a time, however many queries wait for it.
+    pub(crate) async fn make_offers(&self) {
+        loop {
+            self.witnesses.wanted.notified().await;
+            let version = self.catalog.known().version;
+            let _ = self.witness(version).await;
+            self.note_offered(version);
+        }
+    }
+
+    fn note_offered(&self, version: u64) {
+        self.witnesses.offered.send_modify(|offered| *offered = version.max(*offered));
     }
 
     /// Has the witnesses mirror the log as far as `version`. One that fails is replaced by the next host in line.
@@ -227,27 +228,38 @@ impl Coordinator {
 
     async fn mirror(&self, versions: RangeInclusive<u64>) -> Result<()> {
         let snapshot = self.catalog.known();
+        let mut earlier = self.catalog.before_workers_joined(self.witnesses.handed_over.load(Relaxed));
+        earlier.retain(|before| before.version < snapshot.version);
+        let last_joining = earlier.last().map_or(0, |before| before.version + 1);
+        let versions = *versions.start()..=last_joining.max(*versions.end());
         let mut failures = HashMap::<&str, Error>::new();
         loop {
             let can = |worker: &Worker| {
                 !failures.contains_key(&*worker.name) && !self.peers.is_silent(&worker.address)
             };
-            let witnesses = snapshot.homes_among(PARTITION, can);
-            if witnesses.len() < snapshot.hosts_needed() {
-                let message = "too few hosts can keep the catalog's log; see `ballpark status`";
-                let cause = failures.into_values().next();
-                return Err(
-                    cause.map_or(Error::transient("too_few_copies", message), |cause| cause.during(message))
-                );
+            let mut witnesses = snapshot.homes_among(PARTITION, can);
+            let are_enough = witnesses.len() >= snapshot.hosts_needed();
+            // Earlier workers that are down hold nothing up, or a lost one could never be replaced. They are told later.
+            let mut is_handed_over = true;
+            for before in &earlier {
+                is_handed_over &= add_earlier_workers(&mut witnesses, before, &snapshot, can);
             }
             let outcomes =
                 join_all(witnesses.iter().map(|worker| self.mirror_on(worker, versions.clone()))).await;
             if outcomes.iter().all(Result::is_ok) {
-                return Ok(());
+                if is_handed_over {
+                    self.witnesses.handed_over.fetch_max(snapshot.version, Relaxed);
+                }
+                let message = "too few hosts can keep the catalog's log; see `ballpark status`";
+                return match failures.into_values().next() {
+                    _ if are_enough => Ok(()),
+                    Some(cause) => Err(cause.during(message)),
+                    None => Err(Error::transient("too_few_copies", message)),
+                };
             }
             for (worker, outcome) in witnesses.into_iter().zip(outcomes) {
                 match outcome {
-                    Err(error) if error.code == "catalog_forked" => return Err(error),
+                    Err(error) if error.code.starts_with("catalog_") => return Err(error),
                     outcome => failures.extend(outcome.err().map(|error| (&*worker.name, error))),
                 }
             }
@@ -281,16 +293,47 @@ impl Coordinator {
     where
         ToWorker<T>: Request,
     {
-        let request = ToWorker { name: worker.name.clone(), cluster: self.catalog.cluster(), order };
+        let request =
+            ToWorker { name: worker.name.clone(), cluster: self.cluster().unwrap_or_default(), order };
+        self.call_unless_silent(&worker.name, &worker.address, &request).await
+    }
+
+    async fn call_unless_silent<R: Request>(
+        &self,
+        name: &str,
+        address: &str,
+        request: &R,
+    ) -> Result<R::Reply> {
         let silence = async {
-            while !self.peers.is_silent(&worker.address) {
+            while !self.peers.is_silent(address) {
                 sleep(ASK_EVERY).await;
             }
         };
         tokio::select! {
             biased;
-            () = silence => Err(Error::transient("unreachable", format!("{} does not answer", worker.name))),
-            reply = self.peers.call(&worker.address, &request) => reply,
+            () = silence => Err(Error::transient("unreachable", format!("{name} does not answer"))),
+            reply = self.peers.call(address, request) => reply,
         }
     }
+}
+
+/// Adds workers that were there `before`, until the witnesses have enough of their hosts. Says whether they do.
+fn add_earlier_workers<'s>(
+    witnesses: &mut Vec<&'s Worker>,
+    before: &Snapshot,
+    now: &'s Snapshot,
+    can: impl Fn(&Worker) -> bool,
+) -> bool {
+    let host_then =
+        |worker: &Worker| before.workers.get(&worker.name).filter(|it| !it.retiring).map(|it| &it.host);
+    let mut hosts: HashSet<_> = witnesses.iter().filter_map(|witness| host_then(witness)).collect();
+    for worker in before.workers.keys().filter_map(|name| now.workers.get(name)) {
+        if hosts.len() >= before.hosts_needed() {
+            break;
+        }
+        if host_then(worker).is_some_and(|host| can(worker) && hosts.insert(host)) {
+            witnesses.push(worker);
+        }
+    }
+    before.workers.is_empty() || hosts.len() >= before.hosts_needed()
 }

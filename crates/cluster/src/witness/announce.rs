@@ -1,0 +1,106 @@
+//! Workers keep telling every coordinator where they are, and how far their mirrors go.
+//!
+//! A catalog that is old or empty may not know a worker, or may have an address that it has left. And a mirror
+//! may lose what a coordinator believes it to have. Nothing else would bring either to light.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use ballpark_catalog::{Reach, Snapshot};
+use ballpark_error::Result;
+use ballpark_transport::{Request, Router};
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::copies::with;
+use crate::membership::Join;
+use crate::{Coordinator, WorkerNode};
+
+const WITH_A_MIRROR_EVERY: Duration = Duration::from_millis(500);
+/// Most workers have none, and there may be thousands.
+const WITHOUT_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+struct Announce {
+    from: Join,
+    mirror: Reach,
+}
+
+impl Request for Announce {
+    const METHOD: &'static str = "announce";
+    /// Whether the catalog has the worker at another address, so that it should join again.
+    type Reply = bool;
+}
+
+pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router.call(with(coordinator, |coordinator, announce: Announce| async move {
+        coordinator.heed(announce).await
+    }))
+}
+
+impl Coordinator {
+    async fn heed(&self, Announce { from, mirror }: Announce) -> Result<bool> {
+        let worker = &from.worker;
+        self.require_own(&from)?;
+        // One that the catalog lacks may have been retired, and one with another disk replaced. Neither comes back.
+        let is_misplaced = |snapshot: &Snapshot| {
+            snapshot
+                .workers
+                .get(&worker.name)
+                .is_some_and(|it| it.disk == worker.disk && it.address != worker.address)
+        };
+        let mut snapshot = self.catalog.known();
+        if mirror.end > snapshot.version || is_misplaced(&snapshot) {
+            snapshot = self.catalog.unconfirmed().await?;
+        }
+        if mirror.end > snapshot.version || !self.doubts.has_heard(worker, mirror.end > 0) {
+            self.meet(&from).await?;
+        }
+        if let Some(known) = snapshot.workers.get(&worker.name)
+            && let Some(believed) = self.witnesses.reaches.lock().get_mut(&(known.name.clone(), known.joined))
+            && mirror.end < believed.end
+        {
+            *believed = mirror;
+        }
+        Ok(is_misplaced(&self.catalog.known()))
+    }
+}
+
+impl WorkerNode {
+    /// Joins through these coordinators, calls `joined`, and stays known to them all. Returns only if it is refused.
+    pub async fn belong(&self, coordinators: &[String], joined: impl FnOnce()) -> Result<()> {
+        let is_joining = AtomicBool::new(true);
+        let joining = async {
+            self.join(coordinators).await?;
+            is_joining.store(false, Relaxed);
+            joined();
+            Ok(())
+        };
+        let announcing = coordinators.iter().map(|address| self.announce_to(address, &is_joining));
+        tokio::try_join!(joining, try_join_all(announcing)).map(drop)
+    }
+
+    async fn announce_to(&self, coordinator: &str, is_joining: &AtomicBool) -> Result<()> {
+        loop {
+            let mirror = self.mirror.reach().await.unwrap_or_default();
+            let announce = Announce { from: self.introduction(), mirror: mirror.unwrap_or_default() };
+            if announce.from.cluster.is_some()
+                && self.peers.call(coordinator, &announce).await.unwrap_or(false)
+                && !is_joining.swap(true, Relaxed)
+            {
+                // If it fails, the next announcement has the same reply.
+                let _ = self.peers.call(coordinator, &announce.from).await;
+                is_joining.store(false, Relaxed);
+            }
+            // A worker may be given a mirror at any moment.
+            for _ in 0..WITHOUT_EVERY.as_millis() / WITH_A_MIRROR_EVERY.as_millis() {
+                sleep(WITH_A_MIRROR_EVERY).await;
+                if self.mirror.reach().await.is_ok_and(|reach| reach.is_some()) {
+                    break;
+                }
+            }
+        }
+    }
+}

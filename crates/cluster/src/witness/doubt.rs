@@ -1,0 +1,365 @@
+//! Making sure that the catalog lacks nothing that was acknowledged, before anything is answered from it.
+//!
+//! A coordinator must when it starts, and after any lapse in its reading of the log. Either of these will do:
+//!
+//! - **The workers' word.** It asks them all for their mirrors, and adds what the log lacks, until `hearing` is content.
+//! - **Another coordinator's.** Before a change is acknowledged, every coordinator has read it or has lapsed. So one
+//!   that has not lapsed can vouch for the log. After a lapse, so can all the others together: one of them made
+//!   the change.
+//!
+//! With neither it waits, and says why. It goes on asking the last workers while it serves, and if one shows that
+//! the log has forked, it stops answering.
+//!
+//! A catalog that has no workers has nobody to ask. It is taken for a new one only when a worker with a new disk has
+//! come, and neither another worker nor this coordinator's own folder knows of a cluster.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use ballpark_catalog::{LAPSE, Settings, Snapshot, Worker};
+use ballpark_error::{Error, Result};
+use ballpark_transport::{Request, Router};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::hearing::{Hearing, Word};
+use super::{ASK_EVERY, ReadMirror, TRY_AGAIN_AFTER};
+use crate::Coordinator;
+use crate::coordinator::patiently;
+use crate::copies::with;
+use crate::membership::{Join, remember_cluster, remembered_cluster};
+
+const ASKED_AT_ONCE: usize = 128;
+const ASK_LATECOMERS_EVERY: Duration = Duration::from_millis(500);
+/// Until then clients are kept waiting.
+const REFUSE_AFTER: Duration = Duration::from_secs(3);
+/// How long a catalog with no workers gives those of an earlier cluster to announce themselves.
+const FOUND_AFTER: Duration = Duration::from_secs(3);
+const MOST_NAMED: usize = 10;
+
+pub(crate) struct Doubts {
+    hearing: Mutex<Hearing>,
+    /// The cluster that an empty catalog must have been of.
+    earlier_cluster: OnceLock<u128>,
+    /// A worker has come that had joined before, so a catalog that has none is an old one.
+    has_met_a_member: AtomicBool,
+    /// Shared by those who are adding a mirror to the log, which nobody may judge when it is half done.
+    adding: tokio::sync::RwLock<()>,
+    settings: Settings,
+    /// The operator vouches for the catalog, against any worker.
+    pub(super) is_trusted: bool,
+    /// The operator says that there was no earlier cluster.
+    is_new: bool,
+}
+
+impl Doubts {
+    pub fn new(dir: &Path, settings: Settings, is_trusted: bool, is_new: bool) -> Result<Self> {
+        let earlier_cluster = remembered_cluster(dir)?.map(OnceLock::from).unwrap_or_default();
+        let (hearing, has_met_a_member, adding) = Default::default();
+        Ok(Self { hearing, earlier_cluster, has_met_a_member, adding, settings, is_trusted, is_new })
+    }
+
+    pub(super) fn has_heard(&self, worker: &Worker, has_mirror: bool) -> bool {
+        self.hearing.lock().word_of(worker).is_some_and(|word| word.has_mirror || !has_mirror)
+    }
+}
+
+/// Has a coordinator read the log to its end. It fails if that has grown shorter.
+#[derive(Serialize, Deserialize)]
+struct Follow {
+    name: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Followed {
+    cluster: u128,
+    version: u64,
+    has_caught_up: bool,
+    is_confirmed: bool,
+}
+
+impl Request for Follow {
+    const METHOD: &'static str = "follow";
+    type Reply = Followed;
+}
+
+pub(super) fn routes(router: Router, coordinator: &Arc<Coordinator>) -> Router {
+    router.call(with(coordinator, |coordinator, Follow { name }| async move {
+        let (catalog, has_caught_up) = (&coordinator.catalog, coordinator.has_caught_up());
+        // One that has lapsed already need not keep the asker waiting.
+        if name != coordinator.name || catalog.standing().unread_for() > LAPSE {
+            return Err(Error::transient("unreachable", format!("{name} is not reading the catalog")));
+        }
+        let version = catalog.unconfirmed().await?.version;
+        let is_confirmed = catalog.standing().is_confirmed();
+        Ok(Followed { cluster: catalog.cluster(), version, has_caught_up, is_confirmed })
+    }))
+}
+
+impl Coordinator {
+    /// Returns once the catalog may be written to and answered from, and has this coordinator.
+    pub(crate) async fn catch_up(&self) -> Result<()> {
+        let lapse = self.catalog.standing().lapse().await;
+        if self.doubts.is_new {
+            patiently(|| self.catalog.found(self.doubts.settings)).await?;
+        }
+        if self.doubts.is_trusted {
+            self.ask_unheard().await?;
+        }
+        self.make_sure().await?;
+        patiently(|| self.catalog.found(self.doubts.settings)).await?;
+        patiently(|| self.catalog.enrol(&self.name, &self.address)).await?;
+        if self.doubts.earlier_cluster.get() != Some(&self.catalog.cluster())
+            && let Err(error) = remember_cluster(&self.dir, self.catalog.cluster())
+        {
+            tracing::warn!(%error, "could not note which cluster this is");
+        }
+        self.catalog.standing().confirm(lapse);
+        Ok(())
+    }
+
+    pub(crate) async fn stay_caught_up(&self) {
+        let standing = self.catalog.standing();
+        loop {
+            let lapse = tokio::select! {
+                lapse = standing.lapse() => lapse,
+                // The catalog now gives this error to everyone who reads it.
+                _ = self.keep_asking(ASK_LATECOMERS_EVERY) => standing.lapse().await,
+            };
+            if !self.is_vouched_for().await {
+                self.doubts.hearing.lock().begin_again();
+                while let Err(error) = self.make_sure().await {
+                    standing.refuse(error);
+                    sleep(ASK_LATECOMERS_EVERY).await;
+                }
+            }
+            standing.confirm(lapse);
+        }
+    }
+
+    async fn make_sure(&self) -> Result<()> {
+        let vouched_for = async {
+            sleep(TRY_AGAIN_AFTER).await;
+            while !self.is_vouched_for().await {
+                sleep(TRY_AGAIN_AFTER).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            forked = self.keep_asking(ASK_EVERY) => Err(forked),
+            heard = self.until_enough_are_heard() => heard,
+            () = vouched_for => Ok(()),
+        }
+    }
+
+    async fn until_enough_are_heard(&self) -> Result<()> {
+        let (began, standing) = (Instant::now(), self.catalog.standing());
+        let (mut heard, mut last_arrival, mut last_said) = (0, began, None);
+        loop {
+            let hearing = self.doubts.hearing.lock().clone();
+            if hearing.len() > heard {
+                (heard, last_arrival) = (hearing.len(), Instant::now());
+            }
+            let read = self.catalog.unconfirmed().await;
+            let why = match read.map(|_| self.doubts.adding.try_write().map(|_| self.catalog.known())) {
+                Ok(Err(_)) => {
+                    Error::transient("catalog_unavailable", "the catalog is catching up; try again")
+                }
+                Ok(Ok(snapshot)) if self.doubts.is_trusted && snapshot.version > 0 => return Ok(()),
+                Ok(Ok(snapshot)) if snapshot.workers.is_empty() => {
+                    let has_lost_data = self.doubts.has_met_a_member.load(Relaxed)
+                        || snapshot.version == 0 && self.cluster().is_some();
+                    let has_waited = heard > 0 && began.elapsed() >= FOUND_AFTER;
+                    if self.doubts.is_new || has_waited && !has_lost_data {
+                        return Ok(());
+                    }
+                    without_workers(has_lost_data)
+                }
+                Ok(Ok(snapshot)) => match hearing.patience(&snapshot) {
+                    Some(patience) if last_arrival.elapsed() >= patience => return Ok(()),
+                    _ => too_few_heard(&hearing, &snapshot),
+                },
+                Err(error) if error.code == "catalog_unavailable" => error,
+                Err(error) => return Err(error),
+            };
+            if began.elapsed() > REFUSE_AFTER && last_said.as_ref() != Some(&why.message) {
+                tracing::warn!(%why, "not serving yet");
+                last_said = Some(why.message.clone());
+                standing.refuse(why);
+            }
+            sleep(if last_said.is_some() { TRY_AGAIN_AFTER } else { ASK_EVERY }).await;
+        }
+    }
+
+    /// Whether the other coordinators can tell that the log lacks nothing.
+    async fn is_vouched_for(&self) -> bool {
+        let (mut replies, mut all_can, mut newest) = (self.ask_others(), self.has_caught_up(), 0);
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(its) if its.has_caught_up && its.cluster == self.catalog.cluster() => {
+                    newest = newest.max(its.version);
+                    if its.is_confirmed {
+                        all_can = true;
+                        break;
+                    }
+                }
+                _ => all_can = false,
+            }
+        }
+        all_can
+            && (newest <= self.catalog.known().version
+                || self.catalog.unconfirmed().await.is_ok_and(|it| it.version >= newest))
+    }
+
+    /// Returns once each of the other coordinators has read the log, or has not for so long that it will doubt it.
+    pub(super) async fn tell_others(&self) {
+        let known = self.catalog.known();
+        let others =
+            known.coordinators.iter().filter(|(name, at)| **name != self.name && !self.peers.is_silent(at));
+        let telling = others
+            .map(async |(name, address)| self.peers.call(address, &Follow { name: name.clone() }).await);
+        let telling: FuturesUnordered<_> = telling.collect();
+        let _ = timeout(LAPSE, telling.count()).await;
+    }
+
+    fn ask_others(&self) -> FuturesUnordered<impl Future<Output = Result<Followed>>> {
+        let mut others = self.catalog.known().coordinators.as_ref().clone();
+        others.remove(&self.name);
+        let ask = |(name, address): (String, String)| async move {
+            self.call_unless_silent(&name, &address, &Follow { name: name.clone() }).await
+        };
+        others.into_iter().map(ask).collect()
+    }
+
+    /// The one that the catalog is of, or was before it was emptied.
+    pub(super) fn cluster(&self) -> Option<u128> {
+        let is_founded = self.catalog.known().version > 0;
+        if is_founded { Some(self.catalog.cluster()) } else { self.doubts.earlier_cluster.get().copied() }
+    }
+
+    pub(super) fn require_own(&self, Join { worker, cluster }: &Join) -> Result<()> {
+        let Some(its) = *cluster else { return Ok(()) };
+        if self.cluster().unwrap_or_else(|| *self.doubts.earlier_cluster.get_or_init(|| its)) != its {
+            let advice = "restore that cluster's catalog, or give the worker an empty folder";
+            let message = format!("{} has another cluster's data; {advice}", worker.name);
+            return Err(Error::user("other_cluster", message));
+        }
+        self.doubts.has_met_a_member.store(true, Relaxed);
+        Ok(())
+    }
+
+    /// Hears a worker that has come by itself. Fails unless it is of this cluster, and is where it says.
+    pub(crate) async fn meet(&self, join: &Join) -> Result<()> {
+        let Join { worker, .. } = join;
+        self.require_own(join)?;
+        if self.peers.is_silent(&worker.address) {
+            self.peers.ping(&worker.address).await?;
+        }
+        if self.hear(worker).await? != worker.disk {
+            return Err(Error::transient("unreachable", format!("{} has another disk by now", worker.name)));
+        }
+        Ok(())
+    }
+
+    /// Returns only if the catalog has forked.
+    async fn keep_asking(&self, every: Duration) -> Error {
+        loop {
+            if let Err(forked) = self.ask_unheard().await {
+                return forked;
+            }
+            sleep(every).await;
+        }
+    }
+
+    /// Fails only if the catalog has forked.
+    async fn ask_unheard(&self) -> Result<()> {
+        let snapshot = self.catalog.known();
+        let unheard = snapshot.workers.values().filter(|worker| !self.doubts.has_heard(worker, false));
+        let asking: Vec<_> = unheard.map(|worker| self.hear(worker)).collect();
+        let outcomes: Vec<_> = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect().await;
+        outcomes
+            .into_iter()
+            .filter_map(Result::err)
+            .find(|error| error.code == "catalog_forked")
+            .map_or(Ok(()), Err)
+    }
+
+    /// Catches up with the worker's mirror, and returns the identity of its disk.
+    async fn hear(&self, worker: &Worker) -> Result<String> {
+        let (round, mut adding) = (self.doubts.hearing.lock().round, None);
+        loop {
+            // The last entry too, since a coordinator can fork the log without starting again.
+            let (known, oldest) = (self.catalog.known().version, self.catalog.oldest());
+            let after = known.saturating_sub(1).max(oldest);
+            let (excerpt, disk) = self.order(worker, ReadMirror { after }).await?;
+            if excerpt.end() > known && adding.is_none() {
+                adding = Some(self.doubts.adding.read().await);
+            }
+            match self.catalog.catch_up(&excerpt).await {
+                Ok(0) => {}
+                Ok(versions) => tracing::warn!(
+                    worker = worker.name,
+                    versions,
+                    "the catalog was rolled back, and catches up"
+                ),
+                // A log that has given way may not have been read since.
+                Err(_) if self.catalog.unconfirmed().await?.version > known => continue,
+                Err(_) if self.may_give_way() && self.catalog.is_superseded_by(&excerpt) => {
+                    self.give_way_to(worker).await?;
+                    continue;
+                }
+                Err(error) => self.overrule(worker, error).await?,
+            }
+            if excerpt.end() <= self.catalog.known().version {
+                let word = Word { disk: disk.clone(), has_mirror: excerpt.end() > 0 };
+                self.doubts.hearing.lock().note(round, worker, word);
+                return Ok(disk);
+            }
+        }
+    }
+
+    fn may_give_way(&self) -> bool {
+        !self.doubts.is_trusted && !self.has_caught_up()
+    }
+
+    async fn give_way_to(&self, worker: &Worker) -> Result<()> {
+        tracing::warn!(
+            worker = worker.name,
+            "the catalog ends in changes that were never acknowledged, and gives them up"
+        );
+        let (mut pages, mut after) = (Vec::new(), 0);
+        loop {
+            let (page, _) = self.order(worker, ReadMirror { after }).await?;
+            let Some(last) = page.last() else { return self.catalog.give_way_to(pages).await };
+            pages.push(page);
+            after = last;
+        }
+    }
+}
+
+fn without_workers(has_lost_data: bool) -> Error {
+    let message = if has_lost_data {
+        "the catalog has no workers, but its cluster is not new; start the workers, and it will catch up from their \
+         mirrors, or give that cluster up by starting the coordinators once with --new-cluster"
+    } else {
+        "no worker has joined this catalog; start one"
+    };
+    Error::transient("no_workers", message)
+}
+
+fn too_few_heard(hearing: &Hearing, snapshot: &Snapshot) -> Error {
+    let unheard = hearing.unheard(snapshot);
+    let names = unheard.iter().take(MOST_NAMED).map(|worker| &worker.name).join(", ");
+    let more = if unheard.len() > MOST_NAMED { " and others" } else { "" };
+    let message = format!(
+        "this coordinator cannot tell that the catalog is current until more workers answer; start {names}{more}, \
+         or if they are lost and the catalog has not been rolled back, start it with --trust-catalog and retire them"
+    );
+    Error::transient("catalog_unavailable", message)
+}
