@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import fcntl
 import json
 import math
 import os
@@ -62,6 +63,9 @@ class Cluster:
     def kill(self, name):
         os.kill(self.nodes[name]["pid"], signal.SIGKILL)
         eventually(lambda: not self.alive(name))
+        # Its other threads may outlast the first, and until they end `cluster up` takes it for running.
+        with open(self.dir / f"run/{name}.lock") as lock:
+            fcntl.flock(lock, fcntl.LOCK_SH)
 
     def pause(self, name):
         os.kill(self.nodes[name]["pid"], signal.SIGSTOP)

@@ -98,7 +98,7 @@ def test_D12_a_repeated_drop_is_not_acknowledged_before_it_is_safe(up):
     with pytest.raises(Refused, match="outcome_unknown"):
         cluster.http("PUT", "/v1/saved/mine", {"sql": "SELECT 1"})
     cluster.start("worker-1")
-    assert eventually(lambda: cluster.run("sql", "DROP TABLE IF EXISTS t", check=False).returncode == 0)
+    assert eventually(lambda: cluster.run("query", "DROP TABLE IF EXISTS t", check=False).returncode == 0)
 
 
 @pytest.mark.parametrize("sleeps", [True, False])
