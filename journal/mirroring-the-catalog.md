@@ -5,6 +5,9 @@ coordinator noticed a log that had grown shorter. But put the embedded catalog's
 and restart the coordinators, and nobody knew. They answered from the old snapshot, and upkeep took the files of acknowledged loads
 for orphans. The runbook said so. The first promise also wants a load's metadata on two hosts, and the embedded catalog was on one.
 
+Whom a coordinator waits for has changed since: see [answering in doubt](bug-d14-answering-in-doubt.md), [a coordinator that slept](bug-d13-sleeping-through-a-rollback.md)
+and [an emptied catalog](bug-d15-an-emptied-catalog.md).
+
 ## What the workers keep
 
 Only the choice was built (0865f35). The others were set aside on paper.

@@ -1,0 +1,14 @@
+# A running witness never noticed that its mirror had rotted
+
+**How it showed.** A damaged entry stayed in the mirror, which went on counting as a copy until the worker was restarted.
+
+**Cause.** A mirror was read whole only when it was opened.
+
+**Fix.** The worker reads it again every 5 s, or less often if it is large, and begins it again if it is damaged. Its next
+announcement makes the coordinators send it all anew.
+
+**Test.** `test_a_mirror_that_rots_under_a_running_witness_is_made_again` in tests/defects.
+
+**Cost.** About half a percent of a core on each worker with a mirror, at most.
+
+**Who tried to break it.** Nobody yet.
