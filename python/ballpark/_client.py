@@ -39,9 +39,11 @@ OUTAGE = 60.0
 LAPS = 3
 EVERY_GROUP = 2**31
 BATCH_BYTES = 8 << 20
-#: Such a statement may have taken effect though its reply was lost, so it is never sent twice.
-CHANGES_TABLES = re.compile(
-    r"(\s|--.*\n|/\*([^*]|\*(?!/))*\*/)*(create|drop|alter|insert|update|delete|grant|revoke)\b",
+#: Any other statement may have taken effect though its reply was lost, so it is never sent twice. The comments are
+#: only those whose end is beyond doubt: they hold no other comment, and no lone carriage return.
+ONLY_READS = re.compile(
+    r"([\s;(]|--[^\r\n]*\r?\n|/\*([^*/]|\*(?!/)|/(?!\*))*\*/)*"
+    r"(select|with|from|values|show|describe|desc|explain)\b",
     re.IGNORECASE,
 )
 
@@ -219,18 +221,19 @@ class Query:
     def _updates(self, request: dict[str, Any]) -> Generator[Update, None, None]:
         if self._embedded:
             request = {**request, "sql": self._embedded.load_files_of(request["sql"])}
-        repeatable = not CHANGES_TABLES.match(request["sql"])
+        repeatable = ONLY_READS.match(request["sql"])
         last: dict[str, Any] = {}
         give_up_at, failures = None, 0
         while True:
             laps = failures // len(self._coordinators)
             # Patience grows while nobody answers, so that a busy cluster is not asked over and over.
             patience = SILENCE * 2 ** min(laps, 4) if repeatable else OUTAGE
-            resume = last.get("resume")
+            resume, has_begun = last.get("resume"), False
             try:
                 body = json.dumps({**request, "resume": resume}).encode()
                 url = self._coordinators.choose_alive(GLANCE if repeatable else SILENCE)
                 with self._coordinators.post(url, "/v1/query", body, patience) as reply:
+                    has_begun = True
                     for line in reply:
                         fields = json.loads(line)
                         if "error" in fields:
@@ -254,7 +257,9 @@ class Query:
                     if give_up_at
                     else failures >= LAPS * len(self._coordinators)
                 )
-                if hopeless or not (error.transient and repeatable):
+                # A coordinator's own refusal comes before any work.
+                never_began = isinstance(error.__cause__, ConnectionRefusedError) or error.code != "unreachable"
+                if hopeless or not (error.transient and (repeatable or never_began and not has_begun)):
                     raise
                 if failures % len(self._coordinators) == 0:
                     time.sleep(_pause(failures // len(self._coordinators), error))

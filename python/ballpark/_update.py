@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from dataclasses import dataclass
+from decimal import Decimal
 from functools import cached_property
 from html import escape
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
@@ -90,13 +91,15 @@ class Update:
         """Each estimated column `x` is followed by `x_low` and `x_high`.
 
         An exact answer has them only if it came from `until`, whose columns do not depend on where it stopped.
+        They are doubles, unless that would cost an exact column a digit.
         """
         names, arrays = [], []
         for column, (values, bounds), estimable in zip(
             self.columns, self._arrays(), self._fields["estimated"]
         ):
             if estimable and (self._always_bounded or self.state != "exact"):
-                values = _doubles(values)
+                if self.state != "exact" or _fit_doubles(values):
+                    values = _doubles(values)
                 names += [column.name, f"{column.name}_low", f"{column.name}_high"]
                 arrays += [values, *(bounds or [values, values])]
             else:
@@ -172,7 +175,15 @@ def _text(cell: Any) -> str:
 
 
 def _doubles(values: pa.ChunkedArray) -> pa.ChunkedArray:
-    return values.cast(pa.float64(), safe=False)
+    """The nearest ones, which Arrow's own cast of a decimal may miss."""
+    readable = values.cast(pa.string()) if pa.types.is_decimal(values.type) else values
+    return readable.cast(pa.float64(), safe=False)
+
+
+def _fit_doubles(values: pa.ChunkedArray) -> bool:
+    if not (pa.types.is_decimal(values.type) or pa.types.is_integer(values.type)):
+        return True
+    return all(Decimal(repr(float(value))) == value for value in values.drop_null().to_pylist())
 
 
 def _place(value: float, digits: int) -> int:

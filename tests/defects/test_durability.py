@@ -175,12 +175,8 @@ def test_D02_a_retention_that_has_been_ended_deletes_nothing_more(up):
     assert cluster.sql("SELECT COUNT(*) FROM t WHERE id >= 1000") == [[500]]
 
 
-@pytest.mark.xfail
 def test_D03_a_backup_that_succeeds_can_be_restored_though_two_ran_at_once(up):
-    """A slow backup is overtaken by the next one into the same folder, as under cron. Both say "Backed up", and the folder
-    can then be restored to no snapshot, not even the one that it had before. Breaks deploy/README.md, Back up, and
-    docs/promises.md ("A backup is one snapshot"). Cause: crates/ballpark/src/client/backup.rs:45 takes no lock, so each
-    removes (:79) files that the other's list names. Fails every time."""
+    """A slow backup is overtaken by the next one into the same folder, as under cron, and the folder can be restored."""
     cluster = up()
     folder = cluster.folder / "backup"
     cluster.load("t", ids(0, 1000))
@@ -197,6 +193,19 @@ def test_D03_a_backup_that_succeeds_can_be_restored_though_two_ran_at_once(up):
     cluster.sql("DROP TABLE t")
     cluster.run("restore", folder)
     assert count(cluster) == 2000
+
+
+def test_D03_a_backup_takes_no_file_from_under_a_restore(up):
+    old, new = up("--workers 2"), up("--workers 2")
+    folder = old.folder / "backup"
+    old.load("t", ids(0, 1000))
+    old.run("backup", folder)
+    with held(new, "restore", folder, at=lambda _, path: path.endswith("/schema")) as (restore, release):
+        old.sql("UPDATE t SET noise = 0")
+        old.run("backup", folder, check=False)
+        release()
+        assert restore.wait(30) == 0
+    assert count(new) == 1000
 
 
 def test_D04_sync_loads_no_file_again_after_a_replacement_is_undone(up):
@@ -260,12 +269,8 @@ def test_D07_a_long_load_that_is_interrupted_at_its_end_and_run_again_counts_onc
     assert count(cluster) == 300_000
 
 
-@pytest.mark.xfail
 def test_D08_a_backup_of_a_wide_table_can_be_restored(up):
-    """A table of 300 short text columns loads and backs up, and the restore then fails with "a batch is over 256 MiB", which
-    no flag mends. The tables after it, and the views, are not restored either. Breaks deploy/README.md, Back up, and Upgrade.
-    Cause: crates/storage/src/segment.rs:24 makes batches of 65,536 rows however wide they are, crates/ballpark/src/client/
-    backup.rs:162 sends them whole, and crates/server/src/http/load/ipc.rs:26 refuses them. Fails every time."""
+    """A table of 300 short text columns is restored."""
     cluster = up("--workers 1 --partitions 1")
     columns = ", ".join(f"['yes', 'no'][1 + (range + {n}) % 2] AS q{n}" for n in range(300))
     cluster.run("load", "t", parquet(cluster, "wide.parquet", f"SELECT range AS id, {columns} FROM range(70000)"))
@@ -274,6 +279,16 @@ def test_D08_a_backup_of_a_wide_table_can_be_restored(up):
 
     cluster.run("restore", cluster.folder / "backup")
     assert count(cluster) == 70_000
+
+
+@pytest.mark.apart
+def test_D08_a_backup_of_long_texts_can_be_restored(up):
+    cluster = up("--workers 1 --partitions 1")
+    cluster.load("t", "SELECT range AS id, IF(range % 3 = 0, repeat(md5(range::TEXT), 256), '') AS text FROM range(120000)")
+    cluster.run("backup", cluster.folder / "backup")
+    cluster.sql("DROP TABLE t")
+    cluster.run("restore", cluster.folder / "backup")
+    cluster.check("SELECT COUNT(*), SUM(id * length(text)) FROM t")
 
 
 def keep_catalog(cluster):
@@ -569,11 +584,8 @@ def test_D23_the_history_of_queries_goes_on_after_its_columns_are_altered(up):
     eventually(lambda: recorded(2), seconds=10)
 
 
-@pytest.mark.xfail
 def test_D24_a_backup_removes_none_of_the_users_own_files(up):
-    """A backup into a folder that has a subfolder named `unfinished` deletes that, with all that is in it, and says nothing.
-    deploy/README.md, Back up, does not ask for an empty folder. Cause: crates/ballpark/src/client/backup.rs:45 opens any folder
-    as a worker's, and crates/storage/src/store.rs:55 clears the name that it uses for drafts. Fails every time."""
+    """A backup into a folder that has a subfolder named `unfinished` leaves what is in that."""
     cluster = up("--workers 2")
     cluster.load("t", ids(0, 10))
     own = parquet(cluster, "work/unfinished/draft.parquet", ids(0, 10))

@@ -25,7 +25,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from adbc_driver_flightsql import dbapi as flight_sql
-from harness import BINARY, eventually
+from harness import BINARY, Refused, eventually
 from pyiceberg.catalog.sql import SqlCatalog
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.typedef import Record
@@ -139,13 +139,8 @@ def losing_one_reply(cluster, request):
         listener.shutdown(socket.SHUT_RDWR)
 
 
-@pytest.mark.xfail
 def test_L01_a_write_through_flight_sql_that_returns_has_happened(up):
-    """ADBC's `cursor.execute("INSERT ...")` returns with no error, and the row is never stored. Nor is a table made.
-    Breaks promise 1 of docs/promises.md, and docs/loading.md, Corrections ("as durable as a load").
-    GetFlightInfo succeeds for a write that runs only inside DoGet, which the driver does not wait for and cancels with
-    its next statement (crates/server/src/flight.rs:92 and :122). Nearly every such write is lost, in every run.
-    """
+    """An INSERT for which ADBC's `execute` has returned is stored, though the driver fetches nothing."""
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t (n INTEGER)")
     returned = 0
@@ -159,6 +154,39 @@ def test_L01_a_write_through_flight_sql_that_returns_has_happened(up):
                 returned += 1
         time.sleep(2)
     assert cluster.sql("SELECT COUNT(*) FROM t WHERE n >= 0") == [[returned]]
+
+
+def test_L01_every_way_of_writing_through_flight_sql_happens_once_or_raises(up):
+    cluster = up(SMALL)
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute("CREATE TABLE t (n INTEGER)")
+        cursor.execute("; INSERT INTO t VALUES ($1)", (1,))
+        assert cursor.execute("INSERT INTO t VALUES (2), (3)").fetchall() == []
+        cursor.executemany("INSERT INTO t VALUES ($1)", [(4,)])
+        assert cursor.rowcount == 1
+        with pytest.raises(adbc_driver_manager.Error):
+            cursor.execute("INSERT INTO t SELECT CAST(n || 'x' AS INTEGER) FROM t")
+        cursor.execute("DELETE FROM t WHERE n = 3")
+        assert sorted(column(cluster, "SELECT n FROM t")) == [1, 2, 4]
+        cursor.execute("DROP TABLE t")
+        assert cluster.sql("SHOW TABLES") == []
+
+
+def test_L01_no_request_for_rows_hides_a_write(up):
+    """An export and a cursor take only queries, and a chained transaction is a transaction still."""
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT 1 AS n")
+    with pytest.raises(Refused):
+        cluster.http("POST", "/v1/export", {"sql": "; DELETE FROM t"}).read()
+    with postgres(cluster) as connection:
+        connection.execute("BEGIN")
+        with pytest.raises(psycopg.Error):
+            connection.execute("DECLARE c CURSOR FOR DELETE FROM t")
+        for still_open in ["COMMIT AND CHAIN", "ROLLBACK WORK TO s", "ROLLBACK AND CHAIN"]:
+            connection.execute(still_open)
+            with pytest.raises(psycopg.Error, match="outside a transaction"):
+                connection.execute("DELETE FROM t")
+    assert column(cluster, "SELECT n FROM t") == [1]
 
 
 @pytest.mark.parametrize("source", ["./events", "events/*", "./delta"])
@@ -236,13 +264,8 @@ def test_L05_a_small_frame_with_a_categorical_column_keeps_within_memory(up):
     assert peak_mib(cluster, "coordinator-0") < 1024
 
 
-@pytest.mark.xfail
 def test_L06_a_flight_parameter_with_a_zone_keeps_its_instant(up):
-    """12:00 in Oslo, bound through Flight SQL, is compared as 12:00 UTC. PostgreSQL's and Python's clients get it right.
-    Breaks promise 3 of docs/promises.md, and docs/clients.md (the same answers through every way in).
-    The value is written in its own zone and cast to TIMESTAMP, which ignores the offset (crates/server/src/flight.rs:257).
-    Fails every time.
-    """
+    """12:00 in Oslo, bound through Flight SQL, is the same instant as through PostgreSQL."""
     cluster = up(SMALL)
     cluster.load("t", "SELECT TIMESTAMP '2026-04-01 08:30:00' + to_hours(i) AS ts FROM range(5) r(i)")
     noon = datetime.datetime(2026, 4, 1, 12, tzinfo=zoneinfo.ZoneInfo("Europe/Oslo"))
@@ -399,13 +422,8 @@ def test_L15_python_sends_the_embedded_cluster_the_sql_that_it_was_given(embedde
     assert embedded.client.query(sql).exact().rows == [("a\nb",)]
 
 
-@pytest.mark.xfail
 def test_L16_a_result_that_is_called_exact_has_all_its_digits(up):
-    """With `until` set, psql is told "this result is exact" of a maximum id and a sum of cents that have been rounded.
-    Breaks promise 3 of docs/promises.md ("Decimals and integers are identical"). Flight SQL and Python's `until().to_arrow()` round alike.
-    Columns that could be estimated are cast to DOUBLE whatever the state (crates/server/src/whole.rs:194), and the notice
-    does not allow for it (:227). Fails every time.
-    """
+    """With `until` set, a maximum id or a sum of cents that a double cannot hold is not called exact."""
     cluster = up(SMALL)
     cluster.load("t", "SELECT 1234567890123456789 AS id, 90071992547409.93::DECIMAL(18, 2) AS amount")
     notices = []
@@ -417,6 +435,21 @@ def test_L16_a_result_that_is_called_exact_has_all_its_digits(up):
         row = connection.execute("SELECT MAX(id), SUM(amount) FROM t").fetchone()
     if "this result is exact" in notices:
         assert tuple(decimal.Decimal(str(cell)) for cell in row[:2]) == exact
+
+
+def test_L16_bounds_and_frames_keep_the_digits_that_a_double_lacks(up):
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT 1234567890123456789 AS id, 12.34::DECIMAL(38, 20) AS amount")
+    notices = []
+    with postgres(cluster) as connection:
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        connection.execute("SET ballpark.until = '1%'")
+        assert connection.execute("SELECT SUM(amount) FROM t").fetchone() == (12.34,) * 3
+        assert notices == ["this result is exact"]
+        _, low, high = connection.execute("SELECT MAX(id) FROM t").fetchone()
+        assert low <= 1234567890123456789 <= high
+    answer = ballpark.Client(cluster.urls, cluster.token).query("SELECT MAX(id) AS id FROM t").until(0.01)
+    assert answer.to_arrow()["id"].to_pylist() == [1234567890123456789]
 
 
 @pytest.mark.xfail
@@ -457,18 +490,28 @@ def test_L19_a_column_of_numbers_that_begins_empty_is_not_made_text(up, tmp_path
         assert cluster.sql("SELECT MAX(refund) FROM t") == [[10]]
 
 
-@pytest.mark.xfail
 def test_L20_postgres_clients_are_not_sent_an_error_as_a_value(up):
-    """A loaded `infinity` reaches psql and `\\copy` as the cell "ERROR: Cast error: Failed to convert...", in a query that succeeds.
-    Breaks promise 3 of docs/promises.md. Over HTTP the same query fails.
-    Arrow's formatter writes its errors into the text, unless `try_to_string` is used (crates/server/src/postgres/values.rs:96).
-    Fails every time.
-    """
+    """A loaded `infinity` does not reach psql as the text of an error."""
     cluster = up(SMALL)
     cluster.load("t", "SELECT 1 AS n, 'infinity'::DATE AS valid_to")
     with postgres(cluster) as connection, contextlib.suppress(psycopg.Error):
         with connection.cursor().copy("COPY (SELECT * FROM t) TO STDOUT CSV") as copy:
             assert b"ERROR" not in b"".join(map(bytes, copy))
+
+
+def test_L20_a_time_is_written_truly_or_the_query_fails(up, tmp_path):
+    cluster = up(SMALL)
+    cluster.load("t", "FROM (VALUES ('infinity'::DATE, '-infinity'::TIMESTAMP)) v(day, moment)")
+    assert cluster.sql("SELECT * FROM t") == [["infinity", "-infinity"]]
+    days = pa.array([0] * 69_999 + [2_000_000_000], pa.int32()).cast(pa.date32())
+    cluster.run("load", "far", write(tmp_path / "far.parquet", pa.table({"day": days})))
+    assert cluster.last("SELECT * FROM far ORDER BY day")["state"] == "failed"
+    with postgres(cluster) as connection:
+        with connection.cursor().copy("COPY (SELECT * FROM t) TO STDOUT CSV") as copy:
+            assert b"".join(map(bytes, copy)) == b"infinity,-infinity\n"
+        for is_binary in (False, True):
+            with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+                connection.execute("SELECT * FROM far", binary=is_binary)
 
 
 @pytest.mark.xfail
@@ -579,17 +622,19 @@ def test_L27_sync_notices_a_changed_file_that_kept_its_size_and_time(up, tmp_pat
             assert column(cluster, "SELECT price FROM t") == [price]
 
 
-@pytest.mark.xfail
 def test_L28_a_numeric_parameter_with_an_exponent_stays_exact(up):
-    """Python writes Decimal("0.00000001") as 1E-8. As a parameter it becomes a DOUBLE, so a sum of decimals loses digits.
-    Breaks promise 3 of docs/promises.md. The same parameter in binary is right.
-    A NUMERIC with an E in it is cast to DOUBLE (crates/server/src/postgres/values.rs:152). Fails every time.
-    """
+    """Python writes Decimal("0.00000001") as 1E-8, and it is a decimal all the same."""
     cluster, unit = up(SMALL), decimal.Decimal("0.00000001")
     cluster.load("t", "SELECT 1234567890123456789 AS units")
     with postgres(cluster) as connection:
         assert connection.execute("SELECT SUM(units * %b) FROM t", [unit]).fetchone() == (1234567890123456789 * unit,)
         assert connection.execute("SELECT SUM(units * %s) FROM t", [unit]).fetchone() == (1234567890123456789 * unit,)
+
+
+def test_L28_a_number_in_json_keeps_its_digits(up):
+    cluster = up(SMALL)
+    assert cluster.sql("SELECT $1", parameters=[{"type": "DECIMAL", "value": "1E-8"}]) == [["0.00000001"]]
+    assert cluster.sql("SELECT $1 % 1000", parameters=[123456789012345678901234567]) == [["567"]]
 
 
 @pytest.mark.xfail
@@ -606,13 +651,8 @@ def test_L29_a_text_parameter_is_stored_as_it_was_sent(up):
 
 
 @pytest.mark.parametrize("client, start", [("terminal", ";"), ("python", "/* was /* first */ daily */")])
-@pytest.mark.xfail(strict=False)
 def test_L30_a_write_whose_reply_is_lost_is_not_sent_again(up, client, start):
-    """An INSERT that follows a stray semicolon, or in Python a nested comment, is run twice if its reply is lost.
-    Breaks docs/loading.md, Corrections ("A statement is never repeated for you").
-    The clients judge by the first word, which the planner finds otherwise (crates/server/src/text.rs:27,
-    python/ballpark/_client.py:43). Fails every time.
-    """
+    """An INSERT after a stray semicolon or a nested comment is not run again when its reply is lost."""
     cluster, sql = up(SMALL), f"{start} INSERT INTO t VALUES (1)"
     cluster.sql("CREATE TABLE t (n INTEGER)")
     program = "import ballpark, sys; ballpark.query(sys.argv[1]).exact()"
@@ -679,12 +719,8 @@ def test_L34_a_pandas_period_is_not_stored_as_its_ordinal(up):
         assert str(column(cluster, "SELECT month FROM t")[0]).startswith("2026-01")
 
 
-@pytest.mark.xfail
 def test_L35_csv_output_tells_an_empty_text_from_null(up):
-    """`--format csv` writes NULL and the empty text alike, so two groups of an exact answer look the same.
-    Breaks promise 3 of docs/promises.md. DuckDB, and Ballpark's own COPY, quote the empty text.
-    Both become an empty string (crates/ballpark/src/client/query.rs:130). Fails every time.
-    """
+    """`--format csv` writes NULL and the empty text apart."""
     cluster = up(SMALL)
     cluster.load("t", "SELECT * FROM (VALUES (''), (NULL)) v(code)")
     _, *lines = cluster.run("query", "SELECT code, COUNT(*) FROM t GROUP BY 1", "--format", "csv").stdout.splitlines()
@@ -760,13 +796,8 @@ class Repeated {
 
 
 @pytest.mark.parametrize("change", ["SET ballpark.until = '1%'", "ALTER USER ALL SET until = '1%'"])
-@pytest.mark.xfail
 def test_L40_a_jdbc_statement_never_reads_one_type_as_another(up, tmp_path, change):
-    """Once JDBC has run a statement five times, a change of its result's types turns COUNT(*) = 1000 into 4.6e18, with no error.
-    Setting `until` does it, and so does altering a table under `SELECT *`. Breaks promise 3 of docs/promises.md.
-    JDBC describes a portal once, and then reads binary rows by that. The check for a changed type sees only what was described
-    of the statement or of the same portal (crates/server/src/postgres/mod.rs:226 and :248). Fails every time.
-    """
+    """JDBC describes one portal of a statement, and reads all later ones by that. A change of the result's types is refused."""
     cluster = up(SMALL)
     cluster.load("t", "SELECT i::INTEGER AS n FROM range(1000) r(i)")
     java = ["java", "-cp", "/usr/share/java/postgresql.jar", write(tmp_path / "Repeated.java", REPEATED_STATEMENT)]
@@ -777,37 +808,32 @@ def test_L40_a_jdbc_statement_never_reads_one_type_as_another(up, tmp_path, chan
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_L41_a_query_whose_answer_cannot_be_written_ends(up):
-    """With an `infinity` after the 65,536th row of an answer, `ballpark query` runs the query again and again, and never ends.
-    Among the first rows it is an error. Breaks promise 3 of docs/promises.md (an uncancelled query ends).
-    The line is broken off (crates/server/src/http/render.rs:40), which the client takes for a lost coordinator, and each
-    resumed first line renews its patience (crates/ballpark/src/client/connection.rs:133). Fails every time.
-    """
+    """With an `infinity` after the 65,536th row of an answer, `ballpark query` ends."""
     cluster = up(SMALL)
     cluster.load("t", "SELECT i AS n, IF(i = 69999, 'infinity', '2026-01-01')::DATE AS valid_to FROM range(70000) r(i)")
     for order in ("DESC", "ASC"):
         cluster.run("query", f"SELECT * FROM t ORDER BY n {order}", "--format", "csv", check=False, timeout=80)
 
 
-@pytest.mark.parametrize("sql", ["SELECT array_to_string(ARRAY[1, 2], ',')", "SELECT 7 / 2, current_schema"])
-@pytest.mark.xfail
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT array_to_string(ARRAY[1, 2], ',')",
+        "SELECT 7 / 2, current_schema",
+        "SELECT CAST(2.7 AS INTEGER), version()",
+        "SELECT MAX(7 / 2) FROM pg_catalog.pg_namespace",
+        "SELECT array_to_string(ARRAY[1, 2], ',') FROM pg_catalog.pg_namespace",
+    ],
+)
 def test_L42_a_postgres_query_that_is_taken_for_one_of_the_catalog_is_right(up, sql):
-    """Through psql, `array_to_string` of anything is the empty text, and beside `current_schema` 7 / 2 is 3.
-    Breaks promise 3 of docs/promises.md, and docs/http.md ("`/` give DOUBLE").
-    Such a name sends the whole query to the stand-in for pg_catalog, which has constants for functions and DataFusion's
-    own arithmetic (crates/server/src/postgres/pg_catalog/mod.rs:57, plain.rs:27). Fails every time.
-    """
+    """A function of PostgreSQL's catalog does not change what the rest of a query means."""
     with postgres(up(SMALL)) as connection, contextlib.suppress(psycopg.Error):
         assert connection.execute(sql).fetchone()[0] == duckdb.sql(sql).fetchall()[0][0]
 
 
-@pytest.mark.xfail
 def test_L43_a_write_that_exits_0_has_happened(up):
-    """`ballpark query "INSERT ..."` into a pipe whose reader has gone exits 0, and has cancelled the INSERT.
-    Breaks promise 1 of docs/promises.md, for a script that goes by the exit status.
-    A broken pipe is taken for success, whatever the statement (crates/ballpark/src/client/query.rs:72). Fails nearly every time.
-    """
+    """`ballpark query "INSERT ..."` into a pipe whose reader has gone does not exit 0 with nothing stored."""
     cluster, succeeded = up(SMALL), 0
     cluster.sql("CREATE TABLE t (n INTEGER)")
     variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token}

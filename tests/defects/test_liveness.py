@@ -13,9 +13,12 @@ import subprocess
 import threading
 import time
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import ballpark
 import psycopg
+import pyarrow.parquet as pq
 import pytest
 from harness import BINARY, Refused, eventually
 
@@ -403,15 +406,27 @@ def test_H13_an_update_keeps_within_memory(start):
     assert cluster.sql("SELECT SUM(a) FROM t") == [[1_800_000]]
 
 
-@pytest.mark.xfail
 def test_H14_an_export_keeps_within_memory(start):
-    """Any reader's export of a table with texts of 1 KB takes a coordinator to four times its --memory. Breaks docs/loading.md ("a table
-    streams through") and deploy/README.md, Memory. Cause: crates/server/src/http/export.rs:86 holds four whole segments decoded,
-    whatever their size and however many exports there are, and asks crates/memory for nothing. Every time."""
+    """An export of a table with texts of 1 KB keeps within the coordinator's --memory."""
     cluster = start("--workers 1 --partitions 2 --coordinator-flag=--memory=256")
     load_long_texts(cluster)
     with contextlib.suppress(Refused):
         cluster.http("POST", "/v1/export", {"table": "t"}, cluster.issue("reader")).read()
+    assert cluster.peak["coordinator-0"] <= 256
+
+
+def test_H14_exports_and_a_backup_at_once_succeed_within_memory(start):
+    cluster = start("--workers 1 --partitions 2 --coordinator-flag=--memory=256")
+    load_long_texts(cluster)
+
+    def export(number):
+        cluster.run("export", "t", file := cluster.folder / f"{number}.parquet")
+        return pq.read_metadata(file).num_rows
+
+    with ThreadPoolExecutor() as pool:
+        exported = pool.map(export, range(4))
+        cluster.run("backup", cluster.folder / "backup")
+        assert list(exported) == [900_000] * 4
     assert cluster.peak["coordinator-0"] <= 256
 
 
@@ -669,11 +684,8 @@ def test_H30_a_long_export_outlives_a_correction(start):
         pytest.fail(next(line for line in cluster.log("coordinator-0").splitlines() if "broke off" in line))
 
 
-@pytest.mark.xfail
 def test_H31_a_rolling_restart_fails_no_statement(start):
-    """While one of two coordinators drains, about half of the command line's INSERTs fail with `stopping`, though they were refused before any
-    effect and the other serves. Breaks deploy/README.md ("no query fails, given two coordinators"). Cause: crates/ballpark/src/client/
-    connection.rs:164 never moves a change, and :290 asks /healthz, which a draining coordinator still answers. Every time."""
+    """While one of two coordinators drains, the statements that it refuses go to the other."""
     cluster = start("--workers 2 --coordinators 2")
     cluster.load("t", "SELECT 1 AS id")
     assert Query(cluster, ENDLESS).outcome(1) == "running"
@@ -682,6 +694,18 @@ def test_H31_a_rolling_restart_fails_no_statement(start):
     for sql in ["SELECT COUNT(*) FROM t", "INSERT INTO t VALUES (2)"]:
         errors = [cluster.run("query", sql, check=False).stderr for _ in range(16)]
         assert not [error for error in errors if "error" in error], sql
+
+
+def test_H31_nor_does_it_fail_a_write_from_python_or_an_export(start):
+    cluster = start("--workers 2 --coordinators 2")
+    cluster.load("t", "SELECT 1 AS id")
+    assert Query(cluster, ENDLESS).outcome(1) == "running"
+    os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
+    time.sleep(0.5)
+    for _ in range(10):
+        ballpark.Client(cluster.urls, cluster.token).query("INSERT INTO t VALUES (2)").exact()
+        cluster.run("export", "t", cluster.folder / "t.parquet")
+    assert pq.read_metadata(cluster.folder / "t.parquet").num_rows == 11
 
 
 def test_H32_a_projection_catches_up_under_a_trickle_of_loads(start):

@@ -232,11 +232,8 @@ def test_S10_a_user_who_is_shut_out_cannot_export_a_table(up):
 
 
 @pytest.mark.parametrize("told", ["analysts read every table", "bob no longer reads it"])
-@pytest.mark.xfail
 def test_S11_a_restore_gives_a_closed_table_no_other_readers(up, told):
-    """Restored where `analysts` read whatever is new, a table that only bob could read is open to all of them. And restored where
-    bob has since been barred, it is open to him again. Breaks docs/sharing.md, Grants ("restored closed, with its readers"; "nothing
-    that is closed there is opened"). Cause: crates/ballpark/src/client/backup.rs:141-143, crates/catalog/src/access.rs:142. Fails always."""
+    """A restore opens a closed table neither to the new cluster's default readers, nor to one who has since been barred."""
     cluster = up(ONE)
     cluster.load("payroll", "SELECT 7654321 AS pay")
     cluster.sql("REVOKE SELECT ON payroll FROM PUBLIC")
@@ -527,11 +524,8 @@ def stream_of(batch, compression=None):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S29_a_compressed_flight_parameter_does_not_abort_the_coordinator(up):
-    """A reader binds a parameter whose compressed buffer claims 2^55 bytes. The allocation fails, and the process aborts. An honest
-    1 GiB, which compresses to almost nothing, takes 6 GB. Loads refuse compression for this reason. Breaks docs/clients.md ("the same limits").
-    Cause: crates/server/src/flight.rs:161. Fails always."""
+    """A parameter whose compressed buffer claims 2^55 bytes is refused."""
 
     def field(number, data):
         def varint(n):

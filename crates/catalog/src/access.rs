@@ -69,6 +69,8 @@ pub enum AccessChange {
     },
     /// Whatever this cluster has already been told stands.
     Restore(BackedUpAccess),
+    /// Closes each of these to all but its readers, unless it has been closed by name here.
+    RestoreReaders(BTreeMap<String, Grantees>),
 }
 
 /// An [`Access`] as JSON can hold it, which has only text for keys, and no infinity.
@@ -175,6 +177,13 @@ impl Access {
             }
             AccessChange::Unsave { owner, name } => self.unsave(owner, name),
             AccessChange::Restore(backup) => self.restore(backup.clone()),
+            AccessChange::RestoreReaders(closed) => {
+                for (name, readers) in closed {
+                    if self.readers.get(name).is_none_or(|own| own.contains(PUBLIC)) {
+                        self.readers.insert(name.clone(), readers.clone());
+                    }
+                }
+            }
         }
     }
 

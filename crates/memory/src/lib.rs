@@ -129,6 +129,11 @@ fn held_once_tidy() -> usize {
     before
 }
 
+/// For work that makes much and keeps little. The allocator would keep what it frees, until the node is full of that.
+pub fn tidy() {
+    held_once_tidy();
+}
+
 /// A reserve for what nobody asks for, room for a table that has `grown` to double, and what is `coming`.
 fn needed(total: usize, grown: usize, coming: usize) -> usize {
     (total / 8 + (2 * grown).min(total / 4)).saturating_add(coming.saturating_mul(COPIES))

@@ -3,14 +3,17 @@
 //! Nothing is kept between calls: a ticket, and a prepared statement's handle, is the SQL itself. So any
 //! coordinator can serve it, and it is worth nothing without a token. A query runs within `DoGet`, and ending
 //! that call cancels it. Headers such as `ballpark-until` ask for an estimate.
+//!
+//! A change gets no ticket, which a client may redeem twice or never. It runs within the call that asks for it.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::buffer::Buffer;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow::util::display::array_value_to_string;
-use arrow_flight::decode::FlightRecordBatchStream;
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::flight_service_server::FlightServiceServer;
 use arrow_flight::sql::metadata::{SqlInfoData, SqlInfoDataBuilder};
@@ -32,10 +35,10 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Code, Request, Response, Status};
 
 use crate::earshot::Earshot;
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, MAX_SQL_BYTES, check_length};
 use crate::precision::{Precision, SETTINGS};
-use crate::text;
 use crate::whole::{Whole, pieces, widely_known, widely_known_columns};
+use crate::{ipc, text};
 
 const CATALOG: &str = "ballpark";
 const SCHEMA: &str = "public";
@@ -90,6 +93,12 @@ impl Flight {
     }
 
     async fn plan(&self, sql: String, request: Asked) -> Info {
+        if text::changes_tables(&sql) {
+            let (headers, extensions, descriptor) = request.into_parts();
+            self.run(&sql, Request::from_parts(headers, extensions, ())).await?;
+            let info = FlightInfo::new().try_with_schema(&Schema::empty()).map_err(status)?;
+            return Ok(Response::new(info.with_descriptor(descriptor)));
+        }
         let schema = self.describe(&sql, request.metadata()).await?;
         self.info(&schema, sql::TicketStatementQuery { statement_handle: sql.into() }, request)
     }
@@ -102,6 +111,11 @@ impl Flight {
             .whole(sql, precision(self.0.precision(&caller), headers)?, &caller, earshot)
             .await
             .map_err(status)
+    }
+
+    /// How many rows the statement changed.
+    async fn update(&self, sql: &str, request: Upload) -> Result<i64, Status> {
+        Ok(self.run(sql, request.map(drop)).await?.changed.unwrap_or(0) as i64)
     }
 
     fn info(&self, schema: &Schema, ticket: impl ProstMessageExt, request: Asked) -> Info {
@@ -120,7 +134,11 @@ impl FlightSqlService for Flight {
     }
 
     async fn do_get_statement(&self, ticket: sql::TicketStatementQuery, request: Request<Ticket>) -> Rows {
-        let whole = self.run(&String::from_utf8_lossy(&ticket.statement_handle), request.map(drop)).await?;
+        let sql = String::from_utf8_lossy(&ticket.statement_handle);
+        if text::changes_tables(&sql) {
+            return Err(Status::invalid_argument("a ticket is for a query, and cannot change anything"));
+        }
+        let whole = self.run(&sql, request.map(drop)).await?;
         Ok(send(whole.rows, whole.notice.unwrap_or_default()))
     }
 
@@ -129,7 +147,7 @@ impl FlightSqlService for Flight {
         command: sql::CommandStatementUpdate,
         request: Upload,
     ) -> Result<i64, Status> {
-        self.run(&command.query, request.map(drop)).await.map(|_| 0)
+        self.update(&command.query, request).await
     }
 
     async fn do_action_create_prepared_statement(
@@ -157,13 +175,7 @@ impl FlightSqlService for Flight {
         command: sql::CommandPreparedStatementQuery,
         request: Upload,
     ) -> Result<sql::DoPutPreparedStatementResult, Status> {
-        let mut batches =
-            FlightRecordBatchStream::new_from_flight_data(request.into_inner().map_err(Into::into));
-        let row = match (batches.try_next().await?, batches.try_next().await?) {
-            (Some(row), None) if row.num_rows() == 1 => row,
-            _ => return Err(Status::invalid_argument("parameters are bound one row at a time")),
-        };
-        let literals = row.columns().iter().map(|value| literal(value)).collect::<Result<_, _>>()?;
+        let literals = parameters(&mut request.into_inner()).await?;
         let prepared = Prepared { literals, ..Prepared::read(&command.prepared_statement_handle)? };
         Ok(sql::DoPutPreparedStatementResult { prepared_statement_handle: Some(prepared.handle()) })
     }
@@ -179,9 +191,13 @@ impl FlightSqlService for Flight {
     async fn do_put_prepared_statement_update(
         &self,
         command: sql::CommandPreparedStatementUpdate,
-        request: Upload,
+        mut request: Upload,
     ) -> Result<i64, Status> {
-        self.run(&Prepared::read(&command.prepared_statement_handle)?.sql, request.map(drop)).await.map(|_| 0)
+        let mut prepared = Prepared::read(&command.prepared_statement_handle)?;
+        if text::parameter_count(&prepared.sql) > 0 {
+            prepared.literals = parameters(request.get_mut()).await?;
+        }
+        self.update(&prepared.bound()?, request).await
     }
 
     async fn do_action_close_prepared_statement(
@@ -252,12 +268,50 @@ fn precision(usual: Precision, headers: &MetadataMap) -> Result<Precision, Statu
     SETTINGS.iter().try_fold(usual, set).map_err(status)
 }
 
-fn literal(value: &dyn Array) -> Result<String, Status> {
-    let kind = value.data_type();
-    let text = (value.logical_null_count() == 0).then(|| array_value_to_string(value, 0)).transpose();
-    let sql_type = (kind.is_primitive() || *kind == arrow::datatypes::DataType::Boolean)
-        .then(|| ballpark_plan::type_name(kind));
-    Ok(text::literal(text.map_err(status)?.as_deref(), sql_type.as_deref()))
+/// The one row of an upload, as literals.
+async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Vec<String>, Status> {
+    let not_one_row = || Status::invalid_argument("parameters are bound one row at a time");
+    let (mut schema, mut decoder, mut row, mut bytes) = (None, ipc::Decoder::default(), None, 0);
+    while let Some(FlightData { data_header, data_body, .. }) = upload.try_next().await? {
+        bytes += data_header.len() + data_body.len();
+        if bytes > 4 * MAX_SQL_BYTES {
+            return Err(status(Error::user("too_large", "these parameters are too long")));
+        }
+        match &schema {
+            _ if data_header.is_empty() => {}
+            None => schema = Some(ipc::schema(&data_header).map_err(status)?),
+            Some(schema) => {
+                match decoder.batch(schema, &data_header, &Buffer::from(data_body)).map_err(status)? {
+                    Some(batch) if batch.num_rows() != 1 || row.is_some() => return Err(not_one_row()),
+                    batch => row = batch.or(row),
+                }
+            }
+        }
+    }
+    // Columns may share a dictionary, so their values may be far longer than the upload.
+    let (mut literals, mut all) = (Vec::new(), String::new());
+    for value in row.ok_or_else(not_one_row)?.columns() {
+        let literal = literal(value).map_err(status)?;
+        all += &literal;
+        check_length(&all).map_err(status)?;
+        literals.push(literal);
+    }
+    Ok(literals)
+}
+
+fn literal(value: &dyn Array) -> Result<String, Error> {
+    let sql_type = match value.data_type() {
+        DataType::Dictionary(_, plain) if !plain.is_nested() => return literal(&cast(value, plain)?),
+        // Times are kept in UTC, which is what is left once the zone is taken away.
+        DataType::Timestamp(unit, Some(_)) => {
+            return literal(&cast(value, &DataType::Timestamp(*unit, None))?);
+        }
+        kind if kind.is_primitive() || *kind == DataType::Boolean => Some(ballpark_plan::type_name(kind)),
+        kind if kind.is_string() || kind.is_null() => None,
+        kind => return Err(Error::user("unsupported", format!("a parameter cannot be of the type {kind}"))),
+    };
+    let text = (value.logical_null_count() == 0).then(|| array_value_to_string(value, 0)).transpose()?;
+    Ok(text::literal(text.as_deref(), sql_type.as_deref()))
 }
 
 /// The notice travels as the application metadata of the first message.
@@ -283,6 +337,8 @@ fn status<E: Into<Error>>(error: E) -> Status {
         (_, "unauthenticated") => Code::Unauthenticated,
         (_, "forbidden") => Code::PermissionDenied,
         (_, "cancelled") => Code::Cancelled,
+        // A client may be set to repeat a call that was `Unavailable`.
+        (_, "outcome_unknown") => Code::Unknown,
         (_, "timeout") => Code::DeadlineExceeded,
         (_, "unknown_table") => Code::NotFound,
         (_, "overloaded" | "too_large" | "too_many_queries") => Code::ResourceExhausted,

@@ -6,11 +6,13 @@
 //! a closed connection drops the query's stream, which is what cancels it.
 
 mod audit;
+mod cells;
 mod door;
 mod earshot;
 mod flight;
 mod gateway;
 mod http;
+mod ipc;
 mod listen;
 mod metrics;
 mod oidc;
@@ -25,9 +27,10 @@ mod whole;
 mod wrapper;
 
 pub use ballpark_cluster::Role;
+pub use cells::csv_line;
 pub use http::{Export, FILES_KEY, ImportLine, ImportRequest, Sources};
 pub use listen::{Tls, serve};
 pub use oidc::OidcOptions;
 pub use status::{ColumnStatus, NodeStatus, Status, TableStatus};
-pub use text::{changes_tables, parse_share, statements};
+pub use text::{only_reads, parse_share, statements};
 pub use tokens::{Tokens, parse_role};

@@ -5,10 +5,13 @@
 use std::ops::Range;
 
 use ballpark_error::{Error, Result};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect, PostgreSqlDialect};
 use datafusion::sql::sqlparser::tokenizer::{Location, Token, Tokenizer};
 
 use crate::gateway::check_length;
+
+/// Of a DECIMAL.
+const MOST_DIGITS: usize = 38;
 
 /// The statements of a script, without empty ones. A script that cannot be read is given whole, so that the
 /// planner says what is wrong with it.
@@ -18,14 +21,31 @@ pub fn statements(script: &str) -> Vec<&str> {
     statements.filter_map(|tokens| Some(&script[tokens.first()?.1.start..tokens.last()?.1.end])).collect()
 }
 
-/// Such a statement has an effect and no rows, and must not be sent twice.
+/// Such a statement has an effect and no rows.
 pub fn changes_tables(sql: &str) -> bool {
-    ["CREATE", "DROP", "ALTER", "INSERT", "UPDATE", "DELETE", "GRANT", "REVOKE"].contains(&verb(sql).as_str())
+    const VERBS: [&str; 8] = ["CREATE", "DROP", "ALTER", "INSERT", "UPDATE", "DELETE", "GRANT", "REVOKE"];
+    verbs(sql).any(|verb| VERBS.contains(&verb.as_str()))
+}
+
+/// Whether a statement is known to change nothing. No other may be sent twice, or left unfinished.
+pub fn only_reads(sql: &str) -> bool {
+    const VERBS: [&str; 9] = ["SELECT", "WITH", "FROM", "VALUES", "(", "SHOW", "DESCRIBE", "DESC", "EXPLAIN"];
+    let mut verbs = verbs(sql).peekable();
+    verbs.peek().is_some() && verbs.all(|verb| VERBS.contains(&verb.as_str()))
 }
 
 /// A statement's first word, in capitals.
 pub fn verb(sql: &str) -> String {
-    tokens(sql).and_then(|tokens| Some(tokens.first()?.0.to_string().to_uppercase())).unwrap_or_default()
+    verbs(sql).next().unwrap_or_default()
+}
+
+/// The first word in each grammar that can read the statement. They differ on where a comment or a string ends.
+fn verbs(sql: &str) -> impl Iterator<Item = String> {
+    [&PostgreSqlDialect {} as &dyn Dialect, &DuckDbDialect {}].into_iter().filter_map(move |dialect| {
+        let tokens = Tokenizer::new(dialect, sql).tokenize().ok()?;
+        let first = tokens.iter().find(|token| !matches!(token, Token::Whitespace(_) | Token::SemiColon))?;
+        Some(first.to_string().to_uppercase())
+    })
 }
 
 /// How many parameters, `$1` and so on, a statement takes.
@@ -56,10 +76,37 @@ pub fn literal(value: Option<&str>, sql_type: Option<&str>) -> String {
     }
 }
 
-/// The narrowest decimal type that holds a number written in plain digits.
-pub fn decimal_type(digits: &str) -> String {
-    let scale = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    format!("DECIMAL({}, {scale})", digits.len().min(38))
+/// A decimal number as a literal that keeps all its digits. One with an exponent is a DOUBLE only if no DECIMAL holds it.
+pub fn decimal(number: &str) -> String {
+    let number = number.trim();
+    let plain = match number.split_once(['e', 'E']) {
+        Some((digits, power)) => power.parse().ok().and_then(|power| shifted(digits, power)),
+        None => Some(number.into()),
+    };
+    let Some(plain) = plain else { return literal(Some(number), Some("DOUBLE")) };
+    let scale = plain.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    literal(Some(&plain), Some(&format!("DECIMAL({}, {scale})", plain.len().min(MOST_DIGITS))))
+}
+
+/// Some digits times a power of ten, written out.
+fn shifted(number: &str, power: i8) -> Option<String> {
+    let (sign, digits) = number.split_at(usize::from(number.starts_with(['+', '-'])));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    if !digits.is_ascii() || whole.len() + fraction.len() == 0 {
+        return None;
+    }
+    let places = usize::from(power.unsigned_abs());
+    let (whole, fraction) = if power < 0 {
+        let whole = format!("{whole:0>places$}");
+        let (kept, moved) = whole.split_at(whole.len() - places);
+        (kept.to_owned(), format!("{moved}{fraction}"))
+    } else {
+        let fraction = format!("{fraction:0<places$}");
+        let (moved, kept) = fraction.split_at(places);
+        (format!("{whole}{moved}"), kept.to_owned())
+    };
+    let (whole, point) = (whole.trim_start_matches('0'), if fraction.is_empty() { "" } else { "." });
+    (whole.len() + fraction.len() <= MOST_DIGITS).then(|| format!("{sign}{whole:0>1}{point}{fraction}"))
 }
 
 fn parameters(sql: &str) -> Vec<(usize, Range<usize>)> {
@@ -117,6 +164,27 @@ mod tests {
         let script = "SELECT 'é;' -- ;\n AS \"a;\";; /* ; */ SELECT\n2 ; -- the end";
         assert_eq!(statements(script), ["SELECT 'é;' -- ;\n AS \"a;\"", "SELECT\n2"]);
         assert_eq!(statements("SELECT 'open;"), ["SELECT 'open;"]);
+    }
+
+    #[test]
+    fn only_what_is_known_to_read_may_be_sent_again() {
+        for sql in ["select 1", "; /* /* */ INSERT */ (SELECT 1)", "-- DROP\nFROM t"] {
+            assert!(only_reads(sql) && !changes_tables(sql), "{sql}");
+        }
+        for sql in
+            ["; INSERT INTO t VALUES (1)", "/* /* */ SELECT */ DELETE FROM t", "-- x\rSELECT\nDROP TABLE t"]
+        {
+            assert!(!only_reads(sql) && changes_tables(sql), "{sql}");
+        }
+        assert!(!only_reads("SELECT 'open") && !only_reads("MERGE INTO t"));
+    }
+
+    #[test]
+    fn an_exponent_costs_a_decimal_no_digit() {
+        assert_eq!(decimal("1E-8"), "CAST('0.00000001' AS DECIMAL(10, 8))");
+        assert_eq!(decimal("-12.5e+3"), "CAST('-12500' AS DECIMAL(6, 0))");
+        assert_eq!(decimal("12.345e1"), "CAST('123.45' AS DECIMAL(6, 2))");
+        assert_eq!(decimal("1e39"), "CAST('1e39' AS DOUBLE)");
     }
 
     #[test]

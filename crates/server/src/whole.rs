@@ -3,13 +3,14 @@
 //! By default that table is the exact answer. With `until` it is the first usable one, in which each estimated
 //! column `x` is a DOUBLE, and `x_low` and `x_high` are added. They come after all the query's own columns, since
 //! BI tools take those by position. Clients ask for the columns before the query runs, so they depend on the plan
-//! alone: a query that reaches exact first has them too, with bounds equal to `x`.
+//! alone: a query that reaches exact first has them too, with bounds equal to `x`. If a DOUBLE cannot hold all the digits of
+//! `x`, it is not called exact, and its bounds are the doubles on either side.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
 use ballpark_cluster::{Caller, QueryRequest, State, Update};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, Statement};
@@ -143,13 +144,41 @@ impl Gateway {
 fn table(update: &Update, estimated: &[bool], has_bounds: bool) -> Result<RecordBatch> {
     let rows = &update.answer.rows;
     let mut arrays = rows.columns().to_vec();
-    for at in (0..estimated.len()).filter(|at| has_bounds && estimated[*at]) {
+    for at in (0..estimated.len()).filter(|at| estimated[*at]) {
+        arrays[at] = Arc::new(doubles(&arrays[at])?);
+        if !has_bounds {
+            continue;
+        }
         arrays.extend(match update.answer.bounds.get(at).and_then(Option::as_ref) {
             Some(bounds) => [&bounds.low, &bounds.high].map(|side| Arc::new(side.clone()) as ArrayRef),
-            None => [rows.column(at).clone(), rows.column(at).clone()],
+            None if is_rounded(rows.column(at))? => {
+                let nearest = arrays[at].as_primitive::<Float64Type>();
+                [f64::next_down, f64::next_up]
+                    .map(|step| Arc::new(nearest.unary::<_, Float64Type>(step)) as _)
+            }
+            None => [arrays[at].clone(), arrays[at].clone()],
         });
     }
     cast_to(columns(&update.schema, estimated, has_bounds), &arrays, rows.num_rows())
+}
+
+/// The nearest double to each number. Arrow's own cast of a decimal may miss that.
+fn doubles(numbers: &ArrayRef) -> Result<Float64Array> {
+    let readable =
+        if numbers.data_type().is_decimal() { &cast(numbers, &DataType::Utf8View)? } else { numbers };
+    Ok(cast(readable, &DataType::Float64)?.as_primitive().clone())
+}
+
+/// Whether any of the numbers reads otherwise as a double.
+fn is_rounded(numbers: &ArrayRef) -> Result<bool> {
+    if !(numbers.data_type().is_decimal() || numbers.data_type().is_integer()) {
+        return Ok(false);
+    }
+    let differs = |text: &str| {
+        let digits = if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text };
+        text.parse::<f64>().is_ok_and(|double| double.to_string() != digits)
+    };
+    Ok(cast(numbers, &DataType::Utf8View)?.as_string_view().iter().flatten().any(differs))
 }
 
 /// Texts stay as views, which may be of a file that is larger than memory. They are copied only as they are sent.
@@ -223,7 +252,10 @@ fn of_a_change(last: &Update) -> Whole {
 fn notice(last: &Update, precision: Precision) -> Option<String> {
     precision.until?;
     if last.state == State::Exact {
-        return if last.estimated.contains(&true) {
+        let mut columns = last.answer.rows.columns().iter().zip(&last.estimated);
+        return if columns.any(|(column, is_estimated)| *is_estimated && is_rounded(column) != Ok(false)) {
+            Some("every row was read, but some values are rounded to fit a double; for all their digits, ask with no `until`".into())
+        } else if last.estimated.contains(&true) {
             Some("this result is exact".into())
         } else {
             last.notice.clone()

@@ -44,6 +44,21 @@ pub(crate) fn synced_draft(dir: &Path, bytes: &[u8]) -> io::Result<tempfile::Nam
     Ok(file)
 }
 
+/// Removes the files that are named as drafts are, and no others: the folder may have been somebody's before it was ours.
+pub(crate) fn remove_drafts(dir: &Path) -> Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        let name = entry.file_name();
+        let random = name.to_str().and_then(|name| name.strip_prefix(".tmp"));
+        if random.is_some_and(|it| it.len() == 6 && it.bytes().all(|byte| byte.is_ascii_alphanumeric()))
+            && entry.file_type()?.is_file()
+        {
+            unless_missing(fs::remove_file(entry.path()))?;
+        }
+    }
+    Ok(())
+}
+
 /// Refuses a sound file under the wrong name, which no checksum would notice.
 pub(crate) fn named(id: SegmentId, segment: Result<Segment>) -> Result<Segment> {
     let segment = segment.map_err(|error| error.during(format_args!("segment {id}")))?;

@@ -34,7 +34,7 @@ pub use folder::{create_synced_folder, replace_file, sync_folder};
 pub use format::stored_integers;
 pub use info::{Bulk, ColumnStats, Outlier, SegmentId, SegmentInfo, Span};
 pub use keys::LargeKeys;
-pub use paging::Reader;
+pub use paging::{Reader, map_file};
 pub use position::{PartitionId, Position, partition_of, positions, positions_agree, positions_of_partition};
 pub use prefetch::{Projected, prefetch};
 pub use rows::{KeyRuns, Rows};

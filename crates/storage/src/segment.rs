@@ -16,12 +16,13 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 
-use crate::format::{self, Column, Footer, Runs};
+use crate::format::{self, Column, Footer, PAGE_VALUES, Runs};
 use crate::keys::{Counted, Rolls};
 use crate::paging::Contents;
 use crate::{Outlier, Position, Rows, SegmentInfo};
 
-const BATCH_ROWS: u32 = 1 << 16;
+const BATCH_ROWS: u64 = 1 << 16;
+const BATCH_BYTES: u64 = 4 << 20;
 const REMEMBERED_SEEKS: usize = 1024;
 
 pub struct Segment {
@@ -115,15 +116,26 @@ impl Segment {
         self.column(column)?.outliers.read(&self.file, self.runs().rows()).map_err(|error| self.blame(error))
     }
 
-    /// Every row, in the table's own types.
+    /// Every row, in the table's own types, a few megabytes at a time.
     pub fn batches(self: &Arc<Self>, table: &SchemaRef) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
         let (segment, table, end) = (self.clone(), table.clone(), self.runs().rows());
-        let columns: Vec<usize> = (0..table.fields().len()).collect();
-        (0..end).step_by(BATCH_ROWS as usize).map(move |start| {
+        let (columns, step) = (Vec::from_iter(0..table.fields().len()), self.batch_rows());
+        (0..end).step_by(step as usize).map(move |start| {
             let mut rows = Rows::new();
-            rows.push(&segment, start..end.min(start + BATCH_ROWS));
+            rows.push(&segment, start..end.min(start + step));
             rows.batch(&table, &columns)
         })
+    }
+
+    /// As many as fit if each has the longest texts. But a page is read whole, so one long text does not make it
+    /// fewer than a page of average rows.
+    fn batch_rows(&self) -> u32 {
+        let info = self.info();
+        let widest: u64 =
+            info.columns.each().map(|stats| size_of::<u128>() as u64 + u64::from(stats.longest_text)).sum();
+        let average = info.bytes / info.rows.max(1);
+        let fitting = |row_bytes: u64| BATCH_BYTES / row_bytes.max(1);
+        fitting(widest).max(fitting(average).min(PAGE_VALUES as u64)).clamp(1, BATCH_ROWS) as u32
     }
 
     pub(crate) fn contents(&self) -> &Contents {

@@ -20,7 +20,9 @@ use parking_lot::RwLock;
 use tempfile::NamedTempFile;
 
 use crate::disk::{room, write_if_room};
-use crate::folder::{create_synced_folder, named, replace_file, sync_folder, synced_draft, unless_missing};
+use crate::folder::{
+    create_synced_folder, named, remove_drafts, replace_file, sync_folder, synced_draft, unless_missing,
+};
 use crate::{Segment, SegmentId};
 
 const KEPT: &str = "segments";
@@ -52,8 +54,8 @@ impl Store {
         let dir = std::path::absolute(dir)?;
         let (kept_dir, scratch_dir) = (dir.join(KEPT), dir.join("unfinished"));
         let quarantine_dir = dir.join("quarantine");
-        unless_missing(fs::remove_dir_all(&scratch_dir))?;
         fs::create_dir_all(&scratch_dir)?;
+        remove_drafts(&scratch_dir)?;
         fs::create_dir_all(&quarantine_dir)?;
         create_synced_folder(&kept_dir)?;
 

@@ -10,12 +10,13 @@
 
 use std::collections::BTreeMap;
 use std::collections::HashSet;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use ballpark_catalog::{NO_TABLE, QUERY_HISTORY};
 use ballpark_cluster::{BackedUpTable, Backup};
 use ballpark_error::{Error, Result};
@@ -31,6 +32,7 @@ use super::digits::thousands;
 use super::upload::{Load, Source, naming_files};
 
 const LIST_FILE: &str = "backup.json";
+const LOCK_FILE: &str = "backup.lock";
 const DOWNLOADS_AT_ONCE: usize = 4;
 const DOWNLOAD_WITHIN: Duration = Duration::from_secs(300);
 
@@ -41,6 +43,7 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
             format!("{} is a worker's folder; choose another", dir.display()),
         ));
     }
+    let _alone = lock_to_write(dir)?;
     let earlier = dir.join(LIST_FILE).exists().then(|| read_list(dir)).transpose()?;
     let store = Arc::new(Store::open(dir)?);
     let (backup, ids) = loop {
@@ -82,6 +85,36 @@ pub async fn back_up(client: &Client, dir: &Path) -> Result<()> {
     Ok(())
 }
 
+/// A backup removes the files that its own list does not name, so nothing else may use the folder meanwhile.
+fn lock_to_write(dir: &Path) -> Result<File> {
+    fs::create_dir_all(dir)?;
+    let lock = File::options().append(true).create(true).open(dir.join(LOCK_FILE))?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::Error(error)) => Err(Error::from(error).during(dir.display())),
+        Err(TryLockError::WouldBlock) => Err(Error::user(
+            "busy",
+            format!("another backup or a restore is using {}; try again once it has ended", dir.display()),
+        )),
+    }
+}
+
+/// Waits for a backup that is under way. A folder that has no lock, and in which we cannot make one, takes no backup either.
+fn lock_to_read(dir: &Path) -> Result<Option<File>> {
+    read_list(dir)?;
+    let path = dir.join(LOCK_FILE);
+    let Ok(lock) =
+        File::open(&path).or_else(|_| File::options().read(true).append(true).create(true).open(&path))
+    else {
+        return Ok(None);
+    };
+    if let Err(TryLockError::WouldBlock) = lock.try_lock_shared() {
+        eprintln!("Waiting for a backup into {} to end.", dir.display());
+        lock.lock_shared()?;
+    }
+    Ok(Some(lock))
+}
+
 /// Fetches a segment, unless the folder has a sound copy.
 async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) -> Result<()> {
     let folder = store.clone();
@@ -111,7 +144,8 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
 /// Restores the tables named, or else all of them with the views, projections, settings and saved queries. None of the
 /// tables may exist.
 pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()> {
-    let Backup { mut tables, views, projections, closed, access, .. } = read_list(dir)?;
+    let _unchanging = lock_to_read(dir)?;
+    let Backup { mut tables, views, projections, mut closed, access, .. } = read_list(dir)?;
     if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
@@ -137,11 +171,9 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
     if names.is_empty() {
         client.ask_any_with(Method::PUT, &["access"], |request| request.json(&access)).await?;
     }
-    for (name, readers) in closed.iter().filter(|(name, _)| names.is_empty() || names.contains(name)) {
-        client.execute(format!("REVOKE SELECT ON {} FROM PUBLIC", quoted(name))).await?;
-        for reader in readers {
-            client.execute(format!("GRANT SELECT ON {} TO {}", quoted(name), quoted(reader))).await?;
-        }
+    closed.retain(|name, _| names.is_empty() || names.contains(name));
+    if !closed.is_empty() {
+        client.ask_any_with(Method::PUT, &["access", "readers"], |request| request.json(&closed)).await?;
     }
     for table in &tables {
         let (definition, ids) = (&table.definition, segment_ids(table)?);
@@ -160,7 +192,9 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             let (dir, schema) = (dir.to_owned(), definition.schema.clone());
             let batches = ids.clone().into_iter().flat_map(move |id| -> Box<dyn Iterator<Item = _> + Send> {
                 match Store::peek(&dir, id) {
-                    Ok(segment) => Box::new(Arc::new(segment).batches(&schema)),
+                    Ok(segment) => {
+                        Box::new(Arc::new(segment).batches(&schema).map(|batch| compacted(&batch?)))
+                    }
                     Err(error) => Box::new(std::iter::once(Err(error))),
                 }
             });
@@ -179,6 +213,11 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         }
     }
     if !names.is_empty() {
+        if !(views.is_empty() && projections.is_empty()) {
+            println!(
+                "Views and projections are restored only with a whole backup. {LIST_FILE} has their SQL."
+            );
+        }
         return Ok(());
     }
     for (name, rest) in projections {
@@ -193,6 +232,11 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         }
     }
     restore_views(client, views).await
+}
+
+/// Each batch would otherwise be sent with the whole dictionary of each of its columns.
+fn compacted(batch: &RecordBatch) -> Result<RecordBatch> {
+    Ok(RecordBatch::try_new(batch.schema(), batch.columns().iter().map(ballpark_memory::compact).collect())?)
 }
 
 /// A view can be made only after those that it reads, so each round makes the ones that can be made.

@@ -116,7 +116,7 @@ impl Client {
     pub(super) fn query(&self, mut query: Query) -> BoxStream<'static, Result<Update>> {
         let client = self.clone();
         // A change may have taken effect though its reply was lost.
-        let repeatable = !ballpark_server::changes_tables(&query.sql);
+        let repeatable = ballpark_server::only_reads(&query.sql);
         Box::pin(try_stream! {
             let (mut heard_at, mut failures, mut last) = (None, 0, None::<Vec<u8>>);
             let mut backoff = retry_backoff();
@@ -126,7 +126,7 @@ impl Client {
                 let laps = failures / client.coordinators.len();
                 let patience = if repeatable { SILENCE * (1 << laps.min(4)) } else { OUTAGE };
                 let resumed_from = query.resume.clone();
-                let mut updates = client.attempt(coordinator, query.clone(), patience);
+                let (may_have_begun, mut updates) = client.attempt(coordinator, &query, patience).await;
                 let error = loop {
                     match updates.next().await {
                         Some(Ok(update)) => {
@@ -161,7 +161,12 @@ impl Client {
                     coordinator.note_failure();
                 }
                 let least_pause = if error.code == "overloaded" { RETRY_AFTER } else { Duration::ZERO };
-                if !error.is_transient() || !repeatable || hopeless {
+                if !repeatable && may_have_begun {
+                    Err(match error.code.as_str() {
+                        "unreachable" => error.during("it may have taken effect, so look before you run it again"),
+                        _ => error,
+                    })?;
+                } else if !error.is_transient() || hopeless {
                     Err(error)?;
                 }
                 if failures % client.coordinators.len() == 0 {
@@ -198,17 +203,27 @@ impl Client {
         }
     }
 
-    /// The updates that one coordinator gives. The stream ends without an error only after the last one.
-    fn attempt<'a>(
+    /// Whether one coordinator may have begun the query, and the updates that it gives. The stream ends without an error
+    /// only after the last one.
+    async fn attempt<'a>(
         &'a self,
         coordinator: &'a Coordinator,
-        query: Query,
+        query: &Query,
         patience: Duration,
-    ) -> BoxStream<'a, Result<Update>> {
-        Box::pin(try_stream! {
-            let request = self.request(coordinator, Method::POST, &["query"]).json(&query);
-            let reply = timeout(patience, send(coordinator, request)).await;
-            let mut reply = reply.map_err(|_| coordinator.silent())??;
+    ) -> (bool, BoxStream<'a, Result<Update>>) {
+        let request = self.request(coordinator, Method::POST, &["query"]).json(query);
+        let (may_have_begun, reply) = match timeout(patience, request.send()).await {
+            Err(_) => (true, Err(coordinator.silent())),
+            Ok(Err(error)) => (!error.is_connect(), Err(coordinator.broken(error))),
+            Ok(Ok(reply)) => {
+                let reply = timeout(patience, unless_refused(coordinator, reply)).await;
+                let reply = reply.unwrap_or_else(|_| Err(coordinator.silent()));
+                // A coordinator's own refusal comes before any work. A proxy's may come after it.
+                (!reply.as_ref().is_err_and(|error| error.code != "unreachable"), reply)
+            }
+        };
+        let updates = Box::pin(try_stream! {
+            let mut reply = reply?;
             let mut line = Vec::new();
             loop {
                 let chunk = timeout(patience, reply.chunk()).await.map_err(|_| coordinator.silent())?;
@@ -226,7 +241,8 @@ impl Client {
                     }
                 }
             }
-        })
+        });
+        (may_have_begun, updates)
     }
 
     /// Sends a request that is safe to repeat to one coordinator after another, until one answers.
@@ -299,12 +315,15 @@ fn retry_backoff() -> Backoff {
 
 /// Sends a request, and turns a refusal into the error that it carries.
 pub(super) async fn send(coordinator: &Coordinator, request: RequestBuilder) -> Result<Response> {
+    unless_refused(coordinator, request.send().await.map_err(|error| coordinator.broken(error))?).await
+}
+
+async fn unless_refused(coordinator: &Coordinator, reply: Response) -> Result<Response> {
     #[derive(Deserialize)]
     struct Refusal {
         error: Failure,
     }
 
-    let reply = request.send().await.map_err(|error| coordinator.broken(error))?;
     let status = reply.status();
     if status.is_success() {
         return Ok(reply);

@@ -28,18 +28,39 @@ pub async fn export(client: &Client, what: String, destination: String) -> Resul
         let advice = "name it .parquet, or for text use `ballpark query --format csv`";
         return Err(Error::user("bad_request", format!("an export is Parquet; {advice}")));
     }
-    let coordinator = client.choose_alive(super::upload::SILENCE).await;
+    // The finished file is renamed to its place, which would put an end to a pipe or a device.
+    if std::fs::metadata(&destination).is_ok_and(|it| !it.is_file()) {
+        return Err(Error::user("bad_file", format!("{destination} is not an ordinary file; name one")));
+    }
+    let mut failures = 0;
+    let (coordinator, mut reply) = loop {
+        let coordinator = client.choose_alive(super::upload::SILENCE).await;
+        let request = client.request(coordinator, Method::POST, &["export"]).json(&what);
+        failures += 1;
+        match client.while_alive(coordinator, send(coordinator, request)).await {
+            Err(error) if error.is_transient() && failures < client.first_attempts() => {
+                coordinator.note_failure()
+            }
+            reply => break (coordinator, reply?),
+        }
+    };
     let exporting = async {
-        let mut reply =
-            send(coordinator, client.request(coordinator, Method::POST, &["export"]).json(&what)).await?;
         let (sender, chunks) = mpsc::channel(CHUNKS_AHEAD);
         let place = destination.clone();
         let writing =
             spawn_blocking(move || write(Download { chunks, unread: Some(Cursor::default()) }, &place));
         let mut bytes = 0;
-        while let Some(chunk) =
-            reply.chunk().await.map_err(|error| coordinator.broken(error).during("the export broke off"))?
-        {
+        loop {
+            let chunk = match reply.chunk().await {
+                Ok(Some(chunk)) => chunk,
+                Ok(None) => break,
+                Err(error) => {
+                    // The writer removes its unfinished file.
+                    drop(sender);
+                    _ = writing.await;
+                    return Err(coordinator.broken(error).during("the export broke off"));
+                }
+            };
             bytes += chunk.len();
             if sender.send(Some(chunk.into())).await.is_err() {
                 break;

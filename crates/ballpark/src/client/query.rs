@@ -1,6 +1,6 @@
 //! `ballpark query`: a live table for a person, and plain text for a pipe.
 
-use std::io::{ErrorKind, IsTerminal, Write, stdout};
+use std::io::{self, BufWriter, IsTerminal, Write, stdout};
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
@@ -57,6 +57,7 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     let on_terminal = stdout().is_terminal();
     let format = options.format.unwrap_or(if on_terminal { Format::Table } else { Format::Ndjson });
     let mut screen = (on_terminal && format == Format::Table).then(Screen::new);
+    let only_reads = ballpark_server::only_reads(&sql);
     let Options { until, largest, confidence, seed, max_rows, max_step, .. } = *options;
     let query = Query { until, largest, confidence, seed, max_step, ..Query::new(sql) };
     let query = Query { max_rows: max_rows.unwrap_or(query.max_rows.max(largest.count())), ..query };
@@ -67,11 +68,12 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
         let (mut drawn_at, mut logged_error) = (None::<Instant>, f64::INFINITY);
         while let Some(update) = updates.try_next().await? {
             if format == Format::Ndjson {
-                match stdout().write_all(&update.line) {
-                    // The reader, `head` for one, has all that it wants.
-                    Err(error) if error.kind() == ErrorKind::BrokenPipe => std::process::exit(0),
-                    written => written?,
+                let written = stdout().write_all(&update.line);
+                // The reader, `head` for one, has all that it wants. But a change goes on to its end.
+                if only_reads && written.as_ref().is_err_and(is_unread) {
+                    return Ok(false);
                 }
+                unless_unread(written)?;
             }
             if let Some(screen) = &mut screen
                 && (update.state == State::Waiting || drawn_at.is_none_or(|at| at.elapsed() >= FRAME))
@@ -88,10 +90,10 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
             }
             last = Some(update);
         }
-        Ok::<_, Error>(())
+        Ok::<_, Error>(true)
     };
     tokio::select! {
-        ended = following => ended?,
+        is_wanted = following => if !is_wanted? { return Ok(()) },
         _ = tokio::signal::ctrl_c() => last.iter_mut().for_each(|update| update.state = State::Cancelled),
     }
 
@@ -102,41 +104,54 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
             screen.draw(&frame(&last, max_rows.unwrap_or(screen.room(&last)), confidence), true)?
         }
         (Format::Table, None) => {
-            writeln!(stdout(), "{}", frame(&last, max_rows.unwrap_or(usize::MAX), confidence).join("\n"))?;
+            let table = frame(&last, max_rows.unwrap_or(usize::MAX), confidence).join("\n");
+            unless_unread(stdout().write_all(format!("{table}\n").as_bytes()))?
         }
-        (Format::Csv, None) if last.state != State::Cancelled => {
-            write_csv(&last).map_err(std::io::Error::from)?
-        }
+        (Format::Csv, None) if last.state != State::Cancelled => unless_unread(write_csv(&last))?,
         _ => {}
     }
     if last.state == State::Cancelled { Err(cancelled()) } else { Ok(()) }
 }
 
+fn is_unread(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::BrokenPipe
+}
+
+/// That nobody reads the output is no failure of the statement.
+fn unless_unread(written: io::Result<()>) -> io::Result<()> {
+    if written.as_ref().is_err_and(is_unread) { Ok(()) } else { written }
+}
+
 /// An estimated column is followed by its bounds. What a file cannot say goes to the standard error.
-fn write_csv(update: &Update) -> csv::Result<()> {
-    let mut out = csv::Writer::from_writer(stdout().lock());
+fn write_csv(update: &Update) -> io::Result<()> {
+    let mut out = BufWriter::new(stdout().lock());
+    let mut write = |fields: Vec<Option<String>>| {
+        out.write_all(&ballpark_server::csv_line(
+            fields.iter().map(|field| field.as_deref().map(str::as_bytes)),
+        ))
+    };
     let mut names = Vec::new();
     for (at, column) in update.columns.iter().enumerate() {
-        names.push(column.name.clone());
+        names.push(Some(column.name.clone()));
         if update.rows.first().is_some_and(|row| matches!(row[at], Cell::Estimate { .. })) {
-            names.extend(["low", "high"].map(|side| format!("{}_{side}", column.name)));
+            names.extend(["low", "high"].map(|side| Some(format!("{}_{side}", column.name))));
         }
     }
     if !names.is_empty() {
-        out.write_record(names)?;
+        write(names)?;
     }
     for row in &update.rows {
-        out.write_record(row.iter().flat_map(|cell| match cell {
-            Cell::Plain(Value::Null) => vec![String::new()],
-            Cell::Plain(Value::String(text)) => vec![text.clone()],
-            Cell::Plain(value) => vec![value.to_string()],
+        write(Vec::from_iter(row.iter().flat_map(|cell| match cell {
+            Cell::Plain(Value::Null) => vec![None],
+            Cell::Plain(Value::String(text)) => vec![Some(text.clone())],
+            Cell::Plain(value) => vec![Some(value.to_string())],
             Cell::Estimate { value, low, high } => {
-                [value, low, high].map(|part| part.map(|part| part.to_string()).unwrap_or_default()).into()
+                [value, low, high].map(|part| part.map(|part| part.to_string())).into()
             }
-        }))?;
+        })))?;
     }
     if update.state == State::Stopped {
         eprintln!("This is an estimate, of {} of the {} groups seen.", update.rows.len(), update.groups);
     }
-    Ok(out.flush()?)
+    out.flush()
 }

@@ -78,6 +78,7 @@ impl WorkerNode {
             located.id,
             reader.as_deref().into_iter().chain(holders).collect(),
             patience,
+            None,
         )
         .await
     }

@@ -3,6 +3,8 @@
 //! All copies of a segment are identical, so it is read in pieces and each piece from whoever answers
 //! first. A holder that stalls half way costs one hedging delay, and nothing that was read is read again.
 
+use std::io::Write;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,6 +22,8 @@ use super::{Located, blocking, with};
 use crate::WorkerNode;
 
 const PIECE_BYTES: usize = 2 << 20;
+/// A file is large if it takes more than one part in so many of the memory.
+const SHARE_OF_MEMORY: usize = 128;
 /// A holder that is slow but alive is most likely busy, and asking twice would make all of them busier.
 pub(super) const HEDGE_AFTER: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -80,7 +84,12 @@ pub(super) fn ranked<'a>(peers: &Peers, located: &'a Located) -> Vec<&'a str> {
 
 /// The segment's file, with every byte checked.
 pub(crate) async fn download(peers: &Peers, located: &Located) -> Result<Bytes> {
-    download_from(peers, located.id, ranked(peers, located), Duration::ZERO).await
+    download_from(peers, located.id, ranked(peers, located), Duration::ZERO, None).await
+}
+
+/// The same for a node that may have less memory than a few segments take. A large file lies in `dir`, with no name.
+pub(crate) async fn download_through(dir: &Path, peers: &Peers, located: &Located) -> Result<Bytes> {
+    download_from(peers, located.id, ranked(peers, located), Duration::ZERO, Some(dir)).await
 }
 
 /// Each holder has `patience` for a copy that is on its way to it.
@@ -89,10 +98,13 @@ pub(super) async fn download_from(
     id: SegmentId,
     mut holders: Vec<&str>,
     patience: Duration,
+    spill: Option<&Path>,
 ) -> Result<Bytes> {
     // Nothing says which holder sent the bad piece, so the second attempt has each one check its own copy.
-    match attempt(peers, id, &mut holders, false, patience).await {
-        Err(error) if error.code == "corrupt" => attempt(peers, id, &mut holders, true, patience).await,
+    match attempt(peers, id, &mut holders, false, patience, spill).await {
+        Err(error) if error.code == "corrupt" => {
+            attempt(peers, id, &mut holders, true, patience, spill).await
+        }
         outcome => outcome,
     }
 }
@@ -103,16 +115,28 @@ async fn attempt(
     holders: &mut [&str],
     distrust: bool,
     patience: Duration,
+    spill: Option<&Path>,
 ) -> Result<Bytes> {
-    let mut whole = BytesMut::new();
+    let (mut held, mut file, mut offset) = (BytesMut::new(), None, 0);
     loop {
-        let request = ReadPiece { id, offset: whole.len(), distrust, patience };
+        let request = ReadPiece { id, offset, distrust, patience };
         let piece = first_reply(peers, holders, &request, patience.max(HEDGE_AFTER)).await;
         let piece = piece.map_err(|error| error.during(format_args!("segment {id}")))?;
-        whole.reserve(piece.of.saturating_sub(whole.len()));
-        whole.extend_from_slice(&piece.bytes);
-        if piece.bytes.is_empty() || whole.len() >= piece.of {
-            let whole = whole.freeze();
+        if let Some(dir) =
+            spill.filter(|_| offset == 0 && piece.of > ballpark_memory::total() / SHARE_OF_MEMORY)
+        {
+            file = Some(Arc::new(tempfile::tempfile_in(dir)?));
+        }
+        offset += piece.bytes.len();
+        let is_last = piece.bytes.is_empty() || offset >= piece.of;
+        if let Some(file) = file.clone() {
+            blocking(move || Ok((&*file).write_all(&piece.bytes)?)).await?;
+        } else {
+            held.reserve(piece.of.saturating_sub(held.len()));
+            held.extend_from_slice(&piece.bytes);
+        }
+        if is_last {
+            let whole = file.map_or(Ok(held.freeze()), |file| ballpark_storage::map_file(&file))?;
             return blocking(move || Segment::from_bytes(whole.clone())?.verify().map(|()| whole)).await;
         }
     }

@@ -40,7 +40,7 @@ use tokio::sync::{Notify, OwnedMutexGuard, Semaphore};
 use tokio::task::JoinSet;
 
 pub(crate) use self::custody::{Custody, Stamp};
-pub(crate) use self::fetch::download;
+use self::fetch::{download, download_through};
 pub(crate) use self::fleet::{Fleet, home_partition};
 use self::whereabouts::Find;
 pub use self::whereabouts::PinnedSnapshot;

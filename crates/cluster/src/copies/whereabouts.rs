@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{Located, download};
+use super::{Located, download_through};
 use crate::Coordinator;
 
 /// Readers that are held up together share a search for so long.
@@ -166,7 +166,12 @@ impl Coordinator {
     /// The file of a segment of any snapshot.
     pub async fn file_of(&self, stored: &Arc<Stored>) -> Result<Bytes> {
         let fetch = async |latest: &Snapshot| {
-            download(&self.peers, &Located::of(&self.whereabouts.of(stored, latest), latest)).await
+            download_through(
+                &self.loads.spooler.dir,
+                &self.peers,
+                &Located::of(&self.whereabouts.of(stored, latest), latest),
+            )
+            .await
         };
         let (fetched, latest) = (fetch(&self.catalog.known()).await, self.catalog.known());
         if fetched.is_ok() || latest.segment(stored.info.id).is_some() {

@@ -47,7 +47,7 @@ impl Request for HoldSpools {
 
 /// A node's spools.
 pub(crate) struct Spooler {
-    dir: PathBuf,
+    pub dir: PathBuf,
     address: String,
     pub(super) spools: Arc<Spools>,
     holds: broadcast::Sender<HoldSpools>,

@@ -108,6 +108,11 @@ impl Coordinator {
         self.define(Change::Access(AccessChange::Restore(access))).await
     }
 
+    /// Takes some of a backup's `closed`.
+    pub async fn restore_readers(&self, closed: BTreeMap<String, BTreeSet<String>>) -> Result<()> {
+        self.define(Change::Access(AccessChange::RestoreReaders(closed))).await
+    }
+
     /// The file of a segment that the snapshot has, or that the latest one still does.
     pub async fn segment_file(&self, snapshot: u64, id: SegmentId) -> Result<Bytes> {
         let latest = self.catalog.latest().await?;

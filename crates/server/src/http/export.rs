@@ -3,9 +3,9 @@
 //! A table streams through, a few segments at a time, so it may be of any size. A failure on the way breaks off the reply,
 //! and a Parquet file without its footer can be mistaken for nothing.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use axum::Extension;
 use axum::body::{Body, Bytes};
@@ -15,12 +15,13 @@ use axum::response::{IntoResponse, Response};
 use ballpark_cluster::{Caller, Coordinator};
 use ballpark_error::{Error, Result};
 use ballpark_storage::Segment;
-use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 
 use super::load::json_body;
@@ -32,6 +33,11 @@ use crate::text::changes_tables;
 use crate::whole::{pieces, widely_known_columns};
 
 const SEGMENTS_AT_ONCE: usize = 4;
+const MOST_ROW_GROUP_BYTES: usize = 128 << 20;
+
+/// An export holds a few segments, a batch and a row group. Those that might not fit beside the others wait.
+static TURNS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new((ballpark_memory::total() >> 28).clamp(2, 16)));
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -40,7 +46,8 @@ pub enum Export {
     Sql(String),
 }
 
-type Batches = BoxStream<'static, Result<Vec<RecordBatch>>>;
+/// It may block.
+type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 
 pub async fn export(
     State(gateway): State<Arc<Gateway>>,
@@ -65,7 +72,7 @@ pub async fn export(
     };
     let rows = gateway.whole(&sql, Precision::default(), &caller, earshot).await?.rows;
     let schema = widely_known_columns(rows.schema_ref());
-    reply((schema, stream::iter(pieces(rows)).map_ok(|piece| vec![piece]).boxed()))
+    reply((schema, Box::new(pieces(rows))))
 }
 
 async fn rows_of(
@@ -78,15 +85,19 @@ async fn rows_of(
     caller.require_read(&snapshot.access, table)?;
     let (table, pinned) = (snapshot.table(table)?.clone(), Arc::new(coordinator.pin(&snapshot)));
     let schema = table.schema.clone();
-    let batches = stream::iter(Vec::from_iter(table.segments.iter().cloned())).map(move |stored| {
-        let (coordinator, schema, pinned) = (coordinator.clone(), table.schema.clone(), pinned.clone());
-        async move {
-            let (file, _pinned) = (coordinator.file_of(&stored).await?, pinned);
-            let decode = move || Arc::new(Segment::from_bytes(file)?).batches(&schema).collect();
-            spawn_blocking(decode).await.map_err(Error::bug)?
-        }
+    let files = stream::iter(Vec::from_iter(table.segments.iter().cloned())).map(move |stored| {
+        let (coordinator, pinned) = (coordinator.clone(), pinned.clone());
+        async move { (coordinator.file_of(&stored).await, pinned).0 }
     });
-    Ok((schema, batches.buffered(SEGMENTS_AT_ONCE).boxed()))
+    let (mut files, runtime) = (files.buffered(SEGMENTS_AT_ONCE).boxed(), Handle::current());
+    let segments = std::iter::from_fn(move || runtime.block_on(files.next()));
+    let decode = move |file: Result<Bytes>| -> Batches {
+        match file.and_then(Segment::from_bytes) {
+            Ok(segment) => Box::new(Arc::new(segment).batches(&table.schema)),
+            Err(error) => Box::new(std::iter::once(Err(error))),
+        }
+    };
+    Ok((schema, Box::new(segments.flat_map(decode))))
 }
 
 fn reply((schema, batches): (SchemaRef, Batches)) -> Result<Response, Refusal> {
@@ -99,13 +110,36 @@ fn reply((schema, batches): (SchemaRef, Batches)) -> Result<Response, Refusal> {
     Ok(([(header::CONTENT_TYPE, "application/vnd.apache.parquet")], Body::from_stream(file)).into_response())
 }
 
-fn encode(mut writer: ArrowWriter<Vec<u8>>, mut batches: Batches) -> impl Stream<Item = Result<Bytes>> {
+/// One thread does all of it. Each of many would keep the memory that it had freed.
+fn encode(writer: ArrowWriter<Vec<u8>>, batches: Batches) -> impl Stream<Item = Result<Bytes>> {
     async_stream::try_stream! {
-        while let Some(batches) = batches.try_next().await? {
-            let write = move || batches.iter().try_for_each(|batch| writer.write(batch)).map(|()| writer);
-            writer = spawn_blocking(write).await.map_err(Error::bug)?.map_err(Error::bug)?;
-            yield std::mem::take(writer.inner_mut()).into();
+        let (turn, (sender, mut chunks)) = (TURNS.acquire().await.map_err(Error::bug)?, mpsc::channel(1));
+        let writing = spawn_blocking(move || (write(writer, batches, &sender), turn).0);
+        while let Some(chunk) = chunks.recv().await {
+            yield chunk.into();
         }
-        yield spawn_blocking(|| writer.into_inner()).await.map_err(Error::bug)?.map_err(Error::bug)?.into();
+        writing.await.map_err(Error::bug)??;
     }
+}
+
+fn write(mut writer: ArrowWriter<Vec<u8>>, batches: Batches, out: &mpsc::Sender<Vec<u8>>) -> Result<()> {
+    let send = |chunk| out.blocking_send(chunk).map_err(|_| Error::user("cancelled", "the client has left"));
+    let (row_group_bytes, mut unflushed) = (MOST_ROW_GROUP_BYTES.min(ballpark_memory::total() / 64), 0);
+    for batch in batches {
+        let batch = batch?;
+        writer.write(&batch).map_err(Error::bug)?;
+        unflushed += batch.columns().iter().map(held_bytes).sum::<usize>();
+        if unflushed > row_group_bytes {
+            writer.flush().map_err(Error::bug)?;
+            unflushed = 0;
+        }
+        send(std::mem::take(writer.inner_mut()))?;
+        ballpark_memory::tidy();
+    }
+    send(writer.into_inner().map_err(Error::bug)?)
+}
+
+fn held_bytes(column: &ArrayRef) -> usize {
+    ballpark_memory::shown_bytes(column)
+        + column.as_string_opt::<i32>().map_or(0, |texts| texts.values().len())
 }

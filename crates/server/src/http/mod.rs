@@ -24,6 +24,7 @@ use axum::{Extension, Json, Router};
 use ballpark_cluster::{Backup, Caller, QueryRequest, Role};
 use ballpark_error::{Error, Kind};
 use futures::StreamExt;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -51,6 +52,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/backup", get(backup))
         .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
         .route("/v1/access", put(restore_access))
+        .route("/v1/access/readers", put(restore_readers))
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
         .route_service("/arrow.flight.protocol.FlightService/{method}", Flight::service(gateway.clone()))
@@ -87,7 +89,7 @@ async fn greet(
 struct QueryBody {
     #[serde(flatten)]
     request: QueryRequest,
-    parameters: Option<Vec<Value>>,
+    parameters: Option<Vec<Box<RawValue>>>,
 }
 
 async fn query(
@@ -197,6 +199,19 @@ async fn restore_access(
     };
     gateway.audit(&caller, "restore", "access").of(restoring).await?;
     Ok(Json(json!({ "restored": "access" })))
+}
+
+async fn restore_readers(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    body: Body,
+) -> Result<Json<Value>, Refusal> {
+    let restoring = async {
+        caller.require(Role::Admin, "restore grants")?;
+        gateway.coordinator.restore_readers(load::json_body(body).await?).await
+    };
+    gateway.audit(&caller, "restore", "readers").of(restoring).await?;
+    Ok(Json(json!({ "restored": "readers" })))
 }
 
 async fn segment_file(

@@ -2,33 +2,37 @@
 
 use ballpark_error::{Error, Result};
 use serde_json::Value;
+use serde_json::value::RawValue;
 
-use crate::text::{self, decimal_type, literal};
+use crate::text::{self, literal};
 
 const TYPES: [&str; 6] = ["BIGINT", "BOOLEAN", "DATE", "DOUBLE", "TIMESTAMP", "VARCHAR"];
 
-pub fn bind(sql: &str, values: &[Value]) -> Result<String> {
+/// The values are as they were written, since reading a number as JSON would keep only the digits of a double.
+pub fn bind(sql: &str, values: &[Box<RawValue>]) -> Result<String> {
     let wanted = text::parameter_count(sql);
     if wanted != values.len() {
         let message =
             format!("the SQL takes {wanted} parameters, written $1, $2 and so on, but {} came", values.len());
         return Err(Error::user("bad_request", message));
     }
-    let expression = |value: &Value| match value {
-        Value::Array(items) if items.is_empty() => Ok("SELECT NULL WHERE false".into()),
-        Value::Array(items) => Ok(items.iter().map(scalar).collect::<Result<Vec<_>>>()?.join(", ")),
-        value => scalar(value),
+    let expression = |value: &RawValue| match serde_json::from_str::<Vec<&RawValue>>(value.get()) {
+        Ok(items) if items.is_empty() => Ok("SELECT NULL WHERE false".into()),
+        Ok(items) => Ok(items.into_iter().map(scalar).collect::<Result<Vec<_>>>()?.join(", ")),
+        Err(_) => scalar(value),
     };
-    text::bind(sql, &values.iter().map(expression).collect::<Result<Vec<_>>>()?)
+    text::bind(sql, &values.iter().map(|value| expression(value)).collect::<Result<Vec<_>>>()?)
 }
 
-fn scalar(value: &Value) -> Result<String> {
+fn scalar(written: &RawValue) -> Result<String> {
+    let value: &Value =
+        &serde_json::from_str(written.get()).map_err(|why| Error::user("bad_request", why))?;
     Ok(match (value, value["type"].as_str(), value["value"].as_str()) {
-        (Value::Null | Value::Bool(_) | Value::Number(_), ..) => value.to_string(),
+        (Value::Null | Value::Bool(_) | Value::Number(_), ..) => written.get().into(),
         (Value::String(text), ..) => literal(Some(text), None),
         // As plain digits, a long list of them counts little toward the planner's limits.
         (_, Some("BIGINT"), Some(text)) if text.parse::<i128>().is_ok() => text.into(),
-        (_, Some("DECIMAL"), Some(text)) => literal(Some(text), Some(&decimal_type(text))),
+        (_, Some("DECIMAL"), Some(text)) => text::decimal(text),
         (_, Some(sql_type), Some(text)) if TYPES.contains(&sql_type) => literal(Some(text), Some(sql_type)),
         _ => {
             let forms =

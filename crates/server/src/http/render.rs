@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Decimal128Array, Float64Array, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
-use arrow::util::display::{ArrayFormatter, FormatOptions};
+use arrow::util::display::FormatOptions;
 use ballpark_cluster::{State, Update};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{Answer, Bounds, type_name};
@@ -19,6 +19,8 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use serde::Serialize;
 use serde_json::{Map, Value, json};
+
+use crate::cells;
 
 const END: &[u8] = b"]}\n";
 const PIECE_BYTES: usize = 512 << 10;
@@ -126,6 +128,10 @@ enum Column {
 async fn columns(answer: &Arc<Answer>, rows: Range<usize>) -> Result<Vec<Column>> {
     let (is_small, answer) = (rows.len() <= FEW_ROWS, answer.clone());
     let convert = move || {
+        // Once the line has begun, it is too late to say what is wrong with the rest.
+        if rows.start == 0 && rows.end < answer.rows.num_rows() {
+            cells::require_writable(&answer.rows)?;
+        }
         let column = |(at, array): (usize, &ArrayRef)| {
             let part = |side: &Float64Array| side.slice(rows.start, rows.len());
             let bounds = answer.bounds.get(at).and_then(Option::as_ref);
@@ -153,10 +159,10 @@ impl Column {
                 Self::Integers(cast(array, &HUGEINT)?.as_primitive().clone())
             }
             _ => {
-                let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
+                let text = cells::texts(array, &FormatOptions::new())?;
                 let nulls = array.logical_nulls();
                 let is_valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
-                let text = |row| is_valid(row).then(|| formatter.value(row).try_to_string()).transpose();
+                let text = |row| is_valid(row).then(|| text(row)).transpose();
                 Self::Strings((0..array.len()).map(text).collect::<Result<_, _>>()?)
             }
         })

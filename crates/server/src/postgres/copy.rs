@@ -1,10 +1,11 @@
 //! `COPY (query) TO STDOUT`, which is how the ADBC driver fetches every result, and what psql's `\copy` sends.
 
 use ballpark_error::{Error, Result};
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use pgwire::messages::data::DataRow;
 
+use crate::cells::csv_line;
 use crate::text;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,22 +70,4 @@ impl Format {
     pub fn tail(self) -> Bytes {
         Bytes::from_static(if self == Self::Binary { b"\xff\xff" } else { b"" })
     }
-}
-
-/// NULL is an empty field, so an empty string is quoted.
-fn csv_line<'a>(values: impl Iterator<Item = Option<&'a [u8]>>) -> Bytes {
-    let mut line = BytesMut::new();
-    for (at, value) in values.enumerate() {
-        line.put_slice(if at == 0 { b"" } else { b"," });
-        match value {
-            Some(text) if text.is_empty() || text.iter().any(|byte| b",\"\r\n".contains(byte)) => {
-                line.put_slice(
-                    format!("\"{}\"", String::from_utf8_lossy(text).replace('"', "\"\"")).as_bytes(),
-                );
-            }
-            plain => line.put_slice(plain.unwrap_or_default()),
-        }
-    }
-    line.put_u8(b'\n');
-    line.freeze()
 }

@@ -21,6 +21,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use ballpark_error::{Error, Result};
 use futures::FutureExt;
+use parking_lot::Mutex;
 use pgwire::api::{ConnectionHandle, ConnectionManager};
 use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -93,14 +94,17 @@ struct Conversation {
 struct Prepared {
     sql: String,
     parameter_types: Vec<u32>,
-    /// The columns that the client was told of, and will read rows by.
-    described: Option<SchemaRef>,
+    /// Shared with its portals. JDBC describes one of those, and reads the rows of all later ones by that.
+    described: Described,
 }
+
+/// The columns that the client was last told of, and will read rows by.
+type Described = Arc<Mutex<Option<SchemaRef>>>;
 
 struct Portal {
     sql: String,
     formats: Vec<i16>,
-    described: Option<SchemaRef>,
+    described: Described,
     /// Once it has run: the reply, less the rows that have been sent.
     reply: Option<Reply>,
 }
@@ -209,7 +213,7 @@ impl Conversation {
                 "this connection's prepared statements are too long; close some",
             ));
         }
-        let prepared = Prepared { sql, parameter_types: type_oids, described: None };
+        let prepared = Prepared { sql, parameter_types: type_oids, described: Described::default() };
         keep(&mut self.statements, name.unwrap_or_default(), prepared, MAX_STATEMENTS)?;
         Ok(Out::ParseComplete(ParseComplete::new()))
     }
@@ -237,7 +241,7 @@ impl Conversation {
         let types = prepared.parameter_types.iter().map(|&oid| values::or_text(oid)).collect();
         let described = self.describe(&sql).await?;
         self.wire.send(Out::ParameterDescription(ParameterDescription::new(types))).await?;
-        find(&mut self.statements, name)?.described.clone_from(&described);
+        find(&mut self.statements, name)?.described.lock().clone_from(&described);
         Ok(description(described.as_ref(), &[]))
     }
 
@@ -245,8 +249,8 @@ impl Conversation {
         let sql = find(&mut self.portals, name)?.sql.clone();
         let described = self.describe(&sql).await?;
         let portal = find(&mut self.portals, name)?;
-        portal.described = described;
-        Ok(description(portal.described.as_ref(), &portal.formats))
+        portal.described.lock().clone_from(&described);
+        Ok(description(described.as_ref(), &portal.formats))
     }
 
     async fn describe(&mut self, sql: &str) -> Result<Option<SchemaRef>> {
@@ -277,9 +281,8 @@ impl Conversation {
             self.copy_out(&rows, format).await?;
         }
         if let Some(rows) = &mut reply.rows {
-            let describe = |schema: &SchemaRef| values::describe(schema, &formats);
-            if described.is_some_and(|described| describe(&described) != describe(&rows.schema())) {
-                return Err(Error::user("unsupported", "cached plan must not change result type"));
+            if !values::reads_as(described.lock().get_or_insert_with(|| rows.schema()), &rows.schema()) {
+                return Err(Error::user(wire::STALE_STATEMENT, "cached plan must not change result type"));
             }
             let wanted = usize::try_from(max_rows).ok().filter(|&rows| rows > 0).unwrap_or(usize::MAX);
             let count = rows.num_rows().min(wanted);
@@ -303,8 +306,16 @@ impl Conversation {
     /// A cursor is a portal that SQL names.
     async fn obey(&mut self, cursor: Cursor<'_>) -> Result<Reply> {
         Ok(match cursor {
+            Cursor::Declare { query, .. } if text::changes_tables(query) => {
+                return Err(Error::user("bad_sql", "a cursor takes a query"));
+            }
             Cursor::Declare { name, query } => {
-                let portal = Portal { sql: query.into(), formats: Vec::new(), described: None, reply: None };
+                let portal = Portal {
+                    sql: query.into(),
+                    formats: Vec::new(),
+                    described: Described::default(),
+                    reply: None,
+                };
                 keep(&mut self.portals, name, portal, MAX_PORTALS)?;
                 Reply::tag("DECLARE CURSOR")
             }

@@ -88,7 +88,7 @@ impl Reply {
 enum Command {
     Begin,
     End(&'static str),
-    /// There is nothing to save, or to go back to.
+    /// There is nothing to save, or to go back to, and the client is still in a transaction.
     Savepoint(&'static str),
     /// With no value, back to the default.
     Set(String, Option<String>),
@@ -110,10 +110,13 @@ impl Command {
         let tokens: Vec<_> = tokens.collect();
         match &tokens.iter().map(String::as_str).collect::<Vec<_>>()[..] {
             ["begin", ..] | ["start", "transaction", ..] => Self::Begin,
+            ["commit" | "end", .., "and", "chain"] => Self::Savepoint("COMMIT"),
             ["commit" | "end", ..] => Self::End("COMMIT"),
             ["savepoint", _] => Self::Savepoint("SAVEPOINT"),
             ["release", ..] => Self::Savepoint("RELEASE"),
-            ["rollback", "to", ..] => Self::Savepoint("ROLLBACK"),
+            ["rollback", "to", ..]
+            | ["rollback", _, "to", ..]
+            | ["rollback" | "abort", .., "and", "chain"] => Self::Savepoint("ROLLBACK"),
             ["rollback" | "abort", ..] => Self::End("ROLLBACK"),
             ["set", "session", rest @ ..] | ["set", rest @ ..] => {
                 match rest.iter().position(|word| matches!(*word, "=" | "to")) {
@@ -189,11 +192,7 @@ impl Session {
             }
             Command::Copy => {
                 let (query, format) = copy::parse(sql)?;
-                let is_query = matches!(
-                    text::verb(query).as_str(),
-                    "SELECT" | "WITH" | "SHOW" | "EXPLAIN" | "DESCRIBE" | "VALUES" | "("
-                );
-                if !is_query {
+                if !text::only_reads(query) {
                     return Err(Error::user("unsupported", "COPY takes a query"));
                 }
                 let reply = Box::pin(self.run(query)).await?;

@@ -3,16 +3,16 @@
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    DataType, Date32Type, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, Field, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
-use arrow::util::display::{ArrayFormatter, FormatOptions};
+use arrow::util::display::FormatOptions;
 use ballpark_error::{Error, Result};
 use bytes::{Buf, BufMut, BytesMut};
 use pgwire::api::Type;
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 
-use crate::text;
+use crate::{cells, text};
 
 /// PostgreSQL counts time from the year 2000.
 const EPOCH_DAYS: i32 = 10_957;
@@ -53,7 +53,8 @@ pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
     let fields = schema.fields().iter().enumerate().map(|(at, field)| {
         let (kind, modifier) = pg_type(field.data_type());
         FieldDescription::new(
-            field.name().clone(),
+            // A zero byte would end the name early, and leave the client reading the rest as numbers.
+            field.name().replace('\0', "\\0"),
             0,
             0,
             kind.oid(),
@@ -65,7 +66,19 @@ pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
     RowDescription::new(fields.collect())
 }
 
+/// Whether a client that was told of some columns would read these rightly.
+pub fn reads_as(told: &Schema, actual: &Schema) -> bool {
+    // A column with no name of its own is called by its text, which has the value of each parameter in parentheses.
+    let is_same = |told: &Field, actual: &Field| {
+        pg_type(told.data_type()).0 == pg_type(actual.data_type()).0
+            && (told.name() == actual.name() || told.name().contains('(') && actual.name().contains('('))
+    };
+    told.fields().len() == actual.fields().len()
+        && told.fields().iter().zip(actual.fields()).all(|(told, actual)| is_same(told, actual))
+}
+
 pub fn rows(batch: &RecordBatch, formats: &[i16]) -> Result<Vec<DataRow>> {
+    cells::require_writable(batch)?;
     let mut rows = vec![BytesMut::new(); batch.num_rows()];
     for (at, array) in batch.columns().iter().enumerate() {
         let encode = if is_binary(formats, at) { binary(array)? } else { textual(array)? };
@@ -74,7 +87,7 @@ pub fn rows(batch: &RecordBatch, formats: &[i16]) -> Result<Vec<DataRow>> {
             if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
                 out.put_i32(-1);
             } else {
-                let value = encode(row);
+                let value = encode(row)?;
                 out.put_i32(value.len() as i32);
                 out.put_slice(&value);
             }
@@ -83,24 +96,22 @@ pub fn rows(batch: &RecordBatch, formats: &[i16]) -> Result<Vec<DataRow>> {
     Ok(rows.into_iter().map(|row| DataRow::new(row, batch.num_columns() as i16)).collect())
 }
 
-type Encode<'a> = Box<dyn Fn(usize) -> Vec<u8> + 'a>;
+type Encode<'a> = Box<dyn Fn(usize) -> Result<Vec<u8>> + 'a>;
 
 fn textual(array: &ArrayRef) -> Result<Encode<'_>> {
-    let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f"));
-    let formatter = ArrayFormatter::try_new(array, &options)?;
+    let text =
+        cells::texts(array, &FormatOptions::new().with_timestamp_format(Some("%Y-%m-%d %H:%M:%S%.f")))?;
     Ok(match array.data_type() {
-        DataType::Boolean => Box::new(|row| if array.as_boolean().value(row) { "t" } else { "f" }.into()),
-        kind if kind.is_floating() => {
-            Box::new(move |row| formatter.value(row).to_string().replace("inf", "Infinity").into())
-        }
-        _ => Box::new(move |row| formatter.value(row).to_string().into()),
+        DataType::Boolean => Box::new(|row| Ok(if array.as_boolean().value(row) { "t" } else { "f" }.into())),
+        kind if kind.is_floating() => Box::new(move |row| Ok(text(row)?.replace("inf", "Infinity").into())),
+        _ => Box::new(move |row| Ok(text(row)?.into())),
     })
 }
 
 fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
     let integers = |bytes: usize| -> Result<Encode> {
         let integers = cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().clone();
-        Ok(Box::new(move |row| integers.value(row).to_be_bytes()[8 - bytes..].into()))
+        Ok(Box::new(move |row| Ok(integers.value(row).to_be_bytes()[8 - bytes..].into())))
     };
     let floats =
         || cast(array, &DataType::Float64).map(|floats| floats.as_primitive::<Float64Type>().clone());
@@ -111,23 +122,33 @@ fn binary(array: &ArrayRef) -> Result<Encode<'_>> {
         Type::INT8 => integers(8)?,
         Type::FLOAT4 => {
             let floats = floats()?;
-            Box::new(move |row| (floats.value(row) as f32).to_be_bytes().into())
+            Box::new(move |row| Ok((floats.value(row) as f32).to_be_bytes().into()))
         }
         Type::FLOAT8 => {
             let floats = floats()?;
-            Box::new(move |row| floats.value(row).to_be_bytes().into())
+            Box::new(move |row| Ok(floats.value(row).to_be_bytes().into()))
         }
         Type::DATE => Box::new(|row| {
-            array.as_primitive::<Date32Type>().value(row).saturating_sub(EPOCH_DAYS).to_be_bytes().into()
+            let days = match cells::infinity(array, row) {
+                Some(1) => i32::MAX,
+                _ => array.as_primitive::<Date32Type>().value(row).saturating_sub(EPOCH_DAYS),
+            };
+            Ok(days.to_be_bytes().into())
         }),
         Type::TIMESTAMP => {
             let micros = cast(array, &DataType::Timestamp(TimeUnit::Microsecond, None))?;
             let micros = micros.as_primitive::<TimestampMicrosecondType>().clone();
-            Box::new(move |row| micros.value(row).saturating_sub(EPOCH_MICROS).to_be_bytes().into())
+            Box::new(move |row| {
+                let micros = match cells::infinity(array, row) {
+                    Some(1) => i64::MAX,
+                    _ => micros.value(row).saturating_sub(EPOCH_MICROS),
+                };
+                Ok(micros.to_be_bytes().into())
+            })
         }
         Type::NUMERIC => {
-            let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
-            Box::new(move |row| write_numeric(&formatter.value(row).to_string()))
+            let text = cells::texts(array, &FormatOptions::new())?;
+            Box::new(move |row| Ok(write_numeric(&text(row)?)))
         }
         _ => textual(array)?,
     })
@@ -143,17 +164,14 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
     let value = value.map(|bytes| read(bytes).ok_or_else(unreadable)).transpose()?;
     let value =
         value.as_deref().map(|text| if oid == 0 || kind == Type::DATE { without_zone(text) } else { text });
-    let decimal;
     let sql_type = match kind {
         Type::BOOL => Some("BOOLEAN"),
         Type::INT2 | Type::INT4 => Some("INTEGER"),
         Type::INT8 | Type::OID => Some("BIGINT"),
-        Type::FLOAT4 | Type::FLOAT8 => Some("DOUBLE"),
-        Type::NUMERIC if value.is_some_and(|text| text.contains(['e', 'E'])) => Some("DOUBLE"),
-        Type::NUMERIC => {
-            decimal = text::decimal_type(value.unwrap_or("0"));
-            Some(decimal.as_str())
-        }
+        Type::FLOAT4 => Some("REAL"),
+        Type::FLOAT8 => Some("DOUBLE"),
+        Type::NUMERIC if let Some(number) = value => return Ok(text::decimal(number)),
+        Type::NUMERIC => Some("DECIMAL(1, 0)"),
         Type::DATE => Some("DATE"),
         Type::TIMESTAMP => Some("TIMESTAMP"),
         Type::TIMESTAMPTZ => Some("TIMESTAMPTZ"),

@@ -168,6 +168,9 @@ impl Encoder<Out> for Bounded {
     }
 }
 
+/// The code of the error for a prepared statement whose columns are no longer those that its client was told of.
+pub const STALE_STATEMENT: &str = "stale_statement";
+
 pub fn error(severity: &str, error: &Error) -> Out {
     let sql_state = match (error.kind, error.code.as_str()) {
         (_, "unauthenticated") => "28P01",
@@ -183,7 +186,7 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "table_exists") => "42P07",
         (_, "overflow") => "22003",
         (_, "division_by_zero") => "22012",
-        (_, "unsupported") => "0A000",
+        (_, "unsupported" | STALE_STATEMENT) => "0A000",
         (_, "too_large") => "54000",
         (Kind::User, _) => "22000",
         (Kind::Transient, _) => "53000",
@@ -191,7 +194,10 @@ pub fn error(severity: &str, error: &Error) -> Out {
     };
     // A zero byte would end the message early, and leave the client reading the rest as fields.
     let message = error.message.replace('\0', "\\0");
-    Out::ErrorResponse(ErrorInfo::new(severity.into(), sql_state.into(), message).into())
+    let mut fields = ErrorInfo::new(severity.into(), sql_state.into(), message);
+    // By this name of a function in PostgreSQL, drivers know to prepare the statement again.
+    fields.routine = (error.code == STALE_STATEMENT).then(|| "RevalidateCachedQuery".into());
+    Out::ErrorResponse(fields.into())
 }
 
 pub fn notice(message: String) -> Out {

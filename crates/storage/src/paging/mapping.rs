@@ -28,7 +28,8 @@ static HANDLER: LazyLock<nix::Result<SigAction>> = LazyLock::new(|| {
 
 struct Mapping(Mmap);
 
-pub(super) fn map(file: &File) -> io::Result<Bytes> {
+/// Damage to the file shows as bytes that fail their checksum.
+pub fn map(file: &File) -> io::Result<Bytes> {
     (*HANDLER)?;
     // SAFETY: Ballpark never changes a file that it maps. If something else does, the checksums refuse it.
     let bytes = unsafe { Mmap::map(file)? };

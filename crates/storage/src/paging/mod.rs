@@ -30,6 +30,7 @@ use std::ops::{Deref, Range};
 use ballpark_error::Result;
 use bytes::Bytes;
 
+pub use mapping::map as map_file;
 use mapping::{Advice, advise};
 pub use reader::Reader;
 pub(crate) use requests::{WIDEST_GAP_BYTES, fetch};

@@ -4,15 +4,9 @@
 //! lengths it claims. Either would do harm here: a client that died would have half its load committed, and
 //! one message could take all the memory. So the framing is read here, and only the decoding is Arrow's.
 
-use std::collections::HashMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::buffer::{Buffer, MutableBuffer};
 use arrow::datatypes::SchemaRef;
-use arrow::error::ArrowError;
-use arrow::ipc::convert::fb_to_schema;
-use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::root_as_message;
 use axum::body::{Body, BodyDataStream};
 use ballpark_error::{Error, Result};
@@ -22,6 +16,7 @@ use futures::stream::Fuse;
 use tokio::time::timeout;
 
 use crate::http::STALL;
+use crate::ipc::{self, Decoder, malformed};
 
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const CONTINUATION: [u8; 4] = [0xff; 4];
@@ -29,37 +24,25 @@ const CONTINUATION: [u8; 4] = [0xff; 4];
 pub struct Reader {
     body: Fuse<BodyDataStream>,
     unread: Bytes,
-    dictionaries: HashMap<i64, ArrayRef>,
+    decoder: Decoder,
 }
 
 impl Reader {
     pub fn new(body: Body) -> Self {
-        Self { body: body.into_data_stream().fuse(), unread: Bytes::new(), dictionaries: HashMap::new() }
+        Self { body: body.into_data_stream().fuse(), unread: Bytes::new(), decoder: Decoder::default() }
     }
 
     pub async fn schema(&mut self) -> Result<SchemaRef> {
         let (metadata, _) = self.message().await?.ok_or_else(|| malformed("it has no schema"))?;
-        let schema = root_as_message(&metadata).map_err(malformed)?.header_as_schema();
-        let schema = schema.ok_or_else(|| malformed("it does not begin with a schema"))?;
-        decode(|| Ok(fb_to_schema(schema).into()))
+        ipc::schema(&metadata)
     }
 
     /// `None` only at the end-of-stream marker, with nothing after it.
     pub async fn batch(&mut self, schema: &SchemaRef) -> Result<Option<RecordBatch>> {
         while let Some((metadata, body)) = self.message().await? {
-            let message = root_as_message(&metadata).map_err(malformed)?;
-            let (version, dictionaries) = (message.version(), &mut self.dictionaries);
-            if let Some(batch) = message.header_as_record_batch() {
-                refuse_compression(Some(batch))?;
-                return decode(|| {
-                    read_record_batch(&body, batch, schema.clone(), dictionaries, None, &version)
-                })
-                .map(Some);
+            if let Some(batch) = self.decoder.batch(schema, &metadata, &body)? {
+                return Ok(Some(batch));
             }
-            let dictionary = message.header_as_dictionary_batch();
-            let dictionary = dictionary.ok_or_else(|| malformed("a message is of an unexpected kind"))?;
-            refuse_compression(dictionary.data())?;
-            decode(|| read_dictionary(&body, dictionary, schema, dictionaries, &version))?;
         }
         if self.refill().await? {
             Err(malformed("it goes on after its end-of-stream marker"))
@@ -115,23 +98,6 @@ impl Reader {
         }
         Ok(true)
     }
-}
-
-/// Arrow panics on some damaged messages, such as offsets that point outside the body.
-fn decode<T>(work: impl FnOnce() -> Result<T, ArrowError>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(work)).map_err(|_| malformed("a message is damaged"))?.map_err(malformed)
-}
-
-/// A compressed buffer could claim any size.
-fn refuse_compression(batch: Option<arrow::ipc::RecordBatch>) -> Result<()> {
-    match batch.and_then(|batch| batch.compression()) {
-        Some(_) => Err(Error::user("unsupported", "send the Arrow stream without compression")),
-        None => Ok(()),
-    }
-}
-
-fn malformed(why: impl std::fmt::Display) -> Error {
-    Error::user("malformed", format!("the body is not an Arrow IPC stream: {why}"))
 }
 
 #[cfg(test)]

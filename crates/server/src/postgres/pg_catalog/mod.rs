@@ -87,6 +87,7 @@ pub async fn answer(sql: &str, relations: Vec<Relation>) -> Result<RecordBatch> 
         if Visit::visit(&query, &mut Depth(0)).is_break() {
             return Err(too_large());
         }
+        plain::require_no_computing(&query)?;
         let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&relations));
         let plain = query.to_string();
         ballpark_plan::check_limits(&plain)?;

@@ -5,12 +5,13 @@
 
 use std::ops::ControlFlow;
 
+use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident,
     ObjectName, Query, SelectItem, SetExpr, Value, VisitorMut,
 };
 
-use super::{Relation, absent, oid, parse, plain_name};
+use super::{Relation, absent, has_view, oid, parse, plain_name};
 use crate::postgres::session::fixed_setting;
 use crate::postgres::wire::SERVER_VERSION;
 
@@ -30,6 +31,49 @@ pub fn constant(function: &str) -> Option<Value> {
         | "current_schemas" | "current_setting" | "pg_get_viewdef" => Value::Null,
         _ => return None,
     })
+}
+
+/// DataFusion's arithmetic is not Ballpark's. A query that names no catalog came here only for a function such as
+/// `version()`, and whatever else it computes must not get another answer for that.
+pub fn require_no_computing(query: &Query) -> Result<()> {
+    let computes = |expr: &Expr| match expr {
+        Expr::Value(_) | Expr::Identifier(_) | Expr::Nested(_) => false,
+        Expr::Cast { expr, .. } => matches!(**expr, Expr::Value(_)) && string(expr).is_none(),
+        Expr::Function(call) => {
+            plain_name(&call.name) != "format_type" && constant(&plain_name(&call.name)).is_none()
+        }
+        _ => true,
+    };
+    let found = |is_found| if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    if ast::visit_relations(query, |_| found(true)).is_continue()
+        && ast::visit_expressions(query, |expr| found(computes(expr))).is_break()
+    {
+        let advice = "select it in a query of its own";
+        return Err(Error::user(
+            "unsupported",
+            format!("nothing can be computed beside a function of PostgreSQL's catalog; {advice}"),
+        ));
+    }
+    Ok(())
+}
+
+/// Whether it has any value of the query's own, or of a catalog that is there. The constant of a function that
+/// only formats its argument stands for what is absent, and is wrong for such a value.
+fn has_values(argument: &Expr) -> bool {
+    let own = |expr: &Expr| match expr {
+        Expr::Value(literal) if literal.value != Value::Null => ControlFlow::Break(()),
+        Expr::Function(call) if plain_name(&call.name) == "array_agg" => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    let present = |name: &ObjectName| {
+        if has_view(&plain_name(name)) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    };
+    let has_subquery = ast::visit_relations(argument, |_| ControlFlow::Break(())).is_break();
+    if has_subquery {
+        ast::visit_relations(argument, present).is_break()
+    } else {
+        ast::visit_expressions(argument, own).is_break()
+    }
 }
 
 fn text(text: &str) -> Value {
@@ -153,6 +197,13 @@ impl<'a> MakePlain<'a> {
                 *op = BinaryOperator::PGRegexMatch;
                 None
             }
+            // As in any other query, `/` does not round down.
+            Expr::BinaryOp { left, op: BinaryOperator::Divide, .. } => {
+                let (expr, data_type) = (left.clone(), ast::DataType::DoublePrecision);
+                **left =
+                    Expr::Cast { kind: ast::CastKind::Cast, expr, data_type, array: false, format: None };
+                None
+            }
             // A function is known here by its name. As an id, it is never 0.
             Expr::BinaryOp { left, op: BinaryOperator::NotEq, right }
                 if ["typreceive", "typsend"].contains(&left.to_string().as_str())
@@ -193,6 +244,9 @@ impl<'a> MakePlain<'a> {
                 let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(first))) = first else {
                     return constant(&name).map(Expr::value);
                 };
+                if ["array_to_string", "pg_size_pretty"].contains(&name.as_str()) && has_values(first) {
+                    return None;
+                }
                 let setting =
                     || fixed_setting(&string(first)?.to_lowercase()).filter(|_| name == "current_setting");
                 let is_strict = !["coalesce", "count"].contains(&name.as_str());

@@ -1,0 +1,69 @@
+//! Decoding the Arrow IPC messages that clients send. Arrow's own readers believe whatever lengths a message claims.
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::buffer::Buffer;
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use arrow::ipc::convert::fb_to_schema;
+use arrow::ipc::reader::{read_dictionary, read_record_batch};
+use arrow::ipc::root_as_message;
+use ballpark_error::{Error, Result};
+
+/// Of a stream's first message.
+pub fn schema(metadata: &[u8]) -> Result<SchemaRef> {
+    let schema = root_as_message(metadata).map_err(malformed)?.header_as_schema();
+    let schema = schema.ok_or_else(|| malformed("it does not begin with a schema"))?;
+    decode(|| Ok(fb_to_schema(schema).into()))
+}
+
+/// For the messages after the first.
+#[derive(Default)]
+pub struct Decoder {
+    dictionaries: HashMap<i64, ArrayRef>,
+}
+
+impl Decoder {
+    /// `None` for a dictionary, which is kept for the batches that follow.
+    pub fn batch(
+        &mut self,
+        schema: &SchemaRef,
+        metadata: &[u8],
+        body: &Buffer,
+    ) -> Result<Option<RecordBatch>> {
+        let message = root_as_message(metadata).map_err(malformed)?;
+        let (version, dictionaries) = (message.version(), &mut self.dictionaries);
+        if let Some(batch) = message.header_as_record_batch() {
+            require_bounded(Some(batch), body)?;
+            return decode(|| read_record_batch(body, batch, schema.clone(), dictionaries, None, &version))
+                .map(Some);
+        }
+        let dictionary = message.header_as_dictionary_batch();
+        let dictionary = dictionary.ok_or_else(|| malformed("a message is of an unexpected kind"))?;
+        require_bounded(dictionary.data(), body)?;
+        decode(|| read_dictionary(body, dictionary, schema, dictionaries, &version)).map(|()| None)
+    }
+}
+
+/// Arrow panics on some damaged messages, such as offsets that point outside the body.
+fn decode<T>(work: impl FnOnce() -> Result<T, ArrowError>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(|_| malformed("a message is damaged"))?.map_err(malformed)
+}
+
+/// A compressed buffer could claim any size, and a thousand buffers could each be a copy of the whole body.
+fn require_bounded(batch: Option<arrow::ipc::RecordBatch>, body: &Buffer) -> Result<()> {
+    if batch.and_then(|batch| batch.compression()).is_some() {
+        return Err(Error::user("unsupported", "send the Arrow stream without compression"));
+    }
+    let buffers = batch.and_then(|batch| batch.buffers()).into_iter().flatten();
+    if buffers.map(|buffer| u128::from(buffer.length() as u64)).sum::<u128>() > body.len() as u128 {
+        return Err(malformed("a message's buffers are longer than its body"));
+    }
+    Ok(())
+}
+
+pub fn malformed(why: impl std::fmt::Display) -> Error {
+    Error::user("malformed", format!("the body is not an Arrow IPC stream: {why}"))
+}

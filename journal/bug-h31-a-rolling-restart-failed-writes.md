@@ -1,0 +1,14 @@
+# H31: a rolling restart failed writes
+
+**How it showed.** While one of two coordinators drained, half of the INSERTs failed with `stopping`.
+
+**Cause.** The clients never sent a write elsewhere, even one that had been refused before any work.
+
+**Fix.** The terminal and Python tell a request that never began, since it was refused or could not connect, from one whose reply
+was lost. An export moves on too.
+
+**Test.** The two `test_H31_` tests in tests/defects/test_liveness.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# L06: a Flight parameter lost its zone
+
+**How it showed.** 12:00 in Oslo was compared as 12:00 UTC.
+
+**Cause.** The value was written in its own zone, and cast to TIMESTAMP, which ignores an offset.
+
+**Fix.** It is written in UTC. A dictionary is read as its value. Bytes and lists, which became their text, are refused.
+
+**Test.** `test_L06_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

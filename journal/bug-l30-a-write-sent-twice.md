@@ -1,0 +1,14 @@
+# L30: a write was sent twice
+
+**How it showed.** `; INSERT`, or in Python an INSERT after a nested comment, ran again when its reply was lost.
+
+**Cause.** The clients repeated whatever did not begin like a write.
+
+**Fix.** They repeat only what is known to read, in both grammars. The error for a lost reply says that the write may have taken
+effect.
+
+**Test.** `test_L30_` in tests/defects/test_lake.py, and a unit test in server/text.rs.
+
+**Cost.** In Python, a query that begins with a nested comment does not move to another coordinator.
+
+**Who tried to break it.** Nobody yet.
