@@ -4,9 +4,9 @@
 
 **Cause.** An undo could only unwind merges whose segments were untouched.
 
-**Fix.** A correction's entry keeps what it does to rows. Where unwinding fails, the undo takes the table from before the load, adds the later loads' own segments, and makes each later correction again. It is refused if one of them matches a row of the load. Loads that were undone, and renamings, no longer count as corrections.
+**Fix.** A correction's entry keeps what it does to rows. Where unwinding fails, the undo takes the table from before the load, adds the later loads' own segments, and makes each later correction again. It is refused if one of them matches a row of the load. The same brings back replaced rows after other rows were corrected. Loads that were undone, and renamings, no longer count as corrections.
 
-It still refuses where a correction in the way cannot be made again: an UPDATE to a random value, a statement of over 1 MiB, or the undoing of an earlier load.
+It still refuses where a correction in the way cannot be made again: an UPDATE to a random value, a statement of over 1 MiB, or the undoing of a load that is no longer in history.
 
 **Test.** `test_D22_*` in `tests/defects`.
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import subprocess
 import threading
 import time
@@ -152,6 +153,41 @@ def test_D22_two_replacements_are_undone_one_after_the_other(up):
     for n in (2, 1):
         cluster.run("undo", "t", n)
     cluster.check("SELECT * FROM t")
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_D22_a_table_is_as_if_its_undone_loads_had_never_been(up, seed):
+    """An undo is refused just when a correction has matched one of the load's rows."""
+    cluster, draw, steps = up("--workers 2"), random.Random(seed), []
+    cluster.load("t", "SELECT 0::BIGINT AS id, 0::BIGINT AS n LIMIT 0")
+
+    def model(steps):
+        rows, corrected = {}, set()
+        for load, hit, deletes in steps:
+            corrected |= {id // 100 for id in hit if id in rows}
+            rows = {id: n + (id in hit) for id, n in rows.items() if not (deletes and id in hit)}
+            rows |= {} if load is None else dict.fromkeys(range(load * 100, load * 100 + 10), 0)
+        return sorted(map(list, rows.items())), corrected
+
+    for step in range(50):
+        loads = [load for load, _, _ in steps if load is not None]
+        kind = draw.choice(["load"] * 4 + ["delete", "update", "replace"] + ["undo"] * 3) if loads else "load"
+        rows, corrected = model(steps)
+        hit = [draw.choice(rows)[0]] if rows else [-1]
+        if kind == "undo":
+            load = draw.choice(loads)
+            undo = cluster.run("undo", "t", load, check=False)
+            assert (undo.returncode != 0) == (load in corrected), undo.stderr
+            steps = [it for it in steps if undo.returncode or it[0] != load]
+        elif kind in ("load", "replace"):
+            select = f"SELECT range AS id, 0::BIGINT AS n FROM range({step * 100}, {step * 100 + 10})"
+            cluster.load("t", select, f"--load-id {step}" + f" --replace-where id={hit[0]}" * (kind == "replace"))
+            steps.append((step, hit * (kind == "replace"), True))
+            time.sleep(0.3)  # So that some are compacted.
+        else:
+            cluster.sql(f"{'DELETE FROM t' if kind == 'delete' else 'UPDATE t SET n = n + 1'} WHERE id = {hit[0]}")
+            steps.append((None, hit, kind == "delete"))
+        assert cluster.sql("SELECT * FROM t ORDER BY id") == model(steps)[0], (step, kind)
 
 
 def test_L13_a_pattern_follows_only_its_own_files(up):

@@ -1,6 +1,7 @@
 //! Working out a table without one of its loads, when the merges that took that load in cannot be unwound.
 //!
-//! That is so once a correction has rewritten a merged segment, if only for another load's row. So this begins with the
+//! That is so once a correction has rewritten a merged segment, if only for another load's row. Nor can replaced rows just be put
+//! back after a correction. So this begins with the
 //! table as it was before the load, adds the later loads' own segments, and makes each later correction again.
 
 use std::collections::HashMap;
@@ -28,11 +29,10 @@ pub(super) fn record(rewrite: &Rewrite) -> Vec<u8> {
 
 /// Fails if the revision cannot be made again without the load.
 fn recorded(revision: &Revision) -> Result<Option<Rewrite>> {
-    let unrepeatable = || too_late("its rows, or others that lay with them, have been corrected since");
-    let rewrite: Option<Rewrite> =
-        revision.rewrite.as_deref().map(postcard::from_bytes).transpose().map_err(|_| unrepeatable())?;
-    match rewrite {
-        _ if revision.undone_load.is_some() => Err(unrepeatable()),
+    let rewrite = revision.rewrite.as_deref().map(postcard::from_bytes).transpose();
+    match rewrite
+        .map_err(|_| too_late("its rows, or others that lay with them, have been corrected since"))?
+    {
         Some(Rewrite { condition: None, .. }) => Err(too_late("its rows have been corrected since")),
         rewrite => Ok(rewrite),
     }
@@ -41,7 +41,7 @@ fn recorded(revision: &Revision) -> Result<Option<Rewrite>> {
 /// It outlasts an attempt, so that the next has only what has come since.
 #[derive(Default)]
 pub(super) struct Replay<'a> {
-    /// The versions of the load and of the revisions that have been made again.
+    /// The version that it started from, and those of the revisions that have been made again.
     done: Vec<u64>,
     segments: Segments,
     /// They keep the sweep from what they have built.
@@ -51,8 +51,10 @@ pub(super) struct Replay<'a> {
 /// The load that is to be left out.
 pub(super) struct Without<'a> {
     pub load: &'a Revision,
+    /// A version from before it, the table's segments then, and the other revisions since.
+    pub start: u64,
     pub before: &'a Segments,
-    pub later: &'a [Arc<Revision>],
+    pub others: &'a [Arc<Revision>],
 }
 
 impl Coordinator {
@@ -60,19 +62,19 @@ impl Coordinator {
     pub(super) async fn replay<'a>(
         &'a self,
         replay: &mut Replay<'a>,
-        Without { load, before, later }: Without<'_>,
+        Without { load, start, before, others }: Without<'_>,
         table: &Table,
         history: &History,
         now: &Snapshot,
     ) -> Result<Segments> {
-        let versions: Vec<_> = [load.version].into_iter().chain(later.iter().map(|it| it.version)).collect();
+        let versions: Vec<_> = [start].into_iter().chain(others.iter().map(|it| it.version)).collect();
         if replay.done.is_empty() || !versions.starts_with(&replay.done) {
-            (replay.done, replay.segments) = (vec![load.version], last_seen(before.keys(), history)?);
+            (replay.done, replay.segments) = (vec![start], last_seen(before.keys(), history)?);
         }
         let with =
             |segments: &Segments| Table { segments: segments.values().cloned().collect(), ..table.clone() };
         let own = with(&last_seen(&load.loaded, history)?);
-        let waiting = &later[replay.done.len() - 1..];
+        let waiting = &others[replay.done.len() - 1..];
         let rewrites: Vec<_> = waiting.iter().map(|revision| recorded(revision)).collect::<Result<_>>()?;
         for (revision, rewrite) in waiting.iter().zip(rewrites) {
             if let Some(rewrite) = rewrite {
@@ -80,14 +82,16 @@ impl Coordinator {
                 let rewrite = Rewrite { schema: table.schema.clone(), ..rewrite };
                 let (mut matches, delivery) =
                     (HashMap::new(), Delivery::new(self, &self.loads.uncommitted, table.definition()));
-                if !self.examine(&own, &rewrite, &mut matches, now, &delivery).await?.is_empty() {
+                if revision.version > load.version
+                    && !self.examine(&own, &rewrite, &mut matches, now, &delivery).await?.is_empty()
+                {
                     return Err(too_late("its rows have been corrected since"));
                 }
-                let others = with(&replay.segments);
-                let hit = self.examine(&others, &rewrite, &mut matches, now, &delivery).await?;
+                let rest = with(&replay.segments);
+                let hit = self.examine(&rest, &rewrite, &mut matches, now, &delivery).await?;
                 // The table's own segments have these very rows, and would make every key look twice as hot.
                 let alone = |build| Build { earlier: Vec::new(), ..build };
-                let builds = builds(&hit, &matches, &others, &rewrite, now, &delivery);
+                let builds = builds(&hit, &matches, &rest, &rewrite, now, &delivery);
                 delivery.build_all(builds.into_iter().map(alone).collect()).await?;
                 hit.iter().for_each(|stored| _ = replay.segments.remove(&stored.info.id));
                 replay.segments.extend(delivery.placed().into_iter().map(stored));

@@ -51,24 +51,31 @@ impl Coordinator {
         let (oldest, mut revisions) = history.revisions(table_id);
         revisions.retain(|revision| revision.version <= now.version);
         let at = revisions.iter().position(|it| it.version == receipt.version).ok_or_else(too_old)?;
-        let later = standing(&revisions[at + 1..]);
-        let load = revisions.remove(at);
+        let load = revisions[at].clone();
 
-        let before = self.segments_at(table, load.version - 1).await?;
-        let (mut replaced, mut loaded) = (before.clone(), self.segments_at(table, load.version).await?);
+        let mut replaced = self.segments_at(table, load.version - 1).await?;
+        let mut loaded = self.segments_at(table, load.version).await?;
         replaced.retain(|id, _| loaded.remove(id).is_none());
-        if !replaced.is_empty() && later.iter().any(|it| it.rewrite.is_some() || it.undone_load.is_some()) {
-            // The rows that would come back have missed it.
-            return Err(too_late("the table has been corrected since"));
-        }
+        // The rows that come back must not miss a correction.
+        let corrects = |it: &Arc<Revision>| it.rewrite.is_some() || it.undone_load.is_some();
+        let are_stale = !replaced.is_empty() && standing(&revisions[at + 1..]).iter().any(corrects);
         let mut wanted = self.unwound(table, &loaded, load.version + 1..=now.version).await?;
-        if loaded.keys().all(|id| wanted.remove(id).is_some()) {
+        if !are_stale && loaded.keys().all(|id| wanted.remove(id).is_some()) {
             wanted.extend(replaced);
         } else {
-            let without = Without { load: &load, before: &before, later: &later };
+            let first = first_to_replay(&revisions, at).ok_or_else(too_old)?;
+            let (start, mut others) = (revisions[first].version - 1, standing(&revisions[first..]));
+            others.retain(|it| it.version != load.version);
+            let without = Without {
+                load: &load,
+                start,
+                before: &self.segments_at(table, start).await?,
+                others: &others,
+            };
             wanted = self.replay(replay, without, table, &history, &now).await?;
         }
 
+        revisions.remove(at);
         // Other loads may have brought the same files, before it or since.
         let mut files = same_table(&oldest, table).map(|it| it.provenance.files.clone()).unwrap_or_default();
         for revision in standing(&revisions) {
@@ -155,6 +162,14 @@ fn standing(revisions: &[Arc<Revision>]) -> Vec<Arc<Revision>> {
         }
     }
     standing
+}
+
+/// An earlier load that has been undone since must be left out too, so a replay may have to begin before the one `at`.
+fn first_to_replay(revisions: &[Arc<Revision>], mut at: usize) -> Option<usize> {
+    while let Some(undo) = standing(&revisions[at..]).into_iter().find(|it| it.undone_load.is_some()) {
+        at = revisions[..at].iter().rposition(|load| load.load_id == undo.undone_load)?;
+    }
+    Some(at)
 }
 
 pub(super) fn last_seen<'a>(

@@ -135,6 +135,8 @@ fn from_elsewhere(absent: Vec<(String, String)>, target: &Target, listing: &List
         false => std::path::absolute(source.trim_start_matches("file://")).ok()?.to_str().map(String::from),
     };
     let places: Vec<_> = target.sources.iter().filter_map(place).collect();
+    // A Delta table's files are named without any `..`.
+    let places: Vec<_> = places.into_iter().flat_map(|place| [without_dots(&place), place]).collect();
     let folders: HashSet<_> = places.iter().map(|place| place.trim_end_matches('/')).collect();
     // A pattern, a list of files or a table's metadata says less plainly what belongs to it.
     let bases = places.iter().filter_map(|place| match place.find(['*', '?', '[', '{']) {
@@ -155,6 +157,17 @@ fn from_elsewhere(absent: Vec<(String, String)>, target: &Target, listing: &List
             || is_near && (listing.is_table() || !is_intact(name, version))
     };
     absent.into_iter().find(|(name, version)| !is_own(name, version)).map(|(name, _)| name)
+}
+
+fn without_dots(place: &str) -> String {
+    let mut steps = Vec::new();
+    for step in place.split('/') {
+        match step {
+            ".." => _ = steps.pop(),
+            step => steps.push(step),
+        }
+    }
+    steps.join("/")
 }
 
 /// Those that a file lies in, the nearest first.
