@@ -39,18 +39,19 @@ struct Histogram {
     buckets: HashMap<i32, Bucket, FixedState>,
 }
 
+/// Its counts are doubles. A float would round each of millions of equal additions the same way.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Bucket {
-    sampled: f32,
+    sampled: f64,
     /// Rows that are read in full.
-    certain: f32,
+    certain: f64,
     differences: Differences,
 }
 
 /// One for each bundle. Most of a task's are zero, and only the others travel.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(from = "Vec<(u8, f32)>", into = "Vec<(u8, f32)>")]
-struct Differences([f32; BUNDLES]);
+struct Differences([f64; BUNDLES]);
 
 /// A bound is absent where the sample has too little beyond it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -66,7 +67,7 @@ impl Histograms {
     }
 
     /// Counts a value `rows` times. Its unit is an ordinary one, or else of the take-all class.
-    pub fn add(&mut self, group: u32, value: f64, rows: f32, partition: u32, draw: Draw) {
+    pub fn add(&mut self, group: u32, value: f64, rows: f64, partition: u32, draw: Draw) {
         let histogram = &mut self.groups[group as usize];
         // A NaN is the greatest of all numbers, whatever its sign.
         let value = if value.is_nan() { f64::NAN } else { value };
@@ -96,11 +97,11 @@ impl Histograms {
 
     /// A group's error falls as the root of its size, so that is its share of the buckets.
     fn shrink(&mut self, buckets: usize, spared: usize) {
-        let root = |it: &Histogram| it.buckets.values().map(|it| it.sampled + it.certain).sum::<f32>().sqrt();
+        let root = |it: &Histogram| it.buckets.values().map(|it| it.sampled + it.certain).sum::<f64>().sqrt();
         let mut groups: Vec<_> =
             self.groups.iter_mut().map(|histogram| (root(histogram), histogram)).collect();
         groups.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let each = buckets as f32 / groups.iter().map(|(root, _)| root).sum::<f32>();
+        let each = buckets as f64 / groups.iter().map(|(root, _)| root).sum::<f64>();
         for (rank, (root, histogram)) in groups.into_iter().enumerate() {
             let share = if rank < spared { buckets / spared } else { (root * each) as usize };
             while histogram.buckets.len() > share.max(FEWEST_BUCKETS_EACH) {
@@ -124,7 +125,7 @@ impl Histograms {
         // The estimated rows before each bucket, and then in all.
         let mut before = vec![0.0];
         for (at, (_, bucket)) in buckets.iter().enumerate() {
-            before.push(before[at] + f64::from(bucket.certain) + f64::from(bucket.sampled) / fraction);
+            before.push(before[at] + bucket.certain + bucket.sampled / fraction);
         }
         let (last, rows) = (buckets.len().checked_sub(1)?, before[buckets.len()]);
         let holding = |share: f64| before[1..].partition_point(|&through| through < share * rows).min(last);
@@ -139,7 +140,7 @@ impl Histograms {
         let all = differences(buckets.len());
         let spread = |end: usize| -> f64 {
             let each = differences(end).into_iter().zip(all);
-            each.map(|(below, all)| (f64::from(below) - before[end] / rows * f64::from(all)).powi(2)).sum()
+            each.map(|(below, all)| (below - before[end] / rows * all).powi(2)).sum()
         };
         // With many ties the bucket's two edges are far apart in share, and the answer may cross either.
         let squares = spread(at).max(spread(at + 1)) / (rows * rows);
@@ -198,14 +199,18 @@ impl Bucket {
 
 impl From<Differences> for Vec<(u8, f32)> {
     fn from(all: Differences) -> Self {
-        (0..).zip(all.0).filter(|&(_, difference)| difference != 0.0).collect()
+        (0..)
+            .zip(all.0.map(|difference| difference as f32))
+            .filter(|&(_, difference)| difference != 0.0)
+            .collect()
     }
 }
 
 impl From<Vec<(u8, f32)>> for Differences {
     fn from(some: Vec<(u8, f32)>) -> Self {
         let mut all = Self::default();
-        some.into_iter().for_each(|(bundle, difference)| all.0[usize::from(bundle) % BUNDLES] = difference);
+        some.into_iter()
+            .for_each(|(bundle, difference)| all.0[usize::from(bundle) % BUNDLES] = difference.into());
         all
     }
 }

@@ -21,6 +21,8 @@ use statrs::distribution::{ContinuousCDF, Normal};
 
 /// Analysts stop at the first update that looks good, which favours variances that came out low.
 const FOR_STOPPING: f64 = 1.05;
+/// That is not enough while the variance rests on fewer pairs than this.
+const FEW_PAIRS: f64 = 32.0;
 /// Below this, counts are too lumpy for the allowance to shrink any further.
 const LEAST_CONFIDENCE: f64 = 0.8;
 
@@ -94,6 +96,13 @@ impl Width {
     pub fn unseen(self) -> f64 {
         (self.stated.powi(2) - self.measured.powi(2)).max(0.0).sqrt()
     }
+}
+
+/// The confidence to work with, once so many pairs have been read over all partitions. Each of the first few updates
+/// is a fresh chance of a variance that is far too low, so they share one allowance for missing.
+pub fn for_few_pairs(confidence: f64, pairs: u32) -> f64 {
+    let share = f64::from(pairs) / FEW_PAIRS;
+    if share < 1.0 { 1.0 - (1.0 - confidence) * share } else { confidence }
 }
 
 /// The two-sided quantile of Student's t, given the normal one. This runs for every cell of every update, and inverting

@@ -109,6 +109,11 @@ impl Sample {
         self.bundles_met[group].iter().any(|bundles| bundles.count_ones() == 1)
     }
 
+    /// Whether all of the group's rows are known to have been read.
+    pub fn is_whole(&self, group: usize) -> bool {
+        self.fractions[group] == [1.0; 2]
+    }
+
     /// How many unseen groups one unit may stand for: as many as it has joined rows, scaled up.
     pub fn groups_of_a_unit(&self) -> f64 {
         let [left, right] = self.bound(&self.of_rows(), self.fraction);

@@ -74,7 +74,7 @@ impl<'a> Tally<'a> {
             let (values, rows) = (values.as_primitive::<Float64Type>(), rows.floats());
             for (&group, value, &rows, &draw) in izip!(&ids, values, rows.iter(), &frame.draws) {
                 if let Some(value) = value.filter(|_| rows > 0.0) {
-                    histograms.add(group, value, rows as f32, partition, Draw(draw));
+                    histograms.add(group, value, rows, partition, Draw(draw));
                 }
             }
         }

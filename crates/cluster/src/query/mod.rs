@@ -148,6 +148,7 @@ impl Coordinator {
     ) -> Result<BoxStream<'static, Update>> {
         let (began, asked) = (Instant::now(), SystemTime::now());
         request.check()?;
+        let request = request.tightened();
         if request.resume.is_some() {
             // It reads its own snapshot, but under the grants of the moment.
             self.newest_snapshot(request.may_leave).await?;

@@ -91,6 +91,13 @@ impl QueryRequest {
         Avoided { sources, estimates: !self.uses(Technique::Estimates) }
     }
 
+    /// A target is relative to the estimate. So near zero, a loose one would be met only by the estimates that have
+    /// strayed from zero, whose intervals miss.
+    pub(super) fn tightened(self) -> Self {
+        const LOOSEST: f64 = 0.25;
+        Self { until: self.until.map(|until| until.min(LOOSEST)), ..self }
+    }
+
     pub(super) fn check(&self) -> Result<()> {
         let demand = |holds: bool, rule: &str| holds.then_some(()).ok_or(Error::user("bad_request", rule));
         demand(self.confidence > 0.0 && self.confidence < 1.0, "confidence must lie between 0 and 1")?;

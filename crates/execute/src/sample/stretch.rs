@@ -75,7 +75,7 @@ impl Stretch {
     }
 }
 
-/// The order of one partition's slices. Those of a stratum are shuffled further by a mask.
+/// The order of one partition's slices. Those of a stratum are shuffled further by a [`Scramble`].
 pub struct Order {
     seed: u64,
     block_rows: u32,
@@ -145,36 +145,66 @@ impl Order {
         let (grain, places) = (self.grain(), class.places(pairs, self.grain()));
         let (salt, mut due) = (mix(self.seed ^ salt), Vec::new());
         for stratum in 0..pieces.div_ceil(width) {
-            let (first, mask) =
-                (stratum * width, mix(salt.wrapping_add(stratum.into())) as u32 & (grain - 1));
-            let (count, place_of) =
-                (width.min(pieces - first), |slice: u32| self.places[(slice ^ mask) as usize]);
+            let (first, scramble) =
+                (stratum * width, Scramble::new(mix(salt.wrapping_add(stratum.into())), grain));
+            let count = width.min(pieces - first);
             // One key may hold most of a group's variance, which then rests on as many squares as it has strata.
             let number = (salt >> 32) as u32 % Draw::STRATA + stratum;
-            let mut add = |slice: u32| each(first + slice, number, place_of(slice));
+            let mut add = |(slice, place): (u32, u32)| each(first + slice, number, place);
             if count <= places.len() as u32 {
-                (0..count).filter(|&slice| places.contains(&place_of(slice))).for_each(add);
+                let undo = scramble.inverse();
+                let placed = (0..count).map(|slice| (slice, self.places[undo(slice) as usize]));
+                placed.filter(|(_, place)| places.contains(place)).for_each(add);
                 continue;
             }
-            let slices =
-                places.clone().map(|place| self.slice_at(place) ^ mask).filter(|&slice| slice < count);
-            if grain <= u128::BITS {
-                let mut bits = slices.fold(0_u128, |bits, slice| bits | 1 << slice);
-                while bits != 0 {
-                    add(bits.trailing_zeros());
-                    bits &= bits - 1;
-                }
-            } else {
-                due.extend(slices);
-                due.sort_unstable();
-                due.drain(..).for_each(add);
-            }
+            let placed = places.clone().map(|place| (scramble.of(self.slice_at(place)), place));
+            due.extend(placed.filter(|&(slice, _)| slice < count));
+            due.sort_unstable();
+            due.drain(..).for_each(&mut add);
         }
     }
 
     fn pieces(&self, stretch: &Stretch) -> u32 {
         let blocks = (stretch.cut_rows() as u32).div_ceil(self.block_rows).max(1);
         if stretch.unit == Unit::Row { blocks.min(self.grain() * Draw::STRATA) } else { blocks }
+    }
+}
+
+/// A permutation of a power of two of slices. A mask alone would pair the slices of every stratum at the same distance.
+/// Where neighbouring rows are alike, the strata's differences would then be small all together.
+#[derive(Clone, Copy)]
+struct Scramble {
+    mask: u32,
+    /// Odd.
+    factors: [u32; 2],
+    grain: u32,
+}
+
+impl Scramble {
+    fn new(random: u64, grain: u32) -> Self {
+        Self { mask: random as u32, factors: [16, 32].map(|shift| (random >> shift) as u32 | 1), grain }
+    }
+
+    /// Mixes the upper half of the bits into the lower. It is its own inverse.
+    fn folded(self, slice: u32) -> u32 {
+        let slice = slice & (self.grain - 1);
+        slice ^ slice >> self.grain.ilog2().div_ceil(2)
+    }
+
+    fn of(self, slice: u32) -> u32 {
+        self.factors.iter().fold(slice ^ self.mask, |slice, &factor| self.folded(slice.wrapping_mul(factor)))
+    }
+
+    fn inverse(self) -> impl Fn(u32) -> u32 {
+        // Newton's method doubles the bits that are right, from three.
+        let inverse =
+            |odd: u32| (0..3).fold(odd, |it, _| it.wrapping_mul(2_u32.wrapping_sub(odd.wrapping_mul(it))));
+        let factors = self.factors.map(inverse);
+        move |slice| {
+            let masked =
+                factors.iter().rfold(slice, |slice, &factor| self.folded(slice).wrapping_mul(factor));
+            (masked ^ self.mask) & (self.grain - 1)
+        }
     }
 }
 

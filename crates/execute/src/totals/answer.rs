@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::array::Array;
 use ballpark_error::{Error, Result};
-use ballpark_estimate::{Estimator, OneSided, Sample, Sampling, TwoSided, UnitShape, Width};
+use ballpark_estimate::{Estimator, OneSided, Sample, Sampling, TwoSided, UnitShape, Width, for_few_pairs};
 use ballpark_plan::Side::{Left, Right};
 use ballpark_plan::{Answer, Asked, Groups, KeyOfAGroup, OnlinePlan, Recipe, Sampled, Side, Stop};
 
@@ -17,8 +17,6 @@ use crate::sample::{Extent, Focus, MOST_VALUES};
 const MOST_FOCUSED_SHARE: f64 = 0.6;
 /// A key may have so many more units on a sampled side than the sample suggests: the rule of three.
 const UNSEEN_UNITS: f64 = 3.0;
-/// A relative half-width that only rounding makes.
-const CERTAIN: f64 = 1e-9;
 
 /// A value of the focus column that has a group which may be among the largest.
 #[derive(Clone, Copy, Debug)]
@@ -88,10 +86,11 @@ impl Totals {
                 partners: self.partners_but_in(&plan.recipe, &[driver]),
             },
         };
-        let mut answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
+        let pairs = extent.furthest() * sampling.partitions;
+        let mut answer = estimate(plan, &groups, &sample, pairs, asked, stop)?;
         if matches!(plan.key_of_a_group, Some(KeyOfAGroup::Grouped(_))) && asked.interest.is_none() {
-            // However certain such groups are, those that have not been met may be as large.
-            answer.error = answer.error.filter(|error| error.stated > CERTAIN || !extent.ahead.is_empty());
+            // However certain such a group is, those that have not been met may be larger.
+            answer.error.take_if(|_| answer.deciding.iter().any(|&group| is_whole(group as usize)));
         }
         if let Some(margins) = self.replicates.as_deref() {
             let fractions = &sample.fractions.iter().map(|&left| [left, 1.0]).collect::<Vec<_>>();
@@ -99,7 +98,7 @@ impl Totals {
             let read = TwoSided { margins, fractions, limits, units, blame: Default::default() };
             let fraction = [f64::from(extent.pairs) / f64::from(sampling.pairs()), 1.0];
             let sample = Sample::new(&read, fraction, self.distributions.clone());
-            answer.sampled = Some(Sampled::new(plan, &groups, sample, stop)?.into());
+            answer.sampled = Some(Sampled::new(plan, &groups, sample, pairs, stop)?.into());
         }
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         Ok((answer, contenders))
@@ -142,10 +141,11 @@ impl Totals {
             units: [unit(Left, Right), unit(Right, Left)],
             blame: Default::default(),
         };
-        let mut answer = plan.finish.estimate(&groups, &sample, asked, stop)?;
+        let pairs = extent.furthest() * sampling.partitions;
+        let mut answer = estimate(plan, &groups, &sample, pairs, asked, stop)?;
         if plan.recipe.keeps_replicates {
             let sample = Sample::new(&sample, fractions(None), Vec::new());
-            answer.sampled = Some(Sampled::new(plan, &groups, sample, stop)?.into());
+            answer.sampled = Some(Sampled::new(plan, &groups, sample, pairs, stop)?.into());
         }
         let contenders = contenders(&answer, &values, &sample).unwrap_or_default();
         let joined: f64 = Numbers::of(&groups.measures[0])?.floats().iter().sum();
@@ -171,6 +171,21 @@ impl Totals {
         let focus = Focus::of(&plan.recipe).filter(|_| plan.second_pass.is_none());
         focus.map_or_else(|| Ok(vec![None; self.groups()]), |focus| focus.values(&groups.keys))
     }
+}
+
+/// From so many `pairs`, over all partitions.
+fn estimate(
+    plan: &OnlinePlan,
+    groups: &Groups,
+    sample: &dyn Estimator,
+    pairs: u32,
+    asked: &Asked,
+    stop: Stop,
+) -> Result<Answer> {
+    let asked = Asked { confidence: for_few_pairs(asked.confidence, pairs), ..asked.clone() };
+    let mut answer = plan.finish.estimate(groups, sample, &asked, stop)?;
+    answer.error.take_if(|_| plan.lacks_empty_groups && plan.finish.may_pick_empty_groups());
+    Ok(answer)
 }
 
 fn contenders(answer: &Answer, values: &[Option<i64>], sample: &dyn Estimator) -> Option<Vec<Contender>> {

@@ -5,7 +5,7 @@
 //! is 3 and the gradient (1/20, -3/20).
 //!
 //! A straight line stands for the function only while the sample is sure of the function's shape. So there is
-//! no interval while a denominator may be near zero, or a CASE could still go the other way.
+//! no interval while a denominator may be near zero, and that of a CASE spans both branches while it could go either way.
 //!
 //! No interval goes beyond [what is certain](super::certain), and those bounds are stated where there is no other.
 
@@ -14,12 +14,32 @@ use ballpark_estimate::{Ends, Estimator, Width};
 use datafusion::logical_expr::Operator;
 
 use super::formula::{Curve, Formula, Node, Test, holds};
-use super::luck::Confidence;
+use super::luck::{CLEAR_LEAD, Confidence};
 use super::{Aggregate, certain};
 
 /// The relative half-width within which a curve such as `1 / x` is close enough to its tangent.
 const NEARLY_STRAIGHT: f64 = 0.25;
 const ROUNDING: f64 = 1e-6;
+/// A sign is sure so many half-widths from zero. One would not do: near zero only luck gets that far, either way, and
+/// an analyst stops just when it has.
+const SURE: f64 = 2.5;
+/// Those half-widths are of at least this confidence.
+const SURE_CONFIDENCE: f64 = 0.95;
+
+/// Whether there is a value in the exact answer, or a NULL.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Presence {
+    Surely,
+    Never,
+    Unsure,
+}
+
+impl Presence {
+    /// Of what will stay as it is.
+    pub fn of(is_there: bool) -> Self {
+        if is_there { Self::Surely } else { Self::Never }
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Cell {
@@ -75,6 +95,8 @@ pub struct Evidence<'a> {
     pub given: &'a [Float64Array],
     /// In an outer query, these take the place of the measures.
     pub operands: &'a [Operand],
+    /// Of each operand.
+    pub presence: &'a dyn Fn(usize) -> Presence,
 }
 
 /// What a formula needs of an estimate that it takes in. The estimator knows the rest.
@@ -85,16 +107,32 @@ pub struct Operand {
     pub ends: Ends,
 }
 
-impl Evidence<'_> {
+impl<'a> Evidence<'a> {
+    pub fn of_groups(
+        estimator: &'a dyn Estimator,
+        counted: &'a [Float64Array],
+        given: &'a [Float64Array],
+    ) -> Self {
+        Self { estimator, counted, given, operands: &[], presence: &|_| Presence::Unsure }
+    }
+
     pub fn cell(&self, formula: &Formula, row: usize, group: usize, confidence: Confidence) -> Cell {
         Site { evidence: self, row, group, confidence }.cell(&formula.root)
     }
 
     /// For a step that goes on from it. With it comes what is certain of it.
     pub fn point(&self, node: &Node, row: usize, confidence: f64) -> Option<(Point, Ends)> {
-        let confidence = Confidence { of_means: confidence, of_totals: confidence };
-        let site = Site { evidence: self, row, group: row, confidence };
+        let site = self.site(row, confidence);
         Some((site.point(node).filter(|point| point.value.is_finite())?, site.ends(node)))
+    }
+
+    pub fn presence(&self, node: &Node, row: usize, confidence: f64) -> Presence {
+        self.site(row, confidence).presence(node)
+    }
+
+    fn site(&self, row: usize, confidence: f64) -> Site<'_> {
+        let confidence = Confidence { of_means: confidence, of_totals: confidence };
+        Site { evidence: self, row, group: row, confidence }
     }
 }
 
@@ -137,6 +175,10 @@ impl Point {
 
     fn is_constant(&self) -> bool {
         self.gradient.iter().all(|part| *part == 0.0)
+    }
+
+    fn is_exact(&self) -> bool {
+        self.is_constant() && self.slack == 0.0
     }
 }
 
@@ -202,6 +244,50 @@ impl Site<'_> {
         self.half_width(point).is_some_and(|half| half.stated <= share * point.value.abs())
     }
 
+    fn error(&self, point: &Point) -> f64 {
+        self.half_width(point).map_or(f64::INFINITY, |half| half.stated)
+    }
+
+    fn has_sure_sign(&self, point: &Point) -> bool {
+        let Confidence { of_means, of_totals } = self.confidence;
+        let confidence =
+            Confidence { of_means: of_means.max(SURE_CONFIDENCE), of_totals: of_totals.max(SURE_CONFIDENCE) };
+        Site { confidence, ..*self }.is_within(point, SURE.recip())
+    }
+
+    /// Makes its interval so many times as wide.
+    fn widened(&self, point: Point, times: f64) -> Point {
+        match times {
+            ..=1.0 => point,
+            1.0..f64::INFINITY => Point { slack: point.slack + (times - 1.0) * self.error(&point), ..point },
+            _ => point.trusted_if(false),
+        }
+    }
+
+    /// How many times as wide an interval must be, for going along the tangent of a curve that is steep near zero.
+    /// Infinite unless the argument is known to this `share`. One that only just is may owe that to an estimate that
+    /// strayed from zero.
+    fn for_nearness_to_zero(&self, argument: &Point, share: f64) -> f64 {
+        let (size, error) = (argument.value.abs(), self.error(argument));
+        let lead = size / error - share.recip();
+        if error <= share * size { 1.0 + (1.0 - lead / CLEAR_LEAD).max(0.0) } else { f64::INFINITY }
+    }
+
+    /// Unlike a sampling error, a slack is often used up to its very end, as by a count of "9 or 10" months. The
+    /// tangent falls short there, so it is the steepest `slope` within the slack that counts.
+    fn curved(&self, point: Point, value: f64, slope: impl Fn(f64) -> f64, times: f64) -> Point {
+        let (x, slack) = (point.value, point.slack);
+        let steepening = [x - slack, x + slack].map(|end| (slope(end) / slope(x)).abs());
+        self.widened(point.map(value, slope(x)), times * steepening.into_iter().fold(1.0, f64::max))
+    }
+
+    /// The same for a quotient.
+    fn divided(&self, dividend: Point, divisor: Point, times: f64) -> Point {
+        let least = (divisor.value.abs() - divisor.slack).max(0.0);
+        let steepening = if divisor.slack == 0.0 { 1.0 } else { divisor.value.abs() / least };
+        self.widened(dividend.apply(Operator::Divide, divisor), times * steepening)
+    }
+
     fn given(&self, at: usize) -> Option<f64> {
         let values = &self.evidence.given[at];
         values.is_valid(self.row).then(|| values.value(self.row))
@@ -246,32 +332,40 @@ impl Site<'_> {
                 // A count of rows has no slack, but a count of groups may.
                 let count = self.point(&parts[1])?;
                 let trusted = count.slack <= NEARLY_STRAIGHT * count.value;
-                self.point(&parts[0])?.apply(Operator::Divide, count).trusted_if(trusted)
+                self.divided(self.point(&parts[0])?, count, 1.0).trusted_if(trusted)
+            }
+            Node::Binary(Operator::Divide, operands) => {
+                let (left, right) = (self.point(&operands[0])?, self.point(&operands[1])?);
+                let times = self.for_nearness_to_zero(&right, NEARLY_STRAIGHT);
+                self.divided(left, right, times)
             }
             Node::Binary(op, operands) => {
                 let (left, right) = (self.point(&operands[0])?, self.point(&operands[1])?);
-                let trusted = *op != Operator::Divide || self.is_within(&right, NEARLY_STRAIGHT);
                 // A product strays from its tangent by the product of the two errors.
-                let strays = *op == Operator::Multiply && !left.is_constant() && !right.is_constant();
-                let error = |point| self.half_width(point).map_or(f64::INFINITY, |half| half.stated);
-                let curvature = if strays { error(&left) * error(&right) } else { 0.0 };
-                let point = left.apply(*op, right).trusted_if(trusted);
+                let strays = *op == Operator::Multiply && !left.is_exact() && !right.is_exact();
+                let curvature = if strays { self.error(&left) * self.error(&right) } else { 0.0 };
+                let point = left.apply(*op, right);
                 Point { slack: point.slack + curvature, ..point }
             }
             Node::Power(base, exponent) => self.power(self.point(base)?, *exponent),
             Node::Curve(curve, value) => {
                 let point = self.point(value)?;
                 let x = point.value;
-                let (trusted, value, slope) = match curve {
-                    Curve::Negative => (true, -x, -1.0),
-                    Curve::Abs => (self.is_within(&point, 1.0), x.abs(), x.signum()),
-                    Curve::Exp => (self.is_within(&point, NEARLY_STRAIGHT / x.abs()), x.exp(), x.exp()),
-                    Curve::Ln => (self.is_within(&point, NEARLY_STRAIGHT), x.ln(), 1.0 / x),
-                    Curve::Log10 => {
-                        (self.is_within(&point, NEARLY_STRAIGHT), x.log10(), std::f64::consts::LOG10_E / x)
+                match curve {
+                    Curve::Negative => point.map(-x, -1.0),
+                    Curve::Abs if self.has_sure_sign(&point) => point.map(x.abs(), x.signum()),
+                    // It errs by no more than its argument does, but nobody knows which way.
+                    Curve::Abs => Point { slack: self.error(&point), ..self.constant(x.abs()) },
+                    Curve::Exp => {
+                        let trusted = self.error(&point) <= NEARLY_STRAIGHT;
+                        self.curved(point, x.exp(), f64::exp, 1.0).trusted_if(trusted)
                     }
-                };
-                point.map(value, slope).trusted_if(trusted)
+                    Curve::Ln | Curve::Log10 => {
+                        let unit = if let Curve::Ln = curve { 1.0 } else { std::f64::consts::LOG10_E };
+                        let times = self.for_nearness_to_zero(&point, NEARLY_STRAIGHT);
+                        self.curved(point, unit * x.ln(), |x| unit / x, times)
+                    }
+                }
             }
             Node::Round { value, step, round } => {
                 let point = self.point(value)?;
@@ -280,24 +374,62 @@ impl Site<'_> {
             }
             Node::Choice { test, then, otherwise } => {
                 let (passes, is_sure) = self.decide(test);
-                self.point(if passes { then } else { otherwise.as_ref()? })?.trusted_if(is_sure)
+                let [taken, other] = branches(passes, then, otherwise);
+                let taken = self.point(taken?)?;
+                if is_sure {
+                    return Some(taken);
+                }
+                let other = other.and_then(|other| self.point(other)).filter(|it| it.value.is_finite());
+                let reach = |branch: &Point| (branch.value - taken.value).abs() + self.error(branch);
+                let slack = other.map_or(f64::INFINITY, |other| reach(&other).max(reach(&taken)));
+                Point { slack, ..self.constant(taken.value) }
             }
         })
     }
 
     fn power(&self, base: Point, exponent: f64) -> Point {
-        let (x, trusted) = (base.value, self.is_within(&base, NEARLY_STRAIGHT / exponent.abs().max(1.0)));
-        base.map(x.powf(exponent), exponent * x.powf(exponent - 1.0)).trusted_if(trusted)
+        let times = self.for_nearness_to_zero(&base, NEARLY_STRAIGHT / exponent.abs().max(1.0));
+        let value = base.value.powf(exponent);
+        self.curved(base, value, |x| exponent * x.powf(exponent - 1.0), times)
     }
 
-    /// What the test says now, and whether more data is unlikely to change that.
+    /// What the test says now, and whether more data is all but sure not to change that.
     fn decide(&self, test: &Test) -> (bool, bool) {
         let (Test::IsNotNull(node) | Test::Sign(_, node)) = test;
         match (test, self.point(node)) {
-            (_, None) => (false, false),
-            (Test::IsNotNull(_), Some(_)) => (true, true),
-            (Test::Sign(op, _), Some(point)) => {
-                (holds(*op, point.value) == Some(true), self.is_within(&point, 0.99))
+            (_, None) => (false, self.presence(node) == Presence::Never),
+            (Test::IsNotNull(_), Some(_)) => (true, self.presence(node) == Presence::Surely),
+            (&Test::Sign(op, _), Some(point)) => {
+                let (outcome, (low, high)) = (holds(op, point.value), self.ends(node));
+                let is_certain =
+                    [low, high, low.max(0.0).min(high)].iter().all(|&it| holds(op, it) == outcome);
+                (outcome == Some(true), is_certain || self.has_sure_sign(&point))
+            }
+        }
+    }
+
+    fn presence(&self, node: &Node) -> Presence {
+        match node {
+            Node::Given(at) => Presence::of(self.given(*at).is_some()),
+            // Further rows may give an aggregate a value, but cannot take it away.
+            Node::Extreme { .. } | Node::Aggregate(_) => {
+                self.point(node).map_or(Presence::Unsure, |_| Presence::Surely)
+            }
+            Node::Operand(at) => (self.evidence.presence)(*at),
+            Node::OperandOrZero(_) => Presence::Surely,
+            Node::Binary(_, parts) | Node::Mean(parts) => {
+                match parts.each_ref().map(|it| self.presence(it)) {
+                    [Presence::Never, _] | [_, Presence::Never] => Presence::Never,
+                    [Presence::Surely, Presence::Surely] => Presence::Surely,
+                    _ => Presence::Unsure,
+                }
+            }
+            Node::Power(value, _) | Node::Curve(_, value) | Node::Round { value, .. } => self.presence(value),
+            Node::Choice { test, then, otherwise } => {
+                let (passes, is_sure) = self.decide(test);
+                let [taken, other] = branches(passes, then, otherwise);
+                let of = |branch: Option<&Node>| branch.map_or(Presence::Never, |it| self.presence(it));
+                Some(of(taken)).filter(|&taken| is_sure || taken == of(other)).unwrap_or(Presence::Unsure)
             }
         }
     }
@@ -329,6 +461,11 @@ impl Site<'_> {
             Aggregate::Min { .. } | Aggregate::Max { .. } | Aggregate::Percentile { .. } => None,
         }
     }
+}
+
+/// The one that is taken, and the other.
+fn branches<'a>(passes: bool, then: &'a Node, otherwise: &'a Option<Box<Node>>) -> [Option<&'a Node>; 2] {
+    if passes { [Some(then), otherwise.as_deref()] } else { [otherwise.as_deref(), Some(then)] }
 }
 
 pub fn rounded(value: f64, step: f64, round: fn(f64) -> f64) -> f64 {

@@ -31,6 +31,7 @@ use crate::{Scalar, widen};
 pub(crate) use aggregate::Aggregate;
 use delta::Cell;
 use formula::Formula;
+pub(crate) use formula::holds;
 pub use interest::{Interest, Largest};
 use luck::{Criterion, Threshold};
 pub(crate) use sampled::MOST_GROUPS;
@@ -80,6 +81,8 @@ pub struct Answer {
     pub error: Option<Width>,
     /// How many rows there would be without `max_rows`.
     pub groups: usize,
+    /// The groups that `error` is about, by index.
+    pub deciding: Vec<u32>,
     /// The groups that may yet prove to be among the largest, by index, each with its worst relative half-width.
     /// Empty if they are too many to tell apart.
     pub contenders: Vec<(u32, Option<Width>)>,
@@ -100,6 +103,7 @@ impl Answer {
             bounds: vec![None; rows.num_columns()],
             error: Some(Width::default()),
             groups: rows.num_rows(),
+            deciding: Vec::new(),
             contenders: Vec::new(),
             sampled: None,
             rows,
@@ -194,6 +198,14 @@ impl Finish {
         self.aggregates.iter().find_map(|(aggregate, _)| aggregate.needs_second_pass())
     }
 
+    /// Whether a group with no rows to aggregate may be among those that a LIMIT leaves.
+    pub fn may_pick_empty_groups(&self) -> bool {
+        let puts_them_last = |(key, options): &(Scalar, SortOptions)| {
+            options.descending && !options.nulls_first && key.columns().iter().any(|&at| at >= self.keys)
+        };
+        self.is_cut() && !self.order.first().is_none_or(puts_them_last)
+    }
+
     /// For each column of the answer, whether it is estimated until the end.
     pub fn estimated_columns(&self) -> Vec<bool> {
         self.outputs.iter().map(|output| !matches!(output, Output::Certain(_))).collect()
@@ -273,7 +285,7 @@ impl Finish {
         let contenders =
             rivals.map_or_else(Vec::new, |_| rows[shown.len()..].iter().copied().zip(errors).collect());
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
-        Ok(Answer { rows, bounds, error, groups: count, contenders, sampled: None })
+        Ok(Answer { rows, bounds, error, groups: count, deciding: largest, contenders, sampled: None })
     }
 
     /// Those of `rows` that OFFSET and LIMIT leave.

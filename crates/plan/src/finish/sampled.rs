@@ -31,10 +31,12 @@ pub struct Sampled {
     pub(super) are_whole: bool,
     /// Some groups may be in the answer that no sample would ever meet.
     pub(super) may_lack_groups: bool,
+    /// How many have been read, over all partitions.
+    pub(super) pairs: u32,
 }
 
 impl Sampled {
-    pub fn new(plan: &OnlinePlan, groups: &Groups, sample: Sample, stop: Stop) -> Result<Self> {
+    pub fn new(plan: &OnlinePlan, groups: &Groups, sample: Sample, pairs: u32, stop: Stop) -> Result<Self> {
         if sample.groups() > MOST_GROUPS {
             return Err(Error::user("too_large", "a subquery has too many groups to estimate"));
         }
@@ -61,6 +63,7 @@ impl Sampled {
             domains: plan.domains.clone(),
             are_whole: plan.key_of_a_group.is_some(),
             may_lack_groups: plan.second_pass.is_some(),
+            pairs,
         })
     }
 
@@ -71,6 +74,6 @@ impl Sampled {
             keys: keys.map(|key| arrow::array::new_empty_array(key.data_type())).collect(),
             measures: measures.map(|measure| arrow::array::new_empty_array(&measure.data_type())).collect(),
         };
-        Self::new(plan, &groups, Sample::empty(&plan.limits), &|| Ok(()))
+        Self::new(plan, &groups, Sample::empty(&plan.limits), u32::MAX, &|| Ok(()))
     }
 }

@@ -66,7 +66,7 @@ impl View<'_> {
         confidences: &[Confidence],
     ) -> Result<Vec<Cell>> {
         let given: Vec<_> = formula.given.iter().map(|scalar| self.floats(scalar, rows)).try_collect()?;
-        let evidence = Evidence { estimator, counted: self.counted, given: &given, operands: &[] };
+        let evidence = Evidence::of_groups(estimator, self.counted, &given);
         let cell = |(row, &group): (usize, &u32)| {
             (self.stop)().map(|()| evidence.cell(formula, row, group as usize, confidences[row]))
         };

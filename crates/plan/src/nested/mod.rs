@@ -49,7 +49,7 @@ struct Outer {
     plan: LogicalPlan,
     tables: Vec<ExactPlan>,
     estimated_columns: Vec<bool>,
-    /// For each estimated column that will have no interval, a sentence that says why.
+    /// For each column that will have no interval though it is not certain, a sentence that says why.
     doubts: Vec<String>,
 }
 
@@ -108,22 +108,22 @@ impl Outer {
         let empty = tables.iter().map(|table| RecordBatch::new_empty(table.schema.clone())).collect();
         let context = Context::new(blocks.iter().map(unread).collect::<Result<_>>()?, empty, 0.95, || Ok(()));
         let outlooks = context.rehearse(&plan)?;
-        let doubts =
-            outlooks.iter().zip(query.logical.schema().fields()).filter_map(
-                |(outlook, field)| match outlook {
-                    Outlook::NoInterval(doubt) => {
-                        Some(format!("{} has no interval, since {doubt}", field.name()))
-                    }
-                    _ => None,
-                },
-            );
-        let doubts = doubts.collect_vec();
+        let named = || outlooks.iter().zip(query.logical.schema().fields().iter().map(|field| field.name()));
+        let doubts = named().filter_map(|(outlook, name)| match outlook {
+            Outlook::NoInterval(doubt) => Some(format!("{name} has no interval, since {doubt}")),
+            _ => None,
+        });
+        let mut doubts = doubts.collect_vec();
         match doubts.first() {
             _ if outlooks.contains(&Outlook::Interval) => {}
             Some(doubt) => return obstacle(format!("its column {doubt}")),
             None => return obstacle("it only lists groups, and no sample tells which groups it missed"),
         }
-        let estimated_columns = outlooks.iter().map(|outlook| *outlook != Outlook::Certain).collect();
+        doubts.extend(named().filter(|(outlook, _)| **outlook == Outlook::Provisional).map(|(_, name)| {
+            format!("{name} may change until the answer is usable, since the sample decides which row it comes from")
+        }));
+        let is_estimated = |outlook: &Outlook| matches!(outlook, Outlook::Interval | Outlook::NoInterval(_));
+        let estimated_columns = outlooks.iter().map(is_estimated).collect();
         Ok(Self { plan, tables, estimated_columns, doubts })
     }
 }

@@ -116,6 +116,7 @@ impl ByKey {
                 self.by_row(&summed.value, scope)
             };
             (summed.value, summed.count) = (value, 0);
+            summed.filter = summed.filter.as_ref().map(|filter| self.of_rows(filter, scope));
         }
         Ok((sums, aggregates))
     }
@@ -153,16 +154,22 @@ impl ByKey {
 
     /// The same for any function of a key's means and keys. Its sums stay, and have no bounds.
     fn of_one_row(&self, value: &Expr, scope: &Scope) -> Expr {
+        or_zero(self.of_rows(value, scope))
+    }
+
+    /// With a joined row's values in the place of the key's means and keys.
+    fn of_rows(&self, value: &Expr, scope: &Scope) -> Expr {
         let replaced = value.clone().transform_down(|node| {
             let by = match Kernel::called_by(&node) {
+                // A mean may lie far nearer zero than any of its rows. So may a difference, and is bounded accordingly.
                 Some((Kernel::Mean, [sum, _])) => {
-                    self.summed_in(sum, scope).map(|each| cast(each, DataType::Float64))
+                    self.summed_in(sum, scope).map(|each| cast(each, DataType::Float64) - lit(0.0))
                 }
                 _ => self.outline.keys.iter().position(|key| *key == node).map(|at| self.groups[at].clone()),
             };
             Ok(by.map_or(Transformed::no(node), Transformed::yes))
         });
-        or_zero(replaced.map_or_else(|_| value.clone(), |it| it.data))
+        replaced.map_or_else(|_| value.clone(), |it| it.data)
     }
 
     /// What each row adds to this column, if it is one of the inner aggregates.

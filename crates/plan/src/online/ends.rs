@@ -2,7 +2,7 @@
 //!
 //! A revenue of 300 to 6,500 less a cost of 250 to 5,400 lies between -5,100 and 6,250. Mostly the two are high together,
 //! but nothing says that they always are. What cannot be bounded is infinite, and a sum of it has no interval until it
-//! is exact.
+//! is exact. So it is with a quotient whose divisor may be zero: one unread row would make the sum infinite.
 
 use std::collections::BTreeMap;
 use std::f64::consts::PI;
@@ -11,10 +11,11 @@ use arrow::datatypes::{DataType, TimeUnit};
 use ballpark_catalog::LongestText;
 use ballpark_estimate::Ends;
 use ballpark_storage::Span;
-use datafusion::logical_expr::{Cast, Expr, Operator, TryCast};
+use datafusion::logical_expr::{Case, Cast, Expr, Operator, TryCast, lit};
 
 use super::monotone::stored_integer;
 use super::scope::{Scope, branches, scale_of};
+use super::zeros::outcome_at_zero;
 use crate::dialect::{Kernel, arithmetic};
 
 const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
@@ -31,6 +32,8 @@ pub type Spans = BTreeMap<(usize, usize), Span>;
 #[derive(Clone)]
 pub struct Summed {
     pub value: Expr,
+    /// It is summed only where this holds.
+    pub filter: Option<Expr>,
     /// The measure that counts the rows in which it is summed.
     pub count: usize,
     /// The sum is in units of so many digits after the point.
@@ -44,21 +47,23 @@ impl Summed {
     /// Of what one row adds.
     pub fn ends(&self, spans: &Spans, scope: &Scope) -> Ends {
         let unit = 10f64.powi(self.scale as i32);
-        let ends = map(ends_of(&self.value, spans, scope), |end| (end - self.offset) * unit);
+        let known = Vec::from_iter(self.filter.clone().map(|filter| (filter, true)));
+        let ends =
+            map(Reckoner { scope, spans, known: &known }.ends(&self.value), |end| (end - self.offset) * unit);
         if self.is_squared { (0.0, size(ends).powi(2)) } else { ends }
     }
 }
 
 pub fn ends_of(value: &Expr, spans: &Spans, scope: &Scope) -> Ends {
-    Reckoner { scope, spans, is_capped: false }.ends(value)
+    Reckoner { scope, spans, known: &[] }.ends(value)
 }
 
 #[derive(Clone, Copy)]
 struct Reckoner<'a> {
     scope: &'a Scope,
     spans: &'a Spans,
-    /// Something above may make an infinity finite again. If not, a division by zero leaves no finite answer to bound.
-    is_capped: bool,
+    /// Tests, each with whether it holds wherever the value is worked out.
+    known: &'a [(Expr, bool)],
 }
 
 impl Reckoner<'_> {
@@ -69,8 +74,19 @@ impl Reckoner<'_> {
         hull([low - by(low), high + by(high)])
     }
 
-    fn capped(self) -> Self {
-        Self { is_capped: true, ..self }
+    /// Asks about each branch that is not NULL, knowing how the tests went that lead to it.
+    fn of_branches<T>(self, case: &Case, ask: impl Fn(Reckoner, &Expr) -> T) -> Vec<T> {
+        let (mut known, mut answers) = (self.known.to_vec(), Vec::new());
+        let tested = case.when_then_expr.iter().map(|(test, then)| (Some(test), then));
+        for (test, value) in tested.chain(case.else_expr.iter().map(|value| (None, value))) {
+            let test = test.map(|test| case.expr.clone().map_or(*test.clone(), |of| (*of).eq(*test.clone())));
+            known.extend(test.map(|test| (test, true)));
+            if !value.as_literal().is_some_and(|it| it.is_null()) {
+                answers.push(ask(Reckoner { known: &known, ..self }, value));
+            }
+            known.last_mut().into_iter().for_each(|last| last.1 = false);
+        }
+        answers
     }
 
     fn unrounded(self, expr: &Expr) -> Ends {
@@ -102,7 +118,9 @@ impl Reckoner<'_> {
                 }
             }
             Expr::Negative(value) => map(self.ends(value), |end| -end),
-            Expr::Case(case) => self.each(branches(case), either),
+            Expr::Case(case) => {
+                self.of_branches(case, |it, value| it.ends(value)).into_iter().reduce(either).unwrap_or(NULL)
+            }
             Expr::ScalarFunction(call) => self.called(call.name(), &call.args),
             _ => self.scope.span(expr).unwrap_or(UNBOUNDED),
         }
@@ -165,6 +183,12 @@ impl Reckoner<'_> {
             Operator::Divide if a >= 0.0 && c >= 0.0 && d.is_infinite() => hull([a * c, d]),
             Operator::Multiply if left == right && a < 0.0 && b > 0.0 => (0.0, size((a, b)).powi(2)),
             Operator::Multiply | Operator::Divide => hull([a * c, a * d, b * c, b * d]),
+            // That of a float by zero is NaN.
+            Operator::Modulo
+                if self.scope.type_of(right).is_floating() && self.may_be_zero(right, (c, d)) =>
+            {
+                UNBOUNDED
+            }
             Operator::Modulo => {
                 let is_whole = [left, right].iter().all(|side| self.scope.type_of(side).is_integer());
                 let most = (size((c, d)) - f64::from(is_whole)).max(0.0);
@@ -178,8 +202,8 @@ impl Reckoner<'_> {
         let first = || self.ends(&arguments[0]);
         match (function, arguments) {
             ("coalesce", _) => self.each(arguments, either),
-            ("greatest", _) => self.capped().picked(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
-            ("least", _) => self.capped().picked(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
+            ("greatest", _) => self.picked(arguments, |a, b| (a.0.max(b.0), a.1.max(b.1))),
+            ("least", _) => self.picked(arguments, |a, b| (a.0.min(b.0), a.1.min(b.1))),
             ("nullif", _) => first(),
             ("round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", [_, places @ ..]) => {
                 rounded(first(), places.first().map_or(0.0, |places| self.ends(places).0))
@@ -187,23 +211,35 @@ impl Reckoner<'_> {
             ("labelled", [value, _]) => self.ends(value),
             ("date_trunc", [part, time]) => self.truncated(part, time).unwrap_or(UNBOUNDED),
             ("date_part", [part, time]) => self.part_of(part, time).map_or(UNBOUNDED, |it| rounded(it, 0.0)),
-            ("quotient", [left, right]) => rounded(self.combined(left, Operator::Divide, right), 0.0),
+            ("quotient", [left, right]) => {
+                // That of integers by zero is NULL.
+                let mut known = self.known.to_vec();
+                known.extend(
+                    (!self.scope.type_of(right).is_floating()).then(|| (right.clone().not_eq(lit(0)), true)),
+                );
+                rounded(Reckoner { known: &known, ..self }.combined(left, Operator::Divide, right), 0.0)
+            }
             ("character_length" | "octet_length" | "strpos", [text, ..]) => {
                 self.longest(text).map_or(UNBOUNDED, |bytes| (0.0, bytes.into()))
             }
             ("abs", _) => (0.0, size(first())),
-            ("exp", [value]) => map(self.capped().ends(value), f64::exp),
+            ("exp", [value]) => map(self.ends(value), f64::exp),
             ("sqrt", _) => map(first(), |end| end.max(0.0).sqrt()),
             ("cbrt", _) => map(first(), f64::cbrt),
             ("radians", _) => map(first(), f64::to_radians),
             ("degrees", _) => map(first(), f64::to_degrees),
+            ("sin" | "cos" | "tanh" | "asin" | "acos" | "atan" | "atan2", _)
+                if self.may_read_nan(arguments) =>
+            {
+                UNBOUNDED
+            }
             ("signum" | "sin" | "cos" | "tanh", _) => (-1.0, 1.0),
             ("asin" | "acos" | "atan" | "atan2", _) => (-PI, PI),
             ("ln", [value]) => map(self.positive(value), f64::ln),
             ("log2", [value]) => map(self.positive(value), f64::log2),
             ("log" | "log10", [value]) => map(self.positive(value), f64::log10),
             ("power", [base, exponent]) => {
-                let (c, d) = self.capped().ends(exponent);
+                let (c, d) = self.ends(exponent);
                 let ((a, b), (c, d)) =
                     if d < 0.0 { (self.reciprocal(base), (-d, -c)) } else { (first(), (c, d)) };
                 let sizes = hull([a.abs().powf(c), a.abs().powf(d), b.abs().powf(c), b.abs().powf(d)]);
@@ -242,12 +278,15 @@ impl Reckoner<'_> {
     }
 
     fn part_of(self, part: &Expr, time: &Expr) -> Option<Ends> {
+        let is_in_days = matches!(Kernel::called_by(time), Some((Kernel::InDays, _)));
         let time = self.duration_in(time);
         let seconds = || self.seconds_in_a_unit(time).map(|unit| map(self.ends(time), |end| end * unit));
         let is_moment = matches!(self.scope.type_of(time), DataType::Date32 | DataType::Timestamp(..));
         Some(match part.as_literal()?.try_as_str()??.to_lowercase().trim_end_matches('s') {
             "epoch" => return seconds(),
             "day" if !is_moment => return Some(map(seconds()?, |end| end / 86_400.0)),
+            // An interval keeps all its hours, unless they were carried into its days.
+            "hour" if !is_moment && !is_in_days => return Some(map(seconds()?, |end| end / 3_600.0)),
             "hour" | "minute" | "second" if !is_moment => return Some((-60.0, 60.0)),
             "year" | "isoyear" if is_moment => {
                 let (first, last) = map(seconds()?, |end| 1970.0 + end / SECONDS_IN_A_YEAR);
@@ -281,16 +320,22 @@ impl Reckoner<'_> {
         }
     }
 
+    /// A stored NaN shows as a span with no end.
+    fn may_read_nan(self, values: &[Expr]) -> bool {
+        let mut columns =
+            values.iter().flat_map(Expr::column_refs).map(|column| Expr::Column(column.clone()));
+        columns.any(|it| self.scope.type_of(&it).is_floating() && !size(self.ends(&it)).is_finite())
+    }
+
     /// Of the values that have a logarithm.
     fn positive(self, value: &Expr) -> Ends {
         let (low, high) = self.ends(value);
-        (if low > 0.0 { low } else { self.nearest_zero(value) }, high)
+        (if low > 0.0 { low } else { self.least_size(value, (low, high)) }, high)
     }
 
     fn reciprocal(self, divisor: &Expr) -> Ends {
-        let (low, high) = self.capped().ends(divisor);
-        let nearest =
-            if self.is_capped && !self.shuns_zero(divisor) { 0.0 } else { self.nearest_zero(divisor) };
+        let (low, high) = self.ends(divisor);
+        let nearest = self.least_size(divisor, (low, high));
         let most = nearest.max(low).max(-high).abs().recip();
         match (low, high) {
             _ if low > 0.0 => (high.recip().min(most), most),
@@ -299,12 +344,41 @@ impl Reckoner<'_> {
         }
     }
 
+    /// Of a value with these `ends`.
+    fn least_size(self, value: &Expr, ends: Ends) -> f64 {
+        if self.may_be_zero(value, ends) { 0.0 } else { self.nearest_zero(value) }
+    }
+
+    fn may_be_zero(self, value: &Expr, (low, high): Ends) -> bool {
+        low <= 0.0 && 0.0 <= high && !self.shuns_zero(value)
+    }
+
+    /// Whether the query, or a stored range, keeps it from being zero.
     fn shuns_zero(self, value: &Expr) -> bool {
-        match value {
-            Expr::Cast(cast) if !self.rounds(value, &cast.expr) => self.shuns_zero(&cast.expr),
-            Expr::ScalarFunction(call) if call.name() == "nullif" => {
-                self.scope.span(&call.args[1]) == Some(NULL)
+        let stated = self.scope.facts_of(self.scope.inputs_of(value)).flat_map(|facts| &facts.predicates);
+        let mut known =
+            stated.map(|test| (test, true)).chain(self.known.iter().map(|(test, holds)| (test, *holds)));
+        if known.any(|(test, holds)| outcome_at_zero(test, value, self.scope) == Some(!holds))
+            || self.scope.span(value).is_some_and(|(low, high)| low > 0.0 || high < 0.0)
+        {
+            return true;
+        }
+        match (value, arithmetic(value)) {
+            (Expr::Cast(cast), _) if !self.rounds(value, &cast.expr) => self.shuns_zero(&cast.expr),
+            (Expr::Negative(value), _) => self.shuns_zero(value),
+            (Expr::Case(case), _) => {
+                !self.of_branches(case, |it, value| it.shuns_zero(value)).contains(&false)
             }
+            (_, Some((a, Operator::Multiply, b))) => self.shuns_zero(a) && self.shuns_zero(b),
+            (_, Some((a, Operator::Divide, _))) if self.scope.type_of(value).is_floating() => {
+                self.shuns_zero(a)
+            }
+            (Expr::ScalarFunction(call), _) => match call.name() {
+                "nullif" => self.scope.span(&call.args[1]) == Some(NULL) || self.shuns_zero(&call.args[0]),
+                "abs" | "sqrt" | "labelled" => self.shuns_zero(&call.args[0]),
+                "coalesce" | "greatest" | "least" => call.args.iter().all(|it| self.shuns_zero(it)),
+                _ => false,
+            },
             _ => false,
         }
     }

@@ -157,7 +157,14 @@ impl Sums {
                 let scale = scale.unwrap_or(0);
                 self.summed.insert(
                     sum,
-                    Summed { value: argument.clone(), count, scale, offset: 0.0, is_squared: false },
+                    Summed {
+                        value: argument.clone(),
+                        filter: filter.cloned(),
+                        count,
+                        scale,
+                        offset: 0.0,
+                        is_squared: false,
+                    },
                 );
                 Ok(Aggregate::Sum { sum, count, scale, ends: ends_of(argument, &Spans::new(), scope) })
             }
@@ -169,6 +176,7 @@ impl Sums {
                 let (sum, offset) = (self.sum(Some(value))?, offset(argument, scope));
                 let plain = Summed {
                     value: argument.clone(),
+                    filter: filter.cloned(),
                     count,
                     scale: scale.unwrap_or(0),
                     offset,

@@ -39,6 +39,7 @@ mod scope;
 mod sizes;
 mod source;
 mod summary;
+mod zeros;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -120,6 +121,7 @@ fn plan_knowing(
     scope.copied_bytes =
         snapshot.tables.values().map(|table| table.bytes()).max().unwrap_or(0) / scope.readers;
     let mut query = flatten::flatten(logical, inputs, &mut scope)?;
+    let as_written = query.clone();
     let leaves_out =
         query.leave_out_unmatched(&scope).then_some("rows with no partner were left out of the sample");
     let loses_digits = query.has_regression.then_some("sums of products of floats lose digits");
@@ -135,6 +137,13 @@ fn plan_knowing(
         }
     }
     let (mut plan, _) = best?;
+    if leaves_out.is_some() {
+        // In the inner join, the ranges of the partners narrow those of the rows that need none.
+        let Query { mut block, groups, .. } = as_written;
+        ranges::narrow(&mut block, &mut scope);
+        plan.domains = groups.iter().map(|key| Domain::of(key, &scope)).collect();
+        plan.lacks_empty_groups = true;
+    }
     plan.pilot.remember(|| Origin {
         logical: logical.clone(),
         inputs: inputs.into(),
@@ -224,6 +233,7 @@ fn laid_out(
         schema,
         second_pass: None,
         key_of_a_group,
+        lacks_empty_groups: false,
         expected,
         domains,
         most_values,

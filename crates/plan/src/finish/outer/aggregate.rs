@@ -93,18 +93,17 @@ pub fn aggregate(input: &Relation, node: &Aggregate) -> Planned<Relation> {
         }
         columns.push(column);
     }
-    let picks = match node.aggr_expr.is_empty() && !has_sets {
-        true => {
-            input.take(&frames.frames.iter().map(|it| frames.order.value(it.rows.start)).collect())?.picks
-        }
-        false => Vec::new(),
-    };
+    // A group is there because its rows were picked, and one of them stands for the rest.
+    let first = |frame: &Frame| (!frame.rows.is_empty()).then(|| frames.order.value(frame.rows.start));
+    let firsts = frames.frames.iter().map(|frame| first(frame).filter(|_| !keys.is_empty())).collect();
+    let Relation { picks, may_be_outranked, .. } = input.take(&firsts)?;
     Ok(Relation {
         is_sampled: input.is_sampled,
         is_picked: input.is_picked && !keys.is_empty(),
         unseen,
         keys: (!has_sets).then_some(unique),
         picks,
+        may_be_outranked,
         ..Relation::new(&input.context, columns, sizes)
     }
     .settled())

@@ -7,12 +7,12 @@ use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt32Array};
 use arrow::datatypes::{DataType, Field, Schema};
 use ballpark_estimate::Width;
 use datafusion::logical_expr::LogicalPlan;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use super::Context;
-use super::column::{Doubt, Estimated, floats};
-use super::relation::{Relation, first};
-use crate::finish::delta::Cell;
+use super::column::{Doubt, Estimated, Kind, floats};
+use super::relation::{Pick, Relation, first};
+use crate::finish::delta::{Cell, Presence};
 use crate::finish::worse;
 use crate::online::{Planned, obstacle};
 use crate::{Answer, Asked, Bounds, widen};
@@ -24,6 +24,8 @@ const CERTAIN: f64 = 1e-9;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Outlook {
     Certain,
+    /// It is no estimate, but was found by way of some.
+    Provisional,
     Interval,
     NoInterval(Doubt),
 }
@@ -33,6 +35,7 @@ impl Context {
     pub fn rehearse(self, plan: &LogicalPlan) -> Planned<Vec<Outlook>> {
         let relation = Rc::new(Self { is_rehearsal: true, ..self }).run(plan)?;
         let outlook = |(column, field): (&super::column::Column, &Arc<Field>)| match column.estimated() {
+            None if matches!(column.kind, Kind::Provisional(_)) => Ok(Outlook::Provisional),
             None => Ok(Outlook::Certain),
             Some(_) if !field.data_type().is_numeric() => {
                 obstacle(format!("its column {} depends on aggregates but is not a number", field.name()))
@@ -59,24 +62,28 @@ impl Context {
         let (mut fields, mut columns, mut bounds) = (Vec::new(), Vec::<ArrayRef>::new(), Vec::new());
         // For each of the largest rows, once it has a cell that counts.
         let mut errors: Vec<Option<Option<Width>>> = vec![None; largest.len()];
+        let mut are_keys_settled = true;
         for ((column, field), is_estimated) in relation.columns.iter().zip(schema.fields()).zip(estimated) {
             if !is_estimated {
                 fields.push(field.as_ref().clone());
                 columns.push(widen(&column.take(&first(shown))?.values, field.data_type())?);
                 bounds.push(None);
+                are_keys_settled &= largest.iter().all(|&row| column.is_settled(row as usize));
                 continue;
             }
-            let (Estimated { quantity, is_rank, .. }, plain) = (column.as_estimate(), floats(&column.values));
+            let (Estimated { quantity, presence, doubt, is_rank, .. }, plain) =
+                (column.as_estimate(), floats(&column.values));
             let cell = |(&row, &confidence): (&usize, &f64)| match quantity(row) {
-                Some(quantity) => quantity.cell(confidence, relation.context.confidence),
-                None => Cell { value: plain.is_valid(row).then(|| plain.value(row)), ..Cell::default() },
+                Some(quantity) if doubt.is_none() => quantity.cell(confidence, relation.context.confidence),
+                _ => Cell { value: plain.is_valid(row).then(|| plain.value(row)), ..Cell::default() },
             };
             let cells = rows.iter().zip(&confidences).map(cell).collect_vec();
             let (cells, deciding) = cells.split_at(shown);
-            // A NULL beside a value is mostly there to stay, as before the first month.
-            for (error, cell) in errors.iter_mut().zip(deciding).filter(|it| !is_rank && it.1.value.is_some())
-            {
-                *error = Some(worse(error.unwrap_or(Some(Width::default())), cell.relative_half_width()));
+            for (error, cell, &row) in izip!(&mut errors, deciding, &largest).filter(|_| !is_rank) {
+                // Some NULLs are there to stay, as before the first month.
+                if cell.value.is_some() || presence(row as usize) != Presence::Never {
+                    *error = Some(worse(error.unwrap_or(Some(Width::default())), cell.relative_half_width()));
+                }
             }
             let part = |part: fn(&Cell) -> Option<f64>| cells.iter().map(part).collect::<Float64Array>();
             fields.push(Field::new(field.name(), DataType::Float64, true));
@@ -87,19 +94,28 @@ impl Context {
         (relation.context.stop)()?;
         // However certain the rows are that have been met, the others may be as large.
         let has_all_rows = relation.is_complete() && !relation.is_picked;
-        let error = errors.into_iter().flatten().reduce(worse).flatten();
+        let are_largest = !largest.iter().any(|&row| relation.may_be_outranked[row as usize]);
+        let error =
+            errors.into_iter().flatten().reduce(worse).flatten().filter(|_| are_keys_settled && are_largest);
         let error = error.filter(|error| has_all_rows || error.stated > CERTAIN);
         let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
-        Ok(Answer { rows, bounds, error, groups, contenders: Vec::new(), sampled: None })
+        Ok(Answer {
+            rows,
+            bounds,
+            error,
+            groups,
+            deciding: Vec::new(),
+            contenders: Vec::new(),
+            sampled: None,
+        })
     }
 }
 
 /// That a row needs for its intervals to hold as often as was asked, however it was picked.
 fn confidence(relation: &Relation, row: usize) -> f64 {
     let asked = relation.context.confidence;
-    let odds = |(pick, was): &(Rc<super::relation::Pick>, UInt32Array)| match was.is_valid(row) {
-        true => pick.odds(was.value(row) as usize, asked),
-        false => 1.0,
+    let odds = |(pick, was): &(Pick, UInt32Array)| {
+        if was.is_valid(row) { pick(was.value(row) as usize) } else { 1.0 }
     };
     1.0 - ((1.0 - asked) * relation.picks.iter().map(odds).product::<f64>()).max(1e-15)
 }

@@ -9,7 +9,7 @@ use super::Context;
 use super::column::{Column, Estimated, Kind, Quantity, Total};
 use super::relation::{Key, Relation, Unseen};
 use crate::finish::Aggregate;
-use crate::finish::delta::Evidence;
+use crate::finish::delta::{Evidence, Presence};
 use crate::finish::formula::Node;
 use crate::{Found, Sampled};
 
@@ -47,7 +47,11 @@ pub fn relation(context: &Rc<Context>, found: &Found, keys: usize) -> Relation {
     let keys =
         sampled.domains.iter().enumerate().map(|(at, &domain)| Key { column: Some(at), domain }).collect();
     let relation = Relation::new(context, (0..sampled.columns.len()).map(column).collect(), sizes);
-    Relation { is_sampled: true, unseen, keys: Some(keys), ..relation }.settled()
+    let mut relation = Relation { is_sampled: true, unseen, keys: Some(keys), ..relation }.settled();
+    if sampled.are_whole && !relation.is_complete() {
+        relation.may_be_outranked = (0..sample.groups()).map(|group| sample.is_whole(group)).collect();
+    }
+    relation
 }
 
 /// `name` is that of this use of the block.
@@ -65,11 +69,18 @@ fn estimated(context: &Rc<Context>, sampled: &Arc<Sampled>, aggregate: usize, na
         let gradient = (0..sampled.counted.len()).map(|at| if at == measure { slope } else { 0.0 });
         Total::of(Deviation::of_unseen(&sampled.sample, name, gradient.collect()))
     });
-    let (sampled, confidence) = (sampled.clone(), context.confidence);
+    let (of, confidence) = (sampled.clone(), context.confidence);
+    let presence = move |group| match &of.formulas[aggregate] {
+        Some((formula, given)) => {
+            Evidence::of_groups(&*of.sample, &of.counted, given).presence(&formula.root, group, confidence)
+        }
+        None => Presence::Unsure,
+    };
+    let sampled = sampled.clone();
     let quantity = move |group| {
-        let (Sampled { sample, counted, formulas, .. }, operands) = (&*sampled, &[]);
+        let Sampled { sample, counted, formulas, .. } = &*sampled;
         let (formula, given) = formulas[aggregate].as_ref()?;
-        let evidence = Evidence { estimator: &**sample, counted, given, operands };
+        let evidence = Evidence::of_groups(&**sample, counted, given);
         let (point, ends) = evidence.point(&formula.root, group, confidence)?;
         Some(Quantity::new(
             point.value,
@@ -78,5 +89,8 @@ fn estimated(context: &Rc<Context>, sampled: &Arc<Sampled>, aggregate: usize, na
             ends,
         ))
     };
-    Column { values, kind: Kind::Estimated(Estimated { total, ..Estimated::new(context, quantity) }) }
+    Column {
+        values,
+        kind: Kind::Estimated(Estimated { total, ..Estimated::new(context, quantity, presence) }),
+    }
 }

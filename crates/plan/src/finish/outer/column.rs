@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, UInt32Array, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, UInt32Array, new_null_array};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{DataType, Float64Type};
 use ballpark_estimate::{Deviation, Ends, Estimator, Width};
@@ -13,7 +13,7 @@ use itertools::Itertools;
 use super::Context;
 use crate::Scalar;
 use crate::finish::certain::ANYTHING;
-use crate::finish::delta::{Cell, Evidence, Operand, rounded};
+use crate::finish::delta::{Cell, Evidence, Operand, Presence, rounded};
 use crate::finish::formula::{Curve, Formula, Node, Test};
 use crate::online::{Outline, Planned, Scope};
 
@@ -35,8 +35,8 @@ pub enum Kind {
     Certain,
     /// Zero or NULL in every row, seen or not.
     Nothing,
-    /// A key that is taken from another row, which may prove to be the wrong one.
-    Provisional,
+    /// A key that is taken from another row, which may prove to be the wrong one. True in the rows where it will not.
+    Provisional(BooleanArray),
     Estimated(Estimated),
 }
 
@@ -44,6 +44,8 @@ pub enum Kind {
 pub struct Estimated {
     /// By row. `None` is NULL.
     pub quantity: Rc<dyn Fn(usize) -> Option<Quantity>>,
+    /// By row.
+    pub presence: Rc<dyn Fn(usize) -> Presence>,
     /// Present if it is linear in the groups' totals, and so next to nothing in a row that has not been seen.
     pub total: Option<Total>,
     pub doubt: Option<Doubt>,
@@ -74,6 +76,12 @@ pub struct Quantity {
 
 /// To a multiple of the step.
 type Rounding = (f64, fn(f64) -> f64);
+
+impl Kind {
+    pub fn provisional(rows: usize, is_settled: impl Fn(usize) -> bool) -> Self {
+        Self::Provisional((0..rows).map(|row| Some(is_settled(row))).collect())
+    }
+}
 
 impl Quantity {
     pub fn new(value: f64, deviation: Deviation, slack: f64, ends: Ends) -> Self {
@@ -123,28 +131,45 @@ impl Total {
 }
 
 impl Estimated {
-    /// Several columns may ask for one row in turn, so the last is remembered. Once the work is no longer wanted,
-    /// every row is NULL.
-    pub fn new(context: &Rc<Context>, quantity: impl Fn(usize) -> Option<Quantity> + 'static) -> Self {
-        let (context, last) = (context.clone(), RefCell::new((usize::MAX, None)));
-        let quantity = move |row: usize| {
-            if last.borrow().0 != row {
-                last.replace((row, (context.stop)().ok().and_then(|()| quantity(row))));
-            }
-            last.borrow().1.clone()
-        };
-        Self { quantity: Rc::new(quantity), total: None, doubt: None, is_rank: false }
+    /// Once the work is no longer wanted, every row is NULL.
+    pub fn new(
+        context: &Rc<Context>,
+        quantity: impl Fn(usize) -> Option<Quantity> + 'static,
+        presence: impl Fn(usize) -> Presence + 'static,
+    ) -> Self {
+        let (quantity, presence) =
+            (remembered(context, None, quantity), remembered(context, Presence::Unsure, presence));
+        Self { quantity, presence, total: None, doubt: None, is_rank: false }
     }
 
     /// Values that owe nothing to a sample, or with a `doubt`, values of which nothing more is known.
     pub fn given(values: &ArrayRef, doubt: Option<Doubt>) -> Self {
-        let values = floats(values);
+        let (nulls, values) = (values.logical_nulls(), floats(values));
         let quantity = move |row| {
             let value = values.is_valid(row).then(|| values.value(row))?;
             Some(Quantity::within(value, if doubt.is_some() { ANYTHING } else { (value, value) }))
         };
-        Self { quantity: Rc::new(quantity), total: None, doubt, is_rank: false }
+        let presence = move |row| match doubt {
+            Some(_) => Presence::Unsure,
+            None => Presence::of(nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))),
+        };
+        Self { quantity: Rc::new(quantity), presence: Rc::new(presence), total: None, doubt, is_rank: false }
     }
+}
+
+/// Several columns may ask for one row in turn, so the last is remembered.
+fn remembered<T: Clone + 'static>(
+    context: &Rc<Context>,
+    unwanted: T,
+    of_row: impl Fn(usize) -> T + 'static,
+) -> Rc<dyn Fn(usize) -> T> {
+    let (context, last) = (context.clone(), RefCell::new((usize::MAX, unwanted.clone())));
+    Rc::new(move |row| {
+        if last.borrow().0 != row {
+            last.replace((row, (context.stop)().map_or_else(|_| unwanted.clone(), |()| of_row(row))));
+        }
+        last.borrow().1.clone()
+    })
 }
 
 impl Column {
@@ -154,6 +179,14 @@ impl Column {
 
     pub fn is_certain(&self) -> bool {
         matches!(self.kind, Kind::Certain | Kind::Nothing)
+    }
+
+    /// Whether this row has the very value that it will have in the end.
+    pub fn is_settled(&self, row: usize) -> bool {
+        match &self.kind {
+            Kind::Provisional(settled) => settled.is_valid(row) && settled.value(row),
+            _ => self.is_certain(),
+        }
     }
 
     pub fn estimated(&self) -> Option<&Estimated> {
@@ -169,16 +202,23 @@ impl Column {
                 total: Some(Total::of(Deviation::default())),
                 ..Estimated::given(&self.values, None)
             },
-            Kind::Provisional => Estimated::given(&self.values, Some(ON_UNMATCHED)),
+            Kind::Provisional(_) => Estimated::given(&self.values, Some(ON_UNMATCHED)),
         }
     }
 
     pub fn take(&self, rows: &UInt32Array) -> Planned<Self> {
         ballpark_memory::afford(rows.len() * size_of::<i128>())?;
         let mut kind = self.kind.clone();
-        if let Kind::Estimated(Estimated { quantity, .. }) = &mut kind {
-            let (source, rows) = (quantity.clone(), rows.clone());
-            *quantity = Rc::new(move |row| source(rows.is_valid(row).then(|| rows.value(row))? as usize));
+        match &mut kind {
+            Kind::Estimated(Estimated { quantity, presence, .. }) => {
+                let rows = rows.clone();
+                let was = move |row| rows.is_valid(row).then(|| rows.value(row) as usize);
+                let (source, of_source, also_was) = (quantity.clone(), presence.clone(), was.clone());
+                *quantity = Rc::new(move |row| source(was(row)?));
+                *presence = Rc::new(move |row| also_was(row).map_or(Presence::Unsure, &*of_source));
+            }
+            Kind::Provisional(settled) => *settled = take(settled, rows, None)?.as_boolean().clone(),
+            Kind::Certain | Kind::Nothing => {}
         }
         Ok(Self { values: take(&self.values, rows, None)?, kind })
     }
@@ -209,7 +249,9 @@ impl Column {
             let is_cast_of_nothing = matches!((expr, &columns[..]), (Expr::Cast(cast), [Self { kind: Kind::Nothing, .. }]) if cast.expr.try_as_col().is_some());
             let kind = match expr.as_literal().is_some_and(is_nothing) || is_cast_of_nothing {
                 true => Kind::Nothing,
-                false if is_provisional => Kind::Provisional,
+                false if is_provisional => {
+                    Kind::provisional(rows, |row| columns.iter().all(|it| it.is_settled(row)))
+                }
                 false => Kind::Certain,
             };
             return Ok(Self { values, kind });
@@ -227,11 +269,18 @@ impl Column {
         let is_rank = operands.iter().all(|operand| operand.is_rank);
         let given = formula.given.iter().map(|scalar| floats(&evaluate(scalar, rows))).collect_vec();
         let (name, confidence) = (context.name(), context.confidence);
-        let quantity = move |row| apply(&formula.root, &operands, &given, (name, row), confidence);
-        Ok(Self {
-            values,
-            kind: Kind::Estimated(Estimated { total, doubt, is_rank, ..Estimated::new(context, quantity) }),
-        })
+        let (root, operands, given) = (Rc::new(formula.root), Rc::new(operands), Rc::new(given));
+        let presence = {
+            let (root, operands, given) = (root.clone(), operands.clone(), given.clone());
+            move |row| {
+                let presence =
+                    |evidence: &Evidence, _: &Deviations| evidence.presence(&root, row, confidence);
+                with_evidence(&operands, &given, (name, row), presence)
+            }
+        };
+        let quantity = move |row| apply(&root, &operands, &given, (name, row), confidence);
+        let estimated = Estimated { total, doubt, is_rank, ..Estimated::new(context, quantity, presence) };
+        Ok(Self { values, kind: Kind::Estimated(estimated) })
     }
 }
 
@@ -254,21 +303,34 @@ fn apply(
         let quantity = apply(value, operands, given, (name, row), confidence)?.rounded();
         return Some(Quantity { rounding: Some((*step, *round)), ..quantity });
     }
+    with_evidence(operands, given, (name, row), |evidence, deviations| {
+        let (point, ends) = evidence.point(node, row, confidence)?;
+        Some(Quantity::new(point.value, deviations.combined(&point.gradient), point.slack, ends))
+    })
+}
+
+/// Asks something of what the operands say in one row.
+fn with_evidence<T>(
+    operands: &[Estimated],
+    given: &[Float64Array],
+    (name, row): (u64, usize),
+    ask: impl FnOnce(&Evidence, &Deviations) -> T,
+) -> T {
+    let presence = &|at: usize| (operands[at].presence)(row);
     let operand = |(at, of): (usize, &Estimated)| match ((of.quantity)(row).map(Quantity::rounded), &of.total)
     {
         (Some(Quantity { value, deviation, slack, ends, .. }), _) => {
             (Operand { value: Some(value), slack, ends }, deviation)
         }
-        (None, Some(total)) if total.null_is_empty => {
+        // The NULL may stand for a whole row that is missing.
+        (None, Some(total)) if total.null_is_empty && total.can_be_summed => {
             (Operand { value: None, slack: 0.0, ends: ANYTHING }, total.unseen.named((name, row, at)))
         }
         (None, _) => (Operand { value: None, slack: f64::INFINITY, ends: ANYTHING }, Deviation::default()),
     };
     let (operands, deviations): (Vec<_>, _) = operands.iter().enumerate().map(operand).unzip();
     let deviations = Deviations(deviations);
-    let evidence = Evidence { estimator: &deviations, counted: &[], given, operands: &operands };
-    let (point, ends) = evidence.point(node, row, confidence)?;
-    Some(Quantity::new(point.value, deviations.combined(&point.gradient), point.slack, ends))
+    ask(&Evidence { estimator: &deviations, counted: &[], given, operands: &operands, presence }, &deviations)
 }
 
 /// Those of a formula's operands, which stand where a block's formulas have their measures.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | SUM of totals | Always. An unseen row is a zero, which the bound allows for. |
 //! | SUM of anything else | If the frame lacks no row. |
-//! | COUNT | From the rows that are seen, up to the most that may be unseen. |
+//! | COUNT | From the rows that are sure to count, up to all that may, seen or not. |
 //! | MIN, MAX | If the frame lacks no row, or no unseen row could be that far out. |
 
 use std::cell::RefCell;
@@ -18,6 +18,7 @@ use ballpark_estimate::{Deviation, Ends, Pool, most_unseen};
 use super::column::{Column, Doubt, Estimated, Kind, Quantity, Total, floats};
 use super::relation::{Relation, Unseen, combinations};
 use crate::finish::certain::ANYTHING;
+use crate::finish::delta::Presence;
 use crate::online::Planned;
 
 pub const PICKED: Doubt = "it is taken over rows that estimates have picked";
@@ -47,6 +48,20 @@ pub struct Frame {
     pub missing: Missing,
     /// False if an unseen row could push one of these out, as in the last three rows.
     pub is_settled: bool,
+}
+
+impl Frame {
+    /// Of an aggregate that is NULL unless one of its `members` is not.
+    fn presence(&self, members: &dyn Fn(usize) -> Presence) -> Presence {
+        let mut is_empty = self.missing.most == 0.0;
+        for member in self.rows.clone().map(members) {
+            if member == Presence::Surely && self.is_settled {
+                return Presence::Surely;
+            }
+            is_empty &= member == Presence::Never;
+        }
+        if is_empty { Presence::Never } else { Presence::Unsure }
+    }
 }
 
 /// How many rows a frame lacks.
@@ -89,6 +104,7 @@ impl Frames<'_> {
         let (members, present) = (of.as_estimate(), of.values.logical_nulls());
         let total = members.total.clone().filter(|total| total.can_be_summed);
         let (confidence, name, inherited) = (input.context.confidence, self.name, members.doubt);
+        let presence = members.presence.clone();
         let mut estimated = match (function, total) {
             _ if !input.is_sampled && !is_estimated => return Ok(Column { values, kind: Kind::Certain }),
             _ if input.is_picked => return Ok(Column::rough(values, PICKED)),
@@ -100,15 +116,20 @@ impl Frames<'_> {
             ("sum", None) if may_be_complete => {
                 self.each(&values, move |frame| sum_of_all(&members, frame, is_estimated))
             }
-            ("count", _) if matches!(argument.kind, Kind::Provisional) => {
+            ("count", _) if matches!(argument.kind, Kind::Provisional(_)) => {
                 return Ok(Column::rough(values, UNSEEN));
             }
             ("count", _) => self.each(&values, move |Frame { rows, missing, .. }| {
                 let nulls = present.as_ref().map_or(0, |it| it.slice(rows.start, rows.len()).null_count());
-                // An estimate that is NULL may yet have a value.
-                let (seen, unsure) =
-                    ((rows.len() - nulls) as f64, if is_estimated { nulls as f64 } else { 0.0 });
-                Some(Quantity::within(seen + missing.likely, (seen, seen + unsure + missing.most)))
+                let (mut sure, mut unsure) = ((rows.len() - nulls) as f64, 0.0);
+                // An estimate that is NULL may yet have a value, and one that has passed a test may yet fail it.
+                if is_estimated {
+                    let each: Vec<_> = rows.clone().map(&*members.presence).collect();
+                    let count = |presence| each.iter().filter(|&&it| it == presence).count() as f64;
+                    (sure, unsure) = (count(Presence::Surely), count(Presence::Unsure));
+                }
+                let likely = (rows.len() - nulls) as f64 + missing.likely;
+                Some(Quantity::within(likely, (sure, sure + unsure + missing.most)))
             }),
             ("min" | "max", total) if values.data_type().is_numeric() => {
                 let sign = if function == "max" { 1.0 } else { -1.0 };
@@ -118,6 +139,9 @@ impl Frames<'_> {
             ("sum", None) => return Ok(Column::rough(values, UNSEEN)),
             _ => return Ok(Column::rough(values, UNKNOWN)),
         };
+        let (frames, is_count) = (self.frames.clone(), function == "count");
+        estimated.presence =
+            Rc::new(move |at| if is_count { Presence::Surely } else { frames[at].presence(&*presence) });
         estimated.doubt = inherited.filter(|_| function != "count");
         Ok(Column { values, kind: Kind::Estimated(estimated) })
     }
@@ -126,7 +150,7 @@ impl Frames<'_> {
     fn each(&self, values: &ArrayRef, quantity: impl Fn(&Frame) -> Option<Quantity> + 'static) -> Estimated {
         let (frames, values) = (self.frames.clone(), floats(values));
         let known = RefCell::new(HashMap::<(Range<usize>, bool), Option<Quantity>>::new());
-        Estimated::new(&self.input.context, move |at| {
+        let quantity = move |at: usize| {
             let frame = &frames[at];
             let mut known = known.borrow_mut();
             if known.len() > MOST_COMPARED {
@@ -137,7 +161,8 @@ impl Frames<'_> {
             found
                 .flatten()
                 .or_else(|| values.is_valid(at).then(|| Quantity::within(values.value(at), ANYTHING)))
-        })
+        };
+        Estimated::new(&self.input.context, quantity, |_| Presence::Unsure)
     }
 }
 

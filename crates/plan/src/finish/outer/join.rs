@@ -1,5 +1,6 @@
 //! Joins of an outer query. Pairing the rows is plain. What matters is which rows a join lacks because the sample does.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
@@ -11,8 +12,9 @@ use itertools::Itertools;
 
 use super::aggregate::number_rows;
 use super::column::{Column, Doubt, Estimated, Kind};
-use super::relation::{Key, Relation, Unseen};
+use super::relation::{Key, Relation, Unseen, blind_pick, first};
 use super::room_for;
+use crate::finish::delta::Presence;
 use crate::online::{Planned, SUBQUERY, obstacle};
 
 const PICKED_PARTNER: Doubt = "estimates decide whether its row has a partner";
@@ -29,7 +31,7 @@ struct Side<'a> {
 pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
     use JoinType::{Full, Inner, Left, LeftAnti, LeftSemi, Right, RightAnti, RightSemi};
     let (mut on, mut conditions, mut is_picked) = (Vec::new(), Vec::from_iter(join.filter.clone()), false);
-    let mut places = [Vec::new(), Vec::new()];
+    let (mut places, mut provisional_keys) = ([Vec::new(), Vec::new()], Vec::new());
     for (ours, theirs) in &join.on {
         let keys = [left.evaluate(ours)?, right.evaluate(theirs)?];
         if keys.iter().any(|key| key.estimated().is_some()) {
@@ -41,6 +43,7 @@ pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
         on.push(arrow::compute::concat(&[&keys[0].values, &theirs_as_ours])?);
         places[0].extend(left.place_of(ours));
         places[1].extend(right.place_of(theirs));
+        provisional_keys.extend(keys.into_iter().enumerate().filter(|(_, key)| !key.is_certain()));
     }
     let pairs = Pairs::of(&on, [left.rows(), right.rows()], join.null_equality)?;
     let is_kept = match join.join_type {
@@ -99,15 +102,46 @@ pub fn join(left: Relation, right: Relation, join: &Join) -> Planned<Relation> {
     let pair_of: UInt32Array = joined.iter().map(|it| it.1).collect();
     both.picks.extend(picks.into_iter().map(|(pick, _)| (pick, pair_of.clone())));
     both.is_picked |= is_picked;
+    // No comparison of a pair tells how narrowly such a key found its partner, or a row escaped an anti join.
+    let is_anti = only.is_some() && is_kept != [false; 2];
+    if !provisional_keys.is_empty() || is_anti && is_picked {
+        let has_settled_keys = |rows: [Option<u32>; 2]| {
+            provisional_keys
+                .iter()
+                .all(|(side, key)| rows[*side].is_some_and(|row| key.is_settled(row as usize)))
+        };
+        let is_sure = joined.iter().map(|it| !is_anti && has_settled_keys(it.0)).collect_vec();
+        let pick = blind_pick(left.rows().max(right.rows()), move |row| is_sure[row]);
+        both.picks.push((pick, first(joined.len())));
+    }
     let columns = [0..left.columns.len(), left.columns.len()..both.columns.len()];
-    // A row's partner may yet come or go, however large it is.
-    for side in (0..2).filter(|&side| is_kept[1 - side] && (is_picked || sides[side].relation.is_picked)) {
-        for column in both.columns[columns[side].clone()].iter_mut().filter(|it| it.estimated().is_some()) {
-            *column = Column::rough(column.values.clone(), PICKED_PARTNER);
+    for side in (0..2).filter(|&side| is_kept[1 - side]) {
+        let has_partner: Rc<[bool]> = joined.iter().map(|it| it.0[side].is_some()).collect();
+        for column in &mut both.columns[columns[side].clone()] {
+            make_optional(column, sides[side].relation, &has_partner, is_picked);
         }
     }
     only.into_iter().for_each(|side| both.keep(&columns[side].clone().collect_vec()));
     Ok(both)
+}
+
+/// Notes what is unsure of a column that an outer join has taken from `side`, and filled up with NULLs.
+fn make_optional(column: &mut Column, side: &Relation, has_partner: &Rc<[bool]>, is_by_estimates: bool) {
+    let (is_picked, is_complete) = (is_by_estimates || side.is_picked, side.is_complete());
+    match &mut column.kind {
+        // A row's partner may yet come or go, however large it is.
+        Kind::Estimated(_) if is_picked => *column = Column::rough(column.values.clone(), PICKED_PARTNER),
+        Kind::Estimated(Estimated { presence, .. }) if is_complete => {
+            let (of_partner, has_partner) = (presence.clone(), has_partner.clone());
+            *presence = Rc::new(move |row| if has_partner[row] { of_partner(row) } else { Presence::Never });
+        }
+        Kind::Estimated(_) => {}
+        _ if side.is_sampled || is_picked => {
+            let is_settled = |row: usize| if has_partner[row] { column.is_settled(row) } else { is_complete };
+            column.kind = Kind::provisional(has_partner.len(), |row| !is_picked && is_settled(row));
+        }
+        _ => {}
+    }
 }
 
 /// The rows with equal keys.
@@ -143,7 +177,6 @@ fn side_by_side(sides: &[Side; 2], rows: &[Vec<Option<u32>>; 2]) -> Planned<Rela
         let mut relation = ours.relation.take(&rows[at].iter().collect())?;
         for column in &mut relation.columns {
             match &mut column.kind {
-                Kind::Certain if theirs.is_kept && relation.is_sampled => column.kind = Kind::Provisional,
                 Kind::Estimated(Estimated { total: Some(total), .. }) if ours.is_never_dropped(theirs) => {
                     *total = total.times(theirs.most_partners);
                 }
@@ -183,6 +216,12 @@ fn side_by_side(sides: &[Side; 2], rows: &[Vec<Option<u32>>; 2]) -> Planned<Rela
         is_picked: left.is_picked || right.is_picked,
         unseen,
         keys,
+        may_be_outranked: left
+            .may_be_outranked
+            .iter()
+            .zip(&right.may_be_outranked)
+            .map(|(a, b)| a | b)
+            .collect(),
         picks: [left.picks, right.picks].concat(),
         ..Relation::new(&left.context, [left.columns, right.columns].concat(), sizes)
     })

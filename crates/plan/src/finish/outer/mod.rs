@@ -20,6 +20,9 @@
 //! for. To a count, a mean or a LAG they matter however small they are. So a relation keeps track of how many rows it
 //! may lack, and a column that cannot have an honest interval says why.
 //!
+//! Nothing is taken for certain unless a step knows it to be: not that a NULL will stay one, nor that a value will stay a
+//! value, nor a key that came from another row. An answer is not usable while one of its largest rows has such a cell.
+//!
 //! Nothing here touches the exact answer, for which DataFusion runs the outer query on the blocks' exact rows.
 
 mod aggregate;
@@ -36,6 +39,7 @@ use std::rc::Rc;
 
 use arrow::array::RecordBatch;
 use ballpark_error::Result;
+use ballpark_estimate::for_few_pairs;
 use datafusion::logical_expr::{FetchType, LogicalPlan, SkipType};
 use itertools::Itertools;
 
@@ -68,6 +72,11 @@ impl Context {
         confidence: f64,
         stop: impl Fn() -> Result<()> + 'static,
     ) -> Self {
+        let pairs = |(found, _): &(Found, usize)| match found {
+            Found::Sampled(sampled) => sampled.pairs,
+            Found::Exact(_) => u32::MAX,
+        };
+        let confidence = for_few_pairs(confidence, blocks.iter().map(pairs).min().unwrap_or(u32::MAX));
         Self { blocks, tables, confidence, is_rehearsal: false, stop: Box::new(stop), names: Cell::new(0) }
     }
 

@@ -3,17 +3,18 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{SortColumn, SortOptions, cast, concat, lexsort_to_indices};
 use ballpark_estimate::Deviation;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef};
-use datafusion::logical_expr::{Expr, SortExpr};
+use datafusion::logical_expr::{BinaryExpr, Expr, SortExpr};
 use itertools::Itertools;
 
 use super::column::{Column, Estimated, Kind, Total, floats};
 use super::{Context, room_for};
-use crate::finish::luck::{Crowd, PASSING_BY_LUCK, REACH, comparisons};
+use crate::finish::delta::Presence;
+use crate::finish::luck::{By, Contest, comparisons};
 use crate::online::{Domain, Planned, Scope, obstacle, substitute};
 
 #[derive(Clone)]
@@ -23,6 +24,8 @@ pub struct Relation {
     pub columns: Vec<Column>,
     /// For each row, about how many joined rows are behind it.
     pub sizes: Vec<f64>,
+    /// For each row, whether it is of a group that is read whole, so that those not yet met may be larger.
+    pub may_be_outranked: Vec<bool>,
     /// Whether it comes of a block, though that may be exact by now.
     pub is_sampled: bool,
     pub unseen: Unseen,
@@ -31,7 +34,7 @@ pub struct Relation {
     /// Whether estimates have decided which rows it has.
     pub is_picked: bool,
     /// Each with the row that every one of ours was when it was picked.
-    pub picks: Vec<(Rc<Pick>, UInt32Array)>,
+    pub picks: Vec<(Pick, UInt32Array)>,
     /// The keys that it is sorted by, if it is.
     pub order: Option<Vec<Column>>,
 }
@@ -55,46 +58,45 @@ pub struct Key {
     pub domain: Option<Domain>,
 }
 
-/// A choice among rows by an estimate, which flatters those that were chosen. See [`crate::finish::luck`].
-pub struct Pick {
-    criterion: Estimated,
-    values: Float64Array,
-    passed: Vec<bool>,
-    /// Those that failed, and those that passed.
-    crowds: [Crowd; 2],
-    by: By,
-}
+/// A choice among rows by an estimate, which flatters those that were chosen. For each row, it gives how much less
+/// often its intervals may miss. See [`crate::finish::luck`].
+pub type Pick = Rc<dyn Fn(usize) -> f64>;
 
-#[derive(Clone, Copy)]
-enum By {
-    Test,
-    Order,
-    Size,
-}
-
-impl Pick {
-    fn new(context: &Context, criterion: &Column, passed: Vec<bool>, by: By) -> Planned<Rc<Self>> {
-        let values = floats(&criterion.values);
-        let crowd = |side: bool| {
-            let rows = passed.iter().positions(|&passed| passed == side).map(|row| row as u32).collect_vec();
-            Crowd::new(&values, &rows, &context.stop)
+/// Each of the `criteria` picks among the rows that those before it have left tied.
+fn pick(context: &Context, criteria: &[&Column], passed: Vec<bool>, by: By) -> Planned<Pick> {
+    let side = |side: bool| passed.iter().positions(|&it| it == side).map(|row| row as u32).collect_vec();
+    let (no, yes, confidence) = (side(false), side(true), context.confidence);
+    let contest = |criterion: &&Column| -> Planned<_> {
+        let contest = Contest::new(floats(&criterion.values), [&no, &yes], by, &context.stop)?;
+        Ok((criterion.as_estimate(), contest))
+    };
+    let contests: Vec<_> = criteria.iter().map(contest).try_collect()?;
+    Ok(Rc::new(move |row| {
+        let odds = |(criterion, contest): &(Estimated, Contest)| match (criterion.quantity)(row) {
+            None if (criterion.presence)(row) == Presence::Never => 1.0,
+            quantity => {
+                let cell = quantity.map(|quantity| quantity.cell(confidence, confidence));
+                contest.odds(row, passed[row], cell.unwrap_or_default())
+            }
         };
-        let crowds = [crowd(false)?, crowd(true)?];
-        Ok(Rc::new(Self { criterion: criterion.as_estimate(), values, passed, crowds, by }))
-    }
+        let deciding = contests.iter().take_while_inclusive(|it| it.1.is_tied(row, passed[row]));
+        deciding.map(odds).fold(1.0, f64::min)
+    }))
+}
 
-    /// How much less often the intervals of this row may miss.
-    pub fn odds(&self, row: usize, confidence: f64) -> f64 {
-        let cell = (self.criterion.quantity)(row).map(|quantity| quantity.cell(confidence, confidence));
-        let reach = cell.and_then(|cell| Some(REACH * (cell.high? - cell.low?) / 2.0));
-        let ours = usize::from(self.passed[row]);
-        let (others, value) = (&self.crowds[1 - ours], self.values.value(row));
-        let odds = self.crowds[ours].odds(others, value, reach);
-        match self.by {
-            By::Test => odds.powf(PASSING_BY_LUCK),
-            By::Size if self.passed[row] => odds.min(others.odds_of_lead(value, reach)),
-            By::Size | By::Order => odds,
+/// Among so many rows, by estimates that cannot be traced. Each that is not sure of its fate may have beaten all.
+pub fn blind_pick(rows: usize, is_sure: impl Fn(usize) -> bool + 'static) -> Pick {
+    Rc::new(move |row| if is_sure(row) { 1.0 } else { By::Test.least_odds(rows as f64) })
+}
+
+/// The tests that AND, OR and NOT have made a predicate of.
+fn tests_in(predicate: &Expr) -> Vec<&Expr> {
+    match predicate {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
+            [tests_in(left), tests_in(right)].concat()
         }
+        Expr::Not(test) => tests_in(test),
+        test => vec![test],
     }
 }
 
@@ -105,8 +107,8 @@ impl Unseen {
     }
 }
 
-fn taken(numbers: &[f64], rows: &UInt32Array) -> Vec<f64> {
-    rows.iter().map(|row| row.map_or(0.0, |row| numbers[row as usize])).collect()
+fn taken<T: Copy + Default>(values: &[T], rows: &UInt32Array) -> Vec<T> {
+    rows.iter().map(|row| row.map_or(T::default(), |row| values[row as usize])).collect()
 }
 
 pub fn first(rows: usize) -> UInt32Array {
@@ -124,6 +126,7 @@ impl Relation {
             context: context.clone(),
             schema: Arc::new(DFSchema::empty()),
             columns,
+            may_be_outranked: vec![false; sizes.len()],
             sizes,
             is_sampled: false,
             unseen: Unseen::None,
@@ -207,7 +210,12 @@ impl Relation {
                 return Ok(Column::rough(column.values, "its subquery picks a row by estimates"));
             }
             Kind::Estimated(estimated) => estimated.total = None,
-            kind if self.is_sampled => *kind = Kind::Provisional,
+            kind if self.is_sampled => {
+                let is_settled = self.is_complete()
+                    && !self.is_picked
+                    && only.is_none_or(|row| self.columns[0].is_settled(row as usize));
+                *kind = Kind::provisional(rows, |_| is_settled);
+            }
             _ => {}
         }
         Ok(column)
@@ -235,7 +243,7 @@ impl Relation {
     pub fn take(&self, rows: &UInt32Array) -> Planned<Self> {
         (self.context.stop)()?;
         let take = |columns: &[Column]| columns.iter().map(|column| column.take(rows)).try_collect();
-        let pick = |(pick, was): &(Rc<Pick>, UInt32Array)| -> Planned<_> {
+        let pick = |(pick, was): &(Pick, UInt32Array)| -> Planned<_> {
             Ok((pick.clone(), arrow::compute::take(was, rows, None)?.as_primitive().clone()))
         };
         Ok(Self {
@@ -243,6 +251,7 @@ impl Relation {
             schema: self.schema.clone(),
             columns: take(&self.columns)?,
             sizes: taken(&self.sizes, rows),
+            may_be_outranked: taken(&self.may_be_outranked, rows),
             unseen: self.unseen.take(rows),
             keys: self.keys.clone(),
             picks: self.picks.iter().map(pick).try_collect()?,
@@ -258,21 +267,38 @@ impl Relation {
 
     /// The rows that pass. Notes how they were picked.
     pub fn passing(&mut self, predicate: &Expr) -> Planned<UInt32Array> {
-        let passed =
-            |test: &Column| floats(&test.values).iter().map(|passed| passed == Some(1.0)).collect_vec();
-        let test = self.evaluate(predicate)?;
-        if !test.is_certain() {
+        let outcome = self.evaluate(predicate)?;
+        if !outcome.is_certain() {
             self.is_picked = true;
-            for (test, compared) in comparisons(predicate, self.schema.as_ref()) {
-                let criterion = self.evaluate(&compared)?;
-                if criterion.estimated().is_some() {
-                    let pick =
-                        Pick::new(&self.context, &criterion, passed(&self.evaluate(&test)?), By::Test)?;
-                    self.picks.push((pick, first(self.rows())));
-                }
-            }
+            tests_in(predicate).into_iter().try_for_each(|test| self.note_tested(test))?;
         }
-        Ok(passed(&test).iter().positions(|&passed| passed).map(|row| row as u32).collect())
+        Ok(passed(&outcome).iter().positions(|&passed| passed).map(|row| row as u32).collect())
+    }
+
+    fn note_tested(&mut self, test: &Expr) -> Planned<()> {
+        let mut is_traced = false;
+        for (comparison, compared) in comparisons(test, self.schema.as_ref()) {
+            let criterion = self.evaluate(&compared)?;
+            let Some(estimated) = criterion.estimated() else { continue };
+            // How narrowly a rank passes shows in the next rank, and not in the threshold.
+            let by = if estimated.is_rank { By::Test } else { By::comparison(&comparison) };
+            let pick = pick(&self.context, &[&criterion], passed(&self.evaluate(&comparison)?), by)?;
+            self.picks.push((pick, first(self.rows())));
+            is_traced |= comparison == *test;
+        }
+        if is_traced {
+            return Ok(());
+        }
+        let (tested, is_for_null) = match test {
+            Expr::IsNull(value) | Expr::IsNotNull(value) => (self.evaluate(value)?, true),
+            test => (self.evaluate(test)?, false),
+        };
+        let is_sure = move |row| match tested.estimated() {
+            Some(estimated) => is_for_null && (estimated.presence)(row) != Presence::Unsure,
+            None => tested.is_settled(row),
+        };
+        self.picks.push((blind_pick(self.rows(), is_sure), first(self.rows())));
+        Ok(())
     }
 
     pub fn sort(self, by: &[SortExpr]) -> Planned<Self> {
@@ -317,14 +343,11 @@ impl Relation {
             .columns
             .iter()
             .filter(|it| keys.is_empty() && it.estimated().is_some_and(|it| it.total.is_some()));
-        // A rank often leaves ties for the next key to break.
-        let is_rank = |key: &&Column| key.estimated().is_some_and(|it| it.is_rank);
-        let by_keys = keys.iter().filter(|key| key.estimated().is_some()).take_while_inclusive(is_rank);
-        let by = if keys.is_empty() { By::Size } else { By::Order };
-        for criterion in by_keys.chain(by_size.take(1)) {
-            let passed = (0..self.rows()).map(|row| shown.contains(&row)).collect();
-            self.picks.push((Pick::new(&self.context, criterion, passed, by)?, first(self.sizes.len())));
-        }
+        let criteria = keys.iter().filter(|key| !key.is_certain()).chain(by_size.take(1)).collect_vec();
+        let passed = (0..self.rows()).map(|row| shown.contains(&row)).collect();
+        let pick = pick(&self.context, &criteria, passed, By::Order)?;
+        self.picks
+            .push((pick, (0..self.rows()).map(|row| shown.contains(&row).then_some(row as u32)).collect()));
         Ok(())
     }
 
@@ -343,6 +366,7 @@ impl Relation {
         };
         let columns = schema.fields().iter().enumerate().map(column).try_collect()?;
         let mut union = Self::new(&inputs[0].context, columns, sizes);
+        union.may_be_outranked = inputs.iter().flat_map(|input| &input.may_be_outranked).copied().collect();
         let (mut all_weights, mut all_bounds) = (Vec::new(), 0.0_f64);
         for (input, start) in inputs.iter().zip(starts) {
             union.is_sampled |= input.is_sampled;
@@ -372,8 +396,10 @@ impl Relation {
 fn stacked(inputs: &[Relation], at: usize, starts: &[usize]) -> Kind {
     let kinds = || inputs.iter().map(|input| &input.columns[at].kind);
     if !kinds().any(|kind| matches!(kind, Kind::Estimated(_))) {
-        let is_provisional = kinds().any(|kind| matches!(kind, Kind::Provisional));
-        return if is_provisional { Kind::Provisional } else { Kind::Certain };
+        let is_provisional = kinds().any(|kind| matches!(kind, Kind::Provisional(_)));
+        let settled =
+            inputs.iter().flat_map(|it| (0..it.rows()).map(|row| Some(it.columns[at].is_settled(row))));
+        return if is_provisional { Kind::Provisional(settled.collect()) } else { Kind::Certain };
     }
     let parts = inputs.iter().map(|input| input.columns[at].as_estimate()).collect_vec();
     let total =
@@ -386,11 +412,33 @@ fn stacked(inputs: &[Relation], at: usize, starts: &[usize]) -> Kind {
     let estimated = || inputs.iter().filter_map(|input| input.columns[at].estimated());
     let doubt = estimated().map(|part| part.doubt).reduce(Option::and).flatten();
     let (is_rank, starts) = (estimated().all(|part| part.is_rank), starts.to_vec());
-    let quantity = move |row| {
+    let parts = Rc::new(parts);
+    let source = move |row: usize| {
         let part = starts.partition_point(|&start| start <= row) - 1;
-        (parts[part].quantity)(row - starts[part])
+        (part, row - starts[part])
     };
-    Kind::Estimated(Estimated { quantity: Rc::new(quantity), total, doubt, is_rank })
+    let presence = {
+        let (parts, source) = (parts.clone(), source.clone());
+        move |row| {
+            let (part, row) = source(row);
+            (parts[part].presence)(row)
+        }
+    };
+    let quantity = move |row| {
+        let (part, row) = source(row);
+        (parts[part].quantity)(row)
+    };
+    Kind::Estimated(Estimated {
+        quantity: Rc::new(quantity),
+        presence: Rc::new(presence),
+        total,
+        doubt,
+        is_rank,
+    })
+}
+
+fn passed(test: &Column) -> Vec<bool> {
+    floats(&test.values).iter().map(|passed| passed == Some(1.0)).collect()
 }
 
 pub fn options(by: &SortExpr) -> SortOptions {

@@ -5,6 +5,7 @@
 
 use std::cell::OnceCell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array};
@@ -23,17 +24,21 @@ use super::column::{Column, Doubt, Estimated, Kind, Quantity, floats};
 use super::frames::{Frame, Frames, Missing, PICKED, UNSEEN, free_combinations, intervals, unseen_reach};
 use super::relation::{Relation, in_order, options};
 use crate::finish::certain::ANYTHING;
+use crate::finish::delta::Presence;
 use crate::online::{Planned, obstacle};
 
 const BY_ESTIMATES: Doubt = "its window is ordered or partitioned by estimates";
 
+/// The row that a value is copied from, and whether that will stay so.
+type Source = (Option<u32>, bool);
+
 pub fn window(mut input: Relation, node: &Window) -> Planned<Relation> {
-    let mut columns = Vec::new();
+    let (mut columns, name) = (Vec::new(), input.context.name());
     for (expr, field) in node.window_expr.iter().zip(&node.schema.fields()[input.columns.len()..]) {
         let Expr::WindowFunction(call) = expr.clone().unalias_nested().data else {
             return obstacle("one of its windows cannot be estimated");
         };
-        let sorted = Sorted::new(&input, &call.params)?;
+        let sorted = Sorted::new(&input, name, &call.params)?;
         let mut back = vec![0; input.rows()];
         sorted.order.values().iter().enumerate().for_each(|(place, &row)| back[row as usize] = place as u32);
         columns.push(sorted.called(&call, field.data_type())?.take(&back.into())?);
@@ -45,6 +50,8 @@ pub fn window(mut input: Relation, node: &Window) -> Planned<Relation> {
 /// A window's input, by partition and then in the window's order.
 struct Sorted<'a> {
     params: &'a WindowFunctionParams,
+    /// The name of the rows. Another window that is spelled alike may be over others.
+    input: u64,
     /// Where each row was before.
     order: UInt32Array,
     rows: Relation,
@@ -56,7 +63,7 @@ struct Sorted<'a> {
 }
 
 impl<'a> Sorted<'a> {
-    fn new(input: &Relation, params: &'a WindowFunctionParams) -> Planned<Self> {
+    fn new(input: &Relation, name: u64, params: &'a WindowFunctionParams) -> Planned<Self> {
         let exprs = params.partition_by.iter().chain(params.order_by.iter().map(|by| &by.expr));
         let keys: Vec<_> = exprs.map(|expr| input.evaluate(expr)).try_collect()?;
         let directions = params.partition_by.iter().map(|_| SortOptions::default());
@@ -72,7 +79,16 @@ impl<'a> Sorted<'a> {
         let fixed = params.partition_by.iter().filter_map(|expr| input.place_of(expr)).collect_vec();
         let missing = |rows: &Range<usize>| Missing::among(input, &order.values()[rows.clone()], &fixed);
         let partitions = ranges.into_iter().map(|rows| (rows.clone(), missing(&rows))).collect();
-        Ok(Self { params, rows: input.take(&order)?, order, partitions, partition_keys, order_keys, fixed })
+        Ok(Self {
+            params,
+            input: name,
+            rows: input.take(&order)?,
+            order,
+            partitions,
+            partition_keys,
+            order_keys,
+            fixed,
+        })
     }
 
     fn called(&self, call: &WindowFunction, of: &DataType) -> Planned<Column> {
@@ -88,7 +104,12 @@ impl<'a> Sorted<'a> {
                 return Ok(Column { values, kind: Kind::Certain });
             }
             () if copies && arguments.iter().all(|it| it.estimated().is_none()) => {
-                return Ok(Column { values, kind: Kind::Provisional });
+                let keys = self.partition_keys.iter().chain(&self.order_keys);
+                let is_plain = !self.rows.is_picked && keys.chain(&arguments).all(Column::is_certain);
+                let sources = self.sources(name)?.filter(|_| is_plain);
+                let kind =
+                    Kind::provisional(values.len(), |row| sources.as_ref().is_some_and(|it| it[row].1));
+                return Ok(Column { values, kind });
             }
             () if self.rows.is_picked => PICKED,
             () if !self.partition_keys.iter().all(Column::is_certain) => BY_ESTIMATES,
@@ -179,20 +200,19 @@ impl<'a> Sorted<'a> {
     fn name(&self) -> u64 {
         let WindowFunctionParams { partition_by, order_by, window_frame, .. } = self.params;
         let hasher = std::hash::BuildHasherDefault::<std::hash::DefaultHasher>::default();
-        std::hash::BuildHasher::hash_one(&hasher, (partition_by, order_by, window_frame))
+        std::hash::BuildHasher::hash_one(&hasher, (self.input, partition_by, order_by, window_frame))
     }
 
-    /// LAG and its kin, which give the argument of another row.
-    fn copied(&self, name: &str, argument: &Column, values: ArrayRef) -> Planned<Column> {
+    /// For LAG and its kin, if that can be known.
+    fn sources(&self, name: &str) -> Planned<Option<Vec<Source>>> {
         let neighbours = self.neighbours();
         let offset = self.params.args.get(1).map_or(Some(1.0), |offset| count(offset.as_literal()?));
         let may_be_complete =
             self.rows.is_complete() || free_combinations(&self.rows, &self.fixed).is_finite();
         let Some(offset) = offset.filter(|_| may_be_complete && self.params.null_treatment.is_none()) else {
-            return Ok(Column::rough(values, UNSEEN));
+            return Ok(None);
         };
-        // For each row, its source, and whether that will stay so.
-        let mut sources: Vec<(Option<u32>, bool)> = Vec::new();
+        let mut sources: Vec<Source> = Vec::new();
         if let "lag" | "lead" = name {
             let step = if name == "lag" { -offset } else { offset };
             for (rows, missing) in &self.partitions {
@@ -210,10 +230,26 @@ impl<'a> Sorted<'a> {
                 (source.map(|row| row as u32), missing.most == 0.0)
             }));
         }
+        Ok(Some(sources))
+    }
+
+    /// LAG and its kin, which give the argument of another row.
+    fn copied(&self, name: &str, argument: &Column, values: ArrayRef) -> Planned<Column> {
+        let Some(sources) = self.sources(name)?.map(Rc::new) else {
+            return Ok(Column::rough(values, UNSEEN));
+        };
         let (of, plain) = (argument.as_estimate(), floats(&values));
         let has_certain_default =
             self.params.args.get(2).is_none_or(|default| default.as_literal().is_some());
         let (doubt, is_rank) = (of.doubt, of.is_rank);
+        let presence = {
+            let (sources, of_source, values) = (sources.clone(), of.presence.clone(), values.clone());
+            move |row: usize| match sources[row] {
+                (Some(source), true) => of_source(source as usize),
+                (None, true) if has_certain_default => Presence::of(values.is_valid(row)),
+                _ => Presence::Unsure,
+            }
+        };
         let quantity = move |row: usize| {
             let value = plain.is_valid(row).then(|| plain.value(row))?;
             match sources[row] {
@@ -222,7 +258,8 @@ impl<'a> Sorted<'a> {
                 _ => Some(Quantity::within(value, ANYTHING)),
             }
         };
-        let estimated = Estimated { doubt, is_rank, ..Estimated::new(&self.rows.context, quantity) };
+        let estimated =
+            Estimated { doubt, is_rank, ..Estimated::new(&self.rows.context, quantity, presence) };
         Ok(Column { values, kind: Kind::Estimated(estimated) })
     }
 
@@ -234,7 +271,10 @@ impl<'a> Sorted<'a> {
             self.order_keys.first().filter(|key| key.estimated().is_some()).map(Column::as_estimate);
         let doubt = leading.as_ref().map_or((!is_by_keys).then_some(BY_ESTIMATES), |key| key.doubt);
         let sign = if self.params.order_by.first().is_some_and(|by| by.asc) { -1.0 } else { 1.0 };
-        let unseen = unseen_reach(leading.as_ref().and_then(|key| key.total.as_ref()), asked);
+        // The total of an unseen row may be NULL, however small it is.
+        let nulls_first = self.params.order_by.first().is_some_and(|by| by.nulls_first);
+        let unseen =
+            unseen_reach(leading.as_ref().and_then(|key| key.total.as_ref()).filter(|_| !nulls_first), asked);
         let partitions = self.partitions.iter().map(|it| (it.clone(), OnceCell::new())).collect_vec();
         let quantity = move |row: usize| {
             let rank = plain.is_valid(row).then(|| plain.value(row))?;
@@ -258,7 +298,11 @@ impl<'a> Sorted<'a> {
             // An interval with no width would claim a certainty that the sample does not have.
             Some(Quantity::within(rank, ((best as f64).min(rank).max(1.5) - 0.5, worst.max(rank) + 0.5)))
         };
-        let estimated = Estimated { doubt, is_rank: true, ..Estimated::new(&self.rows.context, quantity) };
+        let estimated = Estimated {
+            doubt,
+            is_rank: true,
+            ..Estimated::new(&self.rows.context, quantity, |_| Presence::Surely)
+        };
         Column { values, kind: Kind::Estimated(estimated) }
     }
 
