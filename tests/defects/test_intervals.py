@@ -66,12 +66,8 @@ def load_shipments(cluster):
     )
 
 
-@pytest.mark.xfail
 def test_I01_a_count_of_the_groups_that_pass_a_test_covers(up):
-    """`COUNT(*) FILTER (WHERE total ..)` over groups takes every group that passes so far for one that will pass in the end.
-    "Lanes with no claim" is `stopped` at 8 ± 0 where it is 4. So are `COUNT(CASE ..)`, `COUNT(NULLIF ..)` and the same over a window.
-    docs/promises.md, promise 2. Cause: crates/plan/src/finish/outer/frames.rs:109 doubts only the members that are NULL.
-    It fails every time: no first interval of 100 holds."""
+    """A group that passes a test so far may fail it in the end: a lane has no claims only until one is read."""
     cluster = up(SMALL)
     load_shipments(cluster)
     lanes = "(SELECT lane, COUNT(claim) AS claims FROM shipments GROUP BY lane)"
@@ -79,12 +75,8 @@ def test_I01_a_count_of_the_groups_that_pass_a_test_covers(up):
     assert_honest(cluster, f"SELECT COUNT(*) FILTER (WHERE claims = 0) FROM {lanes}", 100)
 
 
-@pytest.mark.xfail
 def test_I02_the_cheapest_carrier_of_a_large_lane_covers_beside_small_lanes(up):
-    """The winner of each window partition is widened by the ratio of all winners to all losers, and not by the rivals that it beat.
-    Lanes with one carrier each thus take the allowance from the large ones, whose winners then cover about 55%.
-    docs/promises.md, "Honest" (large and small groups apart); docs/nested.md, "Groups that have not been met".
-    Cause: crates/plan/src/finish/outer/relation.rs:92 and :270 pool the crowds over partitions. It fails every time."""
+    """The winner of a window partition is doubted for the rivals that it beat, however many other partitions have none."""
     cluster = up(SMALL)
     cluster.load(
         "quotes",
@@ -99,12 +91,8 @@ def test_I02_the_cheapest_carrier_of_a_large_lane_covers_beside_small_lanes(up):
     assert_honest(cluster, sql.format(""), 50, large)
 
 
-@pytest.mark.xfail
 def test_I03_large_groups_that_pass_a_having_cover_beside_small_ones(up):
-    """The allowance for passing a HAVING by luck is a ratio of the groups near the threshold, and noisy small ones lie on both sides of it.
-    A tail of small lanes, even one that the HAVING rules out by its counts, takes the large lanes at the stop from 99% to about 52%.
-    docs/promises.md, "Honest" (large and small groups apart); docs/intervals.md, "What 95% promises".
-    Cause: crates/plan/src/finish/luck.rs:135-138 counts every group in both crowds. It fails every time."""
+    """Noisy small groups on both sides of a threshold do not excuse a large one that passes it by luck."""
     cluster = up(SMALL)
     cluster.load(
         "quotes",
@@ -117,12 +105,8 @@ def test_I03_large_groups_that_pass_a_having_cover_beside_small_ones(up):
     assert_honest(cluster, sql.format(""), 100, large, moment=stop, until=0.01)
 
 
-@pytest.mark.xfail
 def test_I04_a_query_grouped_by_the_shard_key_does_not_stop_without_its_largest_groups(up):
-    """Such groups are certain once met, so the query must run on. Its guard is only that the error is not zero: one hot key, a ROUND or a
-    share undoes it. It is then `stopped` after 6%, without most of the largest groups, and a "top 10" is mostly others, each ± 0.
-    docs/promises.md, "Usable". Cause: crates/execute/src/totals/answer.rs:94 and crates/plan/src/finish/outer/answer.rs:91.
-    All three forms fail every time."""
+    """Such groups are certain once met, and those that have not been met may be larger. So the query must run on."""
     cluster = up(SMALL)
     customer = "CASE WHEN i % 10 = 0 THEN 0 ELSE 1 + hash(i) % 50000 END::INT"
     cluster.load("orders", f"SELECT {customer} AS customer, 400 + 200 * {uniform(1)} AS revenue {ROWS}", "--shard-key customer")
@@ -141,11 +125,8 @@ def test_I04_a_query_grouped_by_the_shard_key_does_not_stop_without_its_largest_
     assert not any(missing.values()), f"of the 10 largest groups, the usable answer lacks {missing}"
 
 
-@pytest.mark.xfail
 def test_I05_a_nested_query_does_not_stop_while_an_aggregate_has_no_estimate(up):
-    """An aggregate whose rows have not been met is NULL, and a nested query leaves NULLs out of its error. With ROLLUP, a window or a
-    subquery it is `stopped` "within 1%" with no value where the exact answer has one, even for a COUNT. The plain query runs on.
-    docs/promises.md, "Usable": every aggregate. Cause: crates/plan/src/finish/outer/answer.rs:77. About half of the seeds stop so."""
+    """An aggregate whose rows have not been met is NULL, and that is not within 1% of anything."""
     cluster = up(SMALL)
     load_shipments(cluster)
     sql = "SELECT lane, AVG(revenue), SUM(claim) FROM shipments WHERE lane < 4 GROUP BY {}"
@@ -158,12 +139,8 @@ def test_I05_a_nested_query_does_not_stop_while_an_aggregate_has_no_estimate(up)
     assert early(sql.format("ROLLUP (lane)")) == 0, "so many of 20 runs stopped with a lane's claims unknown"
 
 
-@pytest.mark.xfail
 def test_I06_a_total_whose_join_partner_is_unseen_is_not_taken_for_zero(up):
-    """An inner join of two aggregations drops a large group while its rare partner is unseen. Under a left join, `COALESCE(total, 0)` then
-    states 0 ± 3 rows for a total of 125 million. docs/promises.md, promise 2.
-    Cause: crates/plan/src/finish/outer/column.rs:262 does not ask `can_be_summed`, which outer/join.rs:150 has cleared.
-    It fails every time: about one interval in eight holds."""
+    """An inner join of two aggregations drops a large group while its rare partner is unseen. A left join then shows it as NULL."""
     cluster = up(SMALL)
     load_shipments(cluster)
     cluster.load("lanes", "SELECT range::INT AS lane FROM range(4)")
@@ -174,11 +151,8 @@ def test_I06_a_total_whose_join_partner_is_unseen_is_not_taken_for_zero(up):
     assert_honest(cluster, sql.format("SELECT s.lane, s.total FROM sales s JOIN claimed c ON c.lane = s.lane"), 50)
 
 
-@pytest.mark.xfail
 def test_I07_a_quotient_by_a_count_of_groups_covers(up):
-    """A count of months that is "12, or as few as 10" divides as 12 ± 2 along the tangent, which stops short of dividing by 10.
-    The mean month of a year that has just reached October covers about 45%, and so does a quotient by a median with ties. docs/promises.md, promise 2.
-    Cause: crates/plan/src/finish/delta.rs:114 scales by the slope a slack whose ends are real outcomes. It fails every time."""
+    """A count of months that is "9 or 10" may well be 10, where the tangent of a quotient falls short."""
     cluster = up(SMALL)
     day = "CASE WHEN i < 20 THEN DATE '2025-10-01' ELSE DATE '2025-01-01' + (hash(i) % 273)::INT END"
     cluster.load("shipments", f"SELECT {day} AS day, 400 + 200 * {uniform(1)} AS revenue {ROWS}")
@@ -187,12 +161,8 @@ def test_I07_a_quotient_by_a_count_of_groups_covers(up):
     assert_honest(cluster, f"SELECT AVG(total) FROM {months}", 200)
 
 
-@pytest.mark.xfail
 def test_I08_a_column_that_is_said_not_to_be_estimated_is_right(up):
-    """A key that is taken from another estimated row, or a flag of having a partner, is sent as a plain value with `estimated` false and no
-    notice, and counts for nothing in `until`. "The dearest lane" in a `stopped` answer is then any lane.
-    docs/http.md, "Queries over HTTP" (`estimated`). Cause: crates/plan/src/finish/outer/answer.rs:36 takes `Provisional` for certain.
-    Most seeds show a wrong lane."""
+    """A key that is taken from another estimated row may be the wrong one."""
     cluster = up(SMALL)
     load_shipments(cluster)
     sql = """WITH lanes AS (SELECT lane, AVG(revenue) AS mean FROM shipments GROUP BY lane)
@@ -203,11 +173,8 @@ def test_I08_a_column_that_is_said_not_to_be_estimated_is_right(up):
     assert set(plain) <= {dearest}, f"the dearest lane is {dearest}, and usable answers gave as certain {plain}"
 
 
-@pytest.mark.xfail
 def test_I09_a_test_for_null_of_a_picked_partner_is_not_taken_for_certain(up):
-    """After a left join to the groups that pass a HAVING, `CASE WHEN slow.mean IS NOT NULL` is taken as settled for those that pass by luck.
-    The notice says that the column has no interval, but one is stated, and covers about 55%. docs/promises.md, promise 2; docs/sql.md, "Nested queries".
-    Cause: crates/plan/src/finish/delta.rs:298, and outer/answer.rs:71 does not look at the column's doubt. It fails every time."""
+    """A group that passes a HAVING by luck has a partner only for now."""
     cluster = up(SMALL)
     load_shipments(cluster)
     sql = """WITH lanes AS (SELECT lane, SUM(revenue) AS total, AVG(hours) AS mean FROM shipments GROUP BY lane)
@@ -216,12 +183,8 @@ def test_I09_a_test_for_null_of_a_picked_partner_is_not_taken_for_certain(up):
     assert_honest(cluster, sql, 100, f"SELECT lane, after_rebate FROM ({sql})")
 
 
-@pytest.mark.xfail
 def test_I10_a_case_near_its_threshold_covers_when_it_stops(up):
-    """A CASE gets an interval as soon as its test clears one half-width, and `until` stops there. Near the threshold that happens only by luck,
-    either way, so about half of the `stopped` answers are within 0.2% of the wrong branch. GREATEST and ABS are judged alike.
-    docs/promises.md, "Honest": including the one at which the analyst stops. Cause: crates/plan/src/finish/delta.rs:300.
-    About one run in 15 stops, and the test fails every time."""
+    """Near its threshold a test clears one half-width only by luck, either way, and `until` would stop just then."""
     cluster = up(SMALL)
     load_shipments(cluster)
     (mean,) = cluster.duckdb.execute("SELECT AVG(hours) FROM shipments").fetchone()
@@ -230,12 +193,8 @@ def test_I10_a_case_near_its_threshold_covers_when_it_stops(up):
     assert_honest(cluster, sql.format(mean + 0.0005), 800, moment=stop, until=0.01)
 
 
-@pytest.mark.xfail
 def test_I11_a_lone_group_that_passes_a_having_by_luck_covers(up):
-    """A group with no crowd is not widened, however narrowly it passes. One that truly falls just short is shown only when its estimate has
-    strayed, and `until` stops there: under two thirds of those intervals hold. Only groups that are picked by size have a narrow lead doubted.
-    docs/intervals.md, "What 95% promises": of the intervals that you are shown. Cause: crates/plan/src/finish/luck.rs:138 and :204.
-    About one run in 20 stops, and the test fails every time."""
+    """A group that truly falls just short is shown only when its estimate has strayed, though it has no crowd."""
     cluster = up(SMALL)
     load_shipments(cluster)
     (mean,) = cluster.duckdb.execute("SELECT AVG(hours) FROM shipments").fetchone()
@@ -245,12 +204,8 @@ def test_I11_a_lone_group_that_passes_a_having_by_luck_covers(up):
     assert_honest(cluster, sql.format(mean + 1.7 * error), 1000, truth, moment=stop, until=0.01)
 
 
-@pytest.mark.xfail
 def test_I12_a_loose_target_covers_when_it_stops(up):
-    """`until` is relative to the estimate, so for a value near zero a loose one is met only by estimates that have strayed from zero.
-    The documents admit 89%. With the engine's own rounds, about one `stopped` interval in eight holds.
-    docs/promises.md, "Honest"; docs/estimator.md, "Why 1.05". Cause: crates/cluster/src/query/online.rs:127 stops at any target above 0.
-    About one run in 15 stops, and the test fails every time."""
+    """`until` is relative to the estimate, so near zero a loose one would be met only by estimates that have strayed."""
     cluster = up(SMALL)
     cluster.load("shipments", f"SELECT x - AVG(x) OVER () + 0.001 AS margin FROM (SELECT 100 * {uniform(1)} AS x {ROWS})")
     sql = "SELECT AVG(margin) FROM shipments"
@@ -261,12 +216,8 @@ def test_I12_a_loose_target_covers_when_it_stops(up):
         assert refusal.status == 400
 
 
-@pytest.mark.xfail
 def test_I13_an_infinite_answer_has_no_finite_interval(up):
-    """With one shipment of no miles, `AVG(revenue / miles)` is infinite. It is `stopped` with a finite interval of ±1% unless the sample happens to meet that row,
-    though the stored range shows that the divisor has a zero. The documents admit it.
-    docs/promises.md, promise 2; docs/estimator.md, section 3. Cause: crates/plan/src/online/ends.rs:293 leaves zero out of a divisor.
-    It fails every time: 15 runs in 16 stop so."""
+    """With one shipment of no miles, `AVG(revenue / miles)` is infinite."""
     cluster = up(SMALL)
     load_shipments(cluster)
     assert_honest(cluster, "SELECT AVG(revenue / NULLIF(miles, 0)) FROM shipments", 50, moment=stop, until=0.01)
@@ -311,12 +262,8 @@ def test_I15_the_fraction_of_a_joined_table_is_true(up):
     assert all(shown <= most + 0.01 for shown, most in found.values()), f"shown, and the most that was read: {found}"
 
 
-@pytest.mark.xfail
 def test_I16_a_quotient_by_each_keys_mean_covers(up):
-    """A key's mean is bounded as if it were one of its rows. But margins of both signs average far nearer zero than any of them lies, so
-    a few keys outweigh the bound, and a sum of quotients by that mean covers about two times in three.
-    docs/promises.md, promise 2; docs/estimator.md, section 3: "`B` is a fact about the data".
-    Cause: crates/plan/src/online/by_key.rs:158 lends the mean its column's `nearest_zero`. It fails every time."""
+    """Margins of both signs average far nearer zero than any of them lies."""
     cluster = up(SMALL)
     margin = f"(50 + 100 * SQRT({uniform(1)})) * CASE WHEN i % 2 = 0 THEN 1 ELSE -1 END"
     cluster.load("events", f"SELECT i // 4 AS quote, 400 + 200 * {uniform(2)} AS revenue, {margin} AS margin {ROWS}", "--shard-key quote")
@@ -325,12 +272,8 @@ def test_I16_a_quotient_by_each_keys_mean_covers(up):
     assert_honest(cluster, f"SELECT AVG(ABS(revenue / margin)) FROM {quotes}", 100)
 
 
-@pytest.mark.xfail
 def test_I17_the_first_interval_covers_with_one_partition_of_long_keys(up):
-    """All the strata of a partition pair their slices at the same XOR distance. Where neighbouring rows are alike, their differences are then
-    small together, yet each counts as a degree of freedom. With `max_step`, the first interval covers 86% with one partition and 91% with two.
-    docs/promises.md, promise 2; docs/estimator.md, "Why t". Cause: crates/execute/src/sample/stretch.rs:161 only masks one shared order.
-    It fails every time."""
+    """Where neighbouring rows are alike, strata that paired their slices alike would all show a small variance together."""
     cluster = up(f"{SMALL} --partitions 1")
     rows = "SELECT i // 300 AS contract, hash(i // 300) % 1000 / 10 AS rate FROM range(1000000) AS rows(i)"
     cluster.load("dealt", rows)
@@ -339,11 +282,8 @@ def test_I17_the_first_interval_covers_with_one_partition_of_long_keys(up):
     assert_honest(cluster, "SELECT AVG(rate) FROM keyed", 600, max_step=1 / 16)
 
 
-@pytest.mark.xfail
 def test_I18_windows_before_and_after_a_filter_do_not_cancel(up):
-    """Two windows that are spelled alike are taken to be over the same groups, though a filter lies between them. While the filtered group is
-    unseen their bounds cancel, and the share of shipments with no claim is `stopped` at 1 ± 0, which it is not.
-    docs/promises.md, promise 2. Cause: crates/plan/src/finish/outer/window.rs:182 names a frame by its text alone. About half of the seeds miss."""
+    """Two windows that are spelled alike are over different groups if a filter lies between them."""
     cluster = up(SMALL)
     load_shipments(cluster)
     sql = """SELECT SUM(n) OVER ({}) / everything FROM (
@@ -352,22 +292,16 @@ def test_I18_windows_before_and_after_a_filter_do_not_cancel(up):
     assert_honest(cluster, sql.format(""), 100)
 
 
-@pytest.mark.xfail
 def test_I19_the_hours_of_a_computed_interval_cover(up):
-    """`EXTRACT(hour ..)` of any interval is bounded by ±60, but one that is made from minutes keeps all its hours. A few long delays
-    then lie far outside the bound, and the total covers about half of the time. docs/promises.md, promise 2; docs/estimator.md, section 3.
-    Cause: crates/plan/src/online/ends.rs:251. It fails every time."""
+    """An interval that is made from minutes keeps all its hours."""
     cluster = up(SMALL)
     cluster.load("shipments", f"SELECT CASE WHEN i % 200000 = 7 THEN 500000 ELSE i % 60 END::INT AS delay {ROWS}")
     assert_honest(cluster, "SELECT SUM(delay // 60) FROM shipments", 100)
     assert_honest(cluster, "SELECT SUM(EXTRACT(hour FROM delay * INTERVAL 1 minute)) FROM shipments", 100)
 
 
-@pytest.mark.xfail
 def test_I20_the_stop_covers_with_one_partition_and_small_steps(up):
-    """`max_step` overrides the least of 32 pairs, so with one partition `until` is tried on 1, 2, 3 .. degrees of freedom, and stops on a
-    variance that came out low. The factor of 1.05 does not pay for that: the stop covers about 91%, where the first interval covers 95%.
-    docs/promises.md, "Honest"; docs/estimator.md, "Why 1.05". Cause: crates/cluster/src/query/pacing.rs:158. It fails nearly every time."""
+    """`until` is tried on 1, 2, 3 .. degrees of freedom, and each is a chance of a variance that came out low."""
     cluster = up(f"{SMALL} --partitions 1")
     cluster.load("shipments", f"SELECT {uniform(1)} AS revenue FROM range(1000000) AS rows(i)")
     sql = "SELECT AVG(revenue) FROM shipments"
@@ -382,12 +316,8 @@ def load_alike_lanes(cluster):
     return f"WITH lanes AS ({means})", means
 
 
-@pytest.mark.xfail
 def test_I21_a_group_that_is_picked_by_way_of_its_key_covers(up):
-    """`WHERE lane = (SELECT lane .. ORDER BY mean LIMIT 1)` shows the luckiest of 100 lanes with no allowance, and covers about 30%. With `IN` it
-    covers 99%. The pick is lost likewise through FIRST_VALUE, a left join's IS NULL, and a flag that a window keeps from its filter.
-    docs/promises.md, promise 2; docs/nested.md: rows that estimates have picked are widened.
-    Cause: crates/plan/src/finish/outer/relation.rs:210 drops the subquery's picks, and :266 sees only compared numbers. It fails every time."""
+    """The luckiest of 100 lanes is as lucky if a subquery names it."""
     cluster = up(SMALL)
     lanes, means = load_alike_lanes(cluster)
     sql = lanes + " SELECT lane, mean FROM lanes WHERE lane {} (SELECT lane FROM lanes ORDER BY mean LIMIT 1)"
@@ -395,11 +325,8 @@ def test_I21_a_group_that_is_picked_by_way_of_its_key_covers(up):
     assert_honest(cluster, sql.format("="), 100, means)
 
 
-@pytest.mark.xfail
 def test_I22_a_limit_covers_when_its_first_estimated_key_is_tied(up):
-    """In a nested query only a rank is expected to tie, so after `ORDER BY COUNT(DISTINCT ..)` the key that really picks earns no allowance, and
-    the top 3 cover about 55%. A key of text, such as `CASE WHEN mean > .. THEN 'high'`, earns none either.
-    docs/promises.md, promise 2; docs/estimator.md, "Picking is luck". Cause: crates/plan/src/finish/outer/relation.rs:322. It fails every time."""
+    """The key that breaks the tie is the one that picks."""
     cluster = up(SMALL)
     _, means = load_alike_lanes(cluster)
     sql = "SELECT lane, AVG(price) FROM quotes GROUP BY lane ORDER BY {} DESC, AVG(price) LIMIT 3"
@@ -407,12 +334,8 @@ def test_I22_a_limit_covers_when_its_first_estimated_key_is_tied(up):
     assert_honest(cluster, sql.format("COUNT(DISTINCT mode)"), 100, means)
 
 
-@pytest.mark.xfail
 def test_I23_a_calendar_that_is_left_joined_keeps_its_empty_days(up):
-    """The left join is sampled as an inner one, so a range in its ON narrows the calendar too. The days that are left are then taken for every day
-    there can be. The mean day of a year with half a year's shipments is `stopped` at twice its value ± 0.2%, and the count of days at 184 ± 0.
-    docs/promises.md, promise 2; docs/nested.md, "Groups that have not been met". Cause: crates/plan/src/online/mod.rs:170 takes the narrowed
-    range as the key's domain, and crates/plan/src/finish/outer/block.rs:50 lets that overrule `may_lack_groups`. It fails every time."""
+    """The left join is sampled as an inner one, but a range in its ON leaves the calendar all its days."""
     cluster = up(SMALL)
     cluster.load("calendar", "SELECT DATE '2025-01-01' + range::INT AS day FROM range(365)")
     cluster.load("shipments", f"SELECT DATE '2025-01-01' + (hash(i) % 365)::INT AS day {ROWS}")
@@ -422,11 +345,8 @@ def test_I23_a_calendar_that_is_left_joined_keeps_its_empty_days(up):
     assert_honest(cluster, sql.format("AND s.day >= DATE '2025-07-01'"), 20, moment=stop, until=0.01)
 
 
-@pytest.mark.xfail
 def test_I24_a_median_covers_when_a_join_repeats_a_common_value(up):
-    """A histogram counts in 32-bit floats. A million rows of one value, each with 37 partners, are rounded the same way as they are added, and
-    the bucket comes out 1% or 2% short. A median of 1, with 50.2% of the rows, is then stated as 2 ± 0.4% for the rest of the query.
-    docs/promises.md, promise 2. Cause: crates/estimate/src/histogram.rs:78. It fails every time, unless a busy machine makes the rounds small."""
+    """A million rows of one value, each with 37 partners, are more than a 32-bit float can count."""
     cluster = up("--workers 1 --copies 1 --layout fixed --partitions 1 --worker-flag=--memory=3000")
     stops = "CASE WHEN hash(i) % 1000 < 502 THEN 1 ELSE 2 + i % 100 END::INT"
     cluster.load("shipments", f"SELECT {stops} AS stops, 0 AS lane FROM range(16000000) AS rows(i)")
@@ -434,3 +354,107 @@ def test_I24_a_median_covers_when_a_join_repeats_a_common_value(up):
         cluster.load(table, f"SELECT 0 AS lane FROM range({partners})")
         sql = f"SELECT MEDIAN(stops) FROM shipments JOIN {table} USING (lane)"
         assert_honest(cluster, sql, 12, "SELECT MEDIAN(stops) FROM shipments", max_step=0.25)
+
+
+def assert_stops(cluster, sql):
+    assert stop(cluster, sql, until=0.01, seed=1), f"it ran on to the exact answer: {sql}"
+
+
+def test_I01_other_conditional_counts_cover_and_a_clear_one_is_usable(up):
+    cluster = up(SMALL)
+    load_shipments(cluster)
+    lanes = "(SELECT lane, COUNT(claim) AS claims, AVG(hours) AS mean FROM shipments GROUP BY lane)"
+    for count in (
+        "COUNT(CASE WHEN claims = 0 THEN 'clean' END)",
+        "COUNT(NULLIF(LEAST(claims, 1), 1))",
+        "MAX(n) FROM (SELECT COUNT(*) FILTER (WHERE claims < 1) OVER () AS n",
+        "COUNT(*) FILTER (WHERE mean > 100)",
+    ):
+        assert_honest(cluster, f"SELECT {count} FROM {lanes}{')' if 'OVER' in count else ''}", 40)
+    assert_stops(cluster, f"SELECT COUNT(*) FILTER (WHERE mean > 95) FROM {lanes}")
+
+
+def test_I05_a_null_that_will_stay_does_not_hold_a_query_up(up):
+    cluster = up(SMALL)
+    load_shipments(cluster)
+    lanes = "WITH lanes AS (SELECT lane, AVG(revenue) AS mean, SUM(claim) AS claims FROM shipments GROUP BY lane)"
+    assert_stops(cluster, f"{lanes} SELECT lane, LAG(lane) OVER w, mean / NULLIF(LAG(mean) OVER w, 0) FROM lanes WINDOW w AS (ORDER BY lane)")
+    assert_stops(cluster, f"{lanes} SELECT a.lane, b.lane, a.mean, b.mean FROM lanes a LEFT JOIN lanes b ON b.lane = a.lane - 1")
+    assert_stops(cluster, f"{lanes} SELECT lane, mean, NULL FROM lanes UNION ALL SELECT lane, NULL, mean FROM lanes")
+    rare = "SELECT AVG(revenue), (SELECT COUNT(*) FROM shipments WHERE revenue + hours > 709.9) FROM shipments"
+    assert not ask(cluster, rare, 10, moment=stop, until=0.01)
+
+
+def test_I08_no_query_stops_on_a_key_that_estimates_have_chosen(up):
+    cluster = up(SMALL)
+    load_shipments(cluster)
+    cluster.load("grades", "SELECT 500.0 AS least, 'dear' AS grade")
+    lanes = "WITH lanes AS (SELECT lane, AVG(revenue) AS mean FROM shipments GROUP BY lane)"
+    for sql in (
+        "SELECT lane, mean, FIRST_VALUE(lane) OVER (ORDER BY mean DESC) AS chosen FROM lanes",
+        "SELECT lane, mean, grade AS chosen FROM lanes LEFT JOIN grades ON mean > least",
+        "SELECT a.lane, a.mean, b.one AS chosen FROM lanes a LEFT JOIN (SELECT lane, 0 AS one FROM lanes WHERE mean > 500) b ON a.lane = b.lane",
+    ):
+        assert "chosen" in first_estimate(cluster, f"{lanes} {sql}", seed=1).get("notice", ""), sql
+        assert not ask(cluster, f"{lanes} {sql}", 3, moment=stop, until=0.01), sql
+
+
+def test_I13_a_divisor_that_is_kept_from_zero_keeps_its_interval(up):
+    cluster = up(SMALL)
+    miles = "CASE WHEN i = 777777 THEN 0 ELSE 100 + i % 900 END"
+    cluster.load("shipments", f"SELECT 400 + 200 * {uniform(1)} AS revenue, {miles}::INT AS miles, {miles}::DOUBLE AS km {ROWS}")
+    for distance in ("miles", "km"):
+        for sql in (
+            "SELECT AVG(revenue / x) FROM shipments WHERE x > 0",
+            "SELECT AVG(revenue / x) FROM shipments WHERE x <> 0",
+            "SELECT AVG(revenue / x) FILTER (WHERE x > 0) FROM shipments",
+            "SELECT AVG(CASE WHEN x > 0 THEN revenue / x END) FROM shipments",
+            "SELECT AVG(CASE WHEN x = 0 OR x IS NULL THEN 0 ELSE revenue / (2 * x) END) FROM shipments",
+            "SELECT AVG(revenue / NULLIF(x, 0)) FROM shipments",
+            "SELECT AVG(revenue / (x + 1)) FROM shipments",
+        ):
+            assert first_estimate(cluster, sql.replace("x", distance), seed=1)["rows"][0][0]["high"] is not None, (sql, distance)
+        for value in (f"revenue / ABS({distance} - 100)", f"CASE WHEN {distance} >= 0 THEN revenue / {distance} END"):
+            assert not ask(cluster, f"SELECT AVG({value}) FROM shipments", 5, moment=stop, until=0.05), value
+
+
+def test_I21_other_ways_of_picking_by_a_key_cover(up):
+    cluster = up(SMALL)
+    lanes, means = load_alike_lanes(cluster)
+    first = "(SELECT lane FROM lanes ORDER BY mean LIMIT 1)"
+    for sql in (
+        "SELECT lane, mean FROM lanes QUALIFY lane = FIRST_VALUE(lane) OVER (ORDER BY mean)",
+        "SELECT a.lane, a.mean FROM lanes a LEFT JOIN (SELECT lane FROM lanes ORDER BY mean LIMIT 99) b ON a.lane = b.lane WHERE b.lane IS NULL",
+        f"SELECT lane, mean FROM lanes WHERE lane IN (SELECT lane FROM {first} GROUP BY lane HAVING COUNT(*) > 0)",
+        "SELECT a.lane, a.mean FROM lanes a JOIN (SELECT lane, FIRST_VALUE(lane) OVER (ORDER BY mean) AS best FROM lanes) b ON a.lane = b.best AND b.lane = 0",
+        "SELECT lane, mean FROM (SELECT *, mean < 498.8 AS is_cheap, COUNT(*) OVER () AS n FROM lanes) WHERE is_cheap AND n > 0",
+        "SELECT lane, mean FROM lanes ORDER BY lane = (SELECT lane FROM lanes ORDER BY mean LIMIT 1) DESC, lane LIMIT 1",
+    ):
+        assert_honest(cluster, f"{lanes} {sql}", 50, means)
+
+
+def test_I22_a_limit_by_an_estimated_text_covers(up):
+    cluster = up(SMALL)
+    lanes, means = load_alike_lanes(cluster)
+    assert_honest(cluster, f"{means} ORDER BY AVG(price)::VARCHAR LIMIT 3", 50, means)
+    nested = "SELECT lane, mean FROM (SELECT *, COUNT(*) OVER () AS n FROM lanes) ORDER BY n, CASE WHEN mean > 501 THEN 'high' ELSE 'low' END, lane LIMIT 3"
+    assert_honest(cluster, f"{lanes} {nested}", 50, means)
+
+
+def test_I23_a_limit_does_not_stop_without_the_groups_that_have_no_partner(up):
+    """The idle lanes are the quietest, and no estimate has them."""
+    cluster = up(SMALL)
+    load_shipments(cluster)
+    cluster.load("lanes", "SELECT range::INT AS lane FROM range(11)")
+    counts = "SELECT l.lane, COUNT(s.revenue) AS n FROM lanes l LEFT JOIN shipments s ON s.lane = l.lane GROUP BY l.lane"
+    for sql in (f"{counts} ORDER BY n LIMIT 3", f"SELECT lane, n, SUM(n) OVER () FROM ({counts}) ORDER BY n LIMIT 3"):
+        assert {row[0] for row in cluster.last(sql, until=0.1, seed=1)["rows"]} == {8, 9, 10}, sql
+    assert stop(cluster, f"{counts} ORDER BY n DESC LIMIT 3", until=0.1, seed=1)
+
+
+def test_a_quotient_whose_divisor_is_only_just_known_covers(up):
+    """A divisor that is three half-widths from zero seems known to a quarter only when its estimate has strayed."""
+    cluster = up(SMALL)
+    error = 100 / math.sqrt(12) * math.sqrt(15 / 2000000)  # The standard error, with a sixteenth read.
+    cluster.load("shipments", f"SELECT x - AVG(x) OVER () + {6 * error} AS margin FROM (SELECT 100 * {uniform(1)} AS x {ROWS})")
+    assert_honest(cluster, "SELECT 1 / AVG(margin) FROM shipments", 600)

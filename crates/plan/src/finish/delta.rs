@@ -19,6 +19,8 @@ use super::{Aggregate, certain};
 
 /// The relative half-width within which a curve such as `1 / x` is close enough to its tangent.
 const NEARLY_STRAIGHT: f64 = 0.25;
+/// An interval that only just meets that condition gains so many times its width.
+const FOR_NO_LEAD: f64 = 2.0;
 const ROUNDING: f64 = 1e-6;
 /// A sign is sure so many half-widths from zero. One would not do: near zero only luck gets that far, either way, and
 /// an analyst stops just when it has.
@@ -270,7 +272,7 @@ impl Site<'_> {
     fn for_nearness_to_zero(&self, argument: &Point, share: f64) -> f64 {
         let (size, error) = (argument.value.abs(), self.error(argument));
         let lead = size / error - share.recip();
-        if error <= share * size { 1.0 + (1.0 - lead / CLEAR_LEAD).max(0.0) } else { f64::INFINITY }
+        if error <= share * size { 1.0 + FOR_NO_LEAD * (1.0 - lead / CLEAR_LEAD).max(0.0) } else { f64::INFINITY }
     }
 
     /// Unlike a sampling error, a slack is often used up to its very end, as by a count of "9 or 10" months. The

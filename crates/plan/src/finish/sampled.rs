@@ -31,6 +31,8 @@ pub struct Sampled {
     pub(super) are_whole: bool,
     /// Some groups may be in the answer that no sample would ever meet.
     pub(super) may_lack_groups: bool,
+    /// Those in which no row has a partner are among them.
+    pub(super) lacks_empty_groups: bool,
     /// How many have been read, over all partitions.
     pub(super) pairs: u32,
 }
@@ -63,6 +65,7 @@ impl Sampled {
             domains: plan.domains.clone(),
             are_whole: plan.key_of_a_group.is_some(),
             may_lack_groups: plan.second_pass.is_some(),
+            lacks_empty_groups: plan.lacks_empty_groups,
             pairs,
         })
     }

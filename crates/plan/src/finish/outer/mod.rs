@@ -85,6 +85,10 @@ impl Context {
         self.names.replace(self.names.get() + 1)
     }
 
+    fn lacks_empty_groups(&self) -> bool {
+        self.blocks.iter().any(|(found, _)| matches!(found, Found::Sampled(it) if it.lacks_empty_groups))
+    }
+
     fn run(self: &Rc<Self>, plan: &LogicalPlan) -> Planned<Relation> {
         (self.stop)()?;
         let input = || self.run(plan.inputs()[0]);
@@ -101,7 +105,7 @@ impl Context {
             LogicalPlan::SubqueryAlias(_) => input()?,
             LogicalPlan::Projection(projection) => input()?.project(&projection.expr)?,
             LogicalPlan::Filter(filter) => input()?.filter(&filter.predicate)?,
-            LogicalPlan::Sort(sort) => input()?.sort(&sort.expr)?.limit(0, sort.fetch)?,
+            LogicalPlan::Sort(sort) => input()?.sort(&sort.expr, sort.fetch)?,
             LogicalPlan::Limit(limit) => match (limit.get_skip_type()?, limit.get_fetch_type()?) {
                 (SkipType::Literal(skip), FetchType::Literal(fetch)) => input()?.limit(skip, fetch)?,
                 _ => return obstacle("its LIMIT is not a constant"),

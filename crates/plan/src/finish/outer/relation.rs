@@ -24,7 +24,8 @@ pub struct Relation {
     pub columns: Vec<Column>,
     /// For each row, about how many joined rows are behind it.
     pub sizes: Vec<f64>,
-    /// For each row, whether it is of a group that is read whole, so that those not yet met may be larger.
+    /// For each row, whether a group that has not been met may well take its place among those that decide when the
+    /// answer is usable. So it is where groups are read whole or not at all.
     pub may_be_outranked: Vec<bool>,
     /// Whether it comes of a block, though that may be exact by now.
     pub is_sampled: bool,
@@ -301,10 +302,15 @@ impl Relation {
         Ok(())
     }
 
-    pub fn sort(self, by: &[SortExpr]) -> Planned<Self> {
+    pub fn sort(mut self, by: &[SortExpr], fetch: Option<usize>) -> Planned<Self> {
         let keys: Vec<_> = by.iter().map(|by| self.evaluate(&by.expr)).try_collect()?;
         let rows = in_order(keys.iter().zip(by.iter().map(options)), self.rows())?;
-        Self { order: Some(keys), ..self }.take(&rows)
+        let puts_empty_last = |(key, by): (&Column, &SortExpr)| !by.asc && !by.nulls_first && key.estimated().is_some();
+        let may_lack_empty = self.context.lacks_empty_groups() && !self.is_complete();
+        if fetch.is_some() && may_lack_empty && !keys.iter().zip(by).next().is_none_or(puts_empty_last) {
+            self.may_be_outranked.fill(true);
+        }
+        Self { order: Some(keys), ..self }.take(&rows)?.limit(0, fetch)
     }
 
     /// If it is in no order, the largest rows come first.
