@@ -1,0 +1,14 @@
+# I07: a quotient by a count of groups fell short
+
+**How it showed.** The mean month of a year that had just reached October covered about 45%.
+
+**Cause.** A slack whose ends are real outcomes was carried along the tangent.
+
+**Fix.** Quotients, powers, logarithms and `EXP` widen the interval by the steepest slope within the slack. A product of two
+slacks is added too.
+
+**Test.** In `tests/defects/test_intervals.py`: `test_I07_*`.
+
+**Cost.** Such intervals are up to a third wider.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,16 @@
+# I10: a CASE stopped on the wrong branch
+
+**How it showed.** Near its threshold one run in 15 stopped, and half of those missed.
+
+**Cause.** A test was sure once it cleared one half-width. Near the threshold only luck does that, and stopping picks just those
+runs. The rule that a divisor be known to a quarter picked likewise.
+
+**Fix.** A test is sure at 2.5 half-widths, or when what has been counted settles it. Until then the interval spans both branches,
+and that of `ABS` is as wide as that of its argument. A divisor that only just meets its rule widens the interval, by up to three
+times.
+
+**Test.** In `tests/defects/test_intervals.py`: `test_I10_*`, and `test_a_quotient_whose_divisor_is_only_just_known_covers`.
+
+**Cost.** A CASE whose test is between 1 and 2.5 half-widths clear is usable later.
+
+**Who tried to break it.** Nobody yet.

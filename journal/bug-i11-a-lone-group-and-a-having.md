@@ -1,0 +1,14 @@
+# I11: a lone group passed a HAVING by luck
+
+**How it showed.** One that truly fell just short was shown in one run of 20, and covered about half of those.
+
+**Cause.** Only groups that were picked by size had a narrow lead doubted.
+
+**Fix.** That of [I02](bug-i02-winners-of-window-partitions.md).
+
+**Test.** In `tests/defects/test_intervals.py`: `test_I11_*`, and
+`a_group_that_is_shown_only_when_it_is_too_high_is_still_covered`.
+
+**Cost.** As for I02.
+
+**Who tried to break it.** Nobody yet.

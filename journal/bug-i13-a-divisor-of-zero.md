@@ -1,0 +1,16 @@
+# I13: an infinite answer had a finite interval
+
+**How it showed.** `AVG(revenue / miles)` with one shipment of no miles stopped within 1% of a finite number.
+
+**Cause.** The bound of a quotient left a divisor of zero out.
+
+**Fix.** A quotient is unbounded if its divisor may be zero, and so is a logarithm, a remainder of floats, and a sine or the like
+of a column with a NaN. A stored range, `NULLIF`, a `CASE`, a `FILTER` or a predicate on the table can rule zero out
+(`online/zeros`).
+
+**Test.** In `tests/defects/test_intervals.py`: `test_I13_*`, two.
+
+**Cost.** Segments do not record whether a column of both signs has a zero. So an unguarded quotient by one has lost its interval
+even if it has none. `NULLIF(x, 0)` brings it back.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# I18: windows on either side of a filter cancelled
+
+**How it showed.** A share was stopped at 1 ± 0 while the group that the filter drops was unseen.
+
+**Cause.** A frame was named by its text alone, so the bounds of different groups cancelled.
+
+**Fix.** Its name includes the step that it belongs to.
+
+**Test.** In `tests/defects/test_intervals.py`: `test_I18_*`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# I19: the hours of any interval were bounded by 60
+
+**How it showed.** `SUM(EXTRACT(hour FROM delay * INTERVAL 1 minute))` covered about half of the time.
+
+**Cause.** Only a difference of timestamps has its hours carried into days.
+
+**Fix.** Any other interval is bounded by its length where that is known, and otherwise not at all.
+
+**Test.** In `tests/defects/test_intervals.py`: `test_I19_*`.
+
+**Cost.** That sum has no interval. `delay // 60` has.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,15 @@
+# I21: a pick by way of a key earned no allowance
+
+**How it showed.** `WHERE lane = (SELECT lane .. ORDER BY mean LIMIT 1)` covered about 30%. So did `FIRST_VALUE`, a flag, and `IS
+NULL` after a left join.
+
+**Cause.** Only comparisons of estimated numbers were seen as picks, and an aggregate dropped those of its rows.
+
+**Fix.** Any test, join key, anti join or sort key that is not certain is a pick. If it cannot be traced to a number, each row
+that is not sure of its fate is taken to have beaten all the others with no lead. A group keeps the picks of its first row.
+
+**Test.** In `tests/defects/test_intervals.py`: `test_I21_*`, two.
+
+**Cost.** Such rows have intervals about twice as wide, even if they won clearly.
+
+**Who tried to break it.** Nobody yet.
