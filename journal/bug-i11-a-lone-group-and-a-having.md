@@ -6,7 +6,7 @@
 
 **Fix.** That of [I02](bug-i02-winners-of-window-partitions.md).
 
-**Test.** In `tests/defects/test_intervals.py`: `test_I11_*`, and
+**Test.** In `tests/defects/test_intervals.py`: `test_I11_*`, two, and
 `a_group_that_is_shown_only_when_it_is_too_high_is_still_covered`.
 
 **Cost.** As for I02.

@@ -383,20 +383,33 @@ def test_I05_a_null_that_will_stay_does_not_hold_a_query_up(up):
     assert_stops(cluster, f"{lanes} SELECT lane, mean, NULL FROM lanes UNION ALL SELECT lane, NULL, mean FROM lanes")
     rare = "SELECT AVG(revenue), (SELECT COUNT(*) FROM shipments WHERE revenue + hours > 709.9) FROM shipments"
     assert not ask(cluster, rare, 10, moment=stop, until=0.01)
+    rare = "SELECT AVG(revenue) FROM shipments UNION ALL SELECT AVG(revenue) FROM shipments WHERE revenue + hours > 709.9"
+    assert not ask(cluster, rare, 10, moment=stop, until=0.01)
 
 
 def test_I08_no_query_stops_on_a_key_that_estimates_have_chosen(up):
     cluster = up(SMALL)
     load_shipments(cluster)
+    cluster.load("names", "SELECT range::INT AS lane, 'lane ' || range AS name FROM range(8)")
     cluster.load("grades", "SELECT 500.0 AS least, 'dear' AS grade")
     lanes = "WITH lanes AS (SELECT lane, AVG(revenue) AS mean FROM shipments GROUP BY lane)"
     for sql in (
         "SELECT lane, mean, FIRST_VALUE(lane) OVER (ORDER BY mean DESC) AS chosen FROM lanes",
+        "SELECT MAX(mean), (SELECT name FROM names WHERE lane = (SELECT lane FROM lanes ORDER BY mean LIMIT 1)) AS chosen FROM lanes",
+        "SELECT MAX(mean), (SELECT COUNT(*) FROM grades WHERE least < (SELECT AVG(mean) FROM lanes)) AS chosen FROM lanes",
         "SELECT lane, mean, grade AS chosen FROM lanes LEFT JOIN grades ON mean > least",
         "SELECT a.lane, a.mean, b.one AS chosen FROM lanes a LEFT JOIN (SELECT lane, 0 AS one FROM lanes WHERE mean > 500) b ON a.lane = b.lane",
     ):
         assert "chosen" in first_estimate(cluster, f"{lanes} {sql}", seed=1).get("notice", ""), sql
         assert not ask(cluster, f"{lanes} {sql}", 3, moment=stop, until=0.01), sql
+
+
+def test_I11_a_lone_group_that_is_rounded_up_to_its_threshold_covers(up):
+    cluster = up(SMALL)
+    error = 20 / math.sqrt(12) * math.sqrt(15 / 2000000)  # The standard error, with a sixteenth read.
+    cluster.load("shipments", f"SELECT x - AVG(x) OVER () + {99.5 - 1.7 * error} AS hours FROM (SELECT 20 * {uniform(1)} AS x {ROWS})")
+    mean = "SELECT AVG(hours) FROM shipments"
+    assert_honest(cluster, f"{mean} HAVING ROUND(AVG(hours)) >= 100", 600, mean, moment=stop, until=0.01)
 
 
 def test_I13_a_divisor_that_is_kept_from_zero_keeps_its_interval(up):

@@ -45,7 +45,12 @@ const MOST_RUNS_FOR_A_PICK: f64 = 50.0;
 pub enum By {
     /// A test of its sign.
     Sign,
-    /// Any other test.
+    /// The same, of the difference of two estimates. Where that is zero a group is being compared with itself, as the
+    /// least of several is, and its lead is over the nearest loser.
+    Peer,
+    /// A test of a rank, whose lead is over the nearest loser too.
+    Rank,
+    /// Any other test, whose lead is not known.
     Test,
     Order,
 }
@@ -235,11 +240,11 @@ impl Contest {
         let rivals = others.near(value, reach);
         let of_crowd = (ours.near(value, reach).max(1.0) / rivals).min(1.0).powf(self.by.power());
 
-        // A value that equals its threshold is mostly being compared with itself, as the least of several is.
         let gaps = match self.by {
-            By::Sign if value > 0.0 => [value, f64::INFINITY],
-            By::Sign if value < 0.0 => [f64::INFINITY, -value],
-            _ => others.gaps(value),
+            By::Sign | By::Peer if value > 0.0 => [value, f64::INFINITY],
+            By::Sign | By::Peer if value < 0.0 => [f64::INFINITY, -value],
+            By::Sign | By::Test => [0.0; 2],
+            By::Peer | By::Rank | By::Order => others.gaps(value),
         };
         let side = |end: Option<f64>| end.zip(cell.value).map_or(f64::INFINITY, |(end, at)| (end - at).abs());
         let leads = gaps.into_iter().zip([cell.low, cell.high].map(side)).map(|(gap, side)| gap / side);

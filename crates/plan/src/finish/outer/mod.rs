@@ -39,10 +39,11 @@ use std::rc::Rc;
 
 use arrow::array::RecordBatch;
 use ballpark_error::Result;
-use ballpark_estimate::for_few_pairs;
+use ballpark_estimate::{Estimator, for_few_pairs};
 use datafusion::logical_expr::{FetchType, LogicalPlan, SkipType};
 use itertools::Itertools;
 
+use self::column::Column;
 use self::relation::Relation;
 use crate::Found;
 use crate::nested::Part;
@@ -85,6 +86,11 @@ impl Context {
         self.names.replace(self.names.get() + 1)
     }
 
+    /// An aggregation with no GROUP BY has its one row in the end, but none until the sample meets some of its own.
+    fn lacks_a_sure_row(&self) -> bool {
+        self.blocks.iter().any(|block| matches!(block, (Found::Sampled(it), 0) if it.sample.groups() == 0))
+    }
+
     fn lacks_empty_groups(&self) -> bool {
         self.blocks.iter().any(|(found, _)| matches!(found, Found::Sampled(it) if it.lacks_empty_groups))
     }
@@ -119,7 +125,9 @@ impl Context {
             LogicalPlan::Window(window) => window::window(input()?, window)?,
             other => return obstacle(reason_against(other)),
         };
-        Ok(Relation { schema: plan.schema().clone(), ..relation })
+        // A small table comes to depend on a block by way of a subquery's value.
+        let is_sampled = relation.is_sampled || relation.is_picked || !relation.columns.iter().all(Column::is_certain);
+        Ok(Relation { schema: plan.schema().clone(), is_sampled, ..relation })
     }
 }
 

@@ -27,7 +27,7 @@ pub struct Relation {
     /// For each row, whether a group that has not been met may well take its place among those that decide when the
     /// answer is usable. So it is where groups are read whole or not at all.
     pub may_be_outranked: Vec<bool>,
-    /// Whether it comes of a block, though that may be exact by now.
+    /// Whether it owes anything to a block, though that may be exact by now.
     pub is_sampled: bool,
     pub unseen: Unseen,
     /// No two rows have the same values of these.
@@ -281,8 +281,12 @@ impl Relation {
         for (comparison, compared) in comparisons(test, self.schema.as_ref()) {
             let criterion = self.evaluate(&compared)?;
             let Some(estimated) = criterion.estimated() else { continue };
-            // How narrowly a rank passes shows in the next rank, and not in the threshold.
-            let by = if estimated.is_rank { By::Test } else { By::comparison(&comparison) };
+            let by = match &comparison {
+                _ if estimated.is_rank => By::Rank,
+                Expr::BinaryExpr(BinaryExpr { left, right, .. })
+                    if !self.evaluate(left)?.is_certain() && !self.evaluate(right)?.is_certain() => By::Peer,
+                _ => By::comparison(&comparison),
+            };
             let pick = pick(&self.context, &[&criterion], passed(&self.evaluate(&comparison)?), by)?;
             self.picks.push((pick, first(self.rows())));
             is_traced |= comparison == *test;
@@ -334,7 +338,7 @@ impl Relation {
         }
         let mut relation = self.ordered()?;
         let end = fetch.map_or(usize::MAX, |fetch| skip.saturating_add(fetch)).min(relation.rows());
-        relation.is_picked |= relation.is_sampled;
+        relation.is_picked |= relation.is_sampled || !relation.order.iter().flatten().all(Column::is_certain);
         relation.note_shown(skip..end)?;
         relation.take(&(skip.min(end) as u32..end as u32).collect())
     }
