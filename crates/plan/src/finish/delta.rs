@@ -272,7 +272,11 @@ impl Site<'_> {
     fn for_nearness_to_zero(&self, argument: &Point, share: f64) -> f64 {
         let (size, error) = (argument.value.abs(), self.error(argument));
         let lead = size / error - share.recip();
-        if error <= share * size { 1.0 + FOR_NO_LEAD * (1.0 - lead / CLEAR_LEAD).max(0.0) } else { f64::INFINITY }
+        if error <= share * size {
+            1.0 + FOR_NO_LEAD * (1.0 - lead / CLEAR_LEAD).max(0.0)
+        } else {
+            f64::INFINITY
+        }
     }
 
     /// Unlike a sampling error, a slack is often used up to its very end, as by a count of "9 or 10" months. The

@@ -94,7 +94,8 @@ impl Context {
         (relation.context.stop)()?;
         // However certain the rows are that have been met, the others may be as large.
         let has_all_rows = relation.is_complete() && !relation.is_picked;
-        let are_largest = !relation.context.lacks_a_sure_row() && !largest.iter().any(|&row| relation.may_be_outranked[row as usize]);
+        let are_largest = !relation.context.lacks_a_sure_row()
+            && !largest.iter().any(|&row| relation.may_be_outranked[row as usize]);
         let error =
             errors.into_iter().flatten().reduce(worse).flatten().filter(|_| are_keys_settled && are_largest);
         let error = error.filter(|error| has_all_rows || error.stated > CERTAIN);

@@ -106,7 +106,9 @@ impl Frames<'_> {
         let (confidence, name, inherited) = (input.context.confidence, self.name, members.doubt);
         let presence = members.presence.clone();
         let mut estimated = match (function, total) {
-            _ if !input.is_sampled && !input.is_picked && argument.is_certain() => return Ok(Column { values, kind: Kind::Certain }),
+            _ if !input.is_sampled && !input.is_picked && argument.is_certain() => {
+                return Ok(Column { values, kind: Kind::Certain });
+            }
             _ if input.is_picked => return Ok(Column::rough(values, PICKED)),
             ("sum", Some(total)) => {
                 let (sums, unseen) = (Sums::new(members, total.null_is_empty), total.unseen.clone());

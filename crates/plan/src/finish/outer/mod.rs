@@ -126,7 +126,8 @@ impl Context {
             other => return obstacle(reason_against(other)),
         };
         // A small table comes to depend on a block by way of a subquery's value.
-        let is_sampled = relation.is_sampled || relation.is_picked || !relation.columns.iter().all(Column::is_certain);
+        let is_sampled =
+            relation.is_sampled || relation.is_picked || !relation.columns.iter().all(Column::is_certain);
         Ok(Relation { schema: plan.schema().clone(), is_sampled, ..relation })
     }
 }

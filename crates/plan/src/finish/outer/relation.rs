@@ -284,7 +284,10 @@ impl Relation {
             let by = match &comparison {
                 _ if estimated.is_rank => By::Rank,
                 Expr::BinaryExpr(BinaryExpr { left, right, .. })
-                    if !self.evaluate(left)?.is_certain() && !self.evaluate(right)?.is_certain() => By::Peer,
+                    if !self.evaluate(left)?.is_certain() && !self.evaluate(right)?.is_certain() =>
+                {
+                    By::Peer
+                }
                 _ => By::comparison(&comparison),
             };
             let pick = pick(&self.context, &[&criterion], passed(&self.evaluate(&comparison)?), by)?;
@@ -309,7 +312,8 @@ impl Relation {
     pub fn sort(mut self, by: &[SortExpr], fetch: Option<usize>) -> Planned<Self> {
         let keys: Vec<_> = by.iter().map(|by| self.evaluate(&by.expr)).try_collect()?;
         let rows = in_order(keys.iter().zip(by.iter().map(options)), self.rows())?;
-        let puts_empty_last = |(key, by): (&Column, &SortExpr)| !by.asc && !by.nulls_first && key.estimated().is_some();
+        let puts_empty_last =
+            |(key, by): (&Column, &SortExpr)| !by.asc && !by.nulls_first && key.estimated().is_some();
         let may_lack_empty = self.context.lacks_empty_groups() && !self.is_complete();
         if fetch.is_some() && may_lack_empty && !keys.iter().zip(by).next().is_none_or(puts_empty_last) {
             self.may_be_outranked.fill(true);

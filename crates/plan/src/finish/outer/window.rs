@@ -100,7 +100,10 @@ impl<'a> Sorted<'a> {
         let copies = ["lag", "lead", "first_value", "last_value", "nth_value"].contains(&name);
         let is_rank = ["rank", "dense_rank", "row_number"].contains(&name);
         let doubt = match () {
-            () if !self.rows.is_sampled && is_by_keys && self.partition_keys.iter().chain(&arguments).all(Column::is_certain) => {
+            () if !self.rows.is_sampled
+                && is_by_keys
+                && self.partition_keys.iter().chain(&arguments).all(Column::is_certain) =>
+            {
                 return Ok(Column { values, kind: Kind::Certain });
             }
             () if copies && arguments.iter().all(|it| it.estimated().is_none()) => {
