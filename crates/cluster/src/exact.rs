@@ -5,8 +5,10 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use ballpark_catalog::{Snapshot, Stored};
 use ballpark_error::Result;
+pub use ballpark_exact::{
+    Asker, ExactLimits, Hosted, Lanes, Progress, TOO_LARGE_TO_SPILL, execute_here, routes, run,
+};
 use ballpark_exact::{Cluster, Holder, Sink};
-pub use ballpark_exact::{ExactLimits, Hosted, Lanes, Progress, routes, run};
 use ballpark_storage::{Segment, SegmentId};
 use ballpark_transport::Peers;
 use bytes::Bytes;

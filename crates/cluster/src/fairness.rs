@@ -36,6 +36,15 @@ impl Share {
     pub fn new(user: &str, others: usize) -> Self {
         Self { user: xxh3_64(user.as_bytes()) as u32, load: (others + 1).ilog2() as u8 }
     }
+
+    /// The same user's, for work that is served by its age alone.
+    pub fn unloaded(self) -> Self {
+        Self { load: 0, ..self }
+    }
+
+    pub fn user(self) -> u32 {
+        self.user
+    }
 }
 
 /// `Age` sorts the oldest first, and no two items have the same.
@@ -72,13 +81,22 @@ impl<Age: Ord + Copy, T> FairQueue<Age, T> {
     }
 
     pub fn pop(&mut self) -> Option<T> {
+        self.pop_among(|_| true).map(|(_, item)| item)
+    }
+
+    pub fn users(&self) -> impl Iterator<Item = u32> {
+        self.users.keys().copied()
+    }
+
+    /// The next item of the users that are `eligible`, and whose it is.
+    pub fn pop_among(&mut self, eligible: impl Fn(u32) -> bool) -> Option<(u32, T)> {
         let is_by_age = (self.served + 1).is_multiple_of(OLDEST_EVERY);
-        let heads = self.users.iter().filter_map(|(&user, items)| {
+        let heads = self.users.iter().filter(|(user, _)| eligible(**user)).filter_map(|(&user, items)| {
             items.first_key_value().map(|(&age, &(load, _))| (Share { user, load }, age))
         });
         let (share, age) = heads.min_by_key(|(share, age)| (if is_by_age { 0 } else { share.load }, *age))?;
         self.served += 1;
-        self.remove(share, age)
+        Some((share.user, self.remove(share, age)?))
     }
 }
 

@@ -23,7 +23,7 @@ pub use access::{Caller, Role};
 pub use coordinator::{Coordinator, CoordinatorOptions};
 use copies::Located;
 pub use copies::PinnedSnapshot;
-pub use exact::ExactLimits;
+pub use exact::{ExactLimits, execute_here};
 pub use load::{Import, LoadRequest, Loaded, Publish, Replacing, Rows};
 pub use projection::LayoutOptions;
 pub use query::{QueryRequest, RunningQuery, State, Update};

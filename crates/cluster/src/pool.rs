@@ -9,6 +9,9 @@
 //! Where several workers share each core, their tenths would add up to most of it. Their background threads
 //! then get only idle time, and [`crate::scatter`] sees to it that no query starves.
 //!
+//! A job is meant to be short, but one of a join on no key can take minutes. Once it has run for long, it no longer
+//! stands in the way of users who have no such job, who get threads beside it.
+//!
 //! A thread that must wait for the disk does not count as computing, so another takes the next job meanwhile.
 //!
 //! Threads start when there is work for them and end when there has been none, since a thousand idle
@@ -23,6 +26,8 @@ use ballpark_storage::Reader;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tokio::sync::oneshot;
+use tokio::time::timeout;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::fairness::{FairQueue, Share};
 
@@ -31,6 +36,9 @@ const MAX_QUEUED: usize = 16_384;
 const MOST_WAITING_FOR_DISK: usize = 8;
 /// Enough to keep a disk busy. What they have fetched and not yet read takes memory from the urgent.
 const MOST_WAITING_IN_BACKGROUND: usize = 2;
+const LONG_JOB: Duration = Duration::from_secs(1);
+/// So many long jobs for each core may have others run beside them.
+const MOST_LONG_JOBS: usize = 4;
 const IDLE_LIFE: Duration = Duration::from_secs(10);
 
 /// Sorts in the order in which one user's work is served.
@@ -114,8 +122,9 @@ struct Queue {
     jobs: FairQueue<Ticket, Job>,
     tickets: u64,
     threads: usize,
-    /// Of those, the ones that are in a job, and the ones whose job waits for the disk.
-    busy: usize,
+    /// The jobs that have begun: whose, and when.
+    running: Vec<(u32, Instant)>,
+    /// How many of those wait for the disk.
     waiting: usize,
 }
 
@@ -144,18 +153,37 @@ impl Pool {
         self.threads
     }
 
-    /// Dropping the future removes a job that has not begun. One that has must stop by itself.
+    /// Dropping the future removes a job that has not begun. One that has is told by [`ballpark_memory::carry_on`].
     pub async fn run<T: Send + 'static>(
         &self,
         priority: Priority,
         job: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let (done, result) = oneshot::channel();
-        let _place = self.enqueue(priority, Box::new(move || drop(done.send(without_panic(job)))))?;
-        result.await.map_err(Error::bug)?
+        self.run_for(priority.share(), priority, job).await
     }
 
-    fn enqueue(&self, priority: Priority, job: Job) -> Result<Place<'_>> {
+    /// For a job that may be long. It is known as its user's even in the background.
+    pub async fn run_for<T: Send + 'static>(
+        &self,
+        user: Share,
+        priority: Priority,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let ((done, mut result), (job, _waiting)) = (oneshot::channel(), while_awaited(job));
+        let share = if priority.share() == user { user } else { user.unloaded() };
+        let place = self.enqueue(share, priority, Box::new(move || drop(done.send(without_panic(job)))))?;
+        loop {
+            if let Ok(result) = timeout(LONG_JOB / 4, &mut result).await {
+                return result.map_err(Error::bug)?;
+            }
+            let mut queue = place.lane.queue.lock();
+            if queue.jobs.users().any(|user| place.lane.has_place_for(user, &queue)) {
+                _ = place.lane.rouse(&mut queue);
+            }
+        }
+    }
+
+    fn enqueue(&self, share: Share, priority: Priority, job: Job) -> Result<Place<'_>> {
         let lane = if priority == Priority::Background { &self.background } else { &self.urgent };
         let mut queue = lane.queue.lock();
         if queue.jobs.len() >= MAX_QUEUED {
@@ -164,20 +192,32 @@ impl Pool {
         lane.rouse(&mut queue)?;
         queue.tickets += 1;
         let ticket = (priority, queue.tickets);
-        queue.jobs.push(priority.share(), ticket, job);
-        Ok(Place { lane, ticket })
+        queue.jobs.push(share, ticket, job);
+        Ok(Place { lane, share, ticket })
     }
+}
+
+/// The same job, which is told to stop once the guard is dropped.
+pub fn while_awaited<T>(job: impl FnOnce() -> T) -> (impl FnOnce() -> T, DropGuard) {
+    let dropped = CancellationToken::new();
+    let guard = dropped.clone().drop_guard();
+    let stop = move || match dropped.is_cancelled() {
+        true => Err(Error::transient("cancelled", "nobody waits for this work")),
+        false => Ok(()),
+    };
+    (move || ballpark_memory::overseen(stop, job), guard)
 }
 
 /// A job's place in the queue, given up when dropped.
 struct Place<'a> {
-    lane: &'a Lane,
+    lane: &'a Arc<Lane>,
+    share: Share,
     ticket: Ticket,
 }
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        let job = self.lane.queue.lock().jobs.remove(self.ticket.0.share(), self.ticket);
+        let job = self.lane.queue.lock().jobs.remove(self.share, self.ticket);
         drop(job);
     }
 }
@@ -189,9 +229,22 @@ impl Lane {
         self.cores + queue.waiting.min(most)
     }
 
+    /// The users of the jobs that have run for long, and that others may pass.
+    fn long_jobs<'a>(&self, queue: &'a Queue) -> impl Iterator<Item = u32> + use<'a> {
+        let now = Instant::now();
+        let long = queue.running.iter().filter(move |(_, began)| *began + LONG_JOB < now);
+        long.map(|&(user, _)| user).take(MOST_LONG_JOBS * self.cores)
+    }
+
+    fn has_place_for(&self, user: u32, queue: &Queue) -> bool {
+        let (running, places) = (queue.running.len(), self.places(queue));
+        running < places
+            || running < places + self.long_jobs(queue).count() && self.long_jobs(queue).all(|it| it != user)
+    }
+
     /// Has one more thread look for a job.
     fn rouse(self: &Arc<Self>, queue: &mut Queue) -> std::io::Result<()> {
-        if !self.arrival.notify_one() && queue.threads < self.places(queue) {
+        if !self.arrival.notify_one() && queue.threads < self.places(queue) + self.long_jobs(queue).count() {
             let lane = self.clone();
             std::thread::Builder::new().name("compute".into()).spawn(move || lane.serve())?;
             queue.threads += 1;
@@ -205,13 +258,16 @@ impl Lane {
         Reader { is_urgent: self.give_way.is_none(), idling: Box::new(move |wait| lane.idle(wait)) }.adopt();
         let mut queue = self.queue.lock();
         loop {
-            if queue.busy < self.places(&queue)
-                && let Some(job) = queue.jobs.pop()
-            {
-                queue.busy += 1;
+            let mut jobs = std::mem::take(&mut queue.jobs);
+            let next = jobs.pop_among(|user| self.has_place_for(user, &queue));
+            queue.jobs = jobs;
+            if let Some((user, job)) = next {
+                let own = (user, Instant::now());
+                queue.running.push(own);
                 ballpark_memory::begin_work();
                 MutexGuard::unlocked(&mut queue, job);
-                queue.busy -= 1;
+                let at = queue.running.iter().position(|&other| other == own);
+                queue.running.remove(at.expect("only its own thread takes a job off the list"));
             } else if self.arrival.wait_for(&mut queue, IDLE_LIFE).timed_out() && queue.jobs.len() == 0 {
                 queue.threads -= 1;
                 return;

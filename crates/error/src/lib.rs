@@ -73,7 +73,7 @@ impl Error {
             ArrowError::ComputeError(what) | ArrowError::InvalidArgumentError(what) => {
                 Self::user("bad_value", what)
             }
-            ArrowError::IoError(..) => Self::transient("io", error),
+            ArrowError::IoError(_, inner) => Self::transient(io_code(inner), error),
             _ => Self::bug(error),
         }
     }
@@ -105,7 +105,7 @@ impl Error {
             DataFusionError::NotImplemented(what) => Self::user("unsupported", what),
             DataFusionError::Execution(what) => Self::user("bad_value", what),
             DataFusionError::ResourcesExhausted(what) => Self::user("too_large", what),
-            DataFusionError::IoError(inner) => Self::transient("io", inner),
+            DataFusionError::IoError(inner) => Self::transient(io_code(inner), inner),
             other => Self::bug(other),
         }
     }
@@ -116,10 +116,16 @@ impl Error {
             ours.clone()
         } else if let Some(inner) = error.downcast_ref::<DataFusionError>() {
             Self::from_datafusion(inner)
+        } else if ["regex parse error", "Compiled regex"].iter().any(|it| error.to_string().starts_with(it)) {
+            Self::user("bad_value", error)
         } else {
             Self::bug(error)
         }
     }
+}
+
+fn io_code(error: &std::io::Error) -> &'static str {
+    if error.kind() == std::io::ErrorKind::StorageFull { "disk_full" } else { "io" }
 }
 
 fn label(kind: Kind, code: &str) -> String {
@@ -148,10 +154,7 @@ impl From<DataFusionError> for Error {
 
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Self {
-        match error.kind() {
-            std::io::ErrorKind::StorageFull => Self::transient("disk_full", error),
-            _ => Self::transient("io", error),
-        }
+        Self::transient(io_code(&error), error)
     }
 }
 

@@ -1,7 +1,8 @@
 //! One try at an exact query, from the coordinator's side. It gives the whole answer or none.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use ballpark_error::{Error, Result};
@@ -16,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use uuid::Uuid;
 
 use crate::members::Members;
-use crate::node::{Allowance, Host, ListCheckpoints, Sandbox};
+use crate::node::{Allowance, Asker, Host, ListCheckpoints, Sandbox};
 use crate::optimize::{Network, with_inputs};
 use crate::physical::{Joins, Member, RECEIPTS, Setting};
 use crate::scan::{Fractions, Pieces, Reader};
@@ -25,11 +26,12 @@ use crate::{Sink, answer};
 
 /// For each so many members.
 const REPORT_EVERY: (Duration, usize) = (Duration::from_millis(200), 64);
-const OPENING_POLL: Duration = Duration::from_millis(3);
+/// It slows down while members wait for their turns.
+const OPENING_POLL: Range<Duration> = Duration::from_millis(3)..Duration::from_millis(100);
 
 /// What all the attempts of a query share.
 pub struct Shared<'a> {
-    pub id: Uuid,
+    pub asker: Asker,
     pub peers: &'a Peers,
     pub plan: &'a ExactPlan,
     /// The coordinator's own, and what every node's is told if the rows are to be stored.
@@ -47,6 +49,7 @@ pub struct Attempt<'a> {
     pub joins: Joins,
     /// No member can have a checkpoint yet.
     pub is_first: bool,
+    pub was_crowded: bool,
 }
 
 pub enum Outcome {
@@ -57,10 +60,12 @@ pub enum Outcome {
 
 impl Attempt<'_> {
     pub async fn run(&self, allowance: Allowance) -> Result<Outcome> {
-        let Shared { id: query, peers, plan, .. } = *self.query;
-        let host = Host { query, attempt: Uuid::new_v4(), row_bytes: plan.row_bytes };
+        let (Shared { asker, peers, plan, .. }, was_crowded) = (self.query, self.was_crowded);
+        let (Asker { query, user, since }, row_bytes) = (*asker, plan.row_bytes);
+        let host =
+            Host { query, attempt: Uuid::new_v4(), row_bytes, user, age: since.elapsed(), was_crowded };
         tracing::info!(members = self.members.len(), "an exact attempt begins");
-        let sandbox = Sandbox::open(allowance).await?;
+        let sandbox = Sandbox::open(allowance, *asker, was_crowded).await?;
         let host_on = async |member: &String| {
             let unheard = peers.run(member, &host).await?;
             Ok(Outcome::Estranged([member.clone(), unheard]))
@@ -90,8 +95,9 @@ impl Attempt<'_> {
             fractions: fractions.clone(),
             soundness: sandbox.soundness(),
         };
+        let began = Instant::now();
         while !members.are_open().await? {
-            sleep(OPENING_POLL).await;
+            sleep((began.elapsed() / 8).clamp(OPENING_POLL.start, OPENING_POLL.end)).await;
         }
         let known = try_join_all(self.members.iter().map(|member| self.member(member, attempt))).await?;
         let (pieces, joins, plan, results, disk) =

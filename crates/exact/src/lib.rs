@@ -23,6 +23,7 @@
 
 mod answer;
 mod attempt;
+mod local;
 mod members;
 mod node;
 mod optimize;
@@ -43,7 +44,8 @@ use ballpark_transport::Peers;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
-pub use self::node::{ExactLimits, Hosted, routes};
+pub use self::local::execute_here;
+pub use self::node::{Asker, ExactLimits, Hosted, TOO_LARGE_TO_SPILL, routes};
 pub use self::query::{Lanes, run, store};
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -14,10 +14,12 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
-use uuid::Uuid;
 
 use crate::attempt::{Attempt, Outcome, Shared};
-use crate::node::{Allowance, BUSY, ExactLimits, MAX_HOSTED, TOO_LARGE_TO_SPILL};
+use crate::node::{
+    Allowance, Asker, BUSY, CROWDED_OUT, Capacity, ExactLimits, LIKELY_GREEDY, MAX_HOSTED,
+    TOO_LARGE_TO_SPILL, Turns, too_large_to_spill,
+};
 use crate::optimize::Network;
 use crate::physical::Joins;
 use crate::scan::{Fractions, Pieces, SMALL_ROWS};
@@ -32,7 +34,13 @@ const MEMBERS_FOR_SMALL_ROWS: u64 = 4;
 /// After this many attempts have lost a member, the coordinator also runs the plan by itself.
 const LOSSES_BEFORE_ALONE: u32 = 2;
 
+/// The code of the error for rows that are too wide for a node, among other things.
+const TOO_LARGE: &str = "too_large";
+
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// A query that has been the likely cause of a shortage so many times is taken for the cause.
+const LIKELY_ENOUGH: u32 = 3;
 /// Long enough for a node that does not answer a ping to be known as silent.
 const ROLL_CALL: Duration = Duration::from_secs(1);
 
@@ -40,21 +48,24 @@ const ROLL_CALL: Duration = Duration::from_secs(1);
 /// such as a BI tool's look at a table, do not wait behind large ones.
 pub struct Lanes {
     large: Lane,
-    small: Lane,
+    pub(crate) small: Lane,
+    pub(crate) listings: Lane,
 }
 
-struct Lane {
-    turns: Semaphore,
-    allowance: Allowance,
+pub(crate) struct Lane {
+    pub turns: Arc<Turns>,
+    pub allowance: Allowance,
 }
 
 impl Lanes {
     pub fn new(dir: &Path, limits: ExactLimits) -> Self {
         let lane = |turns, threads| Lane {
-            turns: Semaphore::new(turns),
+            turns: Turns::new(turns),
             allowance: Allowance::new(dir, threads, limits),
         };
-        Self { large: lane(MAX_HOSTED, 4), small: lane(8, 1) }
+        let mut listings = lane(2, 1);
+        listings.allowance.gives_way = false;
+        Self { large: lane(MAX_HOSTED, 4), small: lane(8, 1), listings }
     }
 }
 
@@ -63,9 +74,10 @@ pub async fn run(
     cluster: &dyn Cluster,
     plan: &ExactPlan,
     snapshot: &Snapshot,
+    asker: Asker,
     progress: &watch::Sender<Progress>,
 ) -> Result<RecordBatch> {
-    run_into(cluster, plan, snapshot, progress, None).await
+    run_into(cluster, plan, snapshot, asker, progress, None).await
 }
 
 /// Runs the plan into the [`Sink`](crate::Sink) of each node that makes any of its rows. Every row is in exactly one of
@@ -76,7 +88,8 @@ pub async fn store(
     snapshot: &Snapshot,
     order: Bytes,
 ) -> Result<Vec<Bytes>> {
-    let receipts = run_into(cluster, plan, snapshot, &watch::Sender::default(), Some(order)).await?;
+    let receipts =
+        run_into(cluster, plan, snapshot, Asker::nobody(), &watch::Sender::default(), Some(order)).await?;
     Ok(receipts.column(0).as_binary::<i32>().iter().flatten().map(Bytes::copy_from_slice).collect())
 }
 
@@ -84,6 +97,7 @@ async fn run_into(
     cluster: &dyn Cluster,
     plan: &ExactPlan,
     snapshot: &Snapshot,
+    asker: Asker,
     progress: &watch::Sender<Progress>,
     order: Option<Bytes>,
 ) -> Result<RecordBatch> {
@@ -91,11 +105,10 @@ async fn run_into(
     let members = ((fractions.largest_input() / SMALL_ROWS * MEMBERS_FOR_SMALL_ROWS) as usize)
         .min(snapshot.workers.len());
     let lane = if members == 0 { &cluster.lanes().small } else { &cluster.lanes().large };
-    let _turn = lane.turns.acquire().await.map_err(Error::bug)?;
     let most_bytes = MOST_MATERIALIZED.0.min(ballpark_memory::total() / MOST_MATERIALIZED.1);
     let network = Network { workers: members, most_bytes };
     let shared = Shared {
-        id: Uuid::new_v4(),
+        asker,
         peers: cluster.peers(),
         plan,
         sink: cluster.sink(),
@@ -112,13 +125,13 @@ async fn run_into(
                 lost.forget();
             }
             // One node may run out of memory where many do not, but it may have been short only for the moment.
-            if let Ok(rows) = query.attempts(Tactics::new(0)).await {
+            if let Ok(rows) = query.attempts(Tactics::new(0), None).await {
                 return rows;
             }
         }
     };
     tokio::select! {
-        answer = query.attempts(Tactics::new(members)) => answer,
+        answer = query.attempts(Tactics::new(members), Some(&lane.turns)) => answer,
         rows = alone => Ok(rows),
     }
 }
@@ -134,21 +147,32 @@ struct Query<'a> {
 }
 
 impl Query<'_> {
-    async fn attempts(&self, mut tactics: Tactics) -> Result<RecordBatch> {
-        let Shared { peers, plan, .. } = self.shared;
-        let mut is_first = true;
+    /// Without `turns`, the attempts share the turn that the query's other attempts have.
+    async fn attempts(&self, mut tactics: Tactics, turns: Option<&Arc<Turns>>) -> Result<RecordBatch> {
+        let Shared { asker, peers, plan, .. } = self.shared;
+        let (mut is_first, mut held_up, mut turn) = (true, false, None);
         loop {
+            if let Some(turns) = turns.filter(|_| !held_up && turn.is_none()) {
+                turn = Some(turns.take(asker).await);
+            }
             let is_suspect =
                 |worker: &String| tactics.estranged.contains(worker) || self.cluster.is_suspect(worker);
             let pieces = Arc::new(Pieces::locate(plan, self.cluster, is_suspect));
             let unreachable = pieces.unreachable();
-            let held_up = !unreachable.is_empty();
+            held_up = !unreachable.is_empty();
             self.progress.send_modify(|progress| progress.unreachable = unreachable);
-            if !held_up {
+            if held_up {
+                // Waiting out an outage must not hold up queries of other tables.
+                turn = None;
+            } else if turns.is_some() && turn.is_none() {
+                continue;
+            } else {
                 let mut members = pieces.members(tactics.members);
                 members.retain(|member| !tactics.estranged.contains(member));
                 let (query, joins, is_first) = (&self.shared, tactics.joins, std::mem::take(&mut is_first));
-                let attempt = Attempt { query, pieces: pieces.clone(), members: &members, joins, is_first };
+                let (pieces_now, was_crowded) = (pieces.clone(), tactics.crowding.is_felt());
+                let attempt =
+                    Attempt { query, pieces: pieces_now, members: &members, joins, is_first, was_crowded };
                 match attempt.run(self.lane.allowance.clone()).await {
                     Ok(Outcome::Answer(rows)) => return Ok(rows),
                     Ok(Outcome::Estranged(pair)) => {
@@ -164,12 +188,13 @@ impl Query<'_> {
                         if members.iter().any(|member| peers.is_silent(member)) {
                             self.members_lost.add_permits(1);
                         } else {
-                            tactics.learn(error, members.len())?;
+                            let capacities = self.capacities(&members, &error).await;
+                            tactics.learn(error, members.len(), &capacities)?;
                         }
                     }
                 }
             }
-            sleep(RETRY_PAUSE).await;
+            sleep(if held_up { RETRY_PAUSE } else { tactics.crowding.pause() }).await;
             let files = self.cluster.require_segments(self.snapshot.version, &plan.segments);
             if let Ok(Err(error)) = timeout(ROLL_CALL, files).await
                 && !error.is_transient()
@@ -178,25 +203,81 @@ impl Query<'_> {
             }
         }
     }
+
+    /// The memory of each member, if the error may be for want of it.
+    async fn capacities(&self, members: &[String], error: &Error) -> Vec<(String, usize)> {
+        let is_short = [OUT_OF_MEMORY, LIKELY_GREEDY, TOO_LARGE].contains(&error.code.as_str());
+        let ask = async |member: &String| {
+            Some((member.clone(), self.shared.peers.call(member, &Capacity).await.ok()?))
+        };
+        let asked: Vec<_> = members.iter().filter(|_| is_short).map(ask).collect();
+        join_all(asked).await.into_iter().flatten().collect()
+    }
+}
+
+/// How a query has fared beside others on nodes that were short of memory.
+#[derive(Default)]
+pub(crate) struct Crowding {
+    made_way: u32,
+    likely_greedy: u32,
+}
+
+impl Crowding {
+    pub fn is_felt(&self) -> bool {
+        self.made_way > 0
+    }
+
+    /// Before the next attempt, which would otherwise meet the same queries.
+    pub fn pause(&self) -> Duration {
+        (RETRY_PAUSE * (1 << self.made_way.min(8))).min(LONGEST_PAUSE)
+    }
+
+    /// Passes an error on, unless waiting for other queries may mend it.
+    pub fn bear(&mut self, error: Error) -> Result<()> {
+        match error.code.as_str() {
+            CROWDED_OUT => self.made_way += 1,
+            LIKELY_GREEDY if self.likely_greedy + 1 < LIKELY_ENOUGH => {
+                (self.made_way, self.likely_greedy) = (self.made_way.max(2), self.likely_greedy + 1);
+            }
+            LIKELY_GREEDY => {
+                self.likely_greedy = 0;
+                return Err(ballpark_memory::shortage());
+            }
+            _ => return Err(error),
+        }
+        Ok(())
+    }
 }
 
 /// How the next attempt is made.
 struct Tactics {
     /// At most. With none, the coordinator runs the whole plan on rows that it asks of their holders.
     members: usize,
-    /// Workers that could not reach another member, or be reached by one.
+    /// Workers that could not reach another member, or be reached by one, and those with too little memory.
     estranged: HashSet<String>,
     joins: Joins,
     setbacks: u32,
+    crowding: Crowding,
 }
 
 impl Tactics {
     fn new(members: usize) -> Self {
-        Self { members, estranged: HashSet::new(), joins: Joins::Hash, setbacks: 0 }
+        Self {
+            members,
+            estranged: HashSet::new(),
+            joins: Joins::Hash,
+            setbacks: 0,
+            crowding: Crowding::default(),
+        }
     }
 
     /// Adapts to an attempt that failed though all its `members` still answer, or gives up.
-    fn learn(&mut self, error: Error, members: usize) -> Result<()> {
+    fn learn(&mut self, error: Error, members: usize, capacities: &[(String, usize)]) -> Result<()> {
+        if self.pass_over_smaller(capacities, 0.5) {
+            return Ok(());
+        }
+        let Err(error) = self.crowding.bear(error) else { return Ok(()) };
+        let error = if error.code == "disk_full" { too_large_to_spill() } else { error };
         match error.kind {
             Kind::Transient if error.code == BUSY => {}
             // Members may be unable to reach the holders of their rows.
@@ -209,6 +290,7 @@ impl Tactics {
             Kind::User if error.code == OUT_OF_MEMORY && self.joins == Joins::Hash => {
                 self.joins = Joins::SortMerge;
             }
+            Kind::User if self.pass_over_smaller(capacities, 0.8) => {}
             // It may be only one member's disk that is nearly full.
             Kind::User if error.code == TOO_LARGE_TO_SPILL && members > 0 => self.members = 0,
             // Some plans that DataFusion can run cannot be distributed.
@@ -219,6 +301,15 @@ impl Tactics {
             Kind::User | Kind::Bug => return Err(error),
         }
         Ok(())
+    }
+
+    /// Leaves out the members that have less than this share of the largest one's memory. Returns whether there were any.
+    fn pass_over_smaller(&mut self, capacities: &[(String, usize)], share: f64) -> bool {
+        let largest = capacities.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
+        let smaller = capacities.iter().filter(|&&(_, bytes)| (bytes as f64) < share * largest as f64);
+        let before = self.estranged.len();
+        self.estranged.extend(smaller.map(|(member, _)| member.clone()));
+        self.estranged.len() > before
     }
 }
 
@@ -234,22 +325,22 @@ mod tests {
     fn members_that_keep_failing_each_other_are_given_up_but_the_query_is_not() {
         let mut tactics = tactics();
         for _ in 0..100 {
-            tactics.learn(Error::transient(BUSY, ""), tactics.members).unwrap();
+            tactics.learn(Error::transient(BUSY, ""), tactics.members, &[]).unwrap();
         }
         assert_eq!(tactics.members, 16);
         for _ in 0..100 {
-            tactics.learn(Error::transient("unreachable", ""), tactics.members).unwrap();
+            tactics.learn(Error::transient("unreachable", ""), tactics.members, &[]).unwrap();
         }
         assert_eq!(tactics.members, 0);
     }
 
     #[test]
     fn other_errors_end_the_query_once_there_is_nothing_left_to_try() {
-        assert!(tactics().learn(Error::overflow("a sum"), 4).is_err());
+        assert!(tactics().learn(Error::overflow("a sum"), 4, &[]).is_err());
         for error in [Error::user(OUT_OF_MEMORY, ""), Error::user(TOO_LARGE_TO_SPILL, ""), Error::bug("")] {
             let mut tactics = tactics();
-            assert_eq!(tactics.learn(error.clone(), tactics.members), Ok(()));
-            assert_eq!(tactics.learn(error.clone(), tactics.members), Err(error));
+            assert_eq!(tactics.learn(error.clone(), tactics.members, &[]), Ok(()));
+            assert_eq!(tactics.learn(error.clone(), tactics.members, &[]), Err(error));
         }
     }
 }

@@ -9,6 +9,7 @@
 //! every one of them and still not see the other programs on the machine.
 
 mod columns;
+mod overseer;
 mod system;
 
 use std::cell::RefCell;
@@ -19,6 +20,7 @@ use std::time::{Duration, Instant};
 use ballpark_error::{Error, Result};
 
 pub use self::columns::{compact, shown_bytes};
+pub use self::overseer::{Overseer, carry_on, oversee_thread, overseen};
 pub use self::system::held;
 
 /// The code of the error for a query that needs more memory than it may have.
@@ -42,6 +44,7 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
 static PROMISED: Mutex<Vec<(ThreadId, Instant, usize)>> = Mutex::new(Vec::new());
 static TIDIED: Mutex<Option<Instant>> = Mutex::new(None);
+static LARGE_WORK: Mutex<Option<Instant>> = Mutex::new(None);
 static LIMIT: OnceLock<usize> = OnceLock::new();
 static TOTAL: OnceLock<usize> = OnceLock::new();
 
@@ -66,20 +69,41 @@ pub fn is_plentiful() -> bool {
     free(held().unwrap_or(0)) > total() / 3
 }
 
+/// Whether the node is into the reserve that is kept for what nobody asks for.
+pub fn is_nearly_full() -> bool {
+    free(held_once_tidy()) < needed(total(), 0, 0)
+}
+
+/// The bytes that this process could have, were it to hold none.
+pub fn capacity() -> usize {
+    let held = held().unwrap_or(0);
+    free(held).saturating_add(held).min(total())
+}
+
+/// Whether work that makes room for nobody has lately handled more than a trifle.
+pub fn had_large_work_within(time: Duration) -> bool {
+    LARGE_WORK.lock().unwrap_or_else(PoisonError::into_inner).is_some_and(|when| when.elapsed() < time)
+}
+
+fn note_large_work() {
+    *LARGE_WORK.lock().unwrap_or_else(PoisonError::into_inner) = Some(Instant::now());
+}
+
 /// What this thread does from now on is another piece of work.
 pub fn begin_work() {
     WORK.take();
 }
 
-/// Fails unless this thread's work can go on to make about so many more bytes.
+/// Fails unless this thread's work is still wanted, and can go on to make about so many more bytes.
 pub fn afford(bytes: usize) -> Result<()> {
+    carry_on()?;
     WORK.with_borrow_mut(|(watch, unseen)| {
         *unseen = unseen.saturating_add(bytes);
         if *unseen < TRIFLE.min(total() / 256) {
             return Ok(());
         }
         *unseen = 0;
-        watch.check(bytes)
+        overseer::make_room(&mut || watch.check(bytes))
     })
 }
 
@@ -99,9 +123,13 @@ impl Watch {
         if is_trifle || promise(coming, free(held).saturating_sub(needed(total(), grown, coming))) {
             return Ok(());
         }
-        let advice = "filter more rows out, or group by fewer or shorter values";
-        Err(Error::user(OUT_OF_MEMORY, format!("the query needs more memory than a node has left; {advice}")))
+        Err(shortage())
     }
+}
+
+pub fn shortage() -> Error {
+    let advice = "filter more rows out, or group by fewer or shorter values";
+    Error::user(OUT_OF_MEMORY, format!("the query needs more memory than a node has left; {advice}"))
 }
 
 /// Threads that ask together all see the same free memory, since none has yet made what it asked for. So what

@@ -1,6 +1,8 @@
 //! A DataFusion expression over numbered columns, in a form that travels to workers.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::compute::{CastOptions, cast_with_options, concat};
@@ -22,6 +24,9 @@ use serde::{Deserialize, Serialize};
 const VALUE_BYTES: usize = 16;
 /// A formula may copy its arguments, and a join can give one long text to every row. So it takes no more at once.
 const STEP_BYTES: usize = 8 << 20;
+/// A cancel is heard between steps. So a formula begins with few rows, and takes more for as long as they are quick.
+const FIRST_STEP_ROWS: usize = 1024;
+const STEP_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scalar {
@@ -39,7 +44,14 @@ struct Formula {
     /// The bytes of its longest text, which it may copy to every row.
     longest_literal: usize,
     #[serde(skip)]
-    compiled: OnceLock<Result<(SchemaRef, Arc<dyn PhysicalExpr>)>>,
+    compiled: OnceLock<Result<Arc<Compiled>>>,
+}
+
+#[derive(Debug)]
+struct Compiled {
+    schema: SchemaRef,
+    expr: Arc<dyn PhysicalExpr>,
+    step_rows: AtomicUsize,
 }
 
 impl Scalar {
@@ -99,7 +111,8 @@ impl Formula {
     /// Adds one result for each step that it takes.
     fn evaluate(&self, arguments: &[ArrayRef], rows: usize, results: &mut Vec<ArrayRef>) -> Result<()> {
         let text_bytes = arguments.iter().filter(|it| it.data_type().is_string()).map(shown_bytes).sum();
-        if text_bytes > STEP_BYTES && rows > 1 {
+        let Compiled { schema, expr, step_rows } = &*self.compiled.get_or_init(|| self.compile()).clone()?;
+        if text_bytes > STEP_BYTES && rows > 1 || rows > step_rows.load(Relaxed) {
             return [(0, rows / 2), (rows / 2, rows - rows / 2)].into_iter().try_for_each(|(first, rows)| {
                 self.evaluate(
                     &arguments.iter().map(|it| it.slice(first, rows)).collect::<Vec<_>>(),
@@ -109,26 +122,32 @@ impl Formula {
             });
         }
         afford(text_bytes)?;
-        let (schema, expr) = self.compiled.get_or_init(|| self.compile()).clone()?;
         let arguments = arguments.iter().zip(&self.fields).map(|(array, (_, of))| widen(array, of));
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        let batch = RecordBatch::try_new_with_options(schema, arguments.collect::<Result<_>>()?, &options)?;
+        let batch =
+            RecordBatch::try_new_with_options(schema.clone(), arguments.collect::<Result<_>>()?, &options)?;
+        let began = Instant::now();
         results.push(expr.evaluate(&batch)?.into_array(rows)?);
+        if began.elapsed() < STEP_TIME {
+            step_rows.fetch_max(4 * rows, Relaxed);
+        } else if began.elapsed() > 4 * STEP_TIME {
+            step_rows.fetch_min((rows / 2).max(FIRST_STEP_ROWS / 16), Relaxed);
+        }
         Ok(())
     }
 
-    fn compile(&self) -> Result<(SchemaRef, Arc<dyn PhysicalExpr>)> {
+    fn compile(&self) -> Result<Arc<Compiled>> {
         static FUNCTIONS: OnceLock<Arc<TaskContext>> = OnceLock::new();
         let functions = FUNCTIONS.get_or_init(|| {
             let session = SessionContext::new();
             crate::scalar_functions().into_iter().for_each(|function| session.register_udf(function));
             session.task_ctx()
         });
-        let expr = Expr::from_bytes_with_ctx(&self.expr, functions)?;
+        let expr = crate::in_steps(Expr::from_bytes_with_ctx(&self.expr, functions)?)?.data;
         let schema = schema_of(&self.fields);
         let named = DFSchema::try_from(schema.clone())?;
-        let compiled = create_physical_expr(&expr, &named, &ExecutionProps::new(), &Default::default())?;
-        Ok((schema, compiled))
+        let expr = create_physical_expr(&expr, &named, &ExecutionProps::new(), &Default::default())?;
+        Ok(Arc::new(Compiled { schema, expr, step_rows: FIRST_STEP_ROWS.into() }))
     }
 }
 

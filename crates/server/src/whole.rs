@@ -7,6 +7,7 @@
 //! `x`, it is not called exact, and its bounds are the doubles on either side.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
@@ -86,8 +87,11 @@ impl Gateway {
             return Ok(Whole { rows, notice: notice(&last, precision), changed: None });
         };
         let precision = Precision { bounds: true, ..precision };
+        let began = Instant::now();
         let last = self.last_update(&subquery, precision, caller, earshot).await?;
-        let rows = wrapper::run(&plan, table(&last, &last.estimated, true)?).await?;
+        let rows = table(&last, &last.estimated, true)?;
+        let run = || wrapper::run(plan.clone(), rows.clone());
+        let rows = self.coordinator.compute(caller, began.elapsed(), run).await?;
         let rows = cast_to(columns(&plan.schema, &[], false), rows.columns(), rows.num_rows())?;
         Ok(Whole { rows, notice: notice(&last, precision), changed: None })
     }

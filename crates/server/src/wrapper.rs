@@ -14,6 +14,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Definition, Snapshot, Table};
+use ballpark_cluster::execute_here;
 use ballpark_error::{Error, Result};
 use ballpark_plan::ExactPlan;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
@@ -21,7 +22,6 @@ use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::TryStreamExt;
@@ -31,7 +31,7 @@ use crate::text;
 const TABLE: &str = "ballpark_estimates";
 /// Each is planned to see whether it is the one.
 const MOST_CANDIDATES: usize = 8;
-/// For the wrapper's operators, and again for its result. It runs outside the scheduler.
+/// For the wrapper's operators, and again for its result.
 const MAX_MEMORY: usize = 256 << 20;
 const BATCH_BYTES: usize = 4 << 20;
 
@@ -94,7 +94,7 @@ impl Wrapper {
         };
         let plan = ballpark_plan::plan_exactly(&self.around, &snapshot, "it selects bounds");
         let plan = plan.map_err(|error| if error.code == "unknown_table" { alone() } else { error })?;
-        // These could multiply rows, with nothing here to stop them.
+        // These could multiply rows, and nothing here can spill them.
         let mut multiplies = false;
         plan.logical.apply_with_subqueries(|node| {
             multiplies |= matches!(node, LogicalPlan::Join(_) | LogicalPlan::RecursiveQuery(_));
@@ -104,7 +104,8 @@ impl Wrapper {
     }
 }
 
-pub async fn run(plan: &ExactPlan, rows: RecordBatch) -> Result<RecordBatch> {
+/// It may compute for long, so it must be given to the coordinator to run.
+pub async fn run(plan: ExactPlan, rows: RecordBatch) -> Result<RecordBatch> {
     let batch_rows = (BATCH_BYTES / plan.row_bytes.max(1)).clamp(1, 8192);
     let batches = (0..rows.num_rows()).step_by(batch_rows);
     let batches = batches.map(|start| rows.slice(start, batch_rows.min(rows.num_rows() - start)));
@@ -126,9 +127,8 @@ pub async fn run(plan: &ExactPlan, rows: RecordBatch) -> Result<RecordBatch> {
     let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(MAX_MEMORY, 1.0).with_disk_manager_builder(disk);
     let session = SessionContext::new_with_config_rt(config, runtime.build_arc()?).state();
-    let physical = session.query_planner().create_physical_plan(&logical.data, &session).await?;
 
-    let (mut stream, mut batches, mut bytes) = (execute_stream(physical, session.task_ctx())?, Vec::new(), 0);
+    let (mut stream, mut batches, mut bytes) = (execute_here(&session, logical.data).await?, Vec::new(), 0);
     while let Some(batch) = stream.try_next().await? {
         let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
         bytes += sizes.sum::<Result<usize, _>>()?;

@@ -51,7 +51,9 @@ impl Coordinator {
     ) -> Result<ProjectionChange> {
         let step = Step::new(projection, then, most_rows)?;
         let ask = async |plan: Result<Option<ExactPlan>>| match plan? {
-            Some(plan) => exact::run(self, &plan, now, &watch::Sender::default()).await.map(Some),
+            Some(plan) => exact::run(self, &plan, now, exact::Asker::nobody(), &watch::Sender::default())
+                .await
+                .map(Some),
             None => Ok(None),
         };
         let joins = 0..projection.definition.joins.len();

@@ -9,6 +9,7 @@ mod admission;
 mod analysis;
 mod cancel;
 mod costs;
+mod local;
 mod metrics;
 mod nested;
 mod online;

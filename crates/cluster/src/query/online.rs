@@ -273,6 +273,7 @@ impl<'a> Online<'a> {
             run: self.id,
             recipe: Arc::new(self.plan.recipe.clone()),
             priority: self.rank(),
+            share: self.run.urgent.share(),
             age: self.run.urgent.age(),
             job,
             cost_per_row,

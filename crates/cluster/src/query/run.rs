@@ -111,7 +111,8 @@ impl Run {
                 Query::Writes(write) => {
                     let coordinator = self.coordinator.clone();
                     let advice = "this may have taken effect, so look before you run it on another";
-                    let outcome = coordinator.unless_cut_off(self.write(&write), advice).await?;
+                    let outcome =
+                        coordinator.unless_cut_off(self.write(&write, timeout, has_client), advice).await?;
                     Ok(Some(Ending::Exact(lines("result", [outcome]))))
                 }
             }
@@ -236,7 +237,9 @@ impl Run {
         self.publisher.note_exact_only();
         let hides_rows = plan.hides_rows();
         let (progress, mut news) = watch::channel(exact::Progress::default());
-        let mut running = std::pin::pin!(exact::run(&*self.coordinator, plan, &self.snapshot, &progress));
+        let asker = exact::Asker::new(self.urgent.share().user(), self.urgent.age());
+        let mut running =
+            std::pin::pin!(exact::run(&*self.coordinator, plan, &self.snapshot, asker, &progress));
         loop {
             tokio::select! {
                 rows = &mut running => {
@@ -277,7 +280,7 @@ async fn until_better_elsewhere(coordinator: &Coordinator, is_waiting: impl Fn()
 }
 
 /// A resumed query keeps its `age`, so moving it gains no time.
-async fn overdue(timeout: Option<Duration>, age: Duration) -> Error {
+pub(super) async fn overdue(timeout: Option<Duration>, age: Duration) -> Error {
     let Some(timeout) = timeout else { return std::future::pending().await };
     tokio::time::sleep(timeout.saturating_sub(age)).await;
     let advice = "stop at an error such as 1%, or ask an admin for ALTER USER ... SET statement_timeout";
@@ -303,8 +306,11 @@ fn without_values(error: Error) -> Error {
     Error { message: format!("the query failed with {}, and no more is said, {why}", error.code), ..error }
 }
 
+/// Whether by itself or beside other queries. The exact-only path can spill, wait for room, and do without a worker.
 fn outgrew_memory(error: &Error) -> bool {
-    ["too_large", OUT_OF_MEMORY].contains(&error.code.as_str())
+    !error.is_transient()
+        && ["too_large", "overloaded", OUT_OF_MEMORY, exact::TOO_LARGE_TO_SPILL]
+            .contains(&error.code.as_str())
 }
 
 /// Here, and not at the end of `finish`, since most queries end by being dropped.

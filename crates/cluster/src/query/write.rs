@@ -1,13 +1,15 @@
 //! Running a statement that changes a table. It can take long, so it has updates like a query. But it is run only once:
-//! it is never resumed, and it is not begun again when its client has been out of reach.
+//! it is never resumed, and once it has begun to change anything, it is not begun again.
+
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use ballpark_catalog::{Definition, NO_TABLE};
 use ballpark_error::{Error, Result};
-use ballpark_plan::{CorrectionPlan, Write};
+use ballpark_plan::{CorrectionPlan, ExactPlan, Write};
 use futures::{StreamExt, stream};
 
-use super::run::Run;
+use super::run::{Run, overdue, until};
 use crate::correct::Besides;
 use crate::{Caller, LoadRequest, Role, Rows};
 
@@ -36,7 +38,12 @@ fn only_adds_columns(CorrectionPlan { table, becomes, rewrite, .. }: &Correction
 
 impl Run {
     /// Returns a few words on what was done.
-    pub async fn write(&mut self, write: &Write) -> Result<String> {
+    pub async fn write(
+        &mut self,
+        write: &Write,
+        timeout: Option<Duration>,
+        has_client: impl Fn() -> bool,
+    ) -> Result<String> {
         if self.request.resume.is_some() {
             return Err(Error::user(
                 "bad_request",
@@ -60,13 +67,28 @@ impl Run {
                 })
             }
             Write::Append { table, rows, creates } => {
-                let rows = self.exactly(rows, false).await?;
+                let overdue = overdue(timeout, self.urgent.age());
+                let rows = tokio::select! {
+                    rows = self.select(rows, has_client) => rows?,
+                    error = overdue => return Err(error),
+                };
                 let loaded = self.append(table, rows, *creates).await.map_err(with_advice)?;
                 Ok(match creates {
                     true => format!("created {} with {}", table.name, counted(loaded)),
                     false => format!("inserted {}", counted(loaded)),
                 })
             }
+        }
+    }
+
+    /// Nothing has changed yet, so like any query this is dropped while its client is out of reach.
+    async fn select(&mut self, rows: &ExactPlan, has_client: impl Fn() -> bool) -> Result<RecordBatch> {
+        loop {
+            tokio::select! {
+                rows = self.exactly(rows, false) => return rows,
+                () = until(|| !has_client()) => tracing::info!("its client is out of reach"),
+            }
+            until(&has_client).await;
         }
     }
 

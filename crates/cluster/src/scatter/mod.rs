@@ -9,11 +9,12 @@ mod schedule;
 #[cfg(test)]
 mod simulation;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
+use ballpark_memory::OUT_OF_MEMORY;
 use futures::FutureExt;
 use futures::future::{BoxFuture, pending};
 use parking_lot::{Mutex, MutexGuard};
@@ -56,7 +57,8 @@ pub trait Work {
     /// The workers that can be asked for an item now, the preferred one first.
     fn holders(&self, item: usize) -> Vec<Address>;
 
-    /// Has one worker do these items. A transient error is retried; any other ends the scatter.
+    /// Has one worker do these items. A transient error is retried, and so is a want of memory while there is a
+    /// holder that has not shown it. Any other error ends the scatter.
     fn attempt(&self, worker: &Address, items: &[usize]) -> BoxFuture<'static, Result<Self::Reply>>;
 }
 
@@ -132,6 +134,8 @@ pub struct Scatter<W: Work> {
     schedule: Schedule,
     running: JoinSet<Outcome<W::Reply>>,
     attempts: HashMap<AttemptId, (AbortHandle, Vec<usize>)>,
+    /// The workers that have had too little memory for a task.
+    short: HashSet<Address>,
     reported: (Vec<usize>, Time),
     /// When an attempt last failed.
     pub failed: Option<Instant>,
@@ -142,6 +146,7 @@ pub struct Scatter<W: Work> {
 
 struct Outcome<Reply> {
     attempt: AttemptId,
+    worker: Address,
     result: Result<Reply>,
     /// Taken on arrival: the owner may be busy merging, and that is not the worker's fault.
     at: Time,
@@ -158,6 +163,7 @@ impl<W: Work> Scatter<W> {
             crew: crew.clone(),
             running: JoinSet::new(),
             attempts: HashMap::new(),
+            short: HashSet::new(),
             reported: Default::default(),
             failed: None,
         }
@@ -206,7 +212,11 @@ impl<W: Work> Scatter<W> {
     }
 
     fn launch(&mut self, now: Time) {
-        let holders = |item| self.work.holders(item);
+        let holders = |item| {
+            let (roomy, short): (Vec<_>, _) =
+                self.work.holders(item).into_iter().partition(|it| !self.short.contains(it));
+            if roomy.is_empty() { short } else { roomy }
+        };
         let launches = self.schedule.advance(now, &mut self.crew.roster(self.work.priority()), &holders);
         for launch in launches {
             self.crew.tasks.inc();
@@ -218,7 +228,7 @@ impl<W: Work> Scatter<W> {
             let outcome = async move {
                 let result = reply.await;
                 tracing::debug!(attempt, error = result.as_ref().err().map(display), "task ended");
-                Outcome { attempt, result, at: epoch.elapsed() }
+                Outcome { attempt, worker, result, at: epoch.elapsed() }
             };
             self.attempts.insert(attempt, (self.running.spawn(outcome.in_current_span()), items));
         }
@@ -235,12 +245,17 @@ impl<W: Work> Scatter<W> {
     }
 
     fn settle(&mut self, ended: Result<Outcome<W::Reply>, JoinError>) -> Result<Option<Event<W::Reply>>> {
-        let Outcome { attempt, result, at } = match ended {
+        let Outcome { attempt, worker, result, at } = match ended {
             Ok(outcome) => outcome,
             Err(error) if error.is_cancelled() => return Ok(None),
             Err(error) => return Err(Error::bug(error)),
         };
         let Some((_, items)) = self.attempts.remove(&attempt) else { return Ok(None) };
+        let is_short = result.as_ref().is_err_and(|error| error.code == OUT_OF_MEMORY);
+        self.short.extend(is_short.then_some(worker));
+        let has_other_holder =
+            |&item: &usize| self.work.holders(item).iter().any(|it| !self.short.contains(it));
+        let may_fit_elsewhere = is_short && items.iter().all(has_other_holder);
         let roster = &mut self.crew.roster(self.work.priority());
         match result {
             Ok(reply) => {
@@ -248,7 +263,7 @@ impl<W: Work> Scatter<W> {
                 withdrawn.iter().filter_map(|id| self.attempts.remove(id)).for_each(|(task, _)| task.abort());
                 Ok(Some(Event::Reply { items, reply }))
             }
-            Err(error) if error.is_transient() => {
+            Err(error) if error.is_transient() || may_fit_elsewhere => {
                 self.crew.failures.inc();
                 self.failed = Some(self.crew.epoch + at);
                 self.schedule.failed(attempt, at, roster);

@@ -85,7 +85,7 @@ impl Tasks {
         }
 
         let (program, segments, kept) = (program.clone(), segments.clone(), self.indexes.kept.clone());
-        let stop = with_grace(lease.clone());
+        let (stop, overseer) = (with_grace(lease.clone()), with_grace(lease.clone()));
         let build = move || {
             let _turn = turn;
             let index = match pieces {
@@ -100,11 +100,11 @@ impl Tasks {
             program.set_lookup(lookup, index);
             Ok(())
         };
-        self.builders(lookup).run(Priority::FIRST, build).await
+        self.builders(lookup).run(Priority::FIRST, || ballpark_memory::overseen(overseer, build)).await
     }
 }
 
-fn with_grace(lease: Lease) -> impl Fn() -> Result<()> {
+fn with_grace(lease: Lease) -> impl Fn() -> Result<()> + use<> {
     let lapsed = OnceLock::new();
     move || match lease.check() {
         Err(_) if lapsed.get_or_init(Instant::now).elapsed() < GRACE => Ok(()),

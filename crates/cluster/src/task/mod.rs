@@ -31,6 +31,7 @@ pub use self::layout::Layout;
 use self::partitioned::Range;
 use self::shuffle::{Errand, Findings, Traffic};
 pub use self::worker::{Tasks, routes};
+use crate::fairness::Share;
 use crate::pool::Priority;
 use crate::scatter::Address;
 
@@ -42,6 +43,8 @@ pub struct Stage {
     pub recipe: Arc<Recipe>,
     pub job: Job,
     pub priority: Priority,
+    /// Whose query it is, whatever its priority.
+    pub share: Share,
     /// The query's, when the stage began.
     pub age: Duration,
     /// The seconds that this stage should take for each row that a partition holds, read or not.

@@ -248,7 +248,7 @@ async fn compute(
         let effort = Effort { tasks: 1, cpu: thread_time()? - began, ..Effort::default() };
         Ok(Done::alone(output, effort, threads))
     };
-    builders.as_deref().unwrap_or(pool).run(stage.priority, work).await
+    builders.as_deref().unwrap_or(pool).run_for(stage.share, stage.priority, work).await
 }
 
 async fn open(node: &Arc<WorkerNode>, task: &Task) -> Result<Segments> {

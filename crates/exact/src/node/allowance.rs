@@ -35,6 +35,8 @@ pub struct ExactLimits {
 #[derive(Clone)]
 pub struct Allowance {
     pub threads: usize,
+    /// Whether its threads give way to those of online queries.
+    pub gives_way: bool,
     limits: ExactLimits,
     dir: PathBuf,
 }
@@ -43,7 +45,7 @@ impl Allowance {
     /// Clears away whatever a crash left spilled in the node's `dir`.
     pub fn new(dir: &Path, threads: usize, limits: ExactLimits) -> Self {
         std::fs::remove_dir_all(spill_dir(dir)).ok();
-        Self { threads, limits, dir: dir.into() }
+        Self { threads, gives_way: true, limits, dir: dir.into() }
     }
 
     /// The memory and the disk of one attempt.
@@ -89,9 +91,13 @@ impl Spill {
         if used == 0 || used <= self.most && free_bytes(&self.dir) >= LEAST_FREE_BYTES {
             return Ok(());
         }
-        let advice = "filter its inputs, free some space, or raise --exact-spill";
-        Err(Error::user(TOO_LARGE_TO_SPILL, format!("the query needs more disk than it may have; {advice}")))
+        Err(too_large_to_spill())
     }
+}
+
+pub fn too_large_to_spill() -> Error {
+    let advice = "filter its inputs, free some space, or raise --exact-spill";
+    Error::user(TOO_LARGE_TO_SPILL, format!("the query needs more disk than it may have; {advice}"))
 }
 
 fn spill_dir(dir: &Path) -> PathBuf {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use ballpark_error::{Error, Result};
@@ -13,22 +13,27 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use url::{Position, Url};
 use uuid::Uuid;
 
 use super::allowance::{Allowance, ExactLimits};
 use super::sandbox::Sandbox;
+use super::turns::{Asker, Turn, Turns};
 use crate::Holder;
 use crate::physical::{Checkpoint, Checkpoints, Setting};
 use crate::scan::{Read, Reader};
 
-/// Bounds a worker's memory, together with each sandbox's own limit.
+/// The usual number of turns. It bounds a worker's memory, together with each sandbox's own limit.
 pub const MAX_HOSTED: usize = 4;
-/// The code of the error for one attempt too many.
+/// The code of the error for an attempt that has given up waiting for its turn.
 pub const BUSY: &str = "busy";
 
 const PING_EVERY: Duration = Duration::from_millis(500);
+/// Attempts that each hold a turn that another wants would wait for ever. So one that waits only for its elders soon gives
+/// up all of its turns and asks again. So does any in the end, since two workers may disagree on who is the elder.
+const WAIT_FOR_ELDERS: Duration = Duration::from_secs(2);
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
 /// How long checkpoints wait for their query's next attempt.
 const CHECKPOINTS_WAIT: Duration = Duration::from_secs(10);
 
@@ -39,6 +44,10 @@ pub struct Host {
     pub query: Uuid,
     pub attempt: Uuid,
     pub row_bytes: usize,
+    pub user: u32,
+    pub age: Duration,
+    /// Whether an earlier attempt had to make way for other queries.
+    pub was_crowded: bool,
 }
 
 impl Request for Host {
@@ -69,7 +78,17 @@ impl Request for ListCheckpoints {
     type Reply = Vec<Checkpoint>;
 }
 
+/// Asks how many bytes of memory a worker could have.
+#[derive(Serialize, Deserialize)]
+pub struct Capacity;
+
+impl Request for Capacity {
+    const METHOD: &'static str = "exact.capacity";
+    type Reply = usize;
+}
+
 pub struct Hosted {
+    turns: Arc<Turns>,
     attempts: Mutex<HashMap<Uuid, Open>>,
     /// By query. An attempt holds them while it is open, and for a while after.
     checkpoints: Mutex<HashMap<Uuid, Weak<Checkpoints>>>,
@@ -80,13 +99,30 @@ struct Open {
     sandbox: Sandbox,
     reader: Arc<Reader>,
     checkpoints: Arc<Checkpoints>,
-    worker: Worker,
+    /// Until the sandbox closes.
+    worker: Option<Worker>,
 }
 
 impl Hosted {
     pub fn new(dir: &Path, threads: usize, limits: ExactLimits) -> Self {
         let allowance = Allowance::new(dir, threads, limits);
-        Self { attempts: Mutex::default(), checkpoints: Mutex::default(), allowance }
+        let turns = Turns::new(MAX_HOSTED);
+        Self { turns, attempts: Mutex::default(), checkpoints: Mutex::default(), allowance }
+    }
+
+    async fn turn(&self, asker: Asker) -> Result<Turn> {
+        let began = Instant::now();
+        let patience = async {
+            sleep(WAIT_FOR_ELDERS).await;
+            while !self.turns.are_all_older_than(asker) && began.elapsed() < LONGEST_WAIT {
+                sleep(PING_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            turn = self.turns.take(asker) => Ok(turn),
+            () = patience => Err(Error::transient(BUSY, "a worker is running as many exact queries as it can")),
+        }
     }
 
     fn report(&self, attempt: Uuid) -> Result<Option<Vec<u32>>> {
@@ -107,9 +143,9 @@ impl Hosted {
     }
 
     fn stage_host(&self, attempt: Uuid) -> Option<StageHost> {
-        let host =
-            |open: &Open| StageHost { worker: open.worker.clone(), runtime: open.sandbox.handle.clone() };
-        self.attempts.lock().get(&attempt).map(host)
+        let attempts = self.attempts.lock();
+        let open = attempts.get(&attempt)?;
+        Some(StageHost { worker: open.worker.clone()?, runtime: open.sandbox.handle.clone() })
     }
 }
 
@@ -121,14 +157,18 @@ pub fn routes(router: Router, node: Arc<dyn Holder>) -> Router {
         .call(move |call: ListCheckpoints| {
             std::future::ready(Ok(lists.hosted().list_checkpoints(call.attempt)))
         })
+        .call(|Capacity| std::future::ready(Ok(ballpark_memory::capacity())))
         .task(move |read: Read, _| read.answer(reads.clone()))
         .stages(move |attempt| stages.hosted().stage_host(attempt))
 }
 
-async fn host(node: Arc<dyn Holder>, Host { query, attempt, row_bytes }: Host) -> Result<String> {
+async fn host(node: Arc<dyn Holder>, task: Host) -> Result<String> {
+    let Host { query, attempt, row_bytes, user, age, was_crowded } = task;
     let (hosted, peers) = (node.hosted(), node.peers());
     let checkpoints = hosted.checkpoints_of(query);
-    let sandbox = Sandbox::open(hosted.allowance.clone()).await?;
+    let asker = Asker { query, ..Asker::new(user, age) };
+    let _turn = hosted.turn(asker).await?;
+    let sandbox = Sandbox::open(hosted.allowance.clone(), asker, was_crowded).await?;
     let (reader, sources) =
         (Reader::new(peers, Some(node.clone())), Arc::<Mutex<BTreeSet<String>>>::default());
     let channels = Noting { channels: peers.stage_channels(attempt), sources: sources.clone() };
@@ -136,20 +176,17 @@ async fn host(node: Arc<dyn Holder>, Host { query, attempt, row_bytes }: Host) -
         .sending_from(node.address())?
         .into_worker(checkpoints.clone());
 
-    let _closing = {
-        let mut attempts = hosted.attempts.lock();
-        if attempts.len() >= MAX_HOSTED {
-            return Err(Error::transient(
-                BUSY,
-                format!("{} is running {MAX_HOSTED} exact queries", node.address()),
-            ));
-        }
-        attempts.insert(attempt, Open { sandbox, reader, checkpoints, worker });
-        Closing { hosted, attempt }
-    };
+    let soundness = sandbox.soundness();
+    hosted.attempts.lock().insert(attempt, Open { sandbox, reader, checkpoints, worker: Some(worker) });
+    let _closing = Closing { hosted, attempt };
     // A stream across a cut link neither ends nor fails.
     loop {
-        sleep(PING_EVERY).await;
+        if timeout(PING_EVERY, soundness.closed()).await.is_ok() {
+            // Others are waiting for its memory. It stays listed, so that a report can say why it closed.
+            let worker = hosted.attempts.lock().get_mut(&attempt).and_then(|open| open.worker.take());
+            tokio::task::spawn_blocking(move || drop(worker));
+            return std::future::pending().await;
+        }
         let others = sources.lock().clone().into_iter().filter(|source| source != node.address());
         let ping = async |source: String| peers.ping(&source).await.err().map(|_| source);
         let mut pings: FuturesUnordered<_> = others.map(ping).collect();

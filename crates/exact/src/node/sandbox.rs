@@ -12,36 +12,50 @@ use std::cell::OnceCell;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Once, OnceLock};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
-use ballpark_memory::Watch;
+use ballpark_memory::{Overseer, Watch};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio_util::sync::CancellationToken;
 
 use super::allowance::{Allowance, Spill};
+use super::crowd::{self, FREEING};
+use super::turns::Asker;
 
 /// Plans and expressions are walked recursively.
 const STACK_BYTES: usize = 16 << 20;
 /// A query can grow by a gigabyte a second.
-const WEIGH_EVERY: Duration = Duration::from_millis(10);
+pub(super) const WEIGH_EVERY: Duration = Duration::from_millis(10);
 
 thread_local! {
     static CONDITION: OnceCell<Arc<Condition>> = const { OnceCell::new() };
 }
 
-#[derive(Default)]
-struct Condition {
-    closed: AtomicBool,
+pub(super) struct Condition {
+    pub asker: Asker,
+    pub opened: Instant,
+    /// It is a query's second try for memory or a later one, and all else on the node held little when it opened.
+    pub found_node_empty: bool,
+    pub closed: AtomicBool,
+    closing: CancellationToken,
     panic: OnceLock<String>,
-    outgrown: OnceLock<Error>,
+    /// Why it was closed from within, and when.
+    pub outgrown: OnceLock<(Error, Instant)>,
     runtime: Mutex<Option<Runtime>>,
 }
 
 impl Condition {
+    pub fn end_with(&self, error: Error) {
+        self.outgrown.get_or_init(|| (error, Instant::now()));
+        self.close();
+    }
+
     fn close(&self) {
         self.closed.store(true, Relaxed);
+        self.closing.cancel();
         if let Some(runtime) = self.runtime.lock().take() {
             runtime.shutdown_background();
         }
@@ -52,13 +66,17 @@ impl Condition {
     fn close_once_outgrown(&self, spill: Spill) {
         let mut growth = Watch::default();
         while !self.closed.load(Relaxed) {
-            if let Err(error) = growth.check(0).and_then(|()| spill.check()) {
-                self.outgrown.get_or_init(|| error);
-                self.close();
+            if let Err(error) = self.make_room(&mut || growth.check(0)).and_then(|()| spill.check()) {
+                self.end_with(error);
             }
             thread::sleep(WEIGH_EVERY);
         }
         thread::sleep(WEIGH_EVERY);
+        drop(spill);
+        // The others count it as a neighbour for as long as this thread holds it.
+        if self.outgrown.get().is_some() {
+            thread::sleep(FREEING);
+        }
     }
 }
 
@@ -75,25 +93,41 @@ pub struct Soundness(Arc<Condition>);
 impl Soundness {
     /// Whether the attempt may go on, and the streams that have ended in its sandbox can be believed to be whole.
     pub fn check(&self) -> Result<()> {
-        self.0.outgrown.get().cloned().map_or(Ok(()), Err)?;
+        let is_open = self.0.carry_on();
+        self.0.outgrown.get().map_or(Ok(()), |(error, _)| Err(error.clone()))?;
         self.0.panic.get().map_or(Ok(()), |panic| Err(Error::bug(panic)))?;
-        match self.0.closed.load(Relaxed) {
-            true => Err(Error::transient("lease_lapsed", "the attempt is over")),
-            false => Ok(()),
-        }
+        is_open
+    }
+
+    pub async fn closed(&self) {
+        self.0.closing.cancelled().await;
     }
 }
 
 impl Sandbox {
     /// It makes a folder, which on a disk that is busy syncing can take seconds.
-    pub async fn open(allowance: Allowance) -> Result<Self> {
-        tokio::task::spawn_blocking(|| Self::open_here(allowance)).await.map_err(Error::bug)?
+    pub async fn open(allowance: Allowance, asker: Asker, was_crowded: bool) -> Result<Self> {
+        let open = move || Self::open_here(allowance, asker, was_crowded);
+        tokio::task::spawn_blocking(open).await.map_err(Error::bug)?
     }
 
-    fn open_here(allowance: Allowance) -> Result<Self> {
+    fn open_here(allowance: Allowance, asker: Asker, was_crowded: bool) -> Result<Self> {
         record_panics();
         let (environment, spill) = allowance.grant()?;
-        let condition = Arc::new(Condition::default());
+        let is_node_empty = || {
+            ballpark_memory::give_back();
+            ballpark_memory::held().is_some_and(|held| held < ballpark_memory::total() / 8)
+        };
+        let condition = Arc::new(Condition {
+            asker,
+            opened: Instant::now(),
+            found_node_empty: was_crowded && is_node_empty(),
+            closed: false.into(),
+            closing: CancellationToken::new(),
+            panic: OnceLock::new(),
+            outgrown: OnceLock::new(),
+            runtime: Mutex::default(),
+        });
         let shared = condition.clone();
         let runtime = Builder::new_multi_thread()
             .worker_threads(allowance.threads)
@@ -102,11 +136,15 @@ impl Sandbox {
             .enable_time()
             .on_thread_start(move || {
                 CONDITION.with(|condition| condition.set(shared.clone()).ok());
-                give_way();
+                ballpark_memory::oversee_thread(shared.clone());
+                if allowance.gives_way {
+                    give_way();
+                }
             })
             .build()?;
         let handle = runtime.handle().clone();
         *condition.runtime.lock() = Some(runtime);
+        crowd::join(&condition);
         let sandbox = Self { handle, environment, spill: spill.clone(), condition: condition.clone() };
         thread::Builder::new().name("weigh".into()).spawn(move || condition.close_once_outgrown(spill))?;
         Ok(sandbox)
@@ -162,7 +200,8 @@ mod tests {
     #[tokio::test]
     async fn a_panic_that_nobody_awaits_spoils_its_own_sandbox_only() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Sandbox::open_here(Allowance::new(dir.path(), 1, ExactLimits::default())).unwrap();
+        let allowance = Allowance::new(dir.path(), 1, ExactLimits::default());
+        let open = || Sandbox::open_here(allowance.clone(), Asker::nobody(), false).unwrap();
         let (spoilt, sound) = (open(), open());
         let (stream, ended) = tokio::sync::oneshot::channel::<()>();
         spoilt.handle.spawn(async move {

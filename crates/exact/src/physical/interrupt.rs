@@ -4,6 +4,7 @@
 //! join can work for hours on one batch of them. If it gives rows, it is made to yield as it gives them.
 //! If its condition rejects them all, the condition itself fails once the sandbox has closed.
 //! A window can take as long over one batch, if each row's frame is large, so its aggregate fails likewise.
+//! So does a dear function of text, which is given a few rows at a time.
 
 use std::sync::Arc;
 
@@ -41,10 +42,15 @@ pub fn while_open() -> ScalarUDF {
     )
 }
 
-/// Lets each join and window be stopped.
+/// Lets each join, window and dear function be stopped.
 pub fn stoppable(plan: LogicalPlan) -> Result<LogicalPlan> {
-    plan.transform_up(|node| {
-        Ok(Transformed::yes(match node {
+    plan.transform_up_with_subqueries(|node| {
+        let names = NamePreserver::new(&node);
+        let in_steps = |expr: Expr| {
+            let name = names.save(&expr);
+            Ok(ballpark_plan::in_steps(expr)?.update_data(|expr| name.restore(expr)))
+        };
+        Ok(Transformed::yes(match node.map_expressions(in_steps)?.data {
             LogicalPlan::Join(join) => LogicalPlan::Join(Join {
                 filter: join.filter.map(|condition| while_open().call(vec![condition])),
                 ..join

@@ -19,6 +19,7 @@ mod sink;
 
 pub use self::batches::{Batches, BatchesExec};
 pub use self::checkpoint::{Checkpoint, Checkpoints};
+pub use self::interrupt::{YieldAfterJoins, stoppable};
 pub use self::leaf::{Leaf, LeafExec, extension};
 pub use self::session::{Joins, Member, Planner, Setting};
 pub use self::sink::RECEIPTS;

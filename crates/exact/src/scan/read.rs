@@ -11,7 +11,7 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use ballpark_error::{Error, Result};
-use ballpark_memory::{compact, shown_bytes};
+use ballpark_memory::{OUT_OF_MEMORY, compact, shown_bytes};
 use ballpark_storage::{Projected, Rows, Segment, SegmentInfo, prefetch};
 use ballpark_transport::{Peers, Request};
 use bytes::Bytes;
@@ -174,7 +174,7 @@ impl Reader {
         for holder in holders {
             match self.peers.run(&holder, read).await {
                 Ok(bytes) => return Ok(StreamReader::try_new(&bytes[..], None)?.collect::<Result<_, _>>()?),
-                Err(error) if error.is_transient() => failure = error,
+                Err(error) if error.is_transient() || error.code == OUT_OF_MEMORY => failure = error,
                 Err(error) => return Err(error),
             }
         }

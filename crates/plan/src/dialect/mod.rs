@@ -25,6 +25,7 @@ mod refusals;
 mod sliding;
 mod spans;
 mod spelling;
+mod stepwise;
 mod text;
 mod variance;
 
@@ -52,6 +53,7 @@ pub use kernels::{Kernel, arithmetic, quicken};
 pub use quantile::Quantile;
 use sliding::WindowSum;
 pub use spelling::{Spelling, check_interval};
+pub use stepwise::in_steps;
 use text::Lengthening;
 pub use text::{lists_text, row_bytes, within_limit};
 use variance::Variance;
@@ -81,7 +83,8 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
         Kernel::ALL.map(ScalarUDF::from),
         Spelling::ALL.map(ScalarUDF::from),
         Json::ALL.map(ScalarUDF::from),
-        Lengthening::all()
+        Lengthening::all(),
+        stepwise::Stepwise::all()
     )
     .collect()
 }

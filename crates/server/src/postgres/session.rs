@@ -232,7 +232,8 @@ impl Session {
     }
 
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {
-        pg_catalog::answer(sql, self.gateway.relations(caller).await?).await
+        pg_catalog::answer(sql, self.gateway.relations(caller).await?, &self.gateway.coordinator, caller)
+            .await
     }
 
     /// Returns a notice if the setting is one that Ballpark ignores.

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ballpark_error::{Error, Result};
+use ballpark_exact::TOO_LARGE_TO_SPILL;
 use ballpark_execute::shuffle::Parcel;
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -112,12 +113,20 @@ impl Room {
         }
         let mut all: Vec<_> = parcels.iter_mut().map(|(_, parcel)| &mut parcel.bytes).collect();
         let size: usize = all.iter().map(|bytes| bytes.len()).sum();
-        let mut file = tempfile::tempfile_in(&self.dir)?;
-        all.iter().try_for_each(|bytes| file.write_all(bytes))?;
+        let mut file = tempfile::tempfile_in(&self.dir).map_err(unspilled)?;
+        all.iter().try_for_each(|bytes| file.write_all(bytes)).map_err(unspilled)?;
         // SAFETY: the file has no name, so nothing can change it while it is mapped.
         let mut mapped = Bytes::from_owner(unsafe { memmap2::Mmap::map(&file)? });
         all.iter_mut().for_each(|bytes| **bytes = mapped.split_to(bytes.len()));
         Ok(size as u64)
+    }
+}
+
+/// Only this worker can keep what it owns, so trying again on a full disk would never end.
+fn unspilled(error: std::io::Error) -> Error {
+    match Error::from(error) {
+        error if error.code == "disk_full" => Error::user(TOO_LARGE_TO_SPILL, "a worker's disk is full"),
+        error => error,
     }
 }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray};
 use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Int64Type};
+use ballpark_cluster::{Caller, Coordinator, execute_here};
 use ballpark_error::{Error, Result};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
@@ -25,10 +26,8 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::TryStreamExt;
 use pgwire::api::Type;
-use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use self::plain::{MakePlain, constant};
 use super::session::FIXED;
@@ -47,7 +46,6 @@ const MAX_TIME: Duration = Duration::from_secs(5);
 /// Lower object ids are PostgreSQL's own.
 const FIRST_OID: i64 = 16_384;
 
-static TURNS: Semaphore = Semaphore::const_new(2);
 static VIEWS: LazyLock<Vec<&str>> = LazyLock::new(|| text::statements(include_str!("views.sql")));
 
 fn oid(relation: &Relation) -> i64 {
@@ -69,8 +67,16 @@ pub fn is_asked_by(sql: &str) -> bool {
     })
 }
 
-pub async fn answer(sql: &str, relations: Vec<Relation>) -> Result<RecordBatch> {
-    let too_large = || Error::user("too_large", "this is too much to ask of the PostgreSQL catalog");
+fn too_large() -> Error {
+    Error::user("too_large", "this is too much to ask of the PostgreSQL catalog")
+}
+
+pub async fn answer(
+    sql: &str,
+    relations: Vec<Relation>,
+    coordinator: &Coordinator,
+    caller: &Caller,
+) -> Result<RecordBatch> {
     if sql.len() > MAX_SQL_BYTES {
         return Err(too_large());
     }
@@ -78,41 +84,49 @@ pub async fn answer(sql: &str, relations: Vec<Relation>) -> Result<RecordBatch> 
     if ["pg_cancel_backend", "pg_terminate_backend"].iter().any(|name| sql.contains(name)) {
         return Err(Error::user("unsupported", "to stop another connection's query, use `ballpark cancel`"));
     }
-    let sql = sql.to_owned();
-    let asking = async move {
-        // The planner's limits on size hold at once. What it does not support may yet be rewritten away.
-        ballpark_plan::check_limits(&sql)
-            .or_else(|error| (error.code == "unsupported").then_some(()).ok_or(error))?;
-        let mut query = parse(&sql)?;
-        if Visit::visit(&query, &mut Depth(0)).is_break() {
+    let (relations, begun) = (Arc::<[_]>::from(relations), Notify::new());
+    let asking = coordinator.compute_listing(caller, || {
+        begun.notify_one();
+        ask(sql.into(), relations.clone())
+    });
+    let overdue = async {
+        if timeout(2 * MAX_TIME, begun.notified()).await.is_ok() {
+            sleep(MAX_TIME).await;
+        }
+    };
+    tokio::select! {
+        rows = asking => rows,
+        () = overdue => Err(too_large()),
+    }
+}
+
+async fn ask(sql: String, relations: Arc<[Relation]>) -> Result<RecordBatch> {
+    // The planner's limits on size hold at once. What it does not support may yet be rewritten away.
+    ballpark_plan::check_limits(&sql)
+        .or_else(|error| (error.code == "unsupported").then_some(()).ok_or(error))?;
+    let mut query = parse(&sql)?;
+    if Visit::visit(&query, &mut Depth(0)).is_break() {
+        return Err(too_large());
+    }
+    plain::require_no_computing(&query)?;
+    let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&relations));
+    let plain = query.to_string();
+    ballpark_plan::check_limits(&plain)?;
+    if may_multiply(&plain) {
+        return Err(too_large());
+    }
+    let (session, plan) = context(&relations).await?.sql(&plain).await?.into_parts();
+    let mut rows = execute_here(&session, session.optimize(&plan)?).await?;
+    let (mut batches, mut bytes) = (Vec::new(), 0);
+    while let Some(batch) = rows.try_next().await? {
+        let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+        bytes += sizes.sum::<Result<usize, _>>()?;
+        if bytes > MAX_MEMORY {
             return Err(too_large());
         }
-        plain::require_no_computing(&query)?;
-        let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&relations));
-        let plain = query.to_string();
-        ballpark_plan::check_limits(&plain)?;
-        if may_multiply(&plain) {
-            return Err(too_large());
-        }
-        let mut rows = context(&relations).await?.sql(&plain).await?.execute_stream().await?;
-        let (mut batches, mut bytes) = (Vec::new(), 0);
-        while let Some(batch) = rows.try_next().await? {
-            let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
-            bytes += sizes.sum::<Result<usize, _>>()?;
-            if bytes > MAX_MEMORY {
-                return Err(too_large());
-            }
-            batches.push(batch);
-        }
-        Ok(concat_batches(&rows.schema(), &batches)?)
-    };
-    // A join can compute for long without yielding, so it is kept off the threads that serve clients.
-    let aside = async {
-        let (turn, runtime) = (TURNS.acquire().await.map_err(Error::bug)?, Handle::current());
-        let running = spawn_blocking(move || (runtime.block_on(timeout(MAX_TIME, asking)), turn).0);
-        running.await.map_err(Error::bug)?.map_err(|_| too_large())?
-    };
-    timeout(2 * MAX_TIME, aside).await.map_err(|_| too_large())?
+        batches.push(batch);
+    }
+    Ok(concat_batches(&rows.schema(), &batches)?)
 }
 
 /// A WITH can use each of its tables twice in the next, or recur. Clients have one only over `absent` catalogs.

@@ -1,0 +1,46 @@
+//! What a way in computes for its client from rows that it already has.
+
+use std::time::Duration;
+
+use ballpark_catalog::Setting;
+use ballpark_error::Result;
+
+use super::run::overdue;
+use crate::exact::Asker;
+use crate::fairness::Share;
+use crate::{Caller, Coordinator};
+
+impl Coordinator {
+    /// Runs the last part of a query that is already `age` old, as any exact-only query is run. Dropping this cancels it.
+    pub async fn compute<T: Send + 'static, F>(
+        &self,
+        caller: &Caller,
+        age: Duration,
+        work: impl Fn() -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let timeout = caller.setting(&self.catalog.known().access, Setting::StatementTimeout);
+        tokio::select! {
+            done = self.exact.compute(asker(caller, age), work) => done,
+            error = overdue(timeout.map(Duration::from_secs_f64), age) => Err(error),
+        }
+    }
+
+    /// Runs a query of the names of tables and columns. Dropping this cancels it.
+    pub async fn compute_listing<T: Send + 'static, F>(
+        &self,
+        caller: &Caller,
+        work: impl Fn() -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.exact.list(asker(caller, Duration::ZERO), work).await
+    }
+}
+
+fn asker(caller: &Caller, age: Duration) -> Asker {
+    Asker::new(Share::new(&caller.name, 0).user(), age)
+}

@@ -1,0 +1,58 @@
+//! Work for a client that reads no stored rows, and so stays on its coordinator. It too takes a turn and a sandbox,
+//! so that it is on no thread that serves the network, and stops when nobody waits for it.
+
+use ballpark_error::{Error, Result};
+use datafusion::execution::{SendableRecordBatchStream, SessionState};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_plan::execute_stream;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::node::{Asker, Sandbox};
+use crate::physical::{YieldAfterJoins, stoppable};
+use crate::query::{Crowding, Lane, Lanes};
+
+impl Lanes {
+    /// Runs a query of rows that are at hand. Dropping this cancels it.
+    pub async fn compute<T: Send + 'static, F>(&self, asker: Asker, work: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.small.run(asker, work).await
+    }
+
+    /// The same for a list of tables or the like, which waits behind no query.
+    pub async fn list<T: Send + 'static, F>(&self, asker: Asker, work: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.listings.run(asker, work).await
+    }
+}
+
+impl Lane {
+    async fn run<T: Send + 'static, F>(&self, asker: Asker, work: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (_turn, mut crowding) = (self.turns.take(asker).await, Crowding::default());
+        loop {
+            let sandbox = Sandbox::open(self.allowance.clone(), asker, crowding.is_felt()).await?;
+            let ended = AbortOnDropHandle::new(sandbox.handle.spawn(work())).await;
+            match sandbox.soundness().check() {
+                Ok(()) => return ended.map_err(Error::bug)?,
+                Err(error) => crowding.bear(error)?,
+            }
+            drop(sandbox);
+            sleep(crowding.pause()).await;
+        }
+    }
+}
+
+/// Starts an optimized plan, so that it stops when the sandbox that it runs in closes.
+pub async fn execute_here(session: &SessionState, plan: LogicalPlan) -> Result<SendableRecordBatchStream> {
+    let physical = session.query_planner().create_physical_plan(&stoppable(plan)?, session).await?;
+    let physical = YieldAfterJoins.optimize(physical, session.config_options())?;
+    Ok(execute_stream(physical, session.task_ctx())?)
+}

@@ -1,0 +1,93 @@
+//! Which attempt ends when a node runs short of memory.
+//!
+//! Nothing says whose the memory is. So the oldest query's attempt is spared, the others make way and are tried again
+//! later, and a query fails only for a shortage that it causes by itself. The oldest always gains ground, and so every
+//! query that fits alone comes to its end.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use ballpark_error::{Error, Result};
+use ballpark_memory::Overseer;
+use parking_lot::Mutex;
+
+use super::sandbox::{Condition, WEIGH_EVERY};
+
+/// The code of the error for an attempt that made way for others.
+pub const CROWDED_OUT: &str = "crowded_out";
+/// The same, if it was most likely the cause of the shortage.
+pub const LIKELY_GREEDY: &str = "likely_greedy";
+
+/// By then, work that was ended has given its memory back.
+pub(super) const FREEING: Duration = Duration::from_secs(1);
+/// An attempt that has been open for so long, and still holds little, is not likely to be the one that grows.
+const SETTLED: Duration = Duration::from_secs(2);
+
+/// Memory is the process's, and so is this.
+static ALL: Mutex<Vec<Weak<Condition>>> = Mutex::new(Vec::new());
+
+pub(super) fn join(condition: &Arc<Condition>) {
+    let mut all = ALL.lock();
+    all.retain(|other| other.strong_count() > 0);
+    all.push(Arc::downgrade(condition));
+}
+
+impl Condition {
+    /// The others that are open, and those that outgrew the node a moment ago.
+    fn neighbours(&self) -> Vec<Arc<Self>> {
+        let holds_memory =
+            |it: &Arc<Self>| it.is_open() || it.outgrown.get().is_some_and(|(_, at)| at.elapsed() < FREEING);
+        let all: Vec<_> = ALL.lock().iter().filter_map(Weak::upgrade).collect();
+        all.into_iter().filter(|it| !std::ptr::eq(&**it, self) && holds_memory(it)).collect()
+    }
+
+    fn is_open(&self) -> bool {
+        !self.closed.load(Relaxed)
+    }
+
+    fn is_older_than(&self, other: &Self) -> bool {
+        (self.asker.since, self.opened) < (other.asker.since, other.opened)
+    }
+
+    fn make_way(&self) {
+        let is_settled =
+            |it: &Arc<Self>| it.asker.query == self.asker.query || it.opened + SETTLED < self.opened;
+        let is_likely = self.found_node_empty && self.neighbours().iter().all(is_settled);
+        self.end_with(crowded(if is_likely { LIKELY_GREEDY } else { CROWDED_OUT }));
+    }
+}
+
+fn crowded(code: &str) -> Error {
+    Error::transient(code, "other queries hold the memory that this one needs")
+}
+
+impl Overseer for Condition {
+    fn carry_on(&self) -> Result<()> {
+        if self.is_open() { Ok(()) } else { Err(Error::transient("lease_lapsed", "the attempt is over")) }
+    }
+
+    fn make_room(&self, look: &mut dyn FnMut() -> Result<()>) -> Result<()> {
+        let began = Instant::now();
+        while let Err(shortage) = look() {
+            self.carry_on()?;
+            let neighbours = self.neighbours();
+            let open = || neighbours.iter().filter(|it| it.is_open());
+            if open().any(|it| it.is_older_than(self)) {
+                self.make_way();
+                return self.carry_on();
+            }
+            open().for_each(|it| it.make_way());
+            let has_company = ballpark_memory::had_large_work_within(FREEING)
+                || neighbours.iter().any(|it| it.asker.query != self.asker.query);
+            let may_ease = (has_company || !neighbours.is_empty()) && began.elapsed() < FREEING;
+            if !may_ease || ballpark_memory::is_nearly_full() {
+                self.end_with(if has_company { crowded(LIKELY_GREEDY) } else { shortage });
+                return self.carry_on();
+            }
+            thread::sleep(WEIGH_EVERY);
+        }
+        Ok(())
+    }
+}

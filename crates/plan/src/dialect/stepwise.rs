@@ -1,0 +1,232 @@
+//! Lets dear functions of text be stopped.
+//!
+//! Most functions take as long as their arguments are, so a limit on a batch's bytes is one on its time. These compare
+//! each part of one text with each part of another, and a batch of them can take minutes. So they are given a few rows at
+//! a time, and in between the thread asks whether to carry on.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, UInt32Array};
+use arrow::compute::kernels::length::length;
+use arrow::compute::{cast, concat, take};
+use arrow::datatypes::{DataType, FieldRef, Int64Type};
+use ballpark_memory::{afford, carry_on};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::execution::SessionStateDefaults;
+use datafusion::functions::regex::regexp_like;
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{
+    BinaryExpr, ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+    Signature, lit,
+};
+use itertools::Itertools;
+
+use super::text::Lengthening;
+
+/// The pairs of a byte of one text and a byte of the other in a step: some tens of milliseconds.
+const STEP_PAIRS: usize = 1 << 24;
+/// A function keeps every pattern that it has compiled until it returns, and one may take 10 MB.
+const STEP_PATTERNS: usize = 4;
+/// With no more states than this, a pattern takes about as long as its texts are.
+const FEW_STATES: usize = 64;
+
+/// Has an expression's dear functions work in steps.
+pub fn in_steps(expr: Expr) -> Result<Transformed<Expr>> {
+    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+    let is_simple = |pattern: &Expr| {
+        pattern.as_literal().is_some_and(|it| it.try_as_str().flatten().map_or(0, states) <= FEW_STATES)
+    };
+    expr.transform_up(|part| {
+        Ok(match part {
+            Expr::ScalarFunction(ScalarFunction { func, args }) if Stepwise::suits(&func) => {
+                Transformed::yes(Stepwise::of(func).call(args))
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right })
+                if [RegexMatch, RegexIMatch, RegexNotMatch, RegexNotIMatch].contains(&op)
+                    && !is_simple(&right) =>
+            {
+                let flags = matches!(op, RegexIMatch | RegexNotIMatch).then(|| lit("i"));
+                let call =
+                    Stepwise::of(regexp_like()).call([*left, *right].into_iter().chain(flags).collect());
+                Transformed::yes(if matches!(op, RegexNotMatch | RegexNotIMatch) { !call } else { call })
+            }
+            other => Transformed::no(other),
+        })
+    })
+}
+
+/// One of DataFusion's functions, under the same name.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Stepwise(Arc<ScalarUDF>);
+
+impl Stepwise {
+    fn suits(function: &ScalarUDF) -> bool {
+        let name = function.name();
+        (name.starts_with("regexp_")
+            || ["levenshtein", "translate", "btrim", "ltrim", "rtrim"].contains(&name))
+            && function.inner().downcast_ref::<Self>().is_none()
+    }
+
+    fn of(function: Arc<ScalarUDF>) -> ScalarUDF {
+        Self(function).into()
+    }
+
+    pub fn all() -> Vec<ScalarUDF> {
+        let dear = SessionStateDefaults::default_scalar_functions().into_iter().filter(|it| Self::suits(it));
+        dear.map(|function| Self::of(Lengthening::of(&function).map_or(function, Arc::new))).collect()
+    }
+
+    /// `costs` are in pairs. `ends_step` tells of the rows that must be the last of theirs.
+    fn invoke_in_steps(
+        &self,
+        call: &ScalarFunctionArgs,
+        costs: impl Iterator<Item = usize>,
+        mut ends_step: impl FnMut(usize) -> bool,
+    ) -> Result<ArrayRef> {
+        let (mut pieces, mut first, mut pairs) = (Vec::new(), 0, 0usize);
+        let mut costs = costs.enumerate().peekable();
+        while let Some((row, cost)) = costs.next() {
+            pairs = pairs.saturating_add(cost);
+            let is_full = costs.peek().is_none_or(|&(_, next)| pairs.saturating_add(next) > STEP_PAIRS);
+            if ends_step(row) || is_full {
+                carry_on()?;
+                let piece = with_arrays(call, row + 1 - first, |all| Ok(all.slice(first, row + 1 - first)))?;
+                pieces.push(match self.name() == "levenshtein" && pairs > STEP_PAIRS {
+                    true => long_distance(&piece)?,
+                    false => self.0.invoke_with_args(piece)?.into_array(row + 1 - first)?,
+                });
+                (first, pairs) = (row + 1, 0);
+            }
+        }
+        Ok(concat(&pieces.iter().map(AsRef::as_ref).collect_vec())?)
+    }
+
+    /// Rows with the same pattern go together, so that each is compiled about once.
+    fn invoke_by_pattern(&self, call: &ScalarFunctionArgs, patterns: &ArrayRef) -> Result<ArrayRef> {
+        let patterns = cast(patterns, &DataType::Utf8View)?;
+        let mut sorted = patterns.as_string_view().iter().zip(0u32..).collect_vec();
+        sorted.sort_unstable();
+        let order: UInt32Array = sorted.iter().map(|&(_, row)| row).collect();
+        let call = with_arrays(call, call.number_rows, |all| Ok(take(all, &order, None)?))?;
+        let runs = sorted.iter().map(|&(pattern, _)| pattern).dedup_with_count();
+        let sizes = runs.flat_map(|(rows, pattern)| std::iter::repeat_n(pattern.map_or(0, states), rows));
+        let costs = lengths(&call, 0)?.into_iter().zip(sizes).map(|(text, size)| text.saturating_mul(size));
+        let mut compiled = 0;
+        let results = self.invoke_in_steps(&call, costs, |row| {
+            let is_last = sorted.get(row + 1).is_none_or(|next| next.0 != sorted[row].0);
+            compiled += usize::from(is_last);
+            is_last && compiled % STEP_PATTERNS == 0
+        })?;
+        let mut places = vec![0; sorted.len()];
+        sorted.iter().zip(0u32..).for_each(|(&(_, row), place)| places[row as usize] = place);
+        afford(results.get_buffer_memory_size())?;
+        Ok(take(&results, &UInt32Array::from(places), None)?)
+    }
+}
+
+impl ScalarUDFImpl for Stepwise {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.0.aliases()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        self.0.coerce_types(types)
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.0.return_type(types)
+    }
+
+    fn return_field_from_args(&self, args: ReturnFieldArgs) -> Result<FieldRef> {
+        self.0.return_field_from_args(args)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        carry_on()?;
+        let has_rows =
+            call.number_rows > 0 && call.args.iter().any(|it| matches!(it, ColumnarValue::Array(_)));
+        let others = match (call.args.get(1).filter(|_| has_rows), self.name().starts_with("regexp_")) {
+            (None, _) => return self.0.invoke_with_args(call),
+            (Some(ColumnarValue::Array(patterns)), true) => {
+                return Ok(self.invoke_by_pattern(&call, patterns)?.into());
+            }
+            (Some(ColumnarValue::Scalar(pattern)), true) => {
+                vec![pattern.try_as_str().flatten().map_or(0, states); call.number_rows]
+            }
+            (Some(_), false) => lengths(&call, 1)?,
+        };
+        let costs = lengths(&call, 0)?.into_iter().zip(others).map(|(one, other)| one.saturating_mul(other));
+        Ok(self.invoke_in_steps(&call, costs, |_| false)?.into())
+    }
+}
+
+fn with_arrays(
+    call: &ScalarFunctionArgs,
+    number_rows: usize,
+    change: impl Fn(&ArrayRef) -> Result<ArrayRef>,
+) -> Result<ScalarFunctionArgs> {
+    let args = call.args.iter().map(|arg| match arg {
+        ColumnarValue::Array(values) => change(values).map(ColumnarValue::from),
+        scalar => Ok(scalar.clone()),
+    });
+    Ok(ScalarFunctionArgs { args: args.try_collect()?, number_rows, ..call.clone() })
+}
+
+/// The bytes of one argument in each row.
+fn lengths(call: &ScalarFunctionArgs, at: usize) -> Result<Vec<usize>> {
+    Ok(match &call.args[at] {
+        ColumnarValue::Scalar(text) => {
+            vec![text.try_as_str().flatten().map_or(0, str::len); call.number_rows]
+        }
+        ColumnarValue::Array(texts) => match length(texts) {
+            Ok(lengths) => {
+                let lengths = cast(&lengths, &DataType::Int64)?;
+                lengths.as_primitive::<Int64Type>().iter().map(|it| it.unwrap_or(0) as usize).collect()
+            }
+            Err(_) => vec![0; texts.len()],
+        },
+    })
+}
+
+/// About how many states a regular expression may be in at once. `x{9}` adds nine, and `(..){9}` multiplies by nine.
+fn states(pattern: &str) -> usize {
+    let (mut added, mut factor) = (pattern.len(), 1usize);
+    for (at, _) in pattern.match_indices('{') {
+        let counts = pattern[at + 1..].split('}').next().unwrap_or_default().split(',');
+        let count = counts.filter_map(|count| count.trim().parse().ok()).max().unwrap_or(1);
+        match pattern[..at].ends_with([')', '}']) {
+            true => factor = factor.saturating_mul(count.max(1)),
+            false => added = added.saturating_add(count),
+        }
+    }
+    added.saturating_mul(factor).min(1 << 16)
+}
+
+/// The edit distance of one pair of texts that is itself too much for a step.
+fn long_distance(row: &ScalarFunctionArgs) -> Result<ArrayRef> {
+    let letters = |at: usize| -> Result<Vec<char>> {
+        let text = cast(&row.args[at].to_array(1)?, &DataType::Utf8View)?;
+        Ok(text.as_string_view().value(0).chars().collect())
+    };
+    let (one, other) = (letters(0)?, letters(1)?);
+    let mut distances = (0..=other.len()).collect_vec();
+    for (done, letter) in one.iter().enumerate() {
+        carry_on()?;
+        let mut diagonal = std::mem::replace(&mut distances[0], done + 1);
+        for (at, against) in other.iter().enumerate() {
+            let least =
+                (diagonal + usize::from(letter != against)).min(distances[at].min(distances[at + 1]) + 1);
+            diagonal = std::mem::replace(&mut distances[at + 1], least);
+        }
+    }
+    Ok(cast(&Int64Array::from(vec![distances[other.len()] as i64]), row.return_type())?)
+}
