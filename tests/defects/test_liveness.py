@@ -307,11 +307,8 @@ def test_H07_abandoned_plans_hold_up_nobody(start):
     assert Query(cluster, "SELECT 1").outcome(10) == "exact"
 
 
-@pytest.mark.xfail
 def test_H08_a_query_over_bounds_does_not_freeze_its_coordinator(start):
-    """Over psql, a window over a subquery's `_low` column is computed on a network thread, and cannot be stopped. With as many as
-    there are threads, the coordinator answers nothing, /healthz included, long after their clients left. Breaks docs/promises.md promise 5
-    and "a line a second". Cause: crates/server/src/wrapper.rs:131 runs outside any sandbox or pool. Every time."""
+    """Over psql, a slow window over a subquery's `_low` column stops when its client leaves, and holds up nobody."""
     cluster = start("--workers 1")
     cluster.load("t", ROWS.format(1_000_000))
     ask_and_leave(cluster, SLOW_BOUNDS, seconds=5, times=2)
@@ -319,11 +316,8 @@ def test_H08_a_query_over_bounds_does_not_freeze_its_coordinator(start):
     assert (Query(cluster, "SELECT 1").outcome(5), busy) == ("exact", {})
 
 
-@pytest.mark.xfail
 def test_H09_a_join_of_pg_catalog_ends(start):
-    """A join of five copies of pg_attribute whose condition rejects every row runs on and on after its client has left. Two of them
-    make every listing of tables fail, for everyone, until a restart. Breaks docs/promises.md promise 5. Cause: the time limit at
-    crates/server/src/postgres/pg_catalog/mod.rs:111 fires only when the join yields, and the thread keeps its turn. Every time."""
+    """A join of five copies of pg_attribute, whose condition rejects every row, stops and leaves tables to be listed."""
     cluster = start("--workers 1")
     cluster.load("w", WIDE)
     listing = "SELECT relname FROM pg_catalog.pg_class WHERE relname = 'w'"
@@ -336,11 +330,8 @@ def test_H09_a_join_of_pg_catalog_ends(start):
 
 
 @pytest.mark.parametrize("statement", ["UPDATE t SET a = {}", "DELETE FROM t WHERE {} = 0"], ids=["update", "delete"])
-@pytest.mark.xfail
 def test_H10_a_cancel_stops_a_correction(start, statement):
-    """After a cancel, the workers go on with an UPDATE or a DELETE to the end of every segment that they have begun, here for over
-    10 s. Breaks docs/promises.md promise 5. Cause: crates/cluster/src/correct/mod.rs:227 and crates/cluster/src/load/build.rs:151 run on
-    threads that have no lease to look at, and all the segments are begun at once. Every time."""
+    """An UPDATE or a DELETE with a dear expression stops within 2 s of its cancel."""
     cluster = start("--workers 2 --partitions 4")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     query = Query(cluster, statement.format("levenshtein(repeat(s, 3), repeat(reverse(s), 3))"))
@@ -350,11 +341,8 @@ def test_H10_a_cancel_stops_a_correction(start, statement):
 
 
 @pytest.mark.parametrize("aggregate", ["SUM({})", "MAX({}::TEXT)"], ids=["estimated", "exact_only"])
-@pytest.mark.xfail
 def test_H11_a_cancel_stops_a_dear_expression(start, aggregate):
-    """A worker finishes its whole frame of a dear expression before it looks at its lease: here over 20 s after the cancel.
-    Breaks docs/promises.md promise 5. Cause: crates/plan/src/scalar.rs:109 evaluates up to 64,000 rows, cut only by their bytes, with no
-    chance to stop. A closed sandbox likewise stops only between batches. Every time."""
+    """On both paths, a query with a dear expression stops within 2 s of its cancel."""
     cluster = start("--workers 2 --partitions 4")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     query = Query(cluster, f"SELECT {aggregate.format('levenshtein(repeat(s, 60), repeat(reverse(s), 60))')} FROM t")
@@ -366,11 +354,8 @@ def test_H11_a_cancel_stops_a_dear_expression(start, aggregate):
 # Memory that nobody counts
 
 
-@pytest.mark.xfail
 def test_H12_patterns_from_a_column_keep_within_memory(start):
-    """With a pattern that differs from row to row, every compiled regular expression of a frame is kept, which comes to
-    gigabytes on a worker that was given 512 MiB. Breaks docs/sql.md, Memory and disk. Cause: crates/plan/src/scalar.rs:104 asks
-    only for the bytes of the texts, and nothing looks while :109 runs. Every time."""
+    """A regular expression that differs from row to row is not kept for every row."""
     cluster = start("--workers 1 --partitions 2 --worker-flag=--memory=512")
     cluster.load("t", ROWS.format(200_000), "--shard-key id")
     restart(cluster, "worker-0")
@@ -433,11 +418,8 @@ def test_H14_exports_and_a_backup_at_once_succeed_within_memory(start):
 # An uncancelled query does not reach exact
 
 
-@pytest.mark.xfail
 def test_H15_one_users_long_queries_keep_nobody_from_exact(start):
-    """While one reader has four long queries without estimates, nobody's MEDIAN or STDDEV reaches exact; with eight that recur, no nested
-    query does, nor `SELECT 1`. They get no share at all. Breaks docs/promises.md promise 3 and "the exact backlog stays bounded".
-    Cause: crates/exact/src/query.rs:94 gives 4 + 8 turns, first come first served, each for a query's whole life. Every time."""
+    """While one reader has long exact-only queries in every turn, large and small, another user's reach exact."""
     cluster = start("--workers 2 --layout fixed")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     innocent = ["SELECT MEDIAN(x) FROM t", "SELECT a, SUM(x) / SUM(SUM(x)) OVER () FROM t GROUP BY 1", "SELECT 1"]
@@ -449,11 +431,8 @@ def test_H15_one_users_long_queries_keep_nobody_from_exact(start):
     assert [query.outcome(15) for query in queries] == ["exact"] * 3
 
 
-@pytest.mark.xfail
 def test_H16_queries_that_wait_out_an_outage_hold_up_no_others(start):
-    """Eight queries wait for a table whose only copy is down. Then a query of a table that is wholly in reach never begins, and says
-    `running`. Breaks docs/promises.md promise 3. Cause: crates/exact/src/query.rs:94 keeps its turn while a query is held up, where
-    crates/cluster/src/query/waiting.rs gives its place up for just this reason. Every time."""
+    """While eight queries wait for a table whose only copy is down, a query of a table that is in reach ends."""
     cluster = start("--workers 3 --copies 1")
     for n in range(8):
         cluster.load(f"t{n}", "SELECT 1 AS id")
@@ -468,11 +447,8 @@ def test_H16_queries_that_wait_out_an_outage_hold_up_no_others(start):
     assert Query(cluster, asked["exact"]).outcome(15) == "exact"
 
 
-@pytest.mark.xfail
 def test_H17_a_greedy_query_fails_alone(start):
-    """An exact-only query that needs a few megabytes fails with `out_of_memory` when another user's greedy one is refused beside it.
-    Breaks docs/promises.md promise 3, and journal/greedy-queries.md ("the greedy query fails and small ones go on"). Cause:
-    crates/memory/src/lib.rs:96 charges the whole process's growth to every sandbox that is open. Every time, with this greedy query."""
+    """An exact-only query that needs a few megabytes goes on while another user's greedy ones are refused beside it."""
     cluster = start("--workers 1 --layout fixed --worker-flag=--memory=1024 --coordinator-flag=--memory=1024")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     cluster.load("u", "SELECT i AS id FROM range(400) r(i)")
@@ -483,11 +459,8 @@ def test_H17_a_greedy_query_fails_alone(start):
     assert modest.outcome(1) in ("running", "exact")
 
 
-@pytest.mark.xfail
 def test_H18_a_worker_that_is_short_of_memory_is_passed_over(start):
-    """One worker of three has little memory, and the other two hold every row too. A query that they answer at once when it is dead
-    fails with `out_of_memory` while it lives. Breaks docs/promises.md promise 3. Cause: the refusal counts as the user's error, so neither
-    crates/cluster/src/scatter/mod.rs:253 nor crates/exact/src/query.rs:209 tries another copy. Every time."""
+    """One worker of three has little memory, and the other two hold every row too. They answer."""
     cluster = start("--workers 3 --layout fixed")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     sql = "SELECT MAX(n) FROM (SELECT RANK() OVER (PARTITION BY h ORDER BY id) AS n FROM t)"
@@ -499,11 +472,8 @@ def test_H18_a_worker_that_is_short_of_memory_is_passed_over(start):
     assert [Query(cluster, sql).outcome(20) for _ in range(3)] == ["exact"] * 3
 
 
-@pytest.mark.xfail
 def test_H19_a_query_that_has_begun_is_never_shed(start):
-    """Twelve queries whose groups each fit easily are all begun. Most then fail, some after showing estimates, with `overloaded` and
-    `transient: false`. Breaks docs/overload.md ("A query that has begun is never shed"; a burst is queued) and promise 3. Cause:
-    crates/cluster/src/task/harvest.rs:58 neither waits for room nor spills (crates/cluster/src/query/run.rs:256). Every time."""
+    """Twelve queries whose groups each fit, but not all together, all reach exact."""
     cluster = start("--workers 2 --layout fixed --coordinator-flag=--query-memory=128")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     sql = "SELECT h, AVG(x), SUM(a), COUNT(*) FROM t GROUP BY 1 ORDER BY 1 LIMIT 3"
@@ -531,23 +501,17 @@ def test_H20_a_long_query_survives_a_workers_restart(start):
     assert query.outcome(70) == "exact"
 
 
-@pytest.mark.xfail
 def test_H21_a_large_answer_on_a_full_disk_ends(start):
-    """On a coordinator whose disk is full, a query with an answer of over 16 MiB is run again four times a second for ever, and says
-    `running`. Breaks promise 3, and docs/sql.md, Memory and disk (it should fail with `too_large_to_spill`). Cause: the write in
-    crates/exact/src/spool.rs gives the transient `disk_full`, which crates/exact/src/query.rs:203 never gives up on. Every time."""
+    """On a coordinator whose disk is full, a query with an answer of over 16 MiB ends."""
     cluster = start("--workers 1")
     cluster.load("t", ROWS.format(500_000))
     fill_disk(cluster, "coordinator-0")
     cluster.check("SELECT id FROM t WHERE h = 5")
-    assert Query(cluster, "SELECT * FROM t").outcome(30) != "running"
+    assert Query(cluster, "SELECT * FROM t").outcome(30) == "too_large_to_spill"
 
 
-@pytest.mark.xfail
 def test_H22_a_shuffled_join_on_full_disks_ends(start):
-    """With the workers' disks full, a shuffled join that outgrows --shuffle-memory neither ends nor fails: it says `running`, or
-    `waiting` for copies that all answer. Breaks promise 3, and deploy/README.md ("On a full disk queries go on"). Cause: a parcel that
-    cannot spill (crates/cluster/src/task/shuffle/room.rs:115) is a transient failure, which is tried without end. Every time."""
+    """With the workers' disks full, a shuffled join that outgrows --shuffle-memory ends."""
     cluster = start("--workers 2 --layout fixed --worker-flag=--shuffle-memory=16")
     for table in "ab":
         cluster.load(table, "SELECT i AS id, (hash(i) % 200000)::BIGINT AS k, hash(i + 1) % 1000 AS x FROM range(1500000) r(i)", "--shard-key id")
@@ -560,11 +524,8 @@ def test_H22_a_shuffled_join_on_full_disks_ends(start):
     assert Query(cluster, sql, without=without).outcome(30) not in ("running", "waiting")
 
 
-@pytest.mark.xfail
 def test_H23_a_rollup_under_a_window_spills(start):
-    """A small TPC-DS 67, on 2 million rows, fails with `out_of_memory` over an allocation of 4 MB, with the workers half empty.
-    Breaks promise 3 and docs/sql.md ("spills beyond --exact-memory"). Cause: operators that cannot spill just then take the pool,
-    and the final aggregate is refused more than the 8 MiB of crates/exact/src/node/budget.rs:45 while it merges. Every time."""
+    """A small TPC-DS 67 reaches exact, though its aggregate must merge what it has spilled while sorts hold the memory."""
     cluster = start("--workers 2 --layout fixed --coordinator-flag=--memory=1024 --worker-flag=--memory=1024")
     sales = "SELECT i AS id, (hash(i) >> 1)::BIGINT % 20000 AS item, hash(i + 1) % 12 AS m, hash(i + 2) % 20 AS store, i % 100 AS qty FROM range(2000000) r(i)"
     cluster.load("sales", sales, "--shard-key id")
@@ -601,11 +562,8 @@ def test_H25_a_coordinator_without_its_catalog_says_so_at_once(start):
     assert Query(cluster, "SELECT COUNT(*) FROM t").outcome(1.5) != "no line"
 
 
-@pytest.mark.xfail
 def test_H26_a_statement_timeout_holds_for_create_table_as(start):
-    """A user's statement_timeout ends a SELECT, but not the same SELECT under CREATE TABLE AS or INSERT, which holds one of the few
-    exact-only turns for ever. Breaks docs/sharing.md, Settings and limits. Cause: crates/cluster/src/query/run.rs:104 races only
-    reads against the limit. Every time."""
+    """A user's statement_timeout ends a SELECT under CREATE TABLE AS too."""
     cluster = start("--workers 1")
     loader = cluster.issue("ada", "loader")
     cluster.sql("ALTER USER ada SET statement_timeout = '1s'")
@@ -627,11 +585,8 @@ def test_H27_a_cast_takes_no_worker_down(start):
     assert cluster.peak["worker-0"] <= 1024
 
 
-@pytest.mark.xfail
 def test_H28_one_users_dear_queries_keep_nobody_from_an_estimate(start):
-    """One reader asks four joins on no key. Their first rounds hold every urgent thread for over 40 s, and nobody else gets one row, even of
-    a plain SUM. Breaks docs/sharing.md, Fairness, and docs/promises.md (usable within 5 s). Cause: a task is sized by its rows and not their pairs,
-    keeps its thread to its end (crates/cluster/src/pool.rs), and crates/cluster/src/query/online.rs:157 demotes only between rounds. Every time."""
+    """While one reader's joins on no key hold every urgent thread, another user gets an estimate."""
     cluster = start("--workers 2 --layout fixed --worker-flag=--threads=2")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     cluster.load("u", "SELECT i AS id FROM range(300000) r(i)")
@@ -642,11 +597,8 @@ def test_H28_one_users_dear_queries_keep_nobody_from_an_estimate(start):
     assert Query(cluster, "SELECT SUM(x) FROM t", until=0.01).outcome(30) in ("stopped", "exact")
 
 
-@pytest.mark.xfail(strict=False)
 def test_H29_a_run_to_exact_does_not_starve_behind_another_coordinators(start):
-    """While one coordinator has a steady few exact-only queries, a look-up through another is overtaken by dozens that were asked later. Through
-    the first it takes a second or two. Breaks promise 3 and "the exact backlog stays bounded". Cause: a worker hosts four attempts and has no
-    queue (crates/exact/src/node/host.rs:141): one coordinator refills a place at once, and the other polls. Luck could let it pass."""
+    """While one coordinator has a steady few exact-only queries, a look-up through another is not overtaken for long."""
     cluster = start("--workers 2 --coordinators 2 --layout fixed")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     cluster.load("u", "SELECT i AS id FROM range(40) r(i)")

@@ -140,12 +140,8 @@ DEAR = "levenshtein(note, reverse(note))"
     ids=["estimated", "exact_only", "correction"],
 )
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_P05_a_cancel_stops_a_dear_expression(up, sql):
-    """With an expression that costs a millisecond a row, workers go on at full speed long after the cancel. Breaks
-    docs/promises.md, promise 5. Cause: an expression is evaluated for a whole batch, however long that takes
-    (crates/execute/src/steps.rs:136, crates/exact/src/physical/session.rs:56), and a correction looks for no cancel at
-    all while it examines a segment (crates/cluster/src/correct/mod.rs:227). Fails every time."""
+    """With an expression that costs a millisecond a row, the workers are idle 2 s after the cancel."""
     cluster = up("--workers 2 --copies 2 --layout fixed --partitions 2 --worker-flag=--threads=1")
     cluster.load("notes", "SELECT i AS id, repeat(md5(i::VARCHAR), 30) AS note FROM range(100000) t(i)")
     updates = cluster.updates(sql)
@@ -159,13 +155,8 @@ def test_P05_a_cancel_stops_a_dear_expression(up, sql):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_P06_queries_that_fit_alone_reach_exact_together(up):
-    """A window over 800,000 joined rows fits a worker of 600 MiB. Eight askings at once fail for good with
-    `out_of_memory`, which advises to filter more rows out, where they could wait, or be told to try again. Breaks
-    docs/promises.md, promise 3. Cause: each exact-only attempt has its own allowance, and is ended when the whole process has
-    grown (crates/exact/src/node/sandbox.rs:55); the second time, that is final (crates/exact/src/query.rs:219). Fails
-    every time, with most of the 16."""
+    """A window over 800,000 joined rows fits a worker of 600 MiB. So eight askings at once do not fail for good."""
     cluster = up(
         "--workers 2 --copies 2 --partitions 16 --layout fixed --worker-flag=--threads=2 --worker-flag=--memory=600"
     )

@@ -415,10 +415,8 @@ def test_S21_the_session_of_a_user_in_many_groups_works_in_psql(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S22_statement_timeout_holds_for_a_query_inside_create_table_as(up):
-    """A query that fails with `timeout` runs to its end as CREATE TABLE AS. Breaks docs/sharing.md, Settings and limits.
-    Cause: crates/cluster/src/query/run.rs:94 has the clock only for statements that return rows. Fails always."""
+    """A query that fails with `timeout` does so as CREATE TABLE AS too."""
     cluster = up(ONE)
     cluster.load("t", "SELECT 'x' || i AS s FROM range(3000) r(i)")
     cluster.sql("ALTER USER loader SET statement_timeout = '300ms'")
@@ -550,11 +548,8 @@ def test_S29_a_compressed_flight_parameter_does_not_abort_the_coordinator(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S30_a_query_that_selects_bounds_stops_when_its_client_leaves(up):
-    """The part of a query around a subquery's bounds runs on a thread that serves clients, and nothing stops it: no disconnect, no
-    statement_timeout. With one for each such thread (2 to 16) even /healthz is silent. Breaks docs/promises.md, promise 5.
-    Cause: crates/server/src/whole.rs:89 and wrapper.rs:131, which never yields. Fails always."""
+    """The part of a query around a subquery's bounds stops when its client leaves."""
     cluster = up(ONE)
     cluster.load("t", "SELECT i % 50000 AS k, i AS x FROM range(200000) r(i)")
     sql = """SELECT MAX(levenshtein(repeat('a', 4000), repeat('b', 3900) || CAST(m_low AS VARCHAR)))
@@ -590,11 +585,8 @@ def test_S31_planning_stops_when_the_client_leaves(up, shape):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S32_a_join_of_pg_catalog_does_not_run_on_after_it_is_refused(up):
-    """A cross join of pg_type is refused after 10 s and goes on computing, holding one of the two turns. After two, no client gets
-    version(), a list of tables or any other answer from pg_catalog until a restart. Breaks docs/promises.md, promise 5.
-    Cause: crates/server/src/postgres/pg_catalog/mod.rs:111, whose timeout is never looked at. Fails always."""
+    """A cross join of pg_type that was refused gives up its turn, so that others get answers from pg_catalog."""
     cluster = up(ONE)
     tables = [f"t{at}" for at in range(12)]
     sql = f"SELECT COUNT(*) FROM {', '.join(f'pg_catalog.pg_type {it}' for it in tables)} WHERE {' + '.join(f'{it}.oid' for it in tables)} = 1"
@@ -668,11 +660,8 @@ def test_S37_connections_of_a_revoked_token_do_not_keep_everybody_out(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S38_a_dear_expression_stops_on_the_worker_when_the_client_leaves(up):
-    """A worker computes an expression for a whole frame in one step, and looks for a cancel only between frames. A reader who sends
-    this query once for each of its threads, and leaves, keeps everybody's queries from running. Breaks docs/promises.md, promise 5.
-    Cause: crates/plan/src/scalar.rs:93 sizes a step by its bytes alone, and has no way to be stopped. Fails always."""
+    """A worker stops in the middle of a frame of a dear expression when the client leaves."""
     cluster = up(ONE)
     cluster.load("t", "SELECT 'x' || i AS s FROM range(400000) r(i)")
     sql = "SELECT MAX(levenshtein(repeat('a', 4000), repeat('b', 3900) || s)) FROM t"

@@ -19,7 +19,7 @@ use uuid::Uuid;
 use crate::members::Members;
 use crate::node::{Allowance, Asker, Host, ListCheckpoints, Sandbox};
 use crate::optimize::{Network, with_inputs};
-use crate::physical::{Joins, Member, RECEIPTS, Setting};
+use crate::physical::{Manner, Member, RECEIPTS, Setting};
 use crate::scan::{Fractions, Pieces, Reader};
 use crate::steps::{Results, Steps};
 use crate::{Sink, answer};
@@ -46,7 +46,7 @@ pub struct Attempt<'a> {
     pub query: &'a Shared<'a>,
     pub pieces: Arc<Pieces>,
     pub members: &'a [String],
-    pub joins: Joins,
+    pub manner: Manner,
     /// No member can have a checkpoint yet.
     pub is_first: bool,
     pub was_crowded: bool,
@@ -62,8 +62,15 @@ impl Attempt<'_> {
     pub async fn run(&self, allowance: Allowance) -> Result<Outcome> {
         let (Shared { asker, peers, plan, .. }, was_crowded) = (self.query, self.was_crowded);
         let (Asker { query, user, since }, row_bytes) = (*asker, plan.row_bytes);
-        let host =
-            Host { query, attempt: Uuid::new_v4(), row_bytes, user, age: since.elapsed(), was_crowded };
+        let host = Host {
+            query,
+            attempt: Uuid::new_v4(),
+            row_bytes,
+            manner: self.manner,
+            user,
+            age: since.elapsed(),
+            was_crowded,
+        };
         tracing::info!(members = self.members.len(), "an exact attempt begins");
         let sandbox = Sandbox::open(allowance, *asker, was_crowded).await?;
         let host_on = async |member: &String| {
@@ -83,6 +90,7 @@ impl Attempt<'_> {
         let reader = Reader::new(peers, None);
         let setting = Setting::new(
             plan.row_bytes,
+            self.manner,
             peers.stage_channels(attempt),
             &reader,
             self.query.sink.clone(),
@@ -100,12 +108,12 @@ impl Attempt<'_> {
             sleep((began.elapsed() / 8).clamp(OPENING_POLL.start, OPENING_POLL.end)).await;
         }
         let known = try_join_all(self.members.iter().map(|member| self.member(member, attempt))).await?;
-        let (pieces, joins, plan, results, disk) =
-            (self.pieces.clone(), self.joins, plan.clone(), results.clone(), sandbox.spill.clone());
+        let (pieces, plan, results, disk) =
+            (self.pieces.clone(), plan.clone(), results.clone(), sandbox.spill.clone());
         let (vouching, order) = (members.clone(), self.query.order.clone());
         let schema = if order.is_some() { RECEIPTS.clone() } else { plan.schema.clone() };
         let work = async move {
-            let planner = setting.into_planner(known, pieces, joins);
+            let planner = setting.into_planner(known, pieces);
             let steps = Steps { planner, network, results, members: vouching, disk: disk.clone() };
             let rows = steps.start(with_inputs(&plan)?, schema.clone(), order).await?;
             answer::whole(rows, schema, &disk).await

@@ -21,7 +21,7 @@ use crate::node::{
     TOO_LARGE_TO_SPILL, Turns, too_large_to_spill,
 };
 use crate::optimize::Network;
-use crate::physical::Joins;
+use crate::physical::Manner;
 use crate::scan::{Fractions, Pieces, SMALL_ROWS};
 use crate::{Cluster, Progress};
 
@@ -169,10 +169,10 @@ impl Query<'_> {
             } else {
                 let mut members = pieces.members(tactics.members);
                 members.retain(|member| !tactics.estranged.contains(member));
-                let (query, joins, is_first) = (&self.shared, tactics.joins, std::mem::take(&mut is_first));
+                let (query, manner, is_first) = (&self.shared, tactics.manner, std::mem::take(&mut is_first));
                 let (pieces_now, was_crowded) = (pieces.clone(), tactics.crowding.is_felt());
                 let attempt =
-                    Attempt { query, pieces: pieces_now, members: &members, joins, is_first, was_crowded };
+                    Attempt { query, pieces: pieces_now, members: &members, manner, is_first, was_crowded };
                 match attempt.run(self.lane.allowance.clone()).await {
                     Ok(Outcome::Answer(rows)) => return Ok(rows),
                     Ok(Outcome::Estranged(pair)) => {
@@ -255,7 +255,7 @@ struct Tactics {
     members: usize,
     /// Workers that could not reach another member, or be reached by one, and those with too little memory.
     estranged: HashSet<String>,
-    joins: Joins,
+    manner: Manner,
     setbacks: u32,
     crowding: Crowding,
 }
@@ -265,7 +265,7 @@ impl Tactics {
         Self {
             members,
             estranged: HashSet::new(),
-            joins: Joins::Hash,
+            manner: Manner::Quick,
             setbacks: 0,
             crowding: Crowding::default(),
         }
@@ -287,8 +287,8 @@ impl Tactics {
                     self.members = members / 2;
                 }
             }
-            Kind::User if error.code == OUT_OF_MEMORY && self.joins == Joins::Hash => {
-                self.joins = Joins::SortMerge;
+            Kind::User if error.code == OUT_OF_MEMORY && self.manner == Manner::Quick => {
+                self.manner = Manner::Frugal;
             }
             Kind::User if self.pass_over_smaller(capacities, 0.8) => {}
             // It may be only one member's disk that is nearly full.

@@ -83,7 +83,7 @@ impl Scalar {
     /// Whether it may give another value the next time, as `random()` does.
     pub fn is_volatile(&self) -> bool {
         let compiled = self.formula.as_ref().map(Formula::compile);
-        compiled.is_some_and(|compiled| compiled.ok().is_none_or(|(_, expr)| is_volatile(&expr)))
+        compiled.is_some_and(|compiled| compiled.ok().is_none_or(|it| is_volatile(&it.expr)))
     }
 
     /// The columns it reads.

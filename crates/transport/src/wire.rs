@@ -17,6 +17,11 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique in the cluster, and fit for a URL's path.
     const METHOD: &'static str;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Whether a request that may be either a call or a task should be a task, and stop when its asker is out of reach.
+    fn wants_a_lease(&self) -> bool {
+        false
+    }
 }
 
 /// Postcard does not describe itself, so this must rise whenever any message changes shape.

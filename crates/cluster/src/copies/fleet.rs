@@ -39,7 +39,10 @@ pub(crate) trait Fleet: Sync {
 
 impl Fleet for Coordinator {
     async fn call<R: Request + Sync>(&self, worker: &Worker, request: &R) -> Result<R::Reply> {
-        self.peers.call(&worker.address, request).await
+        match request.wants_a_lease() {
+            true => self.peers.run(&worker.address, request).await,
+            false => self.peers.call(&worker.address, request).await,
+        }
     }
 
     fn is_silent(&self, worker: &Worker) -> bool {

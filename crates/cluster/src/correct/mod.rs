@@ -254,12 +254,17 @@ struct CountMatches {
 impl Request for CountMatches {
     const METHOD: &'static str = "count_matches";
     type Reply = u64;
+
+    fn wants_a_lease(&self) -> bool {
+        true
+    }
 }
 
 pub(crate) fn worker_routes(router: Router, node: &Arc<WorkerNode>) -> Router {
-    router.call(with(node, |node, request: CountMatches| async move {
+    let count = with(node, |node, request: CountMatches| async move {
         node.unless_stuck(node.count_matches(request)).await
-    }))
+    });
+    router.task(move |request, _| count(request))
 }
 
 impl WorkerNode {

@@ -161,6 +161,11 @@ pub(crate) struct Built {
 impl Request for Build {
     const METHOD: &'static str = "build";
     type Reply = Built;
+
+    /// A correction computes what its client wrote, which may take any time.
+    fn wants_a_lease(&self) -> bool {
+        self.rewrite.is_some()
+    }
 }
 
 pub(crate) struct Builds {
@@ -185,7 +190,9 @@ impl Builds {
 
 pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
     let router = super::leases::routes(super::import::routes(router, node), &node.spooler);
-    router.call(with(node, |node, order: Build| async move { node.unless_stuck(node.build(order)).await }))
+    let build = || with(node, |node, order: Build| async move { node.unless_stuck(node.build(order)).await });
+    let leased = build();
+    router.call(build()).task(move |order, _| leased(order))
 }
 
 impl WorkerNode {

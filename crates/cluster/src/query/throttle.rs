@@ -6,12 +6,18 @@
 //! costs nothing, and the oldest query's goes first, as far as that is fair among users.
 //!
 //! A query may stay in the background for hours. So some of those places go to the stage that has waited longest.
+//!
+//! A stage of a join on no key may itself be out for hours. While one user has half of the places taken in that way,
+//! others may have one stage each beyond them.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::fairness::FairQueue;
 use crate::pool::Priority;
@@ -22,6 +28,7 @@ const BACKGROUND_PARTITIONS: usize = 1024;
 /// Of each kind, however small. A few would keep the workers busy, but some may be waiting for a straggler.
 const MOST_STAGES: usize = 16;
 const IN_TURN_EVERY: u64 = 4;
+const LONG_STAGE: Duration = Duration::from_secs(2);
 
 pub(super) struct Throttle {
     urgent: Arc<Lane>,
@@ -36,10 +43,17 @@ struct Lane {
 
 #[derive(Default)]
 struct Queue {
-    taken: usize,
+    /// By the number of its permit.
+    out: HashMap<u64, Out>,
     granted: u64,
     /// In the order in which they came.
     waiting: VecDeque<Waiter>,
+}
+
+struct Out {
+    user: u32,
+    partitions: usize,
+    since: Instant,
 }
 
 struct Waiter {
@@ -51,7 +65,7 @@ struct Waiter {
 /// Room for one stage, which is given back when it is dropped.
 pub(super) struct Permit {
     lane: Arc<Lane>,
-    partitions: usize,
+    number: u64,
 }
 
 impl Throttle {
@@ -64,42 +78,60 @@ impl Throttle {
     /// Waits for room for a stage. `seniority` is the priority that its query had at first.
     pub async fn admit(&self, priority: Priority, seniority: Priority, partitions: usize) -> Permit {
         let lane = if priority == Priority::Background { &self.background } else { &self.urgent };
-        let (grant, permit) = oneshot::channel();
+        let (grant, mut permit) = oneshot::channel();
         let partitions = partitions.clamp(lane.partitions / MOST_STAGES, lane.partitions);
         lane.queue.lock().waiting.push_back(Waiter { seniority, partitions, grant });
         lane.grant();
-        permit.await.expect("a waiter leaves the queue only with its permit, or once it has given up")
+        loop {
+            match timeout(LONG_STAGE / 2, &mut permit).await {
+                Ok(permit) => return permit.expect("a waiter leaves the queue only with its permit, or once it has given up"),
+                Err(_) if lane.is_hogged(&lane.queue.lock().out) => lane.grant(),
+                Err(_) => {}
+            }
+        }
     }
 }
 
 impl Lane {
     fn grant(self: &Arc<Self>) {
-        while let Some(Waiter { partitions, grant, .. }) = self.next() {
-            _ = grant.send(Permit { lane: self.clone(), partitions });
+        while let Some((number, Waiter { grant, .. })) = self.next() {
+            _ = grant.send(Permit { lane: self.clone(), number });
         }
     }
 
+    fn is_hogged(&self, out: &HashMap<u64, Out>) -> bool {
+        let long = out.values().filter(|it| it.since.elapsed() > LONG_STAGE);
+        let by_user = long.map(|it| (it.user, it.partitions)).into_grouping_map().sum();
+        by_user.into_values().any(|partitions| 2 * partitions >= self.partitions)
+    }
+
     /// Takes room for the next waiter, if there is enough.
-    fn next(&self) -> Option<Waiter> {
-        let Queue { taken, granted, waiting } = &mut *self.queue.lock();
+    fn next(&self) -> Option<(u64, Waiter)> {
+        let Queue { out, granted, waiting } = &mut *self.queue.lock();
         waiting.retain(|waiter| !waiter.grant.is_closed());
         let mut line = FairQueue::default();
         for (at, waiter) in waiting.iter().enumerate() {
             line.push(waiter.seniority.share(), (waiter.seniority, at), at);
         }
         let oldest = line.pop()?;
-        let at = if self.takes_turns && (*granted + 1).is_multiple_of(IN_TURN_EVERY) { 0 } else { oldest };
-        if *taken + waiting[at].partitions > self.partitions {
-            return None;
+        let mut at = if self.takes_turns && (*granted + 1).is_multiple_of(IN_TURN_EVERY) { 0 } else { oldest };
+        let taken: usize = out.values().map(|it| it.partitions).sum();
+        if taken + waiting[at].partitions > self.partitions {
+            let has_none = |waiter: &Waiter| out.values().all(|it| it.user != waiter.seniority.share().user());
+            let may_pass = taken < 2 * self.partitions && self.is_hogged(out);
+            at = may_pass.then(|| waiting.iter().position(has_none))??;
         }
-        (*taken, *granted) = (*taken + waiting[at].partitions, *granted + 1);
-        waiting.remove(at)
+        let waiter = waiting.remove(at)?;
+        let (user, partitions) = (waiter.seniority.share().user(), waiter.partitions);
+        *granted += 1;
+        out.insert(*granted, Out { user, partitions, since: Instant::now() });
+        Some((*granted, waiter))
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.lane.queue.lock().taken -= self.partitions;
+        self.lane.queue.lock().out.remove(&self.number);
         self.lane.grant();
     }
 }

@@ -10,6 +10,8 @@ use datafusion::execution::memory_pool::{FairSpillPool, MemoryConsumer, MemoryPo
 
 /// Every operator may have this much, whatever the others hold.
 const GRANTED_BYTES: usize = 8 << 20;
+/// An aggregate cannot spill while it merges what it has spilled, and then holds blocks of 2 MiB for each key of text.
+const GRANTED_TO_MERGE: usize = 32 << 20;
 
 #[derive(Debug)]
 pub struct Budget(FairSpillPool);
@@ -42,7 +44,8 @@ impl MemoryPool for Budget {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
-        if reservation.size() + more > GRANTED_BYTES {
+        let merges = reservation.consumer().name().starts_with("FinalHashAggregate");
+        if reservation.size() + more > if merges { GRANTED_TO_MERGE } else { GRANTED_BYTES } {
             return self.0.try_grow(reservation, more);
         }
         self.grow(reservation, more);

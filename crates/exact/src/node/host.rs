@@ -21,7 +21,7 @@ use super::allowance::{Allowance, ExactLimits};
 use super::sandbox::Sandbox;
 use super::turns::{Asker, Turn, Turns};
 use crate::Holder;
-use crate::physical::{Checkpoint, Checkpoints, Setting};
+use crate::physical::{Checkpoint, Checkpoints, Manner, Setting};
 use crate::scan::{Read, Reader};
 
 /// The usual number of turns. It bounds a worker's memory, together with each sandbox's own limit.
@@ -44,6 +44,7 @@ pub struct Host {
     pub query: Uuid,
     pub attempt: Uuid,
     pub row_bytes: usize,
+    pub manner: Manner,
     pub user: u32,
     pub age: Duration,
     /// Whether an earlier attempt had to make way for other queries.
@@ -163,7 +164,7 @@ pub fn routes(router: Router, node: Arc<dyn Holder>) -> Router {
 }
 
 async fn host(node: Arc<dyn Holder>, task: Host) -> Result<String> {
-    let Host { query, attempt, row_bytes, user, age, was_crowded } = task;
+    let Host { query, attempt, row_bytes, manner, user, age, was_crowded } = task;
     let (hosted, peers) = (node.hosted(), node.peers());
     let checkpoints = hosted.checkpoints_of(query);
     let asker = Asker { query, ..Asker::new(user, age) };
@@ -172,7 +173,7 @@ async fn host(node: Arc<dyn Holder>, task: Host) -> Result<String> {
     let (reader, sources) =
         (Reader::new(peers, Some(node.clone())), Arc::<Mutex<BTreeSet<String>>>::default());
     let channels = Noting { channels: peers.stage_channels(attempt), sources: sources.clone() };
-    let worker = Setting::new(row_bytes, channels, &reader, node.sink(), &sandbox)?
+    let worker = Setting::new(row_bytes, manner, channels, &reader, node.sink(), &sandbox)?
         .sending_from(node.address())?
         .into_worker(checkpoints.clone());
 

@@ -16,10 +16,11 @@ mod leaf;
 mod opaque;
 mod session;
 mod sink;
+mod whole_sorts;
 
 pub use self::batches::{Batches, BatchesExec};
 pub use self::checkpoint::{Checkpoint, Checkpoints};
 pub use self::interrupt::{YieldAfterJoins, stoppable};
 pub use self::leaf::{Leaf, LeafExec, extension};
-pub use self::session::{Joins, Member, Planner, Setting};
+pub use self::session::{Manner, Member, Planner, Setting};
 pub use self::sink::RECEIPTS;

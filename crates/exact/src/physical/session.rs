@@ -32,6 +32,7 @@ use datafusion_distributed::{
     ScaleUpLeafNodeEvent, ScaleUpLeafNodeEventResponse, SessionStateBuilderExt, Worker, WorkerQueryContext,
 };
 use datafusion_proto::bytes::physical_plan_to_bytes_with_extension_codec;
+use serde::{Deserialize, Serialize};
 use url::Url;
 
 use super::arrange::{Arrange, require_kept};
@@ -42,6 +43,7 @@ use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
 use super::opaque::Barriers;
 use super::sink::SinkExec;
+use super::whole_sorts::WholeSorts;
 use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
 use crate::Sink;
 use crate::node::Sandbox;
@@ -65,22 +67,27 @@ const BATCHES_IN_MEMORY: usize = 512;
 /// A batch has at least one row, so a node must be able to hold this many of the widest.
 const ROWS_IN_MEMORY: usize = 64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Joins {
-    Hash,
-    /// Slower, but able to spill.
-    SortMerge,
+/// An operator that merges what it has spilled must hold several batches, and may be left little room by the others.
+const FRUGAL_BATCHES: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Manner {
+    Quick,
+    /// Slower, but every join and sort can spill, and batches are smaller.
+    Frugal,
 }
 
 /// What all the sessions of one attempt on one node share.
 pub struct Setting {
     config: SessionConfig,
     environment: Arc<RuntimeEnv>,
+    manner: Manner,
 }
 
 impl Setting {
     pub fn new(
         row_bytes: usize,
+        manner: Manner,
         channels: impl ChannelResolver + Send + Sync + 'static,
         reader: &Arc<Reader>,
         sink: Arc<dyn Sink>,
@@ -96,9 +103,11 @@ impl Setting {
         // It would give a union's branches different tasks, away from their rows.
         distributed.children_isolator_unions = false;
         let batch_bytes = BATCH_BYTES.min(ballpark_memory::total() / BATCHES_IN_MEMORY);
+        let batch_rows = (batch_bytes / row_bytes.max(1)).min(BATCH_ROWS);
+        let batch_rows = if manner == Manner::Frugal { batch_rows / FRUGAL_BATCHES } else { batch_rows };
         let mut config = SessionConfig::new()
             .with_target_partitions(STREAMS)
-            .with_batch_size((batch_bytes / row_bytes.max(1)).clamp(1, BATCH_ROWS))
+            .with_batch_size(batch_rows.max(1))
             .with_extension(reader.clone())
             .with_extension(Arc::new(sink))
             .with_distributed_option_extension(distributed)
@@ -118,7 +127,7 @@ impl Setting {
         optimizer.enable_join_dynamic_filter_pushdown = false;
         optimizer.enable_topk_dynamic_filter_pushdown = false;
         optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-        Ok(Self { config, environment: sandbox.environment.clone() })
+        Ok(Self { config, environment: sandbox.environment.clone(), manner })
     }
 
     fn builder(&self, config: SessionConfig) -> SessionStateBuilder {
@@ -165,9 +174,9 @@ impl Setting {
         Worker::from_session_builder(session).with_runtime_env(environment)
     }
 
-    pub fn into_planner(mut self, members: Vec<Member>, pieces: Arc<Pieces>, joins: Joins) -> Planner {
-        self.config.options_mut().optimizer.prefer_hash_join = joins == Joins::Hash;
-        Planner { setting: self, members: members.into(), pieces, joins }
+    pub fn into_planner(mut self, members: Vec<Member>, pieces: Arc<Pieces>) -> Planner {
+        self.config.options_mut().optimizer.prefer_hash_join = self.manner == Manner::Quick;
+        Planner { setting: self, members: members.into(), pieces }
     }
 }
 
@@ -181,7 +190,6 @@ pub struct Planner {
     setting: Setting,
     members: Arc<[Member]>,
     pieces: Arc<Pieces>,
-    joins: Joins,
 }
 
 impl Planner {
@@ -199,7 +207,7 @@ impl Planner {
         let is_small = batches(estimate.below.scanned.max(estimate.below.shuffled).max(estimate.rows))
             < BATCHES_A_STREAM;
         // Only with several streams does DataFusion choose a join that can spill.
-        let streams = if is_small && self.joins == Joins::Hash { 1 } else { STREAMS };
+        let streams = if is_small && self.setting.manner == Manner::Quick { 1 } else { STREAMS };
         let config = self.setting.config.clone().with_target_partitions(streams);
         let mut session =
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();
@@ -225,9 +233,11 @@ impl Planner {
 
     /// None of DataFusion's that rewrite a plan is among them. Too many have changed an answer.
     fn rules(&self) -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+        let most_kept = if self.setting.manner == Manner::Frugal { self.batch_rows() } else { usize::MAX };
         vec![
             Arc::new(Fuse(self.pieces.clone())),
             Arc::new(Arrange),
+            Arc::new(WholeSorts(most_kept)),
             Arc::new(EnsureCooperative::new()),
             Arc::new(SanityCheckPlan::new()),
             Arc::new(YieldAfterJoins),

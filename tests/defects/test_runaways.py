@@ -1,0 +1,116 @@
+"""Other cases of the causes in test_liveness.py: work that would not stop, and queries that fail or wait because of others."""
+
+import time
+
+import psycopg
+import pytest
+from test_liveness import ENDLESS, ROWS, SLOW_BOUNDS, Query, busy_nodes, postgres, restart, start  # noqa: F401
+
+pytestmark = pytest.mark.apart
+
+DEAR = "levenshtein(repeat(s, 60), repeat(reverse(s), 60))"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT id FROM t ORDER BY {DEAR} LIMIT 5",
+        f"SELECT MAX(n) FROM (SELECT RANK() OVER (PARTITION BY {DEAR} ORDER BY id) AS n FROM t)",
+        f"SELECT SUM(CASE WHEN id % 2 = 0 THEN {DEAR} END) FROM t WHERE {DEAR} > 0",
+        f"SELECT t.id FROM t JOIN t u ON t.id = u.h + 1 AND levenshtein(repeat(t.s, 60), repeat(u.s, 60)) = 1",
+        r"SELECT MAX(regexp_matches(s, s || '\w{40}')::TEXT) FROM t",
+        "SELECT SUM(levenshtein(one, other)) FROM pages",
+    ],
+    ids=["sort", "window", "filter", "join", "patterns", "one_long_row"],
+)
+def test_a_cancel_stops_a_dear_function_wherever_it_is(start, sql):
+    cluster = start("--workers 2 --partitions 4 --layout fixed")
+    cluster.load("t", ROWS.format(500_000), "--shard-key id")
+    cluster.load("pages", "SELECT repeat('ab', 200000) AS one, repeat('cd', 200000) AS other")
+    query = Query(cluster, sql)
+    assert query.outcome(2) == "running"
+    query.disconnect()
+    assert not busy_nodes(cluster)
+
+
+def test_a_correction_stops_when_its_coordinator_falls_silent(start):
+    cluster = start("--workers 2 --partitions 4")
+    cluster.load("t", ROWS.format(500_000), "--shard-key id")
+    for statement in [f"UPDATE t SET a = {DEAR}", f"DELETE FROM t WHERE {DEAR} = 0"]:
+        query = Query(cluster, statement)
+        assert query.outcome(1.5) == "running"
+        cluster.pause("coordinator-0")
+        assert not busy_nodes(cluster)
+        query.disconnect()
+        cluster.resume("coordinator-0")
+
+
+def test_functions_that_work_in_steps_give_the_same_answers(start):
+    cluster = start("--workers 2 --layout fixed")
+    pattern = "CASE WHEN i % 13 > 0 THEN '^' || i % 10 || '.{' || i % 3 || '}[A-c]' END"
+    texts = "CASE WHEN i % 17 > 0 THEN repeat(md5(i::TEXT), 1 + i % 4) END AS s"
+    cluster.load("t", f"SELECT i AS id, {texts}, {pattern} AS p FROM range(100000) r(i)", "--shard-key id")
+    cluster.load("pages", "SELECT i, repeat(md5(i::TEXT), 150 + i) AS one, repeat(md5((-i)::TEXT), 140) AS other FROM range(4) r(i)")
+    values = ["regexp_matches(s, p)::INT", "(NOT regexp_matches(s, p, 'i'))::INT", "regexp_matches(s, '(a.{2,9}){3,20}')::INT"]
+    values += ["length(regexp_replace(s, p, ''))", "levenshtein(s, reverse(s))", "length(rtrim(s, 'abc'))"]
+    for value in values:
+        for without in [[], ["estimates"]]:
+            cluster.check(f"SELECT {value} AS v, COUNT(*), SUM(id) FROM t GROUP BY 1", without=without)
+    cluster.check("SELECT i, levenshtein(one, other) FROM pages")
+
+
+def test_a_bad_regular_expression_is_the_users_error(start):
+    cluster = start("--workers 1")
+    cluster.load("t", "SELECT 'a' || i AS s, '(' AS p FROM range(10) r(i)")
+    for value in ["regexp_matches(s, '(')", "regexp_matches(s, p)", "regexp_replace(s, '(', '')", r"regexp_replace(s, '(\w{999}){999}', '')"]:
+        for sql in [f"SELECT {value} FROM t", f"SELECT COUNT({value}) FROM t"]:
+            assert Query(cluster, sql).outcome(20) in ("bad_value", "bad_sql"), sql
+
+
+def test_a_statement_timeout_holds_for_a_query_over_bounds_and_for_an_insert(start):
+    cluster = start("--workers 1")
+    cluster.load("t", ROWS.format(1_000_000))
+    cluster.load("z", "SELECT 1::BIGINT AS n")
+    cluster.sql("ALTER USER ALL SET statement_timeout = '4s'")
+    assert Query(cluster, f"INSERT INTO z {ENDLESS}").outcome(10) == "timeout"
+    with pytest.raises(psycopg.Error, match="limit of 4s"):
+        postgres(cluster).execute(SLOW_BOUNDS)
+    assert not busy_nodes(cluster)
+
+
+def test_a_modest_query_outlives_a_greedy_one_that_is_older(start):
+    cluster = start("--workers 1 --layout fixed --worker-flag=--memory=1024 --coordinator-flag=--memory=1024")
+    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    cluster.load("u", "SELECT i AS id FROM range(20) r(i)")
+    sql = "SELECT MAX(n) FROM (SELECT SUM(a.id + b.id) OVER () AS n FROM t a JOIN t b ON a.a = b.a)"
+    greedy = Query(cluster, sql, cluster.issue("reader"))
+    while not greedy.ended.is_set():
+        assert Query(cluster, "SELECT MAX((t.x + u.id)::TEXT) FROM t, u WHERE u.id < 3").outcome(60) == "exact"
+    assert greedy.outcome(0) == "out_of_memory"
+
+
+def test_estimates_go_on_without_a_worker_that_is_short_of_memory(start):
+    cluster = start("--workers 3 --layout fixed")
+    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    cluster.variables["BALLPARK_MEMORY"] = "32"
+    restart(cluster, "worker-0")
+    time.sleep(2)
+    last = cluster.last("SELECT h, SUM(length(repeat(s, 4))) FROM t GROUP BY 1 ORDER BY 1 LIMIT 3")
+    assert (last["state"], last.get("notice")) == ("exact", None)
+
+
+def test_a_sort_with_a_large_offset_spills(start):
+    cluster = start("--workers 2 --layout fixed --coordinator-flag=--memory=1024 --worker-flag=--memory=1024")
+    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    cluster.check("SELECT * FROM t ORDER BY s LIMIT 5 OFFSET 1900000", ordered=True)
+
+
+def test_one_users_long_tasks_keep_nobody_from_exact(start):
+    """Joins on no key soon go to the background, where their tasks are just as long."""
+    cluster = start("--workers 1 --layout fixed --worker-flag=--threads=1")
+    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    cluster.load("u", "SELECT i AS id FROM range(300000) r(i)")
+    reader = cluster.issue("reader")
+    dear = [Query(cluster, "SELECT SUM(sin(t.h + u.id)) FROM t, u", reader) for _ in range(20)]
+    dear[-1].outcome(2)
+    assert Query(cluster, "SELECT SUM(x) FROM t").outcome(40) == "exact"
