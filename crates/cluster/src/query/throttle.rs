@@ -84,7 +84,10 @@ impl Throttle {
         lane.grant();
         loop {
             match timeout(LONG_STAGE / 2, &mut permit).await {
-                Ok(permit) => return permit.expect("a waiter leaves the queue only with its permit, or once it has given up"),
+                Ok(permit) => {
+                    return permit
+                        .expect("a waiter leaves the queue only with its permit, or once it has given up");
+                }
                 Err(_) if lane.is_hogged(&lane.queue.lock().out) => lane.grant(),
                 Err(_) => {}
             }
@@ -114,10 +117,12 @@ impl Lane {
             line.push(waiter.seniority.share(), (waiter.seniority, at), at);
         }
         let oldest = line.pop()?;
-        let mut at = if self.takes_turns && (*granted + 1).is_multiple_of(IN_TURN_EVERY) { 0 } else { oldest };
+        let mut at =
+            if self.takes_turns && (*granted + 1).is_multiple_of(IN_TURN_EVERY) { 0 } else { oldest };
         let taken: usize = out.values().map(|it| it.partitions).sum();
         if taken + waiting[at].partitions > self.partitions {
-            let has_none = |waiter: &Waiter| out.values().all(|it| it.user != waiter.seniority.share().user());
+            let has_none =
+                |waiter: &Waiter| out.values().all(|it| it.user != waiter.seniority.share().user());
             let may_pass = taken < 2 * self.partitions && self.is_hogged(out);
             at = may_pass.then(|| waiting.iter().position(has_none))??;
         }

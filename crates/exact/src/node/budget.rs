@@ -44,7 +44,8 @@ impl MemoryPool for Budget {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, more: usize) -> Result<()> {
-        let merges = reservation.consumer().name().starts_with("FinalHashAggregate");
+        let name = reservation.consumer().name();
+        let merges = name.contains("Aggregate") && !name.contains("Partial");
         if reservation.size() + more > if merges { GRANTED_TO_MERGE } else { GRANTED_BYTES } {
             return self.0.try_grow(reservation, more);
         }
