@@ -1,0 +1,13 @@
+# A bad regular expression was called an internal error
+
+**How it showed.** `regexp_replace(s, '(', '')` failed with `internal`.
+
+**Cause.** DataFusion passes on the error of the library, which was of no kind that we knew.
+
+**Fix.** It is `bad_value`.
+
+**Test.** `tests/defects/test_runaways.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,14 @@
+# H10, P05: UPDATE and DELETE ran on after their cancel
+
+**How it showed.** Workers stayed busy for 7 to 14 s after the cancel, to the end of every segment that they had begun.
+
+**Cause.** Counting and rewriting ran on threads that had nothing to look at, and under no lease.
+
+**Fix.** Work that is put on a pool or a blocking thread is told when nobody waits for it (`memory/overseer.rs`), and every expression asks between
+its steps. Both requests of a correction are leased, so they also stop when the cancel cannot arrive.
+
+**Test.** `test_H10`, `test_P05`, and a paused coordinator in `tests/defects/test_runaways.py`.
+
+**Cost.** Both requests are tasks in the node protocol. A coordinator that stalls for over a second has the rewrites that were under way done again.
+
+**Who tried to break it.** Nobody yet.

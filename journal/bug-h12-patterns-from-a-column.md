@@ -1,0 +1,13 @@
+# H12: patterns from a column took gigabytes
+
+**How it showed.** A regular expression that differs from row to row took a worker of 512 MiB past 2.5 GB.
+
+**Cause.** DataFusion keeps every pattern that it has compiled until the end of the batch.
+
+**Fix.** The rows are sorted by pattern, and the function is called for four patterns at a time.
+
+**Test.** `test_H12`, and the answers in `tests/defects/test_runaways.py`.
+
+**Cost.** A sort of each batch, where the pattern is not a constant.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,14 @@
+# H18: one small worker failed a query that the others could answer
+
+**How it showed.** With one worker of 64 MiB among three, a query failed with `out_of_memory`. It passed when that worker was dead.
+
+**Cause.** The refusal counted as the user's error, so no other copy was tried.
+
+**Fix.** A task that a worker has no memory for goes to another holder, and so does a read of an exact-only scan. An exact-only attempt that runs out
+asks its members how much they could have, and does without those that have clearly less than the largest.
+
+**Test.** `test_H18`, and a query with estimates in `tests/defects/test_runaways.py`.
+
+**Cost.** A greedy task is tried on each copy before it fails. The node protocol has a new call, `exact.capacity`.
+
+**Who tried to break it.** Nobody yet.

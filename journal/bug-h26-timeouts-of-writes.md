@@ -1,0 +1,13 @@
+# H26, S22: `statement_timeout` skipped CREATE TABLE AS
+
+**How it showed.** A SELECT that failed with `timeout` ran for ever under CREATE TABLE AS or INSERT.
+
+**Cause.** Only statements that return rows were raced against the limit. Nor did the others notice a client that was out of reach.
+
+**Fix.** The query inside is treated as any query, in both respects. Storing its rows is not cut short, so `timeout` always means that nothing changed.
+
+**Test.** `test_H26`, `test_S22`, and INSERT in `tests/defects/test_runaways.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
