@@ -7,6 +7,8 @@
 **Fix.** SHOW GRANTS lists what its caller may read. Advice names only what the snapshot's viewer may read, or with no
 viewer, what everybody may.
 
+SHOW VIEWS leaves out the SQL of a view that names something closed.
+
 **Test.** `test_S14_*` in `tests/defects/test_security.py`, and more of its kind in `test_sharing.py` beside it.
 
 **Cost.** None.

@@ -7,6 +7,8 @@
 **Fix.** A name with an `@` is only a user's, and an `email` without one is refused. `user:` and `group:` say which is meant,
 in grants, settings and `--oidc-role`. There, a bare word is only a group's.
 
+A provider's group that has the name of a token's user is left out of the session, unless it is known as a group too.
+
 **Test.** `test_S19_*` in `tests/defects/test_security.py`, and more of its kind in `test_sharing.py` beside it.
 
 **Cost.** A group whose name has an `@` must be written `group:NAME`, and in `--oidc-role` a user whose name has none

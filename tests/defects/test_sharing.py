@@ -215,16 +215,24 @@ def test_S14_no_route_suggests_a_closed_name(up):
     assert "did you mean payroll" in ask(cluster, "SELECT * FROM payrol")
 
 
+def test_S14_the_list_of_views_does_not_spell_out_what_they_hide(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW most AS SELECT id FROM payroll WHERE who <> 'person 17'")
+    cluster.sql("CREATE VIEW one AS SELECT 1 AS x")
+    assert ask(cluster, "SHOW VIEWS", cluster.tokens["reader"]) == [["most", None], ["one", "SELECT 1 AS x"]]
+    assert "person 17" in str(cluster.sql("SHOW VIEWS"))
+
+
 def test_S18_S19_nobody_passes_for_another_user_or_a_group(up):
     people = {f"odd{at}": {"email": "ada@example.com", "email_verified": it} for at, it in enumerate([0, "False", "no", []])}
     people["namesake"] = {"email": "pricing", "email_verified": True}
-    eve = {"email": "eve@example.com", "email_verified": "true", "groups": ["pricing", "ada@example.com", "user:bo"]}
+    eve = {"email": "eve@example.com", "email_verified": "true", "groups": ["pricing", "ada@example.com", "user:bo", "loader"]}
     with signing_in(up, eve=eve, **people) as (cluster, _, session):
         assert [person for person in people if session(person)] == []
         token = session("eve")
         cluster.sql("CREATE TABLE t AS SELECT 1 AS x")
         cluster.sql("REVOKE SELECT ON t FROM PUBLIC")
-        cluster.sql('GRANT SELECT ON t TO "ada@example.com", "user:bo", "user:pricing"')
+        cluster.sql('GRANT SELECT ON t TO "ada@example.com", "user:bo", "user:pricing", loader')
         assert "forbidden" in ask(cluster, "SELECT * FROM t", token)
         cluster.sql('GRANT SELECT ON t TO "group:ada@example.com"')
         assert ask(cluster, "SELECT * FROM t", token) == [[1]]

@@ -26,7 +26,7 @@ pub struct Gateway {
     pub coordinator: Arc<Coordinator>,
     pub metrics: Metrics,
     pub door: Arc<Door>,
-    tokens: Tokens,
+    pub tokens: Tokens,
     pub oidc: Option<Oidc>,
 }
 

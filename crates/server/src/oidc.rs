@@ -21,6 +21,7 @@ use serde_json::Value;
 use sha2::{Digest, Sha256};
 
 use crate::gateway::MAX_TOKEN_BYTES;
+use crate::tokens::Tokens;
 
 pub const SIGN_IN_WITHIN: Duration = Duration::from_secs(600);
 const PROVIDER_WITHIN: Duration = Duration::from_secs(10);
@@ -124,8 +125,13 @@ impl Oidc {
     }
 
     /// Who that is here, and their session.
-    pub fn admit(&self, claims: &Value, access: &Access) -> Result<(Caller, String)> {
+    pub fn admit(&self, claims: &Value, access: &Access, tokens: &Tokens) -> Result<(Caller, String)> {
         let mut caller = self.options.caller(claims)?;
+        // A group that somebody has named after a token's user must not have that user's grants.
+        let has_role = |group: &str| {
+            self.options.roles.iter().any(|(grantee, _)| grantee.strip_prefix("group:").unwrap_or(grantee) == group)
+        };
+        caller.groups.retain(|group| has_role(group) || !tokens.is_only_a_user(group));
         caller.require_not_shut_out(access)?;
         let sign = |caller: &Caller| self.sign("session", self.options.session, caller);
         if sign(&caller)?.len() > MAX_TOKEN_BYTES {

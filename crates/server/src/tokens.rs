@@ -58,8 +58,24 @@ impl Tokens {
         Ok(secret)
     }
 
+    /// Whether this is the name of a token's user, and of no token's group.
+    pub(crate) fn is_only_a_user(&self, name: &str) -> bool {
+        let mut known = self.known.lock();
+        let callers = self.refresh(&mut known).map(|()| known.callers.values());
+        callers.is_ok_and(|mut callers| {
+            callers.clone().any(|it| it.name == name) && !callers.any(|it| it.groups.iter().any(|it| it == name))
+        })
+    }
+
     pub(crate) fn authenticate(&self, secret: &str) -> Result<Caller> {
         let mut known = self.known.lock();
+        self.refresh(&mut known)?;
+        let caller = known.callers.get(&hash(secret)).cloned();
+        caller
+            .ok_or_else(|| Error::user("unauthenticated", "the token is missing, wrong, expired or revoked"))
+    }
+
+    fn refresh(&self, known: &mut Known) -> Result<()> {
         if edition(&self.path).ok() != Some(known.edition) {
             // A file that cannot be read lets nobody in: the edit that broke it may have been a revocation.
             *known = read(&self.path).map_err(|error| {
@@ -67,9 +83,7 @@ impl Tokens {
                 Error::transient("unavailable", "this coordinator cannot read its tokens file; see its log")
             })?;
         }
-        let caller = known.callers.get(&hash(secret)).cloned();
-        caller
-            .ok_or_else(|| Error::user("unauthenticated", "the token is missing, wrong, expired or revoked"))
+        Ok(())
     }
 }
 

@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::library::column_types;
 use super::shorthand::text_of;
+use super::views::names_in;
 use crate::Statement;
 
 pub fn table_name(name: &ObjectName) -> Result<String> {
@@ -117,8 +118,10 @@ pub fn show_tables(snapshot: &Snapshot) -> Result<Statement> {
 
 pub fn show_views(snapshot: &Snapshot) -> Result<Statement> {
     let views = || snapshot.views.iter().filter(|(name, _)| snapshot.may_read(name));
-    let (names, queries) = (views().map(|(name, _)| name.clone()), views().map(|(_, view)| view.sql.clone()));
-    listing(vec![("name", texts(names.map(Some))), ("sql", texts(queries.map(Some)))])
+    // A filter can spell out the very values that it hides.
+    let is_shown = |sql: &&String| names_in(sql).iter().all(|name| snapshot.may_read(name));
+    let queries = views().map(|(_, view)| Some(&view.sql).filter(is_shown).cloned());
+    listing(vec![("name", texts(views().map(|(name, _)| Some(name.clone())))), ("sql", texts(queries))])
 }
 
 pub fn describe(table: &Table) -> Result<Statement> {

@@ -87,7 +87,7 @@ async fn finish(
     // Whoever the provider has not vouched for is only counted: anybody could fill the log or the history that way.
     let session = claims.and_then(|claims| {
         let mut audit = gateway.audit(&Caller::new(&provider.name_in(&claims), Role::Reader), "sign-in", "");
-        let admitted = provider.admit(&claims, &gateway.coordinator.catalog.known().access);
+        let admitted = provider.admit(&claims, &gateway.coordinator.catalog.known().access, &gateway.tokens);
         let (caller, session) = admitted.inspect_err(|error| audit.refused(error))?;
         audit.entry.statement = format!("as {:?}, in {:?}", caller.role, caller.groups);
         audit.entry.outcome = "done".into();
