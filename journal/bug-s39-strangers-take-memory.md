@@ -3,6 +3,8 @@
 **How it showed.** 2,000 HTTP/2 connections that asked for a page 200 times each and read nothing took 800 MiB. Unfinished
 HTTP/1 headers did much the same.
 
+So did unfinished TLS handshakes, on either protocol.
+
 **Cause.** The door counted connections, and not what they made it hold.
 
 **Fix.** A connection with no token is *heavy* once its bytes and streams come to 16 KiB. There may be 128 such, and the next

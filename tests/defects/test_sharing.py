@@ -3,6 +3,7 @@
 import contextlib
 import json
 import socket
+import struct
 import time
 
 import psycopg
@@ -296,3 +297,22 @@ def test_S39_strangers_with_endless_headers_cannot_take_a_coordinators_memory(up
         time.sleep(3)
         assert ask(cluster, "SELECT 1") == [[1]]
     assert peak_mib(cluster) < 512
+
+
+@pytest.mark.apart
+@pytest.mark.parametrize("protocol", ["http", "postgres"])
+def test_S39_strangers_with_endless_tls_handshakes_cannot_take_a_coordinators_memory(up, tmp_path, protocol):
+    keys = tmp_path / "0/cluster/credentials"
+    flags = ["memory=256", f"tls-certificate={keys}/node.pem", f"tls-key={keys}/node.key"]
+    cluster = up(ONE + "".join(f" --coordinator-flag=--{flag}" for flag in flags))
+    hello = b"\x01\x00\xff\xf0".ljust(60_000, b"a")
+    records = b"".join(b"\x16\x03\x01" + struct.pack(">H", 15_000) + hello[at:][:15_000] for at in range(0, 60_000, 15_000))
+    with contextlib.ExitStack() as held:
+        for client in connections(cluster, held, 4000):
+            with contextlib.suppress(OSError):
+                if protocol == "postgres":
+                    client.sendall(struct.pack(">II", 8, 80877103))
+                    client.recv(1)
+                client.sendall(records)
+        time.sleep(3)
+    assert peak_mib(cluster) < 256

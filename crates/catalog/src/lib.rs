@@ -47,7 +47,8 @@ pub use projection::{
     Deletion, Prejoin, Projection, ProjectionChange, ProjectionDefinition, Refresh, SourceColumn,
 };
 pub use revision::{
-    Correction, Provenance, Publication, Revision, Swap, is_staging, require_table_name, staging_name,
+    Correction, Provenance, Publication, Revision, Swap, is_staging, require_table_name, staged_for,
+    staging_name,
 };
 pub use segments::Segments;
 pub use selection::{LongestText, Selected, Selection, Summary};

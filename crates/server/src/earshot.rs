@@ -24,8 +24,18 @@ impl Earshot {
     }
 
     pub fn has_client(&self) -> bool {
+        let tcp = self.tcp();
+        // What could not even leave this machine is retried as a probe.
+        tcp.tcpi_retransmits.max(tcp.tcpi_probes) < UNANSWERED_RETRIES
+    }
+
+    pub fn bytes_received(&self) -> u64 {
+        self.tcp().tcpi_bytes_received
+    }
+
+    fn tcp(&self) -> libc::tcp_info {
         // SAFETY: `tcp_info` is plain numbers, and the kernel writes no more of it than `length`.
-        let tcp = unsafe {
+        unsafe {
             let (mut tcp, mut length) =
                 (std::mem::zeroed::<libc::tcp_info>(), size_of::<libc::tcp_info>() as _);
             libc::getsockopt(
@@ -36,8 +46,6 @@ impl Earshot {
                 &mut length,
             );
             tcp
-        };
-        // What could not even leave this machine is retried as a probe.
-        tcp.tcpi_retransmits.max(tcp.tcpi_probes) < UNANSWERED_RETRIES
+        }
     }
 }

@@ -129,7 +129,10 @@ impl Oidc {
         let mut caller = self.options.caller(claims)?;
         // A group that somebody has named after a token's user must not have that user's grants.
         let has_role = |group: &str| {
-            self.options.roles.iter().any(|(grantee, _)| grantee.strip_prefix("group:").unwrap_or(grantee) == group)
+            self.options
+                .roles
+                .iter()
+                .any(|(grantee, _)| grantee.strip_prefix("group:").unwrap_or(grantee) == group)
         };
         caller.groups.retain(|group| has_role(group) || !tokens.is_only_a_user(group));
         caller.require_not_shut_out(access)?;

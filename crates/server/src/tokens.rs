@@ -63,7 +63,8 @@ impl Tokens {
         let mut known = self.known.lock();
         let callers = self.refresh(&mut known).map(|()| known.callers.values());
         callers.is_ok_and(|mut callers| {
-            callers.clone().any(|it| it.name == name) && !callers.any(|it| it.groups.iter().any(|it| it == name))
+            callers.clone().any(|it| it.name == name)
+                && !callers.any(|it| it.groups.iter().any(|it| it == name))
         })
     }
 

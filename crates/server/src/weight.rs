@@ -1,7 +1,8 @@
-//! Telling the door how much an HTTP connection has made us hold, so that strangers cannot take a coordinator's memory.
+//! Telling the door how much a connection has made us hold, so that strangers cannot take a coordinator's memory.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
@@ -9,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::door::Visitor;
+use crate::earshot::Earshot;
 
 /// Fifteen bytes can open an HTTP/2 stream, which takes about this many until its reply has been read.
 const STREAM_BYTES: usize = 2 << 10;
@@ -24,6 +26,17 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Stream
             tokio::spawn(stream);
         }
     }
+}
+
+/// For a reader that must be given the bare socket, as pgwire's TLS must. The kernel says how much has come.
+pub async fn weighing<T>(reading: impl Future<Output = T>, earshot: &Earshot, visitor: &Visitor) -> T {
+    let (mut reading, mut counted) = (pin!(reading), 0);
+    poll_fn(|context| {
+        let (outcome, received) = (reading.as_mut().poll(context), earshot.bytes_received());
+        visitor.weigh(received.saturating_sub(std::mem::replace(&mut counted, received)) as usize);
+        outcome
+    })
+    .await
 }
 
 /// A socket whose every byte read counts.

@@ -39,6 +39,7 @@ use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::listen::GREETING;
 use crate::text;
+use crate::weight::weighing;
 use cursor::Cursor;
 use session::{Reply, Session};
 use wire::{Greeted, Wire};
@@ -69,7 +70,8 @@ impl Postgres {
         visitor: &Visitor,
         earshot: Earshot,
     ) -> io::Result<()> {
-        let greeting = timeout(GREETING, wire::greet(socket, tls, self, visitor));
+        let greeting =
+            timeout(GREETING, weighing(wire::greet(socket, tls, self, visitor), &earshot, visitor));
         let Some(Greeted { wire, token, key, options }) = greeting.await?? else { return Ok(()) };
         let (cancels, _registered) = self.connections.register(key.pid, key.secret_key);
         let conversation = Conversation {

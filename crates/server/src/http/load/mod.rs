@@ -13,7 +13,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use ballpark_catalog::Provenance;
+use ballpark_catalog::{Provenance, staged_for};
 use ballpark_cluster::{Import, LoadRequest, Loaded, Publish, Role, Rows};
 use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Places, Reading};
@@ -176,7 +176,7 @@ async fn sources(
 ) -> Result<Json<Sources>, Refusal> {
     // The command asks this first, and never sends a load that it refuses.
     let allowed = gateway.require_loader(&caller, &table).await;
-    allowed.inspect_err(|error| gateway.audit(&caller, "load", &table).refused(error))?;
+    allowed.inspect_err(|error| gateway.audit(&caller, "load", staged_for(&table)).refused(error))?;
     let coordinator = &gateway.coordinator;
     let snapshot = coordinator.catalog.latest().await?;
     Ok(Json(Sources {
