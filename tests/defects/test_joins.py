@@ -178,13 +178,8 @@ def test_J04_a_shuffle_is_right_above_indexes_from_before_and_after_a_compaction
         time.sleep(2)
 
 
-@pytest.mark.xfail
 def test_J05_a_double_is_in_a_subquery_of_decimals_that_it_equals(up):
-    """`double IN (SELECT decimal ..)` loses one price in twenty, and NOT IN finds as many, marked exact (docs/promises.md, promise 3;
-    docs/sql.md, "Numbers": beside a float, a decimal becomes one). The operands of IN, ANY and ALL over a subquery are
-    never unified (crates/plan/src/dialect/adapt.rs:160 has only lists), so the double is cast to a decimal. Likewise a DATE
-    and a TIMESTAMP become nanoseconds, and 9999-12-31 fails the query. It fails every time, on both paths.
-    """
+    """IN and NOT IN over a subquery give their operands one type as `=` does, for numbers and for times."""
     cluster = up(f"--workers 2 {SMALL}")
     cluster.load("billed", "SELECT CAST(i * 0.01 AS DECIMAL(12, 2)) AS amount FROM range(200000) r(i)")
     cluster.load("paid", "SELECT CAST(amount AS DOUBLE) AS amount FROM billed")
@@ -198,13 +193,8 @@ def test_J05_a_double_is_in_a_subquery_of_decimals_that_it_equals(up):
 
 
 @pytest.mark.parametrize("on", ["p.amount = b.amount", "p.item = b.item AND p.amount <> b.amount"])
-@pytest.mark.xfail
 def test_J06_a_long_decimal_joins_the_double_that_it_equals(up, on):
-    """In a join, one DECIMAL(38, 18) in four is unequal to its own DOUBLE, and the count says exact (docs/promises.md, promise 3;
-    docs/sql.md, "Differences from DuckDB", excepts a decimal that is itself compared with a double). The keys of a join or a
-    fold are bound apart from their comparison (crates/plan/src/online/lower.rs:160 and 184, and fold.rs), so the cast never
-    becomes the exact one (crates/plan/src/dialect/floats.rs:36). It fails every time. The exact-only path is right.
-    """
+    """The key of a join is cast to the nearest double, on both paths."""
     cluster = up(f"--workers 2 {SMALL}")
     rows = "SELECT i % 2000 AS item, CAST(1000 + i % 2000 * 0.01 AS {}) AS amount FROM range({}) r(i)"
     cluster.load("paid", rows.format("DOUBLE", 200000))

@@ -637,12 +637,8 @@ def test_L28_a_number_in_json_keeps_its_digits(up):
     assert cluster.sql("SELECT $1 % 1000", parameters=[123456789012345678901234567]) == [["567"]]
 
 
-@pytest.mark.xfail
 def test_L29_a_text_parameter_is_stored_as_it_was_sent(up):
-    """The text "2026-04-01 +02", inserted into a VARCHAR through psycopg, is stored as "2026-04-01".
-    Breaks docs/clients.md, PostgreSQL ("Text and binary values, parameters").
-    Any parameter of unstated type that looks like JDBC's dates is cut (crates/server/src/postgres/values.rs:145). Fails every time.
-    """
+    """A text parameter that looks like one of JDBC's dates is not cut."""
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t (note VARCHAR)")
     with postgres(cluster) as connection:

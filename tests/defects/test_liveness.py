@@ -210,12 +210,8 @@ def cube(columns):
 
 
 @pytest.mark.parametrize("sql", ["SELECT {}", "SELECT 1 WHERE ({}, 1) = (1, 1)"], ids=["selected", "in_a_tuple"])
-@pytest.mark.xfail
 def test_H01_a_long_sum_takes_no_coordinator_down(start, sql):
-    """A reader's `SELECT 1 + 1 + ...` of 4,000 terms aborts the coordinator with a stack overflow. The command line then tries
-    the others, and so ends every one. Breaks docs/sql.md, Differences: an expression over 200 deep is refused.
-    Cause: crates/plan/src/sql/parse.rs:284 clones a select item before :145 has bounded its depth; so do `of_comparison` and
-    `times::spell_out`, for a tuple, an ANY or a TIMESTAMPTZ in a WHERE. Fails every time."""
+    """A sum of 4,000 terms is refused before anything copies it, by every coordinator that the command line tries."""
     cluster = start("--workers 1 --coordinators 3")
     reader = cluster.issue("reader")
     assert Query(cluster, sql.format("1" + " + 1" * 300), reader).outcome(20) == "too_large"
@@ -223,11 +219,8 @@ def test_H01_a_long_sum_takes_no_coordinator_down(start, sql):
     assert not dead_nodes(cluster)
 
 
-@pytest.mark.xfail
 def test_H02_a_chain_of_ctes_takes_no_coordinator_down(start):
-    """Forty CTEs, each 60 operators deep, are within every limit of docs/sql.md. The optimiser merges them into one expression
-    2,400 deep, and the coordinator aborts with a stack overflow. Cause: crates/plan/src/sql/bulk.rs:58 bounds the count of
-    merged operators (20,000) but not their depth, and plans are made on 2 MiB stacks (crates/cluster/src/pool.rs:196). Every time."""
+    """Forty CTEs, each 60 operators deep, would merge into one expression 2,400 deep."""
     cluster = start("--workers 1")
     cluster.load("t", "SELECT i::DOUBLE AS v FROM range(100) r(i)")
     cluster.check(chain("t", 5) + " WHERE v > 0")
@@ -235,11 +228,8 @@ def test_H02_a_chain_of_ctes_takes_no_coordinator_down(start):
     assert not dead_nodes(cluster)
 
 
-@pytest.mark.xfail
 def test_H03_stored_views_do_not_make_a_list_of_tables_fatal(start):
-    """A loader makes two views that are each accepted. From then on, any listing of tables by psql or a BI tool aborts whichever
-    coordinator it reaches, also after a restart. Breaks docs/sql.md, Memory and disk ("the node carries on"). Cause: H02, and
-    crates/server/src/relations.rs:43 plans every view for each listing, while replacing a view checks none above it. Every time."""
+    """Two views that are each accepted may be too deep together. Listing the tables plans them."""
     cluster = start("--workers 1")
     cluster.load("t", "SELECT i::DOUBLE AS v FROM range(100) r(i)")
     loader = cluster.issue("loader", "loader")
@@ -252,11 +242,8 @@ def test_H03_stored_views_do_not_make_a_list_of_tables_fatal(start):
     assert not dead_nodes(cluster)
 
 
-@pytest.mark.xfail
 def test_H04_planning_a_cube_keeps_within_memory(start):
-    """`GROUP BY key, CUBE (26 columns)` has the planner list 2^26 sets before it counts them: gigabytes in seconds, whatever --memory
-    says, and twice as much for each further column. Breaks docs/sql.md, Memory and disk. Cause: crates/plan/src/sql/grouping.rs:34
-    bounds only a CUBE with composite keys, and no planning asks crates/memory. Every time."""
+    """Grouping sets are counted before they are listed."""
     cluster = start("--workers 1 --coordinator-flag=--memory=1024")
     cluster.load("w", WIDE)
     cluster.check(f"SELECT COUNT(*) FROM w GROUP BY c99, {cube(3)}")
@@ -264,11 +251,8 @@ def test_H04_planning_a_cube_keeps_within_memory(start):
     assert cluster.peak["coordinator-0"] <= 1024
 
 
-@pytest.mark.xfail(strict=False)
 def test_H05_a_query_that_was_refused_for_memory_stops_growing(start):
-    """A CUBE of 30 columns fails with `out_of_memory`, but its threads go on until the machine has no memory left. Breaks
-    docs/sql.md, Memory and disk. Cause: crates/exact/src/node/sandbox.rs:46 only tells the runtime to stop, and the step that
-    lists the sets never yields; crates/plan/src/sql/grouping.rs:34 let it through. The retry starts a second one. Every time."""
+    """A CUBE of 30 columns leaves no thread listing its sets."""
     cluster = start("--workers 1 --coordinator-flag=--memory=1024")
     cluster.load("w", WIDE)
     assert Query(cluster, f"SELECT COUNT(*) FROM w GROUP BY {cube(30)}").outcome(30) != "running"
@@ -279,11 +263,8 @@ def test_H05_a_query_that_was_refused_for_memory_stops_growing(start):
 # Work that outlives its cancel
 
 
-@pytest.mark.xfail
 def test_H06_a_cancel_stops_the_planning(start):
-    """An IN list of 140,000 integers is planned for over a minute, twice (plan and outline), with no first line and whether or not
-    the client is still there. So is a SUM of 150 integer columns, for 8 s. Breaks docs/promises.md promise 5. Cause: a job that has begun
-    cannot be stopped (crates/cluster/src/query/planner.rs:64), and crates/plan/src/dialect/casts.rs:86 is quadratic. Every time."""
+    """Nothing is still being planned after the client of an IN list of 140,000 integers has left."""
     cluster = start("--workers 1")
     cluster.load("t", ROWS.format(1000))
     query = Query(cluster, LONG_LIST)
@@ -292,11 +273,8 @@ def test_H06_a_cancel_stops_the_planning(start):
     assert not busy_nodes(cluster)
 
 
-@pytest.mark.xfail
 def test_H07_abandoned_plans_hold_up_nobody(start):
-    """One reader sends a query that is slow to plan, twice, and leaves. Nobody else then gets a first line from that coordinator,
-    even for `SELECT 1`. The command line would do the repeating by itself. Breaks docs/http.md (the first line at once) and
-    docs/sharing.md, Fairness. Cause: as H06; half the cores plan (crates/cluster/src/query/mod.rs:79). Every time."""
+    """A reader who sends queries that are slow to plan, and leaves, keeps no thread from others."""
     cluster = start("--workers 1")
     cluster.load("t", ROWS.format(1000))
     reader = cluster.issue("reader")
@@ -571,11 +549,8 @@ def test_H26_a_statement_timeout_holds_for_create_table_as(start):
     assert Query(cluster, f"CREATE TABLE z AS {ENDLESS}", loader).outcome(10) == "timeout"
 
 
-@pytest.mark.xfail
 def test_H27_a_cast_takes_no_worker_down(start):
-    """Any reader can name any Arrow type through `arrow_cast`. A cast to binaries of 2 GB a value is allocated unasked, whatever --memory
-    says, and a dead worker's tasks go to the other copies. Breaks docs/sql.md, Memory and disk. Cause: crates/plan/src/sql/library.rs:57
-    lets `arrow_cast` in with the other built-in functions, and crates/plan/src/scalar.rs:83 takes any value for a few bytes. Every time."""
+    """No query can name an Arrow type, such as binaries of 2 GB a value."""
     cluster = start("--workers 1 --worker-flag=--memory=1024")
     cluster.load("t", ROWS.format(600_000), "--shard-key id")
     sql = "SELECT COUNT(arrow_cast(arrow_cast(CASE WHEN a > 99 THEN s END, 'Binary'), 'FixedSizeBinary(2000000000)')) FROM t"

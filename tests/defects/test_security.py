@@ -485,12 +485,8 @@ DEEP = {
 
 @pytest.mark.parametrize("shape", DEEP)
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S27_deep_sql_does_not_abort_the_coordinator(up, shape):
-    """One statement from a reader overflows the stack, and the process aborts. Breaks docs/sql.md (expressions over 200 deep are
-    refused). Causes, in the order of the shapes: crates/plan/src/sql/parse.rs:284 copies an expression before its depth is checked;
-    :68, the parser has no limit for INTERVAL; clauses.rs:136 builds the chain before it checks its length; and
-    crates/server/src/postgres/pg_catalog/mod.rs:85 passes over the refusal of a nested type. Fails always."""
+    """Chains of operators, of INTERVAL, of the fields of a tuple and of `[]` are all bounded before they are walked."""
     cluster = up(ONE)
     cluster.load("t", "SELECT 1 AS x")
     with contextlib.suppress(psycopg.Error), postgres(cluster, cluster.tokens["reader"]) as db:
@@ -499,11 +495,8 @@ def test_S27_deep_sql_does_not_abort_the_coordinator(up, shape):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S28_the_filter_of_an_import_does_not_abort_the_workers(up):
-    """A loader's --where is parsed on a worker, overflows its stack, and is then tried on the others. The file need not exist.
-    Breaks docs/sql.md (deep expressions are refused). Cause: crates/lake/src/reading.rs:56 parses it as crates/plan/src/sql/parse.rs:68
-    does, and crates/cluster/src/load/import.rs:117 hands it on to the next worker. Both workers die, always."""
+    """A loader's --where is parsed on a worker, within the same limits as any SQL."""
     cluster = up("--workers 2 --coordinator-flag=--allow-source=s3://lake", AWS_ENDPOINT_URL="http://127.0.0.1:1", AWS_SKIP_SIGNATURE="true")
     options = dict.fromkeys(["columns", "skip", "rename", "types", "nulls"], [])
     options |= {"merge_schema": False, "ignore_folders": False, "no_quotes": False, "filter": "INTERVAL " * 2000 + "'1' DAY"}
@@ -571,11 +564,8 @@ SLOW_TO_PLAN = {
 
 @pytest.mark.parametrize("shape", SLOW_TO_PLAN)
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S31_planning_stops_when_the_client_leaves(up, shape):
-    """These are within the limits of docs/sql.md, and their planning is far worse than linear. A disconnect frees the user's place under
-    max_queries but not the thread, so one reader takes every planning thread, and then nobody's query starts. Breaks docs/promises.md, promise 5.
-    Cause: crates/cluster/src/query/planner.rs:64 cannot be interrupted, and crates/plan/src/sql/parse.rs:52 counts no values. Fails always."""
+    """However slow a statement is to plan, its thread is soon free once nobody waits for it."""
     cluster = up(ONE)
     cluster.load("t", "SELECT i AS x FROM range(1000) r(i)")
     with killed_afterwards(cluster):
@@ -600,11 +590,8 @@ def test_S32_a_join_of_pg_catalog_does_not_run_on_after_it_is_refused(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S33_an_export_with_too_much_sql_is_refused_cheaply(up):
-    """An export's SQL is cut into tokens before its length is checked, at 140 bytes for each byte, and its body may have 64 MiB.
-    Here a reader's 8 MiB takes a coordinator of 512 MiB past 1 GiB. Breaks docs/clients.md, Limits, and deploy/README.md, Memory.
-    Cause: crates/server/src/http/export.rs:59. Fails always."""
+    """An export's SQL is measured before it is cut into tokens."""
     cluster = up(SMALL)
     assert send(cluster, "POST", "/v1/export", {"sql": "," * (8 << 20)}, cluster.tokens["reader"]) is None
     assert peak_mib(cluster) < 512

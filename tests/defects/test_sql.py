@@ -100,11 +100,8 @@ def test_Q02_a_cte_that_is_used_twice_has_the_same_rows_both_times(up, rows):
     ],
     ids=["postcode", "places", "small", "neighbour", "digits"],
 )
-@pytest.mark.xfail
 def test_Q03_an_insert_stores_each_value_whatever_the_other_rows_have(up, of, values):
-    """In an INSERT of several rows, '01234' is stored as '1234', '2.5555' as 2.6, 2.5e-16 as 0 and 98765.43 as 98765.43000000001.
-    One row at a time they are right. Breaks docs/loading.md (an INSERT is a load, which stores what it is given or refuses).
-    crates/plan/src/sql/write/rows.rs:80 casts to the column only after VALUES has given its rows one type. Every time."""
+    """Each value of an INSERT of several rows is stored as it would be alone."""
     cluster = up(FLAGS)
     for table in ("apart", "together"):
         cluster.both(f"CREATE TABLE {table} (n INTEGER, x {of})")
@@ -125,11 +122,8 @@ def test_Q03_an_insert_stores_each_value_whatever_the_other_rows_have(up, of, va
     ],
     ids=["zone", "float", "seconds"],
 )
-@pytest.mark.xfail
 def test_Q04_a_column_keeps_values_as_its_declared_type_says(up, of, value, shown):
-    """CREATE TABLE takes types that it then forgets. A time with an offset, put in a TIMESTAMPTZ, is stored five hours off; FLOAT(53)
-    keeps seven digits; TIMESTAMP(0) keeps its fraction. DuckDB and PostgreSQL agree on all three. Breaks docs/sql.md (TIMESTAMPTZ is
-    in UTC) and docs/promises.md promise 3. crates/plan/src/dialect/mod.rs:104, then crates/plan/src/sql/write/rows.rs:190. Every time."""
+    """A declared type is kept to, or the declaration or the value is refused."""
     cluster = up(FLAGS)
     statements = [f"CREATE TABLE t (x {of})", f"INSERT INTO t VALUES ({value})"]
     for statement in statements:
@@ -199,11 +193,8 @@ def test_Q08_a_distinct_count_of_texts_keeps_a_worker_within_its_memory(up):
 
 
 @pytest.mark.parametrize("value", ["SUM(x) OVER ()", "SUM(x), MAX(name)", "AVG(x), MAX(name)"])
-@pytest.mark.xfail
 def test_Q09_a_sum_of_decimals_does_not_wrap(up, value):
-    """Four DECIMAL(38, 18) of 9e19 sum to 1.97e19, marked exact. With estimates the same sum is an overflow, as in DuckDB. Breaks docs/promises.md
-    promise 3 and docs/sql.md, Numbers. crates/plan/src/dialect/mod.rs:210 uses DataFusion's SUM, which wraps at 128 bits, and
-    crates/exact/src/answer.rs:85 looks only at the digits of what is left. Every time, on the exact-only path."""
+    """A sum that does not fit is an overflow on the exact-only path too."""
     cluster = up(FLAGS)
     cluster.load("t", "SELECT 90000000000000000000::DECIMAL(38, 18) AS x, 'a' AS name FROM range(4)")
     assert rows_or_refusal(cluster, "SELECT SUM(x) FROM t") is None
@@ -235,21 +226,15 @@ def test_Q10_a_correlated_total_has_its_row_where_nothing_matches(up, value):
     ],
     ids=["decimal", "date"],
 )
-@pytest.mark.xfail
 def test_Q11_a_range_frame_is_as_wide_as_it_says(up, frame):
-    """The offset of a RANGE is rounded to the places of the ordering column, or cut to whole days, so the frame has other rows than
-    in DuckDB and PostgreSQL. Breaks docs/promises.md promise 3. crates/plan/src/dialect/adapt.rs:259 mends only bare numbers over
-    dates, and DataFusion casts the rest to the column's type. Every time."""
+    """An offset that the key of a RANGE cannot hold is not rounded."""
     cluster = with_orders(up)
     cluster.check("SELECT id, COUNT(*) OVER (ORDER BY price RANGE BETWEEN 0.2 PRECEDING AND 0.5 FOLLOWING) FROM orders")
     check_unless_refused(cluster, f"SELECT id, COUNT(*) OVER (ORDER BY {frame}) FROM orders")
 
 
-@pytest.mark.xfail
 def test_Q12_a_sliding_covariance_forgets_a_row_that_has_left(up):
-    """After one large row has left a sliding frame, COVAR_POP, CORR and REGR_SLOPE stay wrong for the rest of the partition. Breaks
-    docs/promises.md promise 3. They subtract what leaves; crates/plan/src/dialect/floats.rs:60 replaces only SUM and the variances with
-    ones that do not. Every time."""
+    """A large row that has left a sliding frame leaves no trace in COVAR, CORR or REGR."""
     cluster = up(FLAGS)
     cluster.load("t", "SELECT i, IF(i = 2, 1e9, i * i % 17)::DOUBLE AS x, IF(i = 2, 1e9, i * i * i / 7)::DOUBLE AS y FROM range(12) t(i)")
     late = "SELECT * FROM (SELECT i, {} OVER (ORDER BY i ROWS 2 PRECEDING) FROM t) WHERE i > 5"
@@ -268,11 +253,8 @@ def test_Q12_a_sliding_covariance_forgets_a_row_that_has_left(up):
     ],
     ids=["group", "distinct", "subquery", "zero"],
 )
-@pytest.mark.xfail
 def test_Q13_there_is_one_nan_and_one_zero(up, sql):
-    """The NaN that is written 'NaN' and the one from 0 / 0 are two groups on the exact-only path, and a list misses -0 and such a NaN. Breaks docs/promises.md
-    promise 3 and docs/sql.md, Numbers (NaN is equal to itself). crates/plan/src/dialect/floats.rs:109 makes the keys of sorts and
-    joins comparable but not those of groupings, and line 79 leaves out the items of a list. Every time."""
+    """Groupings and lists take every NaN for one value, and -0 for 0."""
     cluster = with_orders(up)
     cluster.both("CREATE VIEW ratios AS SELECT CASE WHEN id % 2 = 0 THEN 'NaN'::DOUBLE ELSE weight * 0 / 0 END AS x, state FROM orders")
     cluster.check("SELECT x, COUNT(*) FROM ratios GROUP BY x")
@@ -305,11 +287,8 @@ def test_Q15_the_empty_grouping_set_alone_has_its_row(up):
     "call",
     ["REGR_COUNT(DISTINCT kind, weight)", "CORR(DISTINCT kind, id // 597)", "QUANTILE_CONT(price, 0.5 ORDER BY id)"],
 )
-@pytest.mark.xfail
 def test_Q16_no_clause_of_an_aggregate_is_ignored(up, call):
-    """DISTINCT is ignored by CORR, COVAR and REGR. And QUANTILE_CONT(price, 0.5 ORDER BY id) gives the median of id. Breaks docs/promises.md
-    promise 3. crates/plan/src/dialect/refusals.rs:30 lets DISTINCT through to accumulators that never read it, and
-    crates/plan/src/dialect/mod.rs:219 takes the order that DataFusion has put among the arguments for the value. Every time."""
+    """DISTINCT and ORDER BY inside an aggregate are obeyed or refused."""
     check_unless_refused(with_orders(up), f"SELECT {call} FROM orders")
 
 
@@ -321,22 +300,16 @@ def test_Q16_no_clause_of_an_aggregate_is_ignored(up, call):
     ],
     ids=["values", "tuples"],
 )
-@pytest.mark.xfail
 def test_Q17_beside_a_float_a_decimal_becomes_one(up, sql):
-    """In VALUES and in a list of tuples it is the double that becomes a DECIMAL(30, 15), so 1e-20 is 0 and 70.07 is not found. Breaks
-    docs/sql.md, Numbers, and docs/promises.md promise 3. crates/plan/src/dialect/adapt.rs:32 unifies the types of a UNION and of operands,
-    but neither of these. Every time."""
+    """In VALUES and in lists of tuples, as between any operands."""
     cluster = up(FLAGS)
     cluster.load("paid", "SELECT * FROM (VALUES (1, 19.99::DOUBLE), (2, 70.07::DOUBLE)) t(id, amount)")
     cluster.check("SELECT COUNT(*) FROM paid WHERE amount IN (19.99, 70.07)")
     check_unless_refused(cluster, sql)
 
 
-@pytest.mark.xfail
 def test_Q18_an_operator_binds_alike_whatever_else_the_query_has(up):
-    """`id | 4 & 2` is (id | 4) & 2, as in DuckDB, until the query has a `//` anywhere. Then it is id | (4 & 2). Breaks docs/promises.md promise 3.
-    crates/plan/src/sql/parse.rs:42 parses the whole statement again in a dialect with other precedences; for the same reason
-    `'Q' || month // 3` is refused. Every time."""
+    """A `//` elsewhere in the query changes no precedence."""
     cluster = with_orders(up)
     cluster.check("SELECT id | 4 & 2 FROM orders")
     check_unless_refused(cluster, "SELECT id | 4 & 2, id // 2 FROM orders")
@@ -357,11 +330,8 @@ def test_Q18_an_operator_binds_alike_whatever_else_the_query_has(up):
         "TRY_CAST(MAX(weight) * 1e300 AS FLOAT)",
     ],
 )
-@pytest.mark.xfail
 def test_Q19_where_dialects_differ_on_a_number_it_is_duckdbs(up, value):
-    """Each gives another number than DuckDB, marked exact. All but the last are admitted in docs/sql.md, Differences from DuckDB. Breaks
-    docs/http.md (its last sentence) and docs/promises.md promise 3. Most come of one type standing for both HUGEINT and DECIMAL(38, 0)
-    (crates/plan/src/dialect/kernels.rs:104, crates/plan/src/dialect/adapt.rs:252); the rest are DataFusion's own. Every time."""
+    """Each of these is DuckDB's number, or is refused."""
     check_unless_refused(with_orders(up), f"SELECT {value} FROM orders")
 
 
@@ -374,11 +344,8 @@ def test_Q19_where_dialects_differ_on_a_number_it_is_duckdbs(up, value):
     ],
     ids=["year", "epoch", "cast"],
 )
-@pytest.mark.xfail
 def test_Q20_an_infinite_date_is_refused_or_stays_infinite(up, tmp_path, sql):
-    """Infinite dates and times are loaded without a word, as two different distant days, and give numbers that are not DuckDB's. SELECT *
-    of them fails. Breaks docs/promises.md promise 3; docs/sql.md admits that there is no infinite date. Nothing refuses them at the load,
-    and crates/plan/src/dialect/calendar.rs:103 computes with their bits. Every time."""
+    """Nothing computes with the bits of an infinite date."""
     cluster, file = up(FLAGS), tmp_path / "contracts.parquet"
     rows = "(DATE '2026-01-01', TIMESTAMP '2026-01-01'), (DATE 'infinity', TIMESTAMP 'infinity')"
     cluster.duckdb.execute(f"CREATE TABLE contracts AS FROM (VALUES {rows}) t(ends, closed); COPY contracts TO '{file}'")
@@ -395,11 +362,8 @@ def test_Q20_an_infinite_date_is_refused_or_stays_infinite(up, tmp_path, sql):
     ],
     ids=["literal", "date_trunc", "date_diff"],
 )
-@pytest.mark.xfail
 def test_Q21_the_last_day_of_9999_is_a_day_like_any(up, sql):
-    """9999-12-31, the usual mark for "no end", fails a query with an overflow of nanoseconds, though timestamps have microseconds. Breaks
-    docs/sql.md (any SELECT but for those listed gets an exact answer) and docs/promises.md promise 3. DataFusion goes by way of nanoseconds;
-    crates/plan/src/dialect/casts.rs:80 lets it, and `quicken` in kernels.rs serves only the estimated path. Every time."""
+    """No time goes by way of nanoseconds, which end in 2262."""
     cluster = up(FLAGS)
     cluster.load("contracts", "SELECT TIMESTAMP '2026-01-01' AS began, unnest([DATE '2026-06-15', DATE '9999-12-31']) AS ends")
     cluster.check("SELECT date_trunc('month', ends), COUNT(*) FROM contracts WHERE began < TIMESTAMP '9999-12-31' GROUP BY 1")
@@ -415,11 +379,8 @@ def test_Q21_the_last_day_of_9999_is_a_day_like_any(up, sql):
     ],
     ids=["now", "length", "case"],
 )
-@pytest.mark.xfail
 def test_Q22_values_may_be_computed(up, of, values):
-    """INSERT INTO t VALUES (now()) fails with "column types must match schema types", and a CASE there is an internal error. Breaks
-    docs/sql.md, Statements. crates/plan/src/dialect/adapt.rs:45 changes the types of a VALUES list's expressions, and
-    DataFusion does not recompute that step's schema. Every time."""
+    """A cell of VALUES may be any expression."""
     cluster = up(FLAGS)
     cluster.both(f"CREATE TABLE t (x {of})")
     cluster.both(f"INSERT INTO t VALUES {values}")
@@ -429,18 +390,16 @@ def test_Q22_values_may_be_computed(up, of, values):
 @pytest.mark.parametrize(
     "sql",
     [
-        pytest.param("SELECT COALESCE(day, '2026-01-01') FROM orders", marks=pytest.mark.xfail),
-        pytest.param("SELECT CEIL(0.5)", marks=pytest.mark.xfail),
+        "SELECT COALESCE(day, '2026-01-01') FROM orders",
+        "SELECT CEIL(0.5)",
         "SELECT id FROM orders WHERE CASE WHEN kind <> 0 THEN 100 % kind = 0 END",
         "DELETE FROM orders WHERE CASE WHEN kind <> 0 THEN 100 % kind = 0 ELSE false END",
-        pytest.param("SELECT id FROM orders WHERE kind = 1 OR id IN (SELECT n FROM (SELECT COUNT(*) AS n FROM orders GROUP BY kind))", marks=pytest.mark.xfail),
+        "SELECT id FROM orders WHERE kind = 1 OR id IN (SELECT n FROM (SELECT COUNT(*) AS n FROM orders GROUP BY kind))",
     ],
     ids=["coalesce", "ceil", "guard", "delete", "or"],
 )
 def test_Q23_plain_sql_gets_its_answer(up, sql):
-    """None of these is listed as refused (docs/sql.md), and each fails. COALESCE takes no quoted date (crates/plan/src/dialect/adapt.rs:203);
-    CEIL has no digit to carry into (line 215); and DataFusion's simplifier (crates/plan/src/sql/rules.rs:23) makes AND and OR of a
-    CASE, which then divides by the zero that it guards against. An IN under OR, of a subquery with no alias, names a column twice. Every time."""
+    """None of these is listed as refused in docs/sql.md."""
     cluster = with_orders(up)
     if sql.startswith("DELETE"):
         cluster.both(sql)

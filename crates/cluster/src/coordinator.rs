@@ -179,10 +179,12 @@ impl Coordinator {
         let (coordinator, runtime, stop) = (self.clone(), Handle::current(), CancellationToken::new());
         let _stopping = stop.clone().drop_guard();
         let (alive, ended) = oneshot::channel::<()>();
-        std::thread::Builder::new().name("upkeep".into()).spawn(move || {
-            let _alive = alive;
-            runtime.block_on(stop.run_until_cancelled(coordinator.keep_up()))
-        })?;
+        std::thread::Builder::new().name("upkeep".into()).stack_size(ballpark_plan::STACK_BYTES).spawn(
+            move || {
+                let _alive = alive;
+                runtime.block_on(stop.run_until_cancelled(coordinator.keep_up()))
+            },
+        )?;
         ended.await.map_err(|_| Error::bug("upkeep panicked"))
     }
 

@@ -246,7 +246,8 @@ impl Lane {
     fn rouse(self: &Arc<Self>, queue: &mut Queue) -> std::io::Result<()> {
         if !self.arrival.notify_one() && queue.threads < self.places(queue) + self.long_jobs(queue).count() {
             let lane = self.clone();
-            std::thread::Builder::new().name("compute".into()).spawn(move || lane.serve())?;
+            let thread = std::thread::Builder::new().name("compute".into());
+            thread.stack_size(ballpark_plan::STACK_BYTES).spawn(move || lane.serve())?;
             queue.threads += 1;
         }
         Ok(())

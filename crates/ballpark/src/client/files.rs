@@ -11,8 +11,6 @@ use std::path::{Path, PathBuf};
 use ballpark_error::{Error, Result};
 use futures::TryStreamExt;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, Ident, TableAlias, TableFactor, VisitMut};
-use sqlparser::dialect::{DuckDbDialect, PostgreSqlDialect};
-use sqlparser::parser::Parser;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::connection::Client;
@@ -24,10 +22,8 @@ const READERS: [&str; 5] = ["read_parquet", "read_csv", "read_csv_auto", "read_j
 
 /// Returns the SQL with a table in the place of each pattern.
 pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
-    let parsed =
-        Parser::parse_sql(&PostgreSqlDialect {}, sql).or_else(|_| Parser::parse_sql(&DuckDbDialect {}, sql));
     let mut found = Patterns(Vec::new());
-    let Ok([mut statement]) = <[_; 1]>::try_from(parsed.unwrap_or_default()) else { return Ok(sql.into()) };
+    let Ok(mut statement) = ballpark_plan::as_written(sql) else { return Ok(sql.into()) };
     let _ = statement.visit(&mut found);
     if found.0.is_empty() {
         return Ok(sql.into());

@@ -135,8 +135,27 @@ impl Coordinator {
         let (_ticket, admitted) = self.admit_query(caller, None)?;
         let snapshot = self.newest_snapshot(false).await?;
         let plan = self.planning(&QueryRequest::new(sql), caller.sight_of(&snapshot, &snapshot), caller);
-        let share = Share::new(&caller.name, admitted.rivals);
-        self.queries.planner.plan(Priority::urgent_for(Duration::ZERO).of(share), plan).await
+        let urgent = Priority::urgent_for(Duration::ZERO).of(Share::new(&caller.name, admitted.rivals));
+        self.plan_in_time(plan, urgent, admitted.into(), caller).await
+    }
+
+    /// A plan that nobody waits for stops at its next step. Until then its user is still running a query.
+    async fn plan_in_time(
+        &self,
+        plan: impl FnOnce() -> Result<Statement> + Send + 'static,
+        urgent: Priority,
+        admitted: Arc<Admitted>,
+        caller: &Caller,
+    ) -> Result<Statement> {
+        let timeout = caller.setting(&self.catalog.known().access, Setting::StatementTimeout);
+        let planning = move || {
+            let _admitted = admitted;
+            plan()
+        };
+        tokio::select! {
+            planned = self.queries.planner.plan(urgent, planning) => planned,
+            error = run::overdue(timeout.map(Duration::from_secs_f64), urgent.age()) => Err(error),
+        }
     }
 
     /// Runs one statement. The stream ends with an update in a final state; dropping it sooner cancels.
@@ -174,7 +193,9 @@ impl Coordinator {
         let timeout = caller
             .setting(&self.catalog.known().access, Setting::StatementTimeout)
             .map(Duration::from_secs_f64);
-        let mut planning = self.clone().plan_query(&request, &snapshot, urgent, caller).boxed();
+        let admitted = Arc::new(admitted);
+        let mut planning =
+            self.clone().plan_query(&request, &snapshot, urgent, admitted.clone(), caller).boxed();
         let (query, planning) = tokio::select! {
             biased;
             query = &mut planning => (query?, None),
@@ -211,9 +232,9 @@ impl Coordinator {
             }
         };
 
-        let listed = admitted.list(run.publisher.owner(), &run.request.sql, &feed, helm);
+        admitted.list(run.publisher.owner(), &run.request.sql, &feed, helm);
         let task = tokio::spawn(run.finish(query, timeout, feed.cancellation(), has_client).instrument(span));
-        Ok(feed.into_stream((listed, AbortOnDropHandle::new(task))))
+        Ok(feed.into_stream((admitted, AbortOnDropHandle::new(task))))
     }
 
     fn plan_query(
@@ -221,10 +242,11 @@ impl Coordinator {
         request: &QueryRequest,
         snapshot: &Arc<Snapshot>,
         urgent: Priority,
+        admitted: Arc<Admitted>,
         caller: &Caller,
     ) -> impl Future<Output = Result<Query>> + use<> {
         let (plan, caller) = (self.planning(request, snapshot.clone(), caller), caller.clone());
-        async move { self.prepare(self.queries.planner.plan(urgent, plan).await?, &caller).await }
+        async move { self.prepare(self.plan_in_time(plan, urgent, admitted, &caller).await?, &caller).await }
     }
 
     /// The job that makes a plan, on a snapshot as the caller sees it.

@@ -150,7 +150,7 @@ impl Entry {
 }
 
 impl Admitted {
-    pub fn list(self, owner: &str, sql: &str, feed: &Feed, helm: Helm) -> Self {
+    pub fn list(&self, owner: &str, sql: &str, feed: &Feed, helm: Helm) {
         let entry = Entry {
             query_id: feed.latest.lock().query_id.clone(),
             owner: owner.into(),
@@ -161,7 +161,6 @@ impl Admitted {
             helm,
         };
         self.registry.0.lock().taken.insert(self.place, Some(entry));
-        self
     }
 }
 

@@ -25,8 +25,6 @@ use super::allowance::{Allowance, Spill};
 use super::crowd::{self, FREEING};
 use super::turns::Asker;
 
-/// Plans and expressions are walked recursively.
-const STACK_BYTES: usize = 16 << 20;
 /// A query can grow by a gigabyte a second.
 pub(super) const WEIGH_EVERY: Duration = Duration::from_millis(10);
 
@@ -132,7 +130,7 @@ impl Sandbox {
         let runtime = Builder::new_multi_thread()
             .worker_threads(allowance.threads)
             .thread_name("exact")
-            .thread_stack_size(STACK_BYTES)
+            .thread_stack_size(ballpark_plan::STACK_BYTES)
             .enable_time()
             .on_thread_start(move || {
                 CONDITION.with(|condition| condition.set(shared.clone()).ok());

@@ -3,19 +3,21 @@
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue};
+use datafusion::functions::core::coalesce;
 use datafusion::functions::string::expr_fn::replace;
 use datafusion::logical_expr::expr::{InList, WindowFunctionParams};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{disjunction, merge_schema};
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, WindowFrame, WindowFrameBound,
-    binary_expr, cast, lit, when,
+    BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Values, WindowFrame,
+    WindowFrameBound, binary_expr, cast, lit, when,
 };
 
-use super::casts::{convert, ignore_offset, unify_union};
+use super::casts::{as_written, convert, ignore_offset, unify_union};
+use super::hugeint::Sources;
 use super::refusals::{self, text_of};
 use super::text::with_short_lists;
-use super::{Kernel, Lengthening, TIMESTAMP, digits};
+use super::{Kernel, Lengthening, Spelling, TIMESTAMP, digits, infinity, quicken};
 use crate::EXACT_SUM;
 
 /// DataFusion would compute these of a FLOAT to only seven digits.
@@ -24,23 +26,35 @@ const OF_DOUBLES: [&str; 22] = [
     "atan", "atan2", "sinh", "cosh", "tanh", "atanh", "degrees", "radians",
 ];
 
+/// Each item of a list that is written as comparisons adds a level to the expression.
+const MOST_SPELLED_OUT: usize = 64;
+
 pub fn adapt(plan: LogicalPlan) -> Result<LogicalPlan> {
-    adapt_steps(plan).data().and_then(with_short_lists)
+    let sources = Sources::of(&plan)?;
+    adapt_steps(plan, sources).data().and_then(infinity::guard).and_then(with_short_lists)
 }
 
 /// From the leaves up, since a type may change on the way.
-fn adapt_steps(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+fn adapt_steps(plan: LogicalPlan, sources: Sources) -> Result<Transformed<LogicalPlan>> {
     plan.transform_up(|node| {
         if let LogicalPlan::Union(union) = node {
             return unify_union(union).map(Transformed::yes);
         }
         let adapter = Adapter::over(&node.inputs());
+        let adapted =
+            |expr: Expr| expr.transform_up(|expr| adapter.adapt(expr, sources).map(Transformed::yes));
         let names = NamePreserver::new(&node);
-        let node = node.map_subqueries(|subquery| adapt_steps(adapter.retype_references(subquery)?))?.data;
+        let node =
+            node.map_subqueries(|subquery| adapt_steps(adapter.retype_references(subquery)?, sources))?.data;
+        if let LogicalPlan::Values(Values { values, .. }) = node {
+            let row = |row: Vec<Expr>| row.into_iter().map(|cell| adapted(as_written(cell)).data()).collect();
+            return adapter
+                .unify_cells(values.into_iter().map(row).collect::<Result<_>>()?)
+                .map(Transformed::yes);
+        }
         let node = node.map_expressions(|expr| {
             let name = names.save(&expr);
-            let adapted = expr.transform_up(|expr| adapter.adapt(expr).map(Transformed::yes))?;
-            Ok(adapted.update_data(|expr| name.restore(expr)))
+            Ok(adapted(expr)?.update_data(|expr| name.restore(expr)))
         })?;
         let mut node = node.data.recompute_schema()?;
         refusals::check_step(&node, &adapter)?;
@@ -76,7 +90,8 @@ impl Adapter {
         subquery.transform_up(|step| step.map_expressions(|expr| expr.transform_up(retype))).data()
     }
 
-    fn adapt(&self, mut expr: Expr) -> Result<Expr> {
+    fn adapt(&self, mut expr: Expr, sources: Sources) -> Result<Expr> {
+        ballpark_memory::carry_on()?;
         if let Some((Kernel::Labelled, [value, _])) = Kernel::called_by(&expr) {
             return Ok(value.clone());
         }
@@ -91,10 +106,18 @@ impl Adapter {
         {
             *value = when(*filter, std::mem::take(value)).end()?;
         }
+        if let Expr::ScalarFunction(call) = &mut expr
+            && call.name() == "coalesce"
+        {
+            call.func = coalesce();
+        }
         refusals::check(&expr, self)?;
         if let Some((kernel @ (Kernel::Divide | Kernel::Quotient), [left, right])) = Kernel::called_by(&expr)
         {
-            let of = kernel.type_of_division(&[self.type_of(left), self.type_of(right)]);
+            let mut of = kernel.type_of_division(&[self.type_of(left), self.type_of(right)]);
+            if of == EXACT_SUM && sources.is_decimal()? {
+                of = DataType::Float64;
+            }
             if of.is_floating() {
                 return Ok(cast(left.clone(), of.clone()) / cast(right.clone(), of));
             }
@@ -125,6 +148,8 @@ impl Adapter {
                     Operator::Plus => Some(Kernel::Add),
                     Operator::Minus => Some(Kernel::Subtract),
                     Operator::Multiply => Some(Kernel::Multiply),
+                    Operator::BitwiseShiftLeft => Some(Kernel::ShiftLeft),
+                    Operator::BitwiseShiftRight => Some(Kernel::ShiftRight),
                     _ => None,
                 };
                 if let Some(checked) =
@@ -132,7 +157,12 @@ impl Adapter {
                 {
                     return Ok(checked);
                 }
-                self.unify(vec![&mut binary.left, &mut binary.right]);
+                let adds_text = matches!(binary.op, Operator::Plus)
+                    && [&binary.left, &binary.right].iter().any(|it| self.type_of(it).is_string());
+                // What is added to a time is no time.
+                if !adds_text {
+                    self.unify(vec![&mut binary.left, &mut binary.right]);
+                }
             }
             Expr::Negative(value) if !matches!(**value, Expr::Literal(..)) => {
                 return Ok(self.checked(Kernel::Subtract, &lit(0i64), value).unwrap_or(expr));
@@ -140,7 +170,7 @@ impl Adapter {
             Expr::AggregateFunction(call) if call.func.name() == "quantile_cont" => {
                 // Its last digit is rounded in one way for decimals of up to 18 digits, and in another beyond.
                 let value = &mut call.params.args[0];
-                self.prepare_to_interpolate(value);
+                self.prepare_to_interpolate(value, sources)?;
                 if let (DataType::Decimal128(19.., scale), Some((digits @ ..=18, _))) =
                     (self.type_of(value), self.digits(value))
                 {
@@ -148,7 +178,7 @@ impl Adapter {
                 }
             }
             Expr::WindowFunction(call) if call.fun.name() == "quantile_cont" => {
-                self.prepare_to_interpolate(&mut call.params.args[0])
+                self.prepare_to_interpolate(&mut call.params.args[0], sources)?
             }
             Expr::AggregateFunction(call) if call.func.name() == "string_agg" && !call.params.distinct => {
                 call.params.args.iter_mut().for_each(|part| self.write(part))
@@ -162,10 +192,12 @@ impl Adapter {
                 let is_plain = |item: &Expr| {
                     !item.any_column_refs() && !item.as_literal().is_some_and(ScalarValue::is_null)
                 };
-                if !among.list.iter().all(is_plain) {
+                if among.list.len() <= MOST_SPELLED_OUT && !among.list.iter().all(is_plain) {
                     return Ok(spelled_out(among));
                 }
             }
+            Expr::InSubquery(among) => self.unify_with_rows(&mut among.expr, &mut among.subquery.subquery)?,
+            Expr::SetComparison(it) => self.unify_with_rows(&mut it.expr, &mut it.subquery.subquery)?,
             Expr::BinaryExpr(BinaryExpr { left, right, .. }) => {
                 if let (Expr::InList(first), Expr::InList(second)) = (&**left, &**right)
                     && first.expr == second.expr
@@ -174,12 +206,17 @@ impl Adapter {
                 }
             }
             Expr::Case(case) => {
+                let values = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
+                refusals::check_choice(values.map(Box::as_ref), self)?;
                 let (tests, values): (Vec<_>, Vec<_>) =
                     case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
                 self.unify(tests.into_iter().chain(case.expr.as_deref_mut()).collect());
                 self.unify_branches(values.into_iter().chain(case.else_expr.as_deref_mut()).collect());
             }
-            Expr::Cast(Cast { expr: value, field }) => self.prepare_for_cast(value, field.data_type()),
+            Expr::Cast(Cast { expr: value, field }) => {
+                self.prepare_for_hugeint(value, field.data_type(), sources)?;
+                self.prepare_for_cast(value, field.data_type())
+            }
             Expr::TryCast(TryCast { expr: value, field }) => {
                 if self.type_of(value).is_string()
                     && let Some(kernel) = Kernel::reading(field.data_type())
@@ -188,6 +225,10 @@ impl Adapter {
                     return Ok(kernel.of(vec![std::mem::take(value)]));
                 }
                 self.prepare_to_try(value, field.data_type());
+                self.prepare_for_hugeint(value, field.data_type(), sources)?;
+                if *field.data_type() == EXACT_SUM && self.type_of(value).is_string() {
+                    **value = Spelling::ForHugeint.of(std::mem::take(value));
+                }
                 // DataFusion would take `TRY_CAST(x AS TINYINT) > 100` for `x > 100`.
                 return Ok(Kernel::Labelled.of(vec![expr, lit("or NULL")]));
             }
@@ -200,7 +241,11 @@ impl Adapter {
                 )
             }
             Expr::ScalarFunction(call) => match (call.func.name(), call.args.as_mut_slice()) {
-                ("coalesce" | "nullif" | "greatest" | "least", args) => self.unify(args.iter_mut().collect()),
+                ("nullif", args) => self.unify(args.iter_mut().collect()),
+                ("coalesce" | "greatest" | "least", args) => {
+                    refusals::check_choice(args.iter(), self)?;
+                    self.unify(args.iter_mut().collect())
+                }
                 ("round", [value, _]) if self.type_of(value).is_floating() => {
                     return Ok(Kernel::Round.of(std::mem::take(&mut call.args)));
                 }
@@ -208,13 +253,17 @@ impl Adapter {
                 ("round", [_, Expr::Literal(places @ ScalarValue::Int64(_), _)]) => {
                     *places = places.cast_to(&DataType::Int32)?
                 }
-                ("text_for_instant", [time]) if !self.type_of(time).is_string() => return Ok(time.clone()),
+                ("text_for_instant" | "text_for_column", [time]) if !self.type_of(time).is_string() => {
+                    return Ok(time.clone());
+                }
                 ("regexp_like", [_, pattern, ..]) => keep_nulls(pattern),
                 ("now", []) => convert(&mut expr, &TIMESTAMP),
                 // DataFusion keeps the places, as zeros. With 38 digits it would pass for a HUGEINT.
                 ("ceil" | "floor" | "trunc", [value])
-                    if let DataType::Decimal128(digits, 1..) = self.type_of(value) =>
+                    if let DataType::Decimal128(digits, places @ 1..) = self.type_of(value) =>
                 {
+                    // The result may need a digit more.
+                    convert(value, &DataType::Decimal128((digits + 1).min(38), places));
                     convert(&mut expr, &DataType::Decimal128(digits.min(37), 0))
                 }
                 ("to_timestamp", [seconds]) if self.type_of(seconds).is_floating() => {
@@ -223,6 +272,10 @@ impl Adapter {
                         cast(Kernel::Nearest.of(vec![microseconds]), DataType::Int64),
                         TIMESTAMP,
                     ));
+                }
+                ("to_timestamp", [seconds]) if self.type_of(seconds).is_signed_integer() => {
+                    let seconds = cast(std::mem::take(seconds), DataType::Int64);
+                    return Ok(cast(Kernel::Multiply.of(vec![seconds, lit(1_000_000i64)]), TIMESTAMP));
                 }
                 ("date_part", [part, span])
                     if self.is_interval(span)
@@ -238,8 +291,15 @@ impl Adapter {
                 (name, args) if OF_DOUBLES.contains(&name) => {
                     args.iter_mut().for_each(|arg| convert(arg, &DataType::Float64))
                 }
-                ("date_trunc", [_, time]) if self.type_of(time) == DataType::Date32 => {
-                    convert(time, &TIMESTAMP)
+                ("date_trunc", [_, time]) => {
+                    if self.type_of(time) == DataType::Date32 || self.type_of(time).is_string() {
+                        self.prepare_for_cast(time, &TIMESTAMP);
+                        convert(time, &TIMESTAMP);
+                    }
+                    // DataFusion would work a constant out at once, by way of nanoseconds.
+                    if !time.any_column_refs() && !time.contains_outer() {
+                        return quicken(expr, &self.0);
+                    }
                 }
                 _ => {}
             },
@@ -249,10 +309,22 @@ impl Adapter {
     }
 
     /// Between two sums of integers there are fractions, as between any two integers.
-    fn prepare_to_interpolate(&self, value: &mut Expr) {
+    fn prepare_to_interpolate(&self, value: &mut Expr, sources: Sources) -> Result<()> {
         if self.type_of(value) == EXACT_SUM {
-            convert(value, &DataType::Float64);
+            convert(
+                value,
+                &if sources.is_decimal()? { DataType::Decimal128(37, 0) } else { DataType::Float64 },
+            );
         }
+        Ok(())
+    }
+
+    /// A float is rounded to a HUGEINT as to any integer.
+    fn prepare_for_hugeint(&self, value: &mut Expr, to: &DataType, sources: Sources) -> Result<()> {
+        if *to == EXACT_SUM && self.type_of(value).is_floating() && !sources.is_decimal()? {
+            Kernel::Nearest.apply(value);
+        }
+        Ok(())
     }
 
     /// In a RANGE over dates, DataFusion would take a bare number for months.

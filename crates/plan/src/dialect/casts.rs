@@ -1,11 +1,16 @@
 //! From one type to another: the casts that a query writes, and those that operands or a UNION need.
 
+use std::sync::Arc;
+
 use arrow::datatypes::DataType;
-use datafusion::common::{Result, plan_err};
+use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::binary::type_union_coercion;
 use datafusion::logical_expr::type_coercion::other::get_coerce_type_for_case_expression;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Union, cast, lit, try_cast};
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, LogicalPlanBuilder, Projection, Union, cast, lit, try_cast,
+};
+use itertools::Itertools;
 
 use super::adapt::Adapter;
 use super::refusals::text_of;
@@ -32,6 +37,7 @@ impl Adapter {
             {
                 Kernel::Double.apply(value)
             }
+            DataType::Float32 if from == DataType::Float64 => Kernel::Single.apply(value),
             _ if to.is_string() => self.write(value),
             DataType::Date32 | DataType::Timestamp(..) if from.is_string() => ignore_offset(value),
             DataType::Interval(_) if from.is_string() => respell(value, Spelling::ForInterval),
@@ -47,6 +53,9 @@ impl Adapter {
             if to.is_integer() {
                 *value = try_cast(std::mem::take(value), EXACT_SUM);
             }
+        }
+        if self.type_of(value) == DataType::Float64 && *to == DataType::Float32 {
+            Kernel::TrySingle.apply(value);
         }
         self.prepare_for_cast(value, to);
     }
@@ -67,8 +76,9 @@ impl Adapter {
         let typed =
             branches.iter().zip(&types).filter(|(branch, of)| text_of(branch).is_none() && !of.is_null());
         let typed: Vec<_> = typed.map(|(_, of)| of.clone()).collect();
-        let deciding = if typed.is_empty() { &types } else { &typed };
-        let Some(common) = get_coerce_type_for_case_expression(deciding, None) else { return };
+        let deciding: Vec<_> =
+            if typed.is_empty() { &types } else { &typed }.iter().unique().cloned().collect();
+        let Some(common) = get_coerce_type_for_case_expression(&deciding, None) else { return };
         for (branch, _) in branches.into_iter().zip(types).filter(|(_, of)| *of != common) {
             self.prepare_for_cast(branch, &common);
             convert(branch, &common);
@@ -76,20 +86,60 @@ impl Adapter {
     }
 
     /// Among operands that must share a type, decimals yield to floats, dates to timestamps, and the time between
-    /// two timestamps to an interval.
-    pub fn unify(&self, operands: Vec<&mut Expr>) {
-        let types: Vec<_> = operands.iter().map(|operand| self.type_of(operand)).collect();
-        let has_interval = types.iter().any(|of| matches!(of, DataType::Interval(_)));
-        for (operand, of) in operands.into_iter().zip(&types) {
-            match of {
-                DataType::Duration(_) if has_interval => Kernel::InDays.apply(operand),
-                _ if let Some(stronger) = stronger(of, &types) => {
-                    self.prepare_for_cast(operand, &stronger);
-                    convert(operand, &stronger)
-                }
-                _ => {}
-            }
+    /// two timestamps to an interval. Tuples do so field by field.
+    pub fn unify(&self, mut operands: Vec<&mut Expr>) {
+        let mut fields: Vec<Vec<&mut Expr>> = Vec::new();
+        for tuple in
+            operands.extract_if(.., |it| matches!(it, Expr::ScalarFunction(it) if it.name() == "struct"))
+        {
+            let Expr::ScalarFunction(tuple) = tuple else { continue };
+            fields.resize_with(fields.len().max(tuple.args.len()), Vec::new);
+            fields.iter_mut().zip(&mut tuple.args).for_each(|(same, field)| same.push(field));
         }
+        fields.into_iter().for_each(|same| self.unify(same));
+
+        let types: Vec<_> = operands.iter().map(|operand| self.type_of(operand)).collect();
+        let kinds: Vec<_> = types.iter().unique().cloned().collect();
+        operands.into_iter().zip(&types).for_each(|(operand, of)| self.yield_to(&kinds, operand, of));
+    }
+
+    fn yield_to(&self, neighbours: &[DataType], operand: &mut Expr, of: &DataType) {
+        // DataFusion would read a text as nanoseconds, which end in 2262.
+        let time =
+            [TIMESTAMP, DataType::Date32].into_iter().find(|it| of.is_string() && neighbours.contains(it));
+        if let Some(stronger) = time.or_else(|| stronger(of, neighbours)) {
+            self.prepare_for_cast(operand, &stronger);
+            convert(operand, &stronger)
+        } else if matches!(of, DataType::Duration(_))
+            && neighbours.iter().any(|it| matches!(it, DataType::Interval(_)))
+        {
+            Kernel::InDays.apply(operand)
+        }
+    }
+
+    /// As [`Self::unify`], of a value and the one column of a subquery.
+    pub fn unify_with_rows(&self, value: &mut Expr, rows: &mut Arc<LogicalPlan>) -> Result<()> {
+        let Some((table, field)) = rows.schema().iter().next().filter(|_| rows.schema().fields().len() == 1)
+        else {
+            return Ok(());
+        };
+        let (types, mut column) =
+            ([self.type_of(value), field.data_type().clone()], Expr::from((table, field)));
+        self.yield_to(&types, value, &types[0]);
+        Adapter::over(&[rows]).yield_to(&types, &mut column, &types[1]);
+        if column.try_as_col().is_none() {
+            let column = column.alias("#unified");
+            *rows = LogicalPlan::Projection(Projection::try_new(vec![column], rows.clone())?).into();
+        }
+        Ok(())
+    }
+
+    /// Gives each column of VALUES one type. DataFusion has done so already, by its own rules and before any cell was adapted.
+    pub fn unify_cells(&self, mut rows: Vec<Vec<Expr>>) -> Result<LogicalPlan> {
+        for at in 0..rows.first().map_or(0, Vec::len) {
+            self.unify_branches(rows.iter_mut().map(|row| &mut row[at]).collect());
+        }
+        LogicalPlanBuilder::values(rows)?.build()
     }
 }
 
@@ -127,6 +177,15 @@ pub fn unify_union(union: Union) -> Result<LogicalPlan> {
         Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), input)?).into())
     });
     Union::try_new_with_loose_types(inputs.collect::<Result<_>>()?).map(LogicalPlan::Union)
+}
+
+/// A cell of VALUES, without the type that DataFusion has given it.
+pub fn as_written(cell: Expr) -> Expr {
+    match cell {
+        Expr::Cast(cast) => *cast.expr,
+        Expr::Literal(value, _) if value.is_null() => lit(ScalarValue::Null),
+        other => other,
+    }
 }
 
 pub fn ignore_offset(text: &mut Expr) {

@@ -8,33 +8,34 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, AsArray};
+use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Float32Type, Float64Type};
+use ballpark_error::Error;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{ExprSchema, Result, internal_err};
+use datafusion::common::{ExprSchema, Result, ScalarValue, internal_err};
 use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Case, Expr, ExprSchemable, GroupsAccumulator, LogicalPlan,
-    Signature, Volatility, WindowFunctionDefinition,
+    Accumulator, AggregateUDF, AggregateUDFImpl, Case, Cast, Expr, ExprSchemable, GroupsAccumulator,
+    LogicalPlan, Signature, TryCast, Volatility, WindowFunctionDefinition, lit,
 };
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
-use super::{Kernel, Quantile, Variance, WindowSum, is_comparison};
+use super::{Covariance, Kernel, LongSum, Quantile, Variance, WindowSum, is_comparison, quicken};
 
 /// `expr`, fit to be compared or sorted by.
 pub fn comparable(expr: Expr, schema: &dyn ExprSchema) -> Expr {
     match expr {
-        // Arrow may give the neighbouring double, which matters only where it is compared.
-        Expr::Cast(cast)
-            if *cast.field.data_type() == DataType::Float64
-                && matches!(cast.expr.get_type(schema), Ok(DataType::Decimal128(16.., 1..))) =>
-        {
-            Kernel::Double.of(vec![*cast.expr])
-        }
+        // A list is searched quickly only while it is of literals.
+        Expr::Literal(ScalarValue::Float64(Some(value)), _) if !value.is_nan() => lit(value + 0.0),
+        Expr::Literal(ScalarValue::Float32(Some(value)), _) if !value.is_nan() => lit(value + 0.0),
+        Expr::Literal(ScalarValue::Float64(Some(_)), _) => lit(f64::NAN),
+        Expr::Literal(ScalarValue::Float32(Some(_)), _) => lit(f32::NAN),
+        Expr::Literal(..) => expr,
+        Expr::Alias(alias) => comparable(*alias.expr, schema).alias_qualified(alias.relation, alias.name),
         _ if is_float(&expr, schema) => Kernel::Comparable.of(vec![expr]),
         _ => expr,
     }
@@ -47,19 +48,33 @@ fn is_float(expr: &Expr, schema: &dyn ExprSchema) -> bool {
 /// Mends everything in an expression that compares floats, or that would lose their digits.
 pub fn mend_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
     expr.transform_up(|mut node| {
+        ballpark_memory::carry_on()?;
         for operand in compared(&mut node) {
             *operand = comparable(std::mem::take(operand), schema);
         }
+        if let Expr::AggregateFunction(call) = &mut node {
+            LongSum::mend(&mut call.func, &mut call.params.args, schema);
+        } else if let Expr::WindowFunction(call) = &mut node
+            && let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun
+        {
+            LongSum::mend(function, &mut call.params.args, schema);
+        }
         match &mut node {
+            // Arrow may give the neighbouring double.
+            Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })
+                if *field.data_type() == DataType::Float64
+                    && matches!(value.get_type(schema), Ok(DataType::Decimal128(16.., 1..))) =>
+            {
+                node = Kernel::Double.of(vec![std::mem::take(value)]);
+            }
             Expr::AggregateFunction(call) if call.params.args.iter().all(|it| is_float(it, schema)) => {
-                let steady = Variance::instead_of(call.func.name()).filter(|_| !call.params.distinct);
-                let ours =
-                    Extreme::named(call.func.name()).map(AggregateUDF::from).or(steady.map(Into::into));
+                let steady = steady(call.func.name()).filter(|_| !call.params.distinct);
+                let ours = Extreme::named(call.func.name()).map(AggregateUDF::from).or(steady);
                 call.func = ours.map_or(call.func.clone(), Arc::new);
             }
             Expr::WindowFunction(call) if call.params.args.iter().all(|it| is_float(it, schema)) => {
                 let sum = (call.fun.name() == "sum").then(|| AggregateUDF::from(WindowSum));
-                let ours = sum.or(Variance::instead_of(call.fun.name()).map(Into::into));
+                let ours = sum.or(steady(call.fun.name()));
                 if let Some(ours) = ours.filter(|_| !call.params.distinct) {
                     call.fun = WindowFunctionDefinition::AggregateUDF(ours.into());
                 }
@@ -71,16 +86,21 @@ pub fn mend_floats(expr: Expr, schema: &dyn ExprSchema) -> Result<Expr> {
     .data()
 }
 
+fn steady(name: &str) -> Option<AggregateUDF> {
+    Variance::instead_of(name).map(Into::into).or(Covariance::instead_of(name).map(Into::into))
+}
+
 /// The operands that an expression compares, sorts or tells apart.
 fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
     let compares = |name: &str| Extreme::named(name).is_some() || Quantile::named(name).is_some();
     match expr {
         Expr::BinaryExpr(binary) if is_comparison(binary.op) => vec![&mut binary.left, &mut binary.right],
-        Expr::InList(among) => vec![&mut among.expr],
+        Expr::InList(among) => among.list.iter_mut().chain([&mut *among.expr]).collect(),
+
         Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
             when_then_expr.iter_mut().map(|(when, _)| &mut **when).chain([&mut **value]).collect()
         }
-        Expr::ScalarFunction(call) if ["greatest", "least", "nullif"].contains(&call.name()) => {
+        Expr::ScalarFunction(call) if ["greatest", "least", "nullif", "struct"].contains(&call.name()) => {
             call.args.iter_mut().collect()
         }
         Expr::AggregateFunction(AggregateFunction { func, params }) => {
@@ -102,15 +122,21 @@ fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
     }
 }
 
-/// [`mend_floats`] all through a plan, and in every ORDER BY and key of a join.
+/// [`mend_floats`] and [`quicken`] all through a plan, and every key of a sort, a join or a grouping made comparable.
 pub fn mend_floats_in(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
         let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
         let compares = matches!(node, LogicalPlan::Sort(_) | LogicalPlan::Join(_));
-        node.map_expressions(|expr| {
+        let mended = |expr: Expr, is_key: bool| {
             let name = names.save(&expr);
-            let expr = mend_floats(expr, &schema)?;
-            Ok(Transformed::yes(name.restore(if compares { comparable(expr, &schema) } else { expr })))
+            let expr = mend_floats(quicken(expr, &schema)?, &schema)?;
+            Ok(Transformed::yes(name.restore(if is_key { comparable(expr, &schema) } else { expr })))
+        };
+        // The keys of a grouping come before its aggregates.
+        let mut keys = if let LogicalPlan::Aggregate(it) = &node { 0..it.group_expr.len() } else { 0..0 };
+        node.map_expressions(|expr| match (keys.next(), expr) {
+            (_, sets @ Expr::GroupingSet(_)) => sets.map_children(|key| mended(key, true)),
+            (key, expr) => mended(expr, compares || key.is_some()),
         })
     })
     .data()
@@ -127,6 +153,16 @@ pub(super) fn doubles(decimals: &ArrayRef) -> ArrayRef {
             false => format!("{digits}e-{scale}").parse().unwrap_or(f64::NAN),
         }
     }))
+}
+
+/// Arrow would make an infinity of a double that is too large.
+pub(super) fn singles(doubles: &ArrayRef, or_null: bool) -> Result<ArrayRef> {
+    let single = |double: f64| Some(double as f32).filter(|it| it.is_finite() || !double.is_finite());
+    let singles = doubles.as_primitive::<Float64Type>().unary_opt::<_, Float32Type>(single);
+    if !or_null && singles.null_count() > doubles.null_count() {
+        return Err(Error::user("overflow", "a value is too large for a FLOAT; use DOUBLE").into());
+    }
+    Ok(Arc::new(singles))
 }
 
 /// The same floats, with neither a negative zero nor a negative NaN.

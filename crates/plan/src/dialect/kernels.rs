@@ -2,10 +2,11 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray, Datum, Float64Array, Scalar};
+use arrow::array::{ArrayRef, AsArray, Datum, Float64Array, Int64Array, Scalar};
 use arrow::compute::kernels::numeric;
-use arrow::compute::{binary, cast};
+use arrow::compute::{binary, cast, try_binary};
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, IntervalUnit};
+use arrow::error::ArrowError;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{ExprSchema, Result, internal_err, plan_err};
 use datafusion::logical_expr::{
@@ -13,7 +14,7 @@ use datafusion::logical_expr::{
     Volatility,
 };
 
-use super::{Period, TIMESTAMP, calendar, floats, text};
+use super::{Period, TIMESTAMP, calendar, floats, infinity, text};
 use crate::EXACT_SUM;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -22,6 +23,9 @@ pub enum Kernel {
     Add,
     Subtract,
     Multiply,
+    /// These two take integers of one type too. Bits that leave by the top are an overflow.
+    ShiftLeft,
+    ShiftRight,
     /// `/` and `//`, until the operands' types are sure. Only `//` on whole numbers stays a kernel.
     Divide,
     Quotient,
@@ -56,10 +60,18 @@ pub enum Kernel {
     /// `TRY_CAST` of a text.
     TryDate,
     TryTimestamp,
+    /// A double as a FLOAT. One that is too large is an error, or NULL.
+    Single,
+    TrySingle,
+    /// A date or a timestamp, unless it is infinite. Only `infinity` puts these three in.
+    Finite,
+    /// A timestamp as a date, and a date as a timestamp, either of which may be infinite.
+    EndlessDate,
+    EndlessTimestamp,
 }
 
 impl Kernel {
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 28] = [
         Self::Add,
         Self::Subtract,
         Self::Multiply,
@@ -81,6 +93,13 @@ impl Kernel {
         Self::Seconds,
         Self::TryDate,
         Self::TryTimestamp,
+        Self::ShiftLeft,
+        Self::ShiftRight,
+        Self::Single,
+        Self::TrySingle,
+        Self::Finite,
+        Self::EndlessDate,
+        Self::EndlessTimestamp,
     ];
 
     /// The kernel that tries to read a text as this type.
@@ -179,6 +198,13 @@ impl ScalarUDFImpl for Kernel {
             Self::InDays => "in_days",
             Self::TryDate => "try_date",
             Self::TryTimestamp => "try_timestamp",
+            Self::ShiftLeft => "shift_left",
+            Self::ShiftRight => "shift_right",
+            Self::Single => "single_of",
+            Self::TrySingle => "try_single_of",
+            Self::Finite => "finite",
+            Self::EndlessDate => "endless_date",
+            Self::EndlessTimestamp => "endless_timestamp",
         }
     }
 
@@ -192,11 +218,16 @@ impl ScalarUDFImpl for Kernel {
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        // The slowest steps of planning are DataFusion's, and ask for the types of long sums again and again.
+        ballpark_memory::carry_on()?;
         Ok(match (self, &types[0]) {
             (
                 Self::Add
                 | Self::Subtract
                 | Self::Multiply
+                | Self::ShiftLeft
+                | Self::ShiftRight
+                | Self::Finite
                 | Self::Labelled
                 | Self::Round
                 | Self::Comparable
@@ -204,10 +235,11 @@ impl ScalarUDFImpl for Kernel {
                 | Self::Stretch,
                 of,
             ) => of.clone(),
-            (Self::Truncate | Self::TryTimestamp, _) => TIMESTAMP,
+            (Self::Truncate | Self::TryTimestamp | Self::EndlessTimestamp, _) => TIMESTAMP,
+            (Self::Single | Self::TrySingle, _) => DataType::Float32,
             (Self::Length, _) => DataType::Int64,
             (Self::InDays, _) => DataType::Interval(IntervalUnit::MonthDayNano),
-            (Self::Date | Self::TryDate, _) => DataType::Date32,
+            (Self::Date | Self::TryDate | Self::EndlessDate, _) => DataType::Date32,
             (Self::Divide | Self::Quotient, _) => self.type_of_division(types),
             (Self::Mean | Self::Nearest | Self::Double | Self::Seconds, _) => DataType::Float64,
             (Self::Summand, DataType::Decimal128(_, scale)) => DataType::Decimal128(38, *scale),
@@ -225,6 +257,13 @@ impl ScalarUDFImpl for Kernel {
             Self::Subtract => numeric::sub,
             Self::Multiply => numeric::mul,
             Self::Quotient => return Ok(quotient(&arrays()?, call.return_type())?.into()),
+            Self::ShiftLeft | Self::ShiftRight => return Ok(shift(&arrays()?, *self)?.into()),
+            Self::Single | Self::TrySingle => {
+                return Ok(floats::singles(&arrays()?[0], *self == Self::TrySingle)?.into());
+            }
+            Self::Finite => return Ok(infinity::finite(arrays()?.swap_remove(0))?.into()),
+            Self::EndlessDate => return Ok(infinity::dates(&arrays()?[0]).into()),
+            Self::EndlessTimestamp => return Ok(infinity::timestamps(&arrays()?[0])?.into()),
             Self::Divide => return internal_err!("a division was not adapted"),
             Self::Double => return Ok(floats::doubles(&arrays()?[0]).into()),
             Self::Seconds => return Ok(calendar::seconds(&arrays()?[0])?.into()),
@@ -269,6 +308,22 @@ fn quotient(args: &[ArrayRef], of: &DataType) -> Result<ArrayRef> {
     let (left, right) = (cast(&args[0], of)?, cast(&args[1], of)?);
     let exactly_divisible = numeric::sub(&left, &numeric::rem(&left, &right)?)?;
     Ok(cast(&numeric::div(&exactly_divisible, &right)?, of)?)
+}
+
+fn shift(args: &[ArrayRef], kernel: Kernel) -> Result<ArrayRef> {
+    let (values, counts) = (cast(&args[0], &DataType::Int64)?, cast(&args[1], &DataType::Int64)?);
+    let bits = 8 * args[0].data_type().primitive_width().unwrap_or(8) as i64;
+    let one = |value: i64, count: i64| match kernel {
+        Kernel::ShiftRight => Ok(if (0..bits).contains(&count) { value >> count } else { 0 }),
+        _ if value == 0 && count >= 0 => Ok(0),
+        _ if value > 0 && (0..bits).contains(&count) && value >> (bits - 1 - count) == 0 => {
+            Ok(value << count)
+        }
+        _ => Err(ArrowError::ArithmeticOverflow(format!("{value} << {count}"))),
+    };
+    let shifted: Int64Array =
+        try_binary(values.as_primitive::<Int64Type>(), counts.as_primitive::<Int64Type>(), one)?;
+    Ok(cast(&shifted, args[0].data_type())?)
 }
 
 fn round(args: &[ArrayRef]) -> Result<ArrayRef> {

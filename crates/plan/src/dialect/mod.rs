@@ -17,7 +17,11 @@
 mod adapt;
 mod calendar;
 mod casts;
+mod coalesce;
+mod covariance;
 mod floats;
+mod hugeint;
+mod infinity;
 mod json;
 mod kernels;
 mod quantile;
@@ -26,6 +30,7 @@ mod sliding;
 mod spans;
 mod spelling;
 mod stepwise;
+mod sums;
 mod text;
 mod variance;
 
@@ -47,6 +52,8 @@ use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo};
 
 pub use adapt::adapt;
 pub use calendar::{DAY, Period};
+pub use coalesce::Coalesce;
+use covariance::Covariance;
 pub use floats::{Extreme, comparable, mend_floats, mend_floats_in};
 pub use json::Json;
 pub use kernels::{Kernel, arithmetic, quicken};
@@ -54,10 +61,13 @@ pub use quantile::Quantile;
 use sliding::WindowSum;
 pub use spelling::{Spelling, check_interval};
 pub use stepwise::in_steps;
+use sums::LongSum;
 use text::Lengthening;
 pub use text::{lists_text, row_bytes, within_limit};
 use variance::Variance;
 
+/// The label of a cell of VALUES, which tells what was written there from the cast that DataFusion puts around it.
+pub const CELL: &str = "cell";
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 /// The precision and scale of the narrowest decimal that holds every value of an exact type.
@@ -93,8 +103,8 @@ pub fn scalar_functions() -> Vec<ScalarUDF> {
 pub fn aggregate_functions() -> Vec<AggregateUDF> {
     let quantiles = [Quantile::Continuous, Quantile::Discrete].map(AggregateUDF::from);
     let extremes = [Extreme::Min, Extreme::Max].map(AggregateUDF::from);
-    itertools::chain!(quantiles, extremes, Variance::ALL.map(AggregateUDF::from), [WindowSum.into()])
-        .collect()
+    let moments = itertools::chain(Variance::ALL.map(AggregateUDF::from), Covariance::ALL.map(Into::into));
+    itertools::chain!(quantiles, extremes, moments, [WindowSum.into(), LongSum.into()]).collect()
 }
 
 #[derive(Debug)]
@@ -108,6 +118,10 @@ impl TypePlanner for Dialect {
             Sql::Decimal(ExactNumberInfo::None) | Sql::Numeric(ExactNumberInfo::None) => {
                 DataType::Decimal128(18, 3)
             }
+            Sql::Float(ExactNumberInfo::Precision(25..=53)) => DataType::Float64,
+            Sql::Float(ExactNumberInfo::Precision(0 | 54..) | ExactNumberInfo::PrecisionAndScale(..)) => {
+                return plan_err!("a FLOAT has from 1 to 53 bits; write FLOAT or DOUBLE");
+            }
             Sql::HugeInt => crate::EXACT_SUM,
             Sql::Custom(name, _) if name.to_string().eq_ignore_ascii_case("hugeint") => crate::EXACT_SUM,
             _ => return Ok(None),
@@ -119,6 +133,7 @@ impl TypePlanner for Dialect {
 impl ExprPlanner for Dialect {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         use BinaryOperator::{Divide, DuckIntegerDivide, Minus, Multiply, PGExp, Plus};
+        ballpark_memory::carry_on()?;
         if !matches!(raw.op, Divide | DuckIntegerDivide | Plus | Minus | Multiply | PGExp) {
             return Ok(PlannerResult::Original(raw));
         }

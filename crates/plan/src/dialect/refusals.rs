@@ -1,11 +1,14 @@
 //! Calls and casts that DataFusion would answer otherwise than DuckDB, and that are too rare to mend.
 
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::DataType;
 use datafusion::common::{NullEquality, Result, ScalarValue, not_impl_err};
-use datafusion::logical_expr::{BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast};
+use datafusion::logical_expr::{
+    BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast, WindowFrame, WindowFrameBound, WindowFrameUnits,
+};
 
 use super::adapt::Adapter;
-use super::spelling::has_offset;
+use super::spelling::has_zone;
 use super::{Kernel, digits};
 
 /// Of one expression, but not of those inside it.
@@ -36,10 +39,11 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
     let places = |expr: &Expr| Some(digits(&type_of(expr))?.1);
     // Whether its offset counts depends on whether the other was a TIMESTAMPTZ, which is no longer known.
     let is_zoned = |time: &Expr, other: &Expr| {
-        text_of(time).is_some_and(has_offset)
-            && matches!(type_of(other), DataType::Timestamp(..) | DataType::Date32)
+        text_of(time).is_some_and(has_zone) && matches!(type_of(other), DataType::Timestamp(..))
     };
     const ZONED: &str = "write a time that has an offset as TIMESTAMPTZ '..'";
+    const DISTINCT_PAIRS: &str =
+        "CORR, COVAR and REGR take no DISTINCT; select the distinct pairs in a subquery";
     Some(match expr {
         Expr::BinaryExpr(it)
             if it.op != Operator::StringConcat
@@ -79,6 +83,16 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
             && !type_of(times).is_integer() =>
         {
             "an interval can be multiplied only by a whole number"
+        }
+        Expr::AggregateFunction(call) if call.params.distinct && takes_pairs(call.func.name()) => {
+            DISTINCT_PAIRS
+        }
+        Expr::WindowFunction(call) if call.params.distinct && takes_pairs(call.fun.name()) => DISTINCT_PAIRS,
+        Expr::WindowFunction(call)
+            if let [key] = &call.params.order_by[..]
+                && misses_offset(&call.params.window_frame, &type_of(&key.expr)) =>
+        {
+            "the key of this RANGE cannot hold its offset; cast the key to a wider DECIMAL, or to a TIMESTAMP"
         }
         Expr::WindowFunction(call) => match (call.fun.name(), call.params.args.as_slice()) {
             ("lag" | "lead", [_, offset, ..]) if offset.as_literal().is_some_and(ScalarValue::is_null) => {
@@ -126,6 +140,50 @@ fn reason(expr: &Expr, adapter: &Adapter) -> Option<&'static str> {
         }
         _ => return None,
     })
+}
+
+fn takes_pairs(aggregate: &str) -> bool {
+    ["corr", "covar", "regr_"].iter().any(|family| aggregate.starts_with(family))
+}
+
+/// DataFusion rounds the offset of a RANGE to the type of its key, and takes one that is too large for no bound at all.
+fn misses_offset(frame: &WindowFrame, key: &DataType) -> bool {
+    let misses = |offset: &str| match (key, digits(key), offset.parse::<f64>()) {
+        (DataType::Date32, _, Ok(days)) => days.fract() != 0.0,
+        (DataType::Date32, ..) => parse_interval_month_day_nano(offset).is_ok_and(|it| it.nanoseconds != 0),
+        (_, Some((_, places)), Ok(number)) => {
+            let fraction = offset.split_once('.').map_or("", |(_, fraction)| fraction.trim_end_matches('0'));
+            let fits = |number: f64| ScalarValue::from(number).cast_to(key).is_ok();
+            fraction.len() > places as usize || !fits(number) && fits(number / 2.0)
+        }
+        _ => false,
+    };
+    let is_missed = |bound: &WindowFrameBound| match bound {
+        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => {
+            offset.try_as_str().flatten().is_some_and(misses)
+        }
+        WindowFrameBound::CurrentRow => false,
+    };
+    frame.units == WindowFrameUnits::Range && (is_missed(&frame.start_bound) || is_missed(&frame.end_bound))
+}
+
+/// Of values one of which is chosen. Beside a decimal of 38 digits, DuckDB rounds the others to its places.
+pub fn check_choice<'a>(values: impl Iterator<Item = &'a Expr> + Clone, adapter: &Adapter) -> Result<()> {
+    let places = |value: &Expr| match adapter.type_of(value) {
+        DataType::Decimal128(38, places @ 1..) => Some(places),
+        _ => None,
+    };
+    let Some(kept) = values.clone().filter_map(places).min() else { return Ok(()) };
+    let is_finer = |value: &Expr| match value.as_literal() {
+        Some(&ScalarValue::Decimal128(Some(digits), _, places)) if places > kept => {
+            digits % 10i128.pow((places - kept) as u32) != 0
+        }
+        _ => false,
+    };
+    match values.into_iter().any(is_finer) {
+        true => not_impl_err!("this constant has more places than the sum beside it; cast the sum"),
+        false => Ok(()),
+    }
 }
 
 fn is_under_a_second(part: &str) -> bool {

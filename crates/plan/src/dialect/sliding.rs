@@ -16,7 +16,8 @@ use datafusion::logical_expr::{Accumulator, AggregateUDFImpl, Signature, Volatil
 
 /// What is known of some floats, in a form that adds up.
 pub trait Total: Copy + Debug + Send + Sync + 'static {
-    fn of(value: f64) -> Self;
+    /// One for each row that has no NULL.
+    fn each(columns: &[ArrayRef]) -> impl Iterator<Item = Self>;
     fn and(self, other: Self) -> Self;
 }
 
@@ -41,7 +42,7 @@ fn and<T: Total>(total: Option<T>, more: T) -> T {
 
 impl<T: Total> Accumulator for Sliding<T> {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for row in values[0].as_primitive::<Float64Type>().iter().flatten().map(T::of) {
+        for row in T::each(values) {
             self.newer.push(row);
             self.of_newer = Some(and(self.of_newer, row));
         }
@@ -49,7 +50,7 @@ impl<T: Total> Accumulator for Sliding<T> {
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for _ in values[0].null_count()..values[0].len() {
+        for _ in T::each(values) {
             if self.older.is_empty() {
                 self.of_newer = None;
                 for row in self.newer.drain(..).rev() {
@@ -90,8 +91,8 @@ impl<T: Total> Debug for Sliding<T> {
 }
 
 impl Total for f64 {
-    fn of(value: f64) -> Self {
-        value
+    fn each(columns: &[ArrayRef]) -> impl Iterator<Item = Self> {
+        columns[0].as_primitive::<Float64Type>().iter().flatten()
     }
 
     fn and(self, other: Self) -> Self {

@@ -24,6 +24,11 @@ pub enum Spelling {
     ForTime,
     /// The same in UTC, for a TIMESTAMPTZ.
     ForInstant,
+    /// A time that is to be stored. Whether its offset counts depends on whether the column was a TIMESTAMPTZ, which is no
+    /// longer known, so it may have none.
+    ForColumn,
+    /// A number, unless only DuckDB's HUGEINT holds it.
+    ForHugeint,
     /// A number in plain digits.
     ForNumber,
     /// An interval, unless Arrow would misread it.
@@ -31,8 +36,16 @@ pub enum Spelling {
 }
 
 impl Spelling {
-    pub const ALL: [Self; 6] =
-        [Self::OfFloat, Self::OfTime, Self::ForTime, Self::ForInstant, Self::ForNumber, Self::ForInterval];
+    pub const ALL: [Self; 8] = [
+        Self::ForColumn,
+        Self::ForHugeint,
+        Self::OfFloat,
+        Self::OfTime,
+        Self::ForTime,
+        Self::ForInstant,
+        Self::ForNumber,
+        Self::ForInterval,
+    ];
 
     pub fn writing(of: &DataType) -> Option<Self> {
         match of {
@@ -55,6 +68,15 @@ impl Spelling {
             Self::OfTime => text.replace('T', " ").into(),
             Self::ForTime => without_offset(text)?.into(),
             Self::ForInstant => text.into(),
+            Self::ForColumn if has_zone(text) => {
+                let advice =
+                    "write TIMESTAMPTZ '..' to store a time in UTC, or TIMESTAMP '..' to drop its offset";
+                return Err(unsupported(text, advice));
+            }
+            Self::ForHugeint if text.parse::<i128>().is_ok_and(|it| it.unsigned_abs() >= 10u128.pow(38)) => {
+                return Err(unsupported(text, "a HUGEINT has 38 digits"));
+            }
+            Self::ForColumn | Self::ForHugeint => text.into(),
             Self::ForNumber => plain_digits(text),
             Self::ForInterval => check_interval(text).map(|()| text)?.into(),
         })
@@ -74,12 +96,27 @@ fn float(digits: &str) -> String {
     }
 }
 
-/// Whether a time names any zone but UTC.
+/// Whether it has a time of day, in any zone but UTC.
+pub fn has_zone(text: &str) -> bool {
+    date_before_offset(text).is_none() && has_offset(text)
+}
+
+/// JDBC writes a date as `2026-04-01 +02`.
+fn date_before_offset(text: &str) -> Option<&str> {
+    let shape: String = text.chars().take(21).map(|it| if it.is_ascii_digit() { '9' } else { it }).collect();
+    let offset = shape.strip_prefix("9999-99-99 ")?.strip_prefix(['+', '-'])?;
+    ["99", "99:99", "99:99:99"].contains(&offset).then(|| &text[..10])
+}
+
+/// Whether a date or a time ends in something that a cast is to ignore.
 pub fn has_offset(text: &str) -> bool {
     without_offset(text).ok() != Some(text)
 }
 
 fn without_offset(text: &str) -> Result<&str> {
+    if let Some(date) = date_before_offset(text) {
+        return Ok(date);
+    }
     let Some(clock) = text.find(':') else { return Ok(text) };
     let zone = text[clock..].trim_start_matches(|it: char| it.is_ascii_digit() || ":.".contains(it));
     let offset = zone.trim().strip_prefix(['+', '-']);
@@ -139,6 +176,8 @@ impl ScalarUDFImpl for Spelling {
             Self::OfTime => "text_of_time",
             Self::ForTime => "text_for_time",
             Self::ForInstant => "text_for_instant",
+            Self::ForColumn => "text_for_column",
+            Self::ForHugeint => "text_for_hugeint",
             Self::ForNumber => "text_for_number",
             Self::ForInterval => "text_for_interval",
         }

@@ -77,18 +77,18 @@ impl AggregateUDFImpl for Variance {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Spread {
-    count: f64,
-    origin: f64,
+pub(super) struct Spread {
+    pub count: f64,
+    pub origin: f64,
     /// From the origin.
-    mean: f64,
+    pub mean: f64,
     /// Of the deviations from the mean.
-    squares: f64,
+    pub squares: f64,
 }
 
 impl Total for Spread {
-    fn of(value: f64) -> Self {
-        Self { count: 1.0, origin: value, mean: 0.0, squares: if value.is_finite() { 0.0 } else { f64::NAN } }
+    fn each(columns: &[ArrayRef]) -> impl Iterator<Item = Self> {
+        f64::each(columns).map(Self::of)
     }
 
     fn and(mut self, other: Self) -> Self {
@@ -98,11 +98,20 @@ impl Total for Spread {
 }
 
 impl Spread {
+    pub fn of(value: f64) -> Self {
+        Self { count: 1.0, origin: value, mean: 0.0, squares: if value.is_finite() { 0.0 } else { f64::NAN } }
+    }
+
+    /// From this mean to the other's.
+    pub fn gap(self, other: Self) -> f64 {
+        (other.origin - self.origin) + (other.mean - self.mean)
+    }
+
     fn merge(&mut self, other: Self) {
         if self.count == 0.0 {
             *self = other;
         } else if other.count > 0.0 {
-            let gap = (other.origin - self.origin) + (other.mean - self.mean);
+            let gap = self.gap(other);
             let share = other.count / (self.count + other.count);
             self.squares += other.squares + gap * gap * self.count * share;
             self.mean += gap * share;

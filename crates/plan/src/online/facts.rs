@@ -226,3 +226,8 @@ impl Facts {
         self.table_rows() / self.summary(column).distinct_sum.max(1.0)
     }
 }
+
+/// As [`Facts::stored_range`], before there is a query to have facts about.
+pub fn stored_range(table: &Table, column: usize) -> Option<Range> {
+    table.segments.summary::<Summary>(column).range
+}

@@ -57,6 +57,7 @@ use crate::{Expected, Finish, Input, KeyOfAGroup, OnlinePlan, Source};
 use chain::Chain;
 use design::Design;
 pub use domain::Domain;
+pub use facts::stored_range;
 use flatten::Query;
 pub use flatten::{Outline, SUBQUERY, constants, reason_against, substitute};
 use pilot::{Measured, Origin};

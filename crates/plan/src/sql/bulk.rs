@@ -1,4 +1,4 @@
-//! Refuses a plan that is short to write and endless to optimise.
+//! Refuses a plan that is short to write and endless to optimise, or too deep to walk once its steps are merged.
 //!
 //! Each CTE may use the one before it twice, as a table or as a column, so sixty of them can stand for 2^60
 //! steps or operators. DataFusion would write them all out, and nothing can interrupt it.
@@ -6,18 +6,32 @@
 use ballpark_error::Error;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
 const MOST_STEPS: usize = 1_000;
 const MOST_OPERATORS: usize = 20_000;
+/// A cast counts twice.
+const MOST_DEPTH: usize = 500;
+/// All the conditions of a plan may end up in one chain of ANDs.
+const MOST_CONDITIONS: usize = 2_500;
 
 pub fn check(plan: &LogicalPlan) -> Result<()> {
-    let mut steps = 0;
-    plan.apply_with_subqueries(|_| {
+    let (mut steps, mut conditions) = (0, 0);
+    plan.apply_with_subqueries(|node| {
         steps += 1;
-        if steps > MOST_STEPS { Err(too_large().into()) } else { Ok(TreeNodeRecursion::Continue) }
+        conditions += match node {
+            LogicalPlan::Filter(filter) => split_conjunction(&filter.predicate).len(),
+            LogicalPlan::Join(join) => join.filter.iter().flat_map(split_conjunction).count(),
+            _ => 0,
+        };
+        if steps > MOST_STEPS || conditions > MOST_CONDITIONS {
+            Err(too_large().into())
+        } else {
+            Ok(TreeNodeRecursion::Continue)
+        }
     })?;
-    operators(plan).map(drop)
+    sizes(plan).map(drop)
 }
 
 fn too_large() -> Error {
@@ -27,33 +41,62 @@ fn too_large() -> Error {
     )
 }
 
-/// For each column of a step, the operators that compute it from the stored columns.
-fn operators(plan: &LogicalPlan) -> Result<Vec<usize>> {
-    plan.apply_subqueries(|subquery| operators(subquery.inputs()[0]).map(|_| TreeNodeRecursion::Continue))?;
-    let inputs: Vec<_> = plan
-        .inputs()
-        .into_iter()
-        .map(|it| Ok((it.schema().as_ref(), operators(it)?)))
-        .collect::<Result<_>>()?;
+/// Of an expression, were the columns that it names written out down to the stored ones.
+#[derive(Clone, Copy)]
+struct Size {
+    operators: usize,
+    depth: usize,
+}
+
+impl Size {
+    const STORED: Self = Self { operators: 1, depth: 1 };
+
+    fn or(self, other: Self) -> Self {
+        Self { operators: self.operators.max(other.operators), depth: self.depth.max(other.depth) }
+    }
+}
+
+/// For each column of a step.
+fn sizes(plan: &LogicalPlan) -> Result<Vec<Size>> {
+    ballpark_memory::carry_on()?;
+    plan.apply_subqueries(|subquery| sizes(subquery.inputs()[0]).map(|_| TreeNodeRecursion::Continue))?;
+    let inputs: Vec<_> =
+        plan.inputs().into_iter().map(|it| Ok((it.schema().as_ref(), sizes(it)?))).collect::<Result<_>>()?;
     let of = |expr: &Expr| within(expr, &inputs);
     let columns = 0..plan.schema().fields().len();
     match plan {
         LogicalPlan::Projection(projection) => projection.expr.iter().map(of).collect(),
         LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) => Ok(columns
-            .map(|at| inputs.iter().filter_map(|(_, sizes)| sizes.get(at).copied()).max().unwrap_or(1))
+            .map(|at| {
+                inputs.iter().filter_map(|(_, sizes)| sizes.get(at).copied()).fold(Size::STORED, Size::or)
+            })
             .collect()),
-        _ => plan.schema().columns().into_iter().map(|column| of(&Expr::Column(column))).collect(),
+        _ => {
+            plan.apply_expressions(|expr| of(expr).map(|_| TreeNodeRecursion::Continue))?;
+            // A filter on the key of a group is moved below the grouping.
+            let keys = if let LogicalPlan::Aggregate(it) = plan { &it.group_expr[..] } else { &[] };
+            let columns = plan.schema().columns().into_iter().map(Expr::Column).enumerate();
+            columns.map(|(at, column)| of(keys.get(at).unwrap_or(&column))).collect()
+        }
     }
 }
 
-fn within(expr: &Expr, inputs: &[(&DFSchema, Vec<usize>)]) -> Result<usize> {
-    let mut total = 0;
-    expr.apply(|node| {
-        let held = |column| {
-            inputs.iter().find_map(|(schema, sizes)| Some(sizes[schema.maybe_index_of_column(column)?]))
-        };
-        total += node.try_as_col().and_then(held).unwrap_or(usize::from(node.as_literal().is_none()));
+fn within(expr: &Expr, inputs: &[(&DFSchema, Vec<Size>)]) -> Result<Size> {
+    let held =
+        |column| inputs.iter().find_map(|(schema, sizes)| Some(sizes[schema.maybe_index_of_column(column)?]));
+    if let Some(size) = expr.try_as_col().and_then(held) {
+        return Ok(size);
+    }
+    let mut size = Size { operators: usize::from(expr.as_literal().is_none()), depth: 1 };
+    expr.apply_children(|operand| {
+        let operand = within(operand, inputs)?;
+        size =
+            Size { operators: size.operators + operand.operators, depth: size.depth.max(operand.depth + 1) };
         Ok(TreeNodeRecursion::Continue)
     })?;
-    if total > MOST_OPERATORS { Err(too_large().into()) } else { Ok(total) }
+    if size.operators > MOST_OPERATORS || size.depth > MOST_DEPTH {
+        Err(too_large().into())
+    } else {
+        Ok(size)
+    }
 }

@@ -178,12 +178,14 @@ pub fn of_comparison(expr: &Expr) -> Option<Expr> {
         Expr::AllOp { left, compare_op: NotEq, right } => among(left, right, true),
         Expr::BinaryOp { left, op: Eq, right } => {
             let (Expr::Tuple(left), Expr::Tuple(right)) = (&**left, &**right) else { return None };
+            if left.len() != right.len() || left.len() > MOST_KEYS {
+                return None;
+            }
             // As in DuckDB, a NULL in a tuple equals another.
             let same = |(a, b): (&Expr, &Expr)| Expr::IsNotDistinctFrom(a.clone().into(), b.clone().into());
             let equalities = left.iter().zip(right).map(same);
             equalities
                 .reduce(|a, b| Expr::BinaryOp { left: a.into(), op: And, right: b.into() })
-                .filter(|_| left.len() == right.len() && left.len() <= MOST_KEYS)
                 .map(|all| Expr::Nested(all.into()))
         }
         Expr::BinaryOp { left, op: op @ (Lt | LtEq), right } => precedes(left, right, *op == LtEq),
@@ -230,8 +232,15 @@ pub fn regroup(expr: &mut Expr) {
     }
 }
 
-/// The parser reads `-a ^ b` as `-(a ^ b)`. In PostgreSQL and DuckDB it is `(-a) ^ b`.
+/// The parser reads `-a ^ b` as `-(a ^ b)`. In PostgreSQL and DuckDB it is `(-a) ^ b`, and `c ^ -a ^ b` is `(c ^ -a) ^ b`.
 pub fn negate_base(expr: &mut Expr) {
+    if let Expr::BinaryOp { left: first, op: BinaryOperator::PGExp, right: rest } = expr
+        && let Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } = &**rest
+    {
+        let mut base = Expr::BinaryOp { left: first.clone(), op: BinaryOperator::PGExp, right: left.clone() };
+        negate_base(&mut base);
+        *expr = Expr::BinaryOp { left: base.into(), op: BinaryOperator::PGExp, right: right.clone() };
+    }
     if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: power } = expr
         && let Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } = &**power
     {

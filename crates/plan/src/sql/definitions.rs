@@ -10,6 +10,7 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::{DataType, Field, Schema};
 use ballpark_catalog::{Snapshot, Table};
 use ballpark_error::{Error, Result};
+use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     self, ColumnOption, CreateTable, CreateTableOptions, Ident, ObjectName, SqlOption,
 };
@@ -47,6 +48,14 @@ pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Stateme
         return refuse("constraints and defaults are not enforced, so they cannot be declared");
     }
 
+    let has_other_precision = |column: &ast::ColumnDef| {
+        use ast::DataType::{Datetime, Timestamp};
+        matches!(column.data_type, Timestamp(Some(digits), _) | Datetime(Some(digits)) if digits != 6)
+    };
+    if create.columns.iter().any(has_other_precision) {
+        return refuse("a timestamp has microseconds, so declare it with no precision");
+    }
+
     let mut fields: Vec<Field> = Vec::new();
     for (column, data_type) in create.columns.iter().zip(column_types(&create.columns)?) {
         let name = normalize(&column.name);
@@ -66,6 +75,18 @@ pub fn create_table(create: &CreateTable, snapshot: &Snapshot) -> Result<Stateme
 
 /// The shard key and the time column.
 pub fn layout(create: &CreateTable, schema: &Schema) -> Result<(Option<usize>, Option<usize>)> {
+    let understood = CreateTableBuilder::new(create.name.clone())
+        .if_not_exists(create.if_not_exists)
+        .columns(create.columns.clone())
+        .table_options(create.table_options.clone())
+        .query(create.query.clone());
+    if understood.build().to_string() != create.to_string() {
+        let form = "CREATE TABLE [IF NOT EXISTS] name, its columns or AS SELECT, and WITH (options)";
+        return Err(Error::user(
+            "unsupported",
+            format!("this statement has more than is supported, which is {form}"),
+        ));
+    }
     options(create, schema, ["shard_key", "time_column"]).map(Into::into)
 }
 

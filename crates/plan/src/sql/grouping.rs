@@ -21,10 +21,19 @@ use super::shorthand::arguments;
 /// Spelling sets out copies their keys. This bounds the text of all the copies.
 const MOST_BYTES: usize = 1 << 20;
 
+const MOST_SETS: f64 = 4096.0;
+/// In all the sets together.
+const MOST_KEYS: f64 = 100_000.0;
+
 type Sets = Vec<Vec<Expr>>;
 
 pub fn spell_out(select: &mut Select) -> Result<()> {
     let GroupByExpr::Expressions(items, _) = &mut select.group_by else { return Ok(()) };
+    // They are counted before any is listed, here or by DataFusion.
+    let (sets, keys) = items.iter().map(count).fold((1.0, 0.0), |all, one| (all.0 * one.0, all.1 + one.1));
+    if sets > MOST_SETS || sets > 1.0 && sets * keys > MOST_KEYS {
+        return Err(too_many());
+    }
     let mut keys = Vec::new();
     for item in items {
         match item {
@@ -98,6 +107,20 @@ pub fn compute_keys_first(plan: LogicalPlan) -> Planned<LogicalPlan> {
     .data()
 }
 
+/// How many sets one item of a GROUP BY stands for, and the most keys that one of them has.
+fn count(item: &Expr) -> (f64, f64) {
+    let keys = |units: &Sets| units.iter().map(Vec::len).sum::<usize>() as f64;
+    match item {
+        Expr::Rollup(units) => (units.len() as f64 + 1.0, keys(units)),
+        Expr::Cube(units) => ((units.len() as f64).exp2(), keys(units)),
+        Expr::GroupingSets(sets) => {
+            let each = sets.iter().map(|set| as_item(set).map_or((1.0, set.len() as f64), |it| count(&it)));
+            each.fold((0.0, 0.0), |all, one| (all.0 + one.0, f64::max(all.1, one.1)))
+        }
+        _ => (1.0, 1.0),
+    }
+}
+
 fn rollup(units: &[Vec<Expr>]) -> Result<Sets> {
     within_limit(text_bytes(units) * units.len())?;
     Ok((0..=units.len()).rev().map(|kept| units[..kept].concat()).collect())
@@ -108,15 +131,24 @@ fn cube(units: &[Vec<Expr>]) -> Result<Sets> {
     Ok(units.iter().cloned().powerset().map(|kept| kept.concat()).collect())
 }
 
-/// The sets that one member of GROUPING SETS stands for. There, the parser takes ROLLUP and CUBE for functions.
+/// The sets that one member of GROUPING SETS stands for.
 fn nested(set: &[Expr]) -> Result<Sets> {
-    let [Expr::Function(call)] = set else { return Ok(vec![set.to_vec()]) };
+    match as_item(set) {
+        Some(Expr::Rollup(units)) => rollup(&units),
+        Some(Expr::Cube(units)) => cube(&units),
+        _ => Ok(vec![set.to_vec()]),
+    }
+}
+
+/// Inside GROUPING SETS, the parser takes ROLLUP and CUBE for functions.
+fn as_item(set: &[Expr]) -> Option<Expr> {
+    let [Expr::Function(call)] = set else { return None };
     let unit = |key: &Expr| if let Expr::Tuple(keys) = key { keys.clone() } else { vec![key.clone()] };
     let units = arguments(call).map(|keys| keys.into_iter().map(unit).collect_vec());
     match (call.name.to_string().to_lowercase().as_str(), units) {
-        ("rollup", Some(units)) => rollup(&units),
-        ("cube", Some(units)) => cube(&units),
-        _ => Ok(vec![set.to_vec()]),
+        ("rollup", Some(units)) => Some(Expr::Rollup(units)),
+        ("cube", Some(units)) => Some(Expr::Cube(units)),
+        _ => None,
     }
 }
 
@@ -172,6 +204,10 @@ fn text_bytes(units: &[Vec<Expr>]) -> usize {
 fn within_limit(bytes: usize) -> Result<()> {
     match bytes {
         ..=MOST_BYTES => Ok(()),
-        _ => Err(Error::user("too_large", "the query has too many grouping sets; list those that you need")),
+        _ => Err(too_many()),
     }
+}
+
+fn too_many() -> Error {
+    Error::user("too_large", "the query has too many grouping sets; list those that you need")
 }

@@ -24,7 +24,7 @@ use super::Reference;
 use super::once::Ctes;
 use super::rules::{self, KeylessTables};
 use super::views::Expansions;
-use crate::dialect::{self, Dialect, Json, Kernel, Spelling};
+use crate::dialect::{self, Coalesce, Dialect, Json, Kernel, Spelling};
 
 pub fn column_types(columns: &[ast::ColumnDef]) -> Result<Vec<DataType>> {
     let schema = Names::new(None).planner().build_schema(columns.to_vec())?;
@@ -55,7 +55,10 @@ pub static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     planners.extend(SessionStateDefaults::default_expr_planners());
     let mut scalars = SessionStateDefaults::default_scalar_functions();
     scalars.retain(|function| !["struct", "named_struct"].contains(&function.name()));
-    scalars.extend([Kernel::Labelled.into(), Spelling::ForInstant.into()].map(Arc::new));
+    scalars.extend(
+        [Kernel::Labelled.into(), Spelling::ForInstant.into(), Spelling::ForColumn.into()].map(Arc::new),
+    );
+    scalars.push(Arc::new(Coalesce.into()));
     scalars.extend(Json::ALL.map(|function| Arc::new(function.into())));
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     // These would be estimates marked exact.
@@ -113,6 +116,7 @@ impl<'a> Names<'a> {
 
 impl ContextProvider for Names<'_> {
     fn get_table_source(&self, name: TableReference) -> Planned<Arc<dyn TableSource>> {
+        ballpark_memory::carry_on()?;
         let (Some(snapshot), None | Some("public")) = (self.snapshot, name.schema()) else {
             return Err(
                 Error::user("unknown_table", format!("there is no table {name}; try SHOW TABLES")).into()

@@ -1,4 +1,4 @@
-//! Text to a syntax tree that is safe to walk: the walks that follow recurse, so its depth is bounded here.
+//! Text to a syntax tree that is within the `limits`, and that is spelled as DataFusion plans well.
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
@@ -7,23 +7,17 @@ use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, Query, SelectItem, SetExpr, Value, VisitMut, VisitorMut,
 };
-use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect, PostgreSqlDialect};
-use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+use super::grammar::DuckDb;
+use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
 use super::{clauses, errors, grouping, shorthand, times, unsupported, using};
-use crate::dialect::within_limit;
+use crate::dialect::{CELL, within_limit};
 
-/// Words and operators. Values and commas are not counted, so IN lists may be long.
-const MOST_TOKENS: usize = 5_000;
-/// Tokens that the parser may have to read over again.
-const MOST_REREADINGS: f64 = 1e6;
-const MOST_DEPTH: usize = 200;
 const MOST_DOUBLINGS: usize = 10;
 const MOST_TABLES: usize = 64;
-const MOST_NESTED_QUERIES: usize = 16;
-const MOST_SELECTS: usize = 100;
 /// One tuple may hold another, from a subquery, so their widths multiply.
 const MOST_TUPLE_FIELDS: usize = 4096;
 
@@ -59,38 +53,27 @@ pub fn prepared(mut statement: ast::Statement) -> Result<ast::Statement> {
     }
 }
 
-/// With nothing spelled out. It is safe to walk only if [`parse`] takes the same text.
+/// With nothing spelled out. All SQL that comes from outside is parsed here, and so is safe to walk.
 pub fn as_written(sql: &str) -> Result<ast::Statement> {
+    limits::check_text(sql)?;
     // DuckDB's grammar adds what its numbers make necessary, such as `//` to divide integers.
     let mut statements = parse_as(&PostgreSqlDialect {}, sql)
         .or_else(|error| match error {
             // What a text means must not depend on how deep it is.
             ParserError::RecursionLimitExceeded => Err(error),
-            _ => parse_as(&DuckDbDialect {}, sql).map_err(|_| error),
+            _ => parse_as(&DuckDb, sql).map_err(|_| error),
         })
         .map_err(|error| errors::of_parser(&error, sql))?;
     let (Some(statement), None) = (statements.pop(), statements.pop()) else {
         return Err(Error::user("bad_sql", "send exactly one statement"));
     };
+    limits::check_tree(&statement)?;
     Ok(statement)
 }
 
 fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, ParserError> {
     let tokens = Tokenizer::new(dialect, sql).tokenize_with_location()?;
-    let is_free = |token: &Token| {
-        matches!(
-            token,
-            Token::Whitespace(_) | Token::Comma | Token::Number(..) | Token::SingleQuotedString(_)
-        )
-    };
-    if tokens.iter().filter(|token| !is_free(&token.token)).count() > MOST_TOKENS {
-        return Err(ParserError::ParserError(format!(
-            "the query has over {MOST_TOKENS} words and operators"
-        )));
-    }
-    if readings(tokens.iter().map(|token| &token.token)) > MOST_REREADINGS + 16.0 * tokens.len() as f64 {
-        return Err(ParserError::ParserError("calls, CASEs and subqueries are nested too deeply".into()));
-    }
+    limits::check_tokens(&tokens)?;
     Parser::new(dialect)
         .with_tokens_with_locations(tokens.into_iter().flat_map(part_sign).collect())
         .parse_statements()
@@ -110,45 +93,6 @@ fn part_sign(TokenWithSpan { token, span }: TokenWithSpan) -> impl Iterator<Item
     [Some(first), second].into_iter().flatten().map(move |token| TokenWithSpan { token, span })
 }
 
-/// About how many tokens the parser reads at worst. It backtracks, so each call, CASE or subquery multiplies
-/// the cost of all that is inside it, and nothing can interrupt it: forty nested calls would take weeks.
-fn readings<'a>(tokens: impl Iterator<Item = &'a Token>) -> f64 {
-    use Keyword::*;
-    let keyword = |token: &Token| if let Token::Word(word) = token { Some(word.keyword) } else { None };
-    let (mut open, mut total, mut before) = (vec![(&Token::EOF, 1.0)], 0.0, None);
-    for token in tokens.filter(|token| !matches!(token, Token::Whitespace(_))) {
-        let (innermost, times) = open[open.len() - 1];
-        total += times;
-        match (token, keyword(token), before) {
-            (
-                Token::LParen,
-                _,
-                None | Some(AND | OR | ON | FROM | JOIN | SELECT | WHERE | WHEN | THEN | ELSE | AS | IN),
-            ) => open.push((token, times)),
-            // These are tried in their own syntax first, and then as calls.
-            (
-                Token::LParen,
-                _,
-                Some(CAST | TRY_CAST | SAFE_CAST | CONVERT | EXTRACT | CEIL | FLOOR | POSITION),
-            )
-            | (
-                Token::LParen,
-                _,
-                Some(SUBSTRING | SUBSTR | OVERLAY | TRIM | NOT | EXISTS | INTERVAL | ARRAY),
-            ) => open.push((token, 3.0 * times)),
-            (Token::LParen, ..) | (_, Some(CASE), _) => open.push((token, 2.0 * times)),
-            (_, Some(SELECT), None) if *innermost == Token::LParen => {
-                open.last_mut().into_iter().for_each(|(_, times)| *times *= 2.0)
-            }
-            (Token::RParen, ..) if *innermost == Token::LParen => drop(open.pop()),
-            (_, Some(END), _) if keyword(innermost) == Some(CASE) => drop(open.pop()),
-            _ => {}
-        }
-        before = keyword(token);
-    }
-    total
-}
-
 #[derive(Default)]
 struct Prepare {
     depth: usize,
@@ -163,6 +107,7 @@ impl VisitorMut for Prepare {
     type Break = Error;
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(ballpark_memory::carry_on())?;
         if let Some(spelled) = clauses::of_comparison(expr) {
             *expr = spelled;
         }
@@ -174,6 +119,7 @@ impl VisitorMut for Prepare {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        flow(ballpark_memory::carry_on())?;
         self.depth -= 1;
         self.doublings -= usize::from(doubles(expr));
         clauses::regroup(expr);
@@ -201,7 +147,7 @@ impl VisitorMut for Prepare {
         // `0.1` is a decimal, but `1e-1` is a double.
         if let Expr::Value(literal) = expr
             && let Value::Number(digits, _) = &literal.value
-            && digits.contains(['e', 'E'])
+            && has_exponent(literal)
         {
             *expr = Expr::TypedString(ast::TypedString {
                 data_type: ast::DataType::DoublePrecision,
@@ -243,6 +189,12 @@ impl VisitorMut for Prepare {
                         name_columns(select);
                         using::open_wildcard(select);
                         clauses::of_select(select);
+                    } else if let SetExpr::Values(values) = other {
+                        let cells = values.rows.iter_mut().flat_map(|row| &mut row.content);
+                        for cell in cells.filter(|cell| !matches!(cell, Expr::Value(it) if !has_exponent(it)))
+                        {
+                            shorthand::label(cell, CELL.into());
+                        }
                     }
                 }
             }
@@ -267,6 +219,10 @@ impl VisitorMut for Prepare {
     }
 }
 
+fn has_exponent(literal: &ast::ValueWithSpan) -> bool {
+    matches!(&literal.value, Value::Number(digits, _) if digits.contains(['e', 'E']))
+}
+
 /// Whether DataFusion rewrites it to something that repeats an operand.
 fn doubles(expr: &Expr) -> bool {
     match expr {
@@ -284,20 +240,10 @@ pub fn is_constant(expr: &Expr) -> bool {
     }
 }
 
-fn flow(checked: Result<()>) -> ControlFlow<Error> {
-    checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
-}
-
-fn within(count: usize, most: usize, what: &str) -> ControlFlow<Error> {
-    if count <= most {
-        return ControlFlow::Continue(());
-    }
-    ControlFlow::Break(Error::user("too_large", format!("the query has over {most} {what}; simplify it")))
-}
-
 /// Names each computed column as it was written. DataFusion would name it by what it is rewritten to, and
 /// refuses two columns of one name.
 fn name_columns(select: &mut ast::Select) {
+    const MOST_UNDERSCORES: usize = 8;
     let mut taken = HashSet::new();
     for item in &mut select.projection {
         let SelectItem::UnnamedExpr(expr) = item else { continue };
@@ -306,8 +252,12 @@ fn name_columns(select: &mut ast::Select) {
         if is_column && taken.insert(name.clone()) {
             continue;
         }
+        let length = name.len();
         while !taken.insert(name.clone()) {
             name.push('_');
+            if name.len() > length + MOST_UNDERSCORES {
+                name += &taken.len().to_string();
+            }
         }
         *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
     }

@@ -76,6 +76,7 @@ impl OptimizerRule for Rule {
     }
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        ballpark_memory::carry_on()?;
         self.2(plan, config).map(Transformed::yes)
     }
 }

@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Value,
-    visit_expressions_mut,
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, ObjectName,
+    Value, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -209,11 +209,30 @@ pub fn fill(template: &str, args: &[&Expr]) -> Option<Expr> {
 /// `SUM(CAST(x AS INTEGER))` for one column. A call that names the type tells them apart, and is then dropped.
 pub fn label_cast(expr: &mut Expr) {
     if let Expr::Cast { expr: value, data_type, .. } = expr
-        && !matches!(**value, Expr::Value(_))
+        // Only its label tells a HUGEINT from a decimal.
+        && (!matches!(**value, Expr::Value(_)) || data_type.to_string().eq_ignore_ascii_case("hugeint"))
     {
-        let label = Expr::value(Value::SingleQuotedString(data_type.to_string()).with_empty_span());
-        if let Some(labelled) = fill("labelled($1, $2)", &[value, &label]) {
-            **value = labelled;
-        }
+        label(value, data_type.to_string());
     }
+}
+
+pub fn label(value: &mut Expr, label: String) {
+    call_on(value, "labelled", Some(Expr::value(Value::SingleQuotedString(label).with_empty_span())));
+}
+
+/// Makes a value the first argument of a function. Unlike [`fill`], it copies nothing.
+pub fn call_on(value: &mut Expr, function: &str, second: Option<Expr>) {
+    let first = std::mem::replace(value, Expr::value(Value::Null.with_empty_span()));
+    let args = [first].into_iter().chain(second).map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it)));
+    let args = FunctionArgumentList { duplicate_treatment: None, args: args.collect(), clauses: Vec::new() };
+    *value = Expr::Function(Function {
+        name: ObjectName::from(vec![Ident::new(function)]),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(args),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    });
 }

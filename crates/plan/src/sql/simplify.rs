@@ -66,6 +66,7 @@ impl Simplifier {
 
     /// Its operands are already simple.
     fn node(&self, expr: Expr) -> Result<Expr> {
+        ballpark_memory::carry_on()?;
         Ok(match expr {
             Expr::ScalarFunction(ScalarFunction { func, args }) if SHORTHANDS.contains(&func.name()) => {
                 match func.simplify(args, &self.0)? {

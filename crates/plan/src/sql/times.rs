@@ -25,8 +25,9 @@ pub fn spell_out(expr: &mut Expr) -> Result<()> {
                 );
             }
         },
-        Expr::Cast { data_type: DataType::Timestamp(Some(..6), _), .. }
-        | Expr::TypedString(TypedString { data_type: DataType::Timestamp(Some(..6), _), .. }) => {
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. })
+            if matches!(data_type, DataType::Timestamp(Some(..6), _) | DataType::Datetime(Some(..6))) =>
+        {
             return refuse("a timestamp has microseconds; to drop them, use date_trunc");
         }
         Expr::TypedString(TypedString { data_type, value, .. }) if has_zone(data_type) => {

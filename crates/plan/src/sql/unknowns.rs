@@ -36,11 +36,25 @@ fn condition(expr: Expr, is_required: bool) -> Result<Expr> {
             let is_required = is_required && op == Operator::And;
             Ok(binary_expr(condition(*left, is_required)?, op, condition(*right, is_required)?))
         }
-        Expr::InSubquery(InSubquery { negated: false, .. }) => Ok(expr),
+        Expr::InSubquery(InSubquery { negated: false, .. }) if is_required => Ok(expr),
+        Expr::InSubquery(InSubquery { expr, subquery, negated: false }) => marked(expr, subquery),
         Expr::Not(ref inner) if is_required && is_plain_in(inner) => Ok(expr),
         _ if is_required && is_plain_in(&expr) => Ok(expr),
         other => value(other),
     }
+}
+
+/// An IN whose rows are marked, and not filtered. DataFusion would select a column of the subquery twice if anything with its
+/// name is written with no table.
+fn marked(sought: Box<Expr>, mut rows: Subquery) -> Result<Expr> {
+    if let [column] = &rows.subquery.schema().columns()[..]
+        && let Some(head) = rows.subquery.head_output_expr()?
+        && [&head, &sought].iter().flat_map(|it| it.column_refs()).any(|it| it.relation.is_none() && it.name == column.name)
+    {
+        let named = LogicalPlanBuilder::from(rows.subquery).project([Expr::Column(column.clone()).alias("#sought")])?;
+        rows.subquery = named.alias("#among")?.build()?.into();
+    }
+    Ok(Expr::InSubquery(InSubquery::new(sought, rows, false)))
 }
 
 /// Whether it seeks a column among rows that are the same for all.
@@ -90,7 +104,7 @@ fn value(expr: Expr) -> Result<Expr> {
             .or(sought.clone().is_null().and(exists(subquery.subquery.clone())));
         // A constant makes no key of a join, and DataFusion would apply the rule of NULLs to another key.
         let is_found = match sought.any_column_refs() {
-            true => Expr::InSubquery(InSubquery::new(sought, subquery, false)),
+            true => marked(sought, subquery)?,
             false => any(column.eq(*sought))?,
         };
         let spelled = when(is_found, lit(!negated))

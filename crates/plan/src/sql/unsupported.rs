@@ -81,12 +81,18 @@ pub fn in_expr(expr: &Expr) -> Result<()> {
     // It would ignore the order.
     if let FunctionArguments::List(list) = &call.args
         && list.clauses.iter().any(|clause| matches!(clause, FunctionArgumentClause::OrderBy(_)))
-        && call.name.to_string().eq_ignore_ascii_case("any_value")
     {
-        return Err(Error::user(
-            "unsupported",
-            "ANY_VALUE takes no ORDER BY; filter on ROW_NUMBER() instead",
-        ));
+        let name = call.name.to_string().to_lowercase().replace('"', "");
+        if name == "any_value" {
+            let message = "ANY_VALUE takes no ORDER BY; filter on ROW_NUMBER() instead";
+            return Err(Error::user("unsupported", message));
+        }
+        // It would take the order for the value.
+        if ["quantile", "percentile", "median"].iter().any(|family| name.starts_with(family)) {
+            let message =
+                "a percentile takes its order as in PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY price)";
+            return Err(Error::user("unsupported", message));
+        }
     }
     match &call.over {
         Some(WindowType::WindowSpec(window)) => in_window(window),

@@ -27,7 +27,7 @@ use tokio::task::spawn_blocking;
 use super::load::json_body;
 use super::{Authenticated, Refusal};
 use crate::earshot::Earshot;
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, check_length};
 use crate::precision::Precision;
 use crate::text::changes_tables;
 use crate::whole::{pieces, widely_known_columns};
@@ -55,7 +55,11 @@ pub async fn export(
     Extension(earshot): Extension<Earshot>,
     body: Body,
 ) -> Result<Response, Refusal> {
-    let sql = match json_body(body).await? {
+    let export = json_body(body).await?;
+    if let Export::Sql(sql) = &export {
+        check_length(sql)?;
+    }
+    let sql = match export {
         Export::Table(view) if gateway.coordinator.catalog.latest().await?.views.contains_key(&view) => {
             format!("SELECT * FROM {}", ballpark_plan::quoted(&view))
         }

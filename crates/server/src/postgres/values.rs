@@ -162,8 +162,7 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
         if is_binary { read_binary(bytes, &kind) } else { String::from_utf8(bytes.into()).ok() }
     };
     let value = value.map(|bytes| read(bytes).ok_or_else(unreadable)).transpose()?;
-    let value =
-        value.as_deref().map(|text| if oid == 0 || kind == Type::DATE { without_zone(text) } else { text });
+    let value = value.as_deref();
     let sql_type = match kind {
         Type::BOOL => Some("BOOLEAN"),
         Type::INT2 | Type::INT4 => Some("INTEGER"),
@@ -178,15 +177,6 @@ pub fn literal(value: Option<&[u8]>, oid: u32, is_binary: bool) -> Result<String
         _ => None,
     };
     Ok(text::literal(value, sql_type))
-}
-
-/// JDBC writes a date as `2026-04-01 +02`.
-fn without_zone(text: &str) -> &str {
-    let shape: String = text.chars().take(20).map(|c| if c.is_ascii_digit() { '9' } else { c }).collect();
-    match shape.strip_prefix("9999-99-99 ") {
-        Some("+99" | "-99" | "+99:99" | "-99:99") => &text[..10],
-        _ => text,
-    }
 }
 
 fn read_binary(mut bytes: &[u8], kind: &Type) -> Option<String> {

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field};
 use ballpark_catalog::{Projection, Snapshot, Stored, Table};
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
@@ -12,8 +12,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, ident};
 use datafusion::sql::sqlparser::ast::{
-    self, AssignmentTarget, Delete, FromTable, Insert, ObjectName, TableFactor, TableObject, TableWithJoins,
-    Update,
+    self, AssignmentTarget, CastKind, Delete, FromTable, Insert, ObjectName, SetExpr, TableFactor,
+    TableObject, TableWithJoins, Update,
 };
 use itertools::Itertools;
 
@@ -22,6 +22,7 @@ use super::{exactly, quoted, require_same, typed, unsupported};
 use crate::online::segments_of;
 use crate::sql::definitions::{target, type_name};
 use crate::sql::parse;
+use crate::sql::shorthand::{call_on, fill};
 use crate::{CorrectionPlan, Rewrite, Scalar, Write};
 
 pub fn delete(delete: &Delete, snapshot: &Snapshot) -> Result<Write> {
@@ -79,7 +80,9 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
     });
     let names = given.iter().map(|at| format!("given_{at}")).join(", ");
     let sql = format!("SELECT {} FROM (SELECT 1) AS given ({names})", items.format(", "));
-    let rows = exactly(parse::around(&sql, source.clone())?, snapshot).map_err(|error| {
+    let mut typed_source = source.clone();
+    cast_cells(&mut typed_source.body, &given.iter().map(|&at| table.schema.field(at)).collect_vec())?;
+    let rows = exactly(parse::around(&sql, typed_source)?, snapshot).map_err(|error| {
         let alone = parse::prepared(ast::Statement::Query(source.clone())).and_then(|it| typed(it, snapshot));
         match alone.map(|rows| rows.logical.schema().fields().len()) {
             Ok(width) if width != given.len() => {
@@ -93,6 +96,31 @@ pub fn insert(insert: &Insert, snapshot: &Snapshot) -> Result<Write> {
         }
     })?;
     Ok(Write::Append { table: table.definition(), rows, creates: false })
+}
+
+/// Each value is cast to its column by itself. VALUES would first give it a type that suits the other rows too.
+fn cast_cells(rows: &mut SetExpr, columns: &[&Field]) -> Result<()> {
+    match rows {
+        SetExpr::Query(nested) => cast_cells(&mut nested.body, columns)?,
+        SetExpr::Values(values) => {
+            for (at, column) in columns.iter().enumerate() {
+                let template = fill(&cast_for(&"NULL", column), &[]);
+                let Some(ast::Expr::Cast { data_type, .. }) = template else {
+                    return Err(Error::bug("a column's type has no name"));
+                };
+                for cell in values.rows.iter_mut().filter_map(|row| row.content.get_mut(at)) {
+                    if is_time(column) {
+                        call_on(cell, "text_for_column", None);
+                    }
+                    let expr = std::mem::replace(cell, ast::Expr::value(ast::Value::Null)).into();
+                    let (kind, data_type) = (CastKind::Cast, data_type.clone());
+                    *cell = ast::Expr::Cast { kind, expr, data_type, array: false, format: None };
+                }
+            }
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 /// `values` are those that an UPDATE gives, each with its column.
@@ -190,7 +218,12 @@ fn where_clause(selection: &Option<ast::Expr>) -> String {
 }
 
 fn cast_for(value: &impl std::fmt::Display, column: &Field) -> String {
+    let value = if is_time(column) { format!("text_for_column({value})") } else { value.to_string() };
     format!("CAST({value} AS {})", type_name(column.data_type()))
+}
+
+fn is_time(column: &Field) -> bool {
+    matches!(column.data_type(), DataType::Timestamp(..))
 }
 
 fn table_of<'a>(from: &TableWithJoins, snapshot: &'a Snapshot) -> Result<&'a Arc<Table>> {

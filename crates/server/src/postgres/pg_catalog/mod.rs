@@ -20,9 +20,7 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Statement, Visit, VisitMut, Visitor};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::TryStreamExt;
 use pgwire::api::Type;
@@ -157,10 +155,8 @@ impl Visitor for Depth {
 
 /// Only a query is let through: DataFusion's other statements read and write files.
 fn parse(sql: &str) -> Result<Query> {
-    let statements =
-        Parser::parse_sql(&PostgreSqlDialect {}, sql).map_err(|error| Error::user("bad_sql", error))?;
-    match <[_; 1]>::try_from(statements) {
-        Ok([Statement::Query(query)]) => Ok(*query),
+    match ballpark_plan::as_written(sql)? {
+        Statement::Query(query) => Ok(*query),
         _ => Err(Error::user("unsupported", "the PostgreSQL catalog can only be read")),
     }
 }

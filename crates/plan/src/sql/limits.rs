@@ -1,0 +1,218 @@
+//! How large and deep a statement may be. Whatever copies, compares or prints a syntax tree recurses, and a stack that
+//! overflows ends the process. So the text is measured before it is cut into tokens, the tokens before they are parsed, and the
+//! tree before anything else is given it. What a plan may grow to from there is bounded in `bulk`.
+
+use std::ops::ControlFlow;
+
+use ballpark_error::{Error, Result};
+use datafusion::sql::sqlparser::ast::{
+    Expr, FunctionArguments, GroupByExpr, OrderByKind, Query, Select, SetExpr, Statement, TableFactor, Visit,
+    Visitor,
+};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::ParserError;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use itertools::Itertools;
+
+/// For every thread that plans, or decodes or runs a plan: several times what the deepest statement needs. Only the pages
+/// that are used take memory.
+pub const STACK_BYTES: usize = 32 << 20;
+
+/// A client may send half of it. A statement that changes rows grows as it is put as a query.
+const MOST_BYTES: usize = 2 << 20;
+/// Words and operators. Values and commas are not counted, so IN lists may be long.
+const MOST_TOKENS: usize = 5_000;
+const MOST_VALUES: usize = 200_000;
+/// The parser does not count these among its own levels: `INT[][]`, `ARRAY<ARRAY<..`, `INTERVAL INTERVAL ..`.
+const MOST_UNCOUNTED_LEVELS: usize = 16;
+const MOST_PARENTHESES: usize = 64;
+/// Tokens that the parser may have to read over again.
+const MOST_REREADINGS: f64 = 1e6;
+pub const MOST_DEPTH: usize = 200;
+pub const MOST_SELECTS: usize = 100;
+pub const MOST_NESTED_QUERIES: usize = 16;
+/// Of a list other than IN's or the rows of VALUES. DataFusion compares each with all the others.
+const MOST_ITEMS: usize = 2_500;
+
+pub fn check_text(sql: &str) -> Result<()> {
+    within(sql.len(), MOST_BYTES, "bytes").break_value().map_or(Ok(()), Err)
+}
+
+pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<(), ParserError> {
+    let refuse = |message: String| Err(ParserError::ParserError(message));
+    let all = || tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
+    let is_value = |token: &&Token| matches!(token, Token::Number(..) | Token::SingleQuotedString(_));
+    if all().filter(|it| !is_value(it) && **it != Token::Comma).count() > MOST_TOKENS {
+        return refuse(format!("the query has over {MOST_TOKENS} words and operators"));
+    }
+    if all().filter(is_value).count() > MOST_VALUES {
+        return refuse(format!("the query has over {MOST_VALUES} values; load them into a table"));
+    }
+    let is = |token: &Token, keyword| matches!(token, Token::Word(word) if word.keyword == keyword);
+    let nests = |&(first, second): &(&Token, &Token)| match second {
+        Token::LBracket => *first == Token::RBracket,
+        Token::Lt => is(first, Keyword::ARRAY) || is(first, Keyword::STRUCT),
+        _ => is(first, Keyword::INTERVAL) && is(second, Keyword::INTERVAL),
+    };
+    let mut open = 0usize;
+    let is_too_deep = |token: &Token| {
+        open += usize::from(*token == Token::LParen);
+        open = open.saturating_sub(usize::from(*token == Token::RParen));
+        open > MOST_PARENTHESES
+    };
+    if all().tuple_windows().filter(nests).count() > MOST_UNCOUNTED_LEVELS || all().any(is_too_deep) {
+        return Err(ParserError::RecursionLimitExceeded);
+    }
+    if readings(all()) > MOST_REREADINGS + 16.0 * tokens.len() as f64 {
+        return refuse("calls, CASEs and subqueries are nested too deeply".into());
+    }
+    Ok(())
+}
+
+/// About how many tokens the parser reads at worst. It backtracks, so each call, CASE or subquery multiplies
+/// the cost of all that is inside it, and nothing can interrupt it: forty nested calls would take weeks.
+fn readings<'a>(tokens: impl Iterator<Item = &'a Token>) -> f64 {
+    use Keyword::*;
+    let keyword = |token: &Token| if let Token::Word(word) = token { Some(word.keyword) } else { None };
+    let (mut open, mut total, mut before) = (vec![(&Token::EOF, 1.0)], 0.0, None);
+    for token in tokens {
+        let (innermost, times) = open[open.len() - 1];
+        total += times;
+        match (token, keyword(token), before) {
+            (
+                Token::LParen,
+                _,
+                None | Some(AND | OR | ON | FROM | JOIN | SELECT | WHERE | WHEN | THEN | ELSE | AS | IN),
+            ) => open.push((token, times)),
+            // These are tried in their own syntax first, and then as calls.
+            (
+                Token::LParen,
+                _,
+                Some(CAST | TRY_CAST | SAFE_CAST | CONVERT | EXTRACT | CEIL | FLOOR | POSITION),
+            )
+            | (
+                Token::LParen,
+                _,
+                Some(SUBSTRING | SUBSTR | OVERLAY | TRIM | NOT | EXISTS | INTERVAL | ARRAY),
+            ) => open.push((token, 3.0 * times)),
+            (Token::LParen, ..) | (_, Some(CASE), _) => open.push((token, 2.0 * times)),
+            (_, Some(SELECT), None) if *innermost == Token::LParen => {
+                open.last_mut().into_iter().for_each(|(_, times)| *times *= 2.0)
+            }
+            (Token::RParen, ..) if *innermost == Token::LParen => drop(open.pop()),
+            (_, Some(END), _) if keyword(innermost) == Some(CASE) => drop(open.pop()),
+            _ => {}
+        }
+        before = keyword(token);
+    }
+    total
+}
+
+/// It changes and copies nothing, and goes no deeper than the limits.
+pub fn check_tree(statement: &Statement) -> Result<()> {
+    statement.visit(&mut Measure::default()).break_value().map_or(Ok(()), Err)
+}
+
+#[derive(Default)]
+struct Measure {
+    depth: usize,
+    nested_queries: usize,
+    selects: usize,
+}
+
+impl Measure {
+    fn descend(&mut self) -> ControlFlow<Error> {
+        self.depth += 1;
+        within(self.depth, MOST_DEPTH, "levels of operators in one expression")
+    }
+
+    fn ascend(&mut self) -> ControlFlow<Error> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
+impl Visitor for Measure {
+    type Break = Error;
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        match expr {
+            Expr::Tuple(fields) => list_of(fields.len())?,
+            Expr::Function(call) => {
+                // Rewrites use it, but a query could name a type of any size with it.
+                if let Some(name) = call.name.0.last().and_then(|part| part.as_ident())
+                    && name.value.to_lowercase().starts_with("arrow_")
+                {
+                    let message = format!("{name} is not supported; use CAST");
+                    return ControlFlow::Break(Error::user("unsupported", message));
+                }
+                if let FunctionArguments::List(list) = &call.args {
+                    list_of(list.args.len())?;
+                }
+            }
+            _ => {}
+        }
+        self.descend()
+    }
+
+    fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<Error> {
+        self.ascend()
+    }
+
+    fn pre_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<Error> {
+        self.descend()
+    }
+
+    fn post_visit_table_factor(&mut self, _: &TableFactor) -> ControlFlow<Error> {
+        self.ascend()
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        if let GroupByExpr::Expressions(keys, _) = &select.group_by {
+            list_of(keys.len())?;
+        }
+        list_of(select.projection.len())
+    }
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        self.nested_queries += 1;
+        within(self.nested_queries, MOST_NESTED_QUERIES, "levels of subqueries")?;
+        if let Some(OrderByKind::Expressions(keys)) = query.order_by.as_ref().map(|by| &by.kind) {
+            list_of(keys.len())?;
+        }
+        let mut bodies = vec![&*query.body];
+        while let Some(body) = bodies.pop() {
+            match body {
+                SetExpr::SetOperation { left, right, .. } => bodies.extend([&**left, right]),
+                other => {
+                    self.selects += 1;
+                    within(self.selects, MOST_SELECTS, "SELECTs")?;
+                    if let SetExpr::Values(values) = other {
+                        values.rows.iter().try_for_each(|row| list_of(row.content.len()))?;
+                    }
+                }
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<Error> {
+        self.nested_queries -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
+fn list_of(items: usize) -> ControlFlow<Error> {
+    within(items, MOST_ITEMS, "columns, keys or arguments in one list")
+}
+
+pub fn flow(checked: Result<()>) -> ControlFlow<Error> {
+    checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+pub fn within(count: usize, most: usize, what: &str) -> ControlFlow<Error> {
+    if count <= most {
+        return ControlFlow::Continue(());
+    }
+    ControlFlow::Break(Error::user("too_large", format!("the query has over {most} {what}; simplify it")))
+}

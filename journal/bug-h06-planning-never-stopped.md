@@ -1,0 +1,17 @@
+# H06, H07 = S31: planning could not be stopped
+
+**How it showed.** An IN list of 140,000 integers was planned for over a minute after its client had left. Two of them kept
+everybody else from a first line.
+
+**Cause.** Each item's type was compared with every other's, repeated columns got ever longer names, and nothing could interrupt a
+plan. A disconnect freed the user's place, but not the thread.
+
+**Fix.** Types are compared once each, and names stay short. Planning asks whether it is still wanted at each expression that it
+rewrites or types, and between rules. It counts towards `statement_timeout`, and keeps its user's place until its thread is free.
+
+**Test.** `test_H06` and `test_H07` in `tests/defects/test_liveness.py`, `test_S31` in `test_security.py`, and
+`test_planning_stops_at_the_users_time_limit` in `test_types.py`.
+
+**Cost.** None. A sum of hundreds of integers is still slow to plan.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# Q16: clauses of an aggregate were ignored
+
+**How it showed.** CORR, COVAR and REGR ignored DISTINCT. `QUANTILE_CONT(price, 0.5 ORDER BY id)` was the median of id.
+
+**Cause.** The accumulators never read DISTINCT, and DataFusion puts the order among the arguments.
+
+**Fix.** Both are refused, with what to write.
+
+**Test.** `test_Q16` in `tests/defects/test_sql.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

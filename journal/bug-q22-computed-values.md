@@ -1,0 +1,14 @@
+# Q22: VALUES could not be computed
+
+**How it showed.** `INSERT .. VALUES (now())` failed, and a CASE there was an internal error.
+
+**Cause.** The cells changed their types as they were adapted, and the step's schema did not.
+
+**Fix.** The step is built again from its adapted cells.
+
+**Test.** `test_Q22` in `tests/defects/test_sql.py`, and `test_values_have_the_types_of_their_columns_or_of_all_their_cells` in
+`test_types.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# S33: the SQL of an export was cut into tokens before it was measured
+
+**How it showed.** 8 MiB of commas took a coordinator past 1 GiB.
+
+**Cause.** The export asked whether the SQL changes tables before its length was checked.
+
+**Fix.** The length is checked first.
+
+**Test.** `test_S33` in `tests/defects/test_security.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

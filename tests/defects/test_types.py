@@ -1,0 +1,183 @@
+"""Types, functions and the limits of a statement: other cases of the bugs that test_sql.py and others show once each."""
+
+import time
+
+import psycopg
+import pytest
+from harness import Refused
+from test_security import cores_in_use, postgres
+from test_sql import FLAGS, check_unless_refused, rows_or_refusal, with_orders
+
+
+def check_both_paths(cluster, *queries):
+    for sql in queries:
+        cluster.check(sql)
+        cluster.check(sql, without=["estimates"])
+
+
+def code_of(cluster, sql, **options):
+    """That of the error with which it ends, or `exact`."""
+    try:
+        update = cluster.last(sql, **options)
+    except Refused as refusal:
+        return refusal.body.split('"code":"')[1].split('"')[0]
+    return update["error"]["code"] if update["state"] == "failed" else update["state"]
+
+
+def test_values_have_the_types_of_their_columns_or_of_all_their_cells(up):
+    cluster = up(FLAGS)
+    cluster.both("CREATE TABLE t (n BIGINT, s VARCHAR, x DOUBLE, day DATE, began TIMESTAMP)")
+    cluster.both("INSERT INTO t (s, n) (VALUES ('007', 9007199254740993), (1.50, 2.5e0), (true, NULL), (NULL, '12'))")
+    cluster.both("INSERT INTO t (x, day, began) VALUES (1e-300, '9999-12-31', '9999-12-31'), (0.1, DATE '2026-01-01', DATE '2026-01-01')")
+    cluster.check("SELECT * FROM t")
+    for rows in [
+        "(1, NULL), (2.5, NULL), (NULL, NULL)",
+        "(0.1::DOUBLE), (70.07), (3)",
+        "(DATE '9999-12-31'), (TIMESTAMP '2026-01-01 10:00:00')",
+        "(length('abc'), 7 / 2), (2, 1)",
+        "(CAST('2.55' AS DECIMAL(4, 1))), (1.25)",
+        "(CEIL(2.5)), (-1)",
+    ]:
+        cluster.check(f"SELECT * FROM (VALUES {rows}) v")
+
+
+def test_no_write_guesses_what_an_offset_means(up):
+    cluster = up(FLAGS)
+    cluster.both("CREATE TABLE t (x TIMESTAMPTZ)")
+    cluster.both("INSERT INTO t VALUES (TIMESTAMPTZ '2026-01-02 10:30:00-05:00'), ('2026-01-02 10:30:00+00')")
+    zoned = "'2026-01-02 10:30:00-05:00'"
+    for sql in [
+        f"UPDATE t SET x = {zoned}",
+        f"INSERT INTO t SELECT {zoned}",
+        "CREATE TABLE u (x DATETIME(0))",
+        "CREATE TABLE u (x INTEGER) INHERITS (t)",
+        "CREATE TABLE u (x INTEGER) PARTITION BY RANGE (x)",
+    ]:
+        assert rows_or_refusal(cluster, sql) is None, sql
+    assert code_of(cluster, "ALTER TABLE t ADD COLUMN y TIMESTAMP(3)") == "bad_request"
+    cluster.check("SELECT epoch(x) FROM t")
+
+
+def test_a_date_may_be_written_as_jdbc_does(up):
+    cluster = up(FLAGS)
+    cluster.sql("CREATE TABLE t (day DATE, began TIMESTAMP, note VARCHAR)")
+    day = "2026-04-01 +02"
+    with postgres(cluster, cluster.token) as db:
+        db.execute("INSERT INTO t VALUES (%s, %s, %s)", [day] * 3)
+        for condition in ["day = %s", "began = %s", "note = %s", "day IN (%s, '2020-01-01')", "day = CAST(%s AS DATE)"]:
+            assert db.execute(f"SELECT COUNT(*) FROM t WHERE {condition}", [day]).fetchall() == [(1,)], condition
+        assert db.execute("SELECT COUNT(*) FROM t WHERE day = %s", ["2026-04-01 23:00:00-05"]).fetchall() == [(1,)]
+        with pytest.raises(psycopg.Error, match="TIMESTAMPTZ"):
+            db.execute("SELECT COUNT(*) FROM t WHERE began = %s", ["2026-04-01 00:00:00-05"])
+
+
+def test_a_long_sum_is_right_or_an_overflow_in_every_kind_of_step(up):
+    cluster = up(FLAGS)
+    cluster.load("t", "SELECT i, i % 2 AS k, (90000000000000000000 + i)::DECIMAL(38, 18) AS x, (i / 8)::DECIMAL(38, 18) AS y FROM range(8) t(i)")
+    for form in [
+        "SELECT k, SUM({0}), MAX(i::VARCHAR) FROM t GROUP BY k",
+        "SELECT SUM(DISTINCT {0}), COUNT(DISTINCT k) FROM t",
+        "SELECT SUM({0}) OVER (ORDER BY i ROWS 3 PRECEDING) FROM t",
+        "SELECT k, SUM({0}) FILTER (WHERE i < 99) FROM t GROUP BY ROLLUP (k)",
+        "SELECT SUM(s) FROM (SELECT i, SUM({0}) AS s FROM t GROUP BY i)",
+    ]:
+        check_both_paths(cluster, form.format("y"))
+        assert rows_or_refusal(cluster, form.format("x")) is None, form
+
+
+def test_operands_have_one_type_wherever_they_meet(up):
+    cluster = up(FLAGS)
+    cluster.load("billed", "SELECT i, (i * 0.01)::DECIMAL(12, 2) AS amount, DATE '9999-12-31' - i::INTEGER AS day FROM range(9000) r(i)")
+    cluster.load("paid", "SELECT i, amount::DOUBLE AS amount, day::TIMESTAMP AS day FROM billed")
+    check_both_paths(
+        cluster,
+        "SELECT COUNT(*) FROM billed WHERE amount IN (SELECT amount FROM paid)",
+        "SELECT COUNT(*) FROM paid WHERE i < 0 OR amount = ANY (SELECT amount FROM billed)",
+        "SELECT COUNT(*) FROM paid p WHERE amount IN (SELECT amount FROM billed b WHERE b.i = p.i)",
+        "SELECT COUNT(*) FROM paid WHERE amount IN (SELECT MAX(amount) FROM billed GROUP BY i)",
+        "SELECT COUNT(*) FROM paid WHERE amount >= ALL (SELECT amount FROM billed WHERE i = 7007)",
+        "SELECT COUNT(*) FROM paid WHERE day NOT IN (SELECT day FROM billed WHERE i < 9)",
+        "SELECT COUNT(*) FROM paid WHERE (i, amount) NOT IN ((7007, 70.07), (1999, 19.99))",
+        "SELECT COUNT(*) FROM paid WHERE day BETWEEN '9999-01-01' AND '9999-12-31' OR day IN ('9990-01-01', '2026-01-01')",
+        "SELECT MAX(LEAST(day, '9999-06-01')), MAX(NULLIF(day, '9999-12-31')) FROM billed",
+        "SELECT MAX(COALESCE(NULLIF(day, day), '9999-06-01')), MAX(COALESCE(NULL, day, TIMESTAMP '2026-01-01')) FROM billed",
+        "SELECT COUNT(*) FROM (SELECT i + 1 AS n FROM paid) WHERE n = 1 OR n NOT IN (SELECT n FROM (SELECT i * 2 AS n FROM billed))",
+        "SELECT date_trunc('year', DATE '9999-12-31'), epoch(to_timestamp(253402214400))",
+    )
+
+
+def test_numbers_are_duckdbs(up):
+    cluster = with_orders(up)
+    check_both_paths(
+        cluster,
+        "SELECT id >> kind, -id >> 1, id >> -1, id << kind, kind >> 32 FROM orders",
+        "SELECT SUM(id) // 7, MEDIAN(id::HUGEINT), CAST(2.5e0 AS HUGEINT) FROM orders",
+        "SELECT SUM(ROUND(price)) // 7, MEDIAN(id::DECIMAL(38, 0)) FROM orders",
+        "SELECT kind, REGR_SLOPE(id, kind), REGR_INTERCEPT(id, kind), CORR(id, weight), COVAR_SAMP(id, price) FROM orders GROUP BY 1",
+        "SELECT COALESCE(SUM(price), 0.00), CEIL(9.9), FLOOR(-9.9), 2 ^ -3 ^ 2 FROM orders",
+        "SELECT 'Q' || id // 3, id & 6 << 1, id | 1 & 2 FROM orders",
+        "SELECT weight * 0 / 0 AS x, -weight * 0 AS y, COUNT(*) FROM orders GROUP BY ROLLUP (1, 2)",
+    )
+    for name in ["CORR", "COVAR_SAMP", *(f"REGR_{it}" for it in "SLOPE INTERCEPT R2 AVGX AVGY SXX SYY SXY COUNT".split())]:
+        cluster.check(f"SELECT id, ROUND({name}(id * id % 89, weight) OVER (ORDER BY id ROWS 6 PRECEDING), 5) FROM orders WHERE id < 99")
+    for value in ["CAST(MAX(weight) * 1e300 AS FLOAT)", "MAX(-id - 1) << 1", "SUM(id) // 7, SUM(ROUND(price)) // 7"]:
+        check_unless_refused(cluster, f"SELECT {value} FROM orders")
+
+
+def test_an_infinite_date_is_compared_and_grouped_but_not_computed_with(up):
+    cluster = up(FLAGS)
+    days = "unnest([DATE '2026-01-01', DATE 'infinity', DATE '-infinity', NULL])"
+    cluster.load("contracts", f"SELECT ends, ends::TIMESTAMP AS closed FROM (SELECT {days} AS ends)")
+    check_both_paths(
+        cluster,
+        "SELECT COUNT(*) FROM contracts WHERE ends > TIMESTAMP '2026-06-01 10:00:00'",
+        "SELECT COUNT(*) FROM contracts WHERE ends = closed AND closed::DATE = ends",
+        "SELECT COUNT(*) FROM contracts GROUP BY ends, closed",
+        "SELECT SUM(year(CASE WHEN ends BETWEEN '0001-01-01' AND '9999-12-31' THEN ends END)) FROM contracts",
+    )
+    for value in ["ends - DATE '2026-01-01'", "year(closed)", "closed - INTERVAL '1 day'", "date_trunc('day', closed)", "ends::VARCHAR"]:
+        assert code_of(cluster, f"SELECT {value} FROM (SELECT * FROM contracts) c") == "unsupported", value
+    assert code_of(cluster, "DELETE FROM contracts WHERE epoch(closed) > 0") == "unsupported"
+
+
+def test_the_deepest_statements_are_answered_or_refused(up):
+    cluster = up("--workers 1")
+    cluster.load("t", "SELECT i AS x, i::DOUBLE AS v FROM range(100) r(i)")
+    numbers = ", ".join(map(str, range(50_000)))
+    cluster.check(f"SELECT COUNT(*) FROM t WHERE x IN (NULL, {numbers})")
+    deep = "SELECT v" + " + 1" * 160 + " AS v FROM {}"
+    cluster.check(deep.format(f"({deep}) a".format(f"({deep}) b".format("t"))) + " WHERE v > 0")
+    for sql in [
+        "SELECT (" + " UNION ALL ".join(["SELECT 1"] * 1600) + ")",
+        "SELECT x" + "::INT" * 2400 + " FROM t",
+        "SELECT 1 FROM t WHERE x" + " IS NULL" * 2400,
+        "SELECT 1::" + "ARRAY<" * 1600 + "INT" + ">" * 1600,
+        "SELECT 1 FROM t" + " UNPIVOT (a FOR b IN (x))" * 480,
+        "UPDATE t SET v = 1" + " + 1" * 4000,
+        "CREATE TABLE u (x INTEGER DEFAULT 1" + " + 1" * 4000 + ")",
+        "SELECT 1 FROM t GROUP BY " + ", ".join(["ROLLUP (x, v)"] * 30),
+        "SELECT 1 FROM t GROUP BY CUBE (1" + ", 1" * 40 + ")",
+        "SELECT arrow_try_cast(x, 'Int8') FROM t",
+    ]:
+        assert code_of(cluster, sql) in ("too_large", "bad_sql", "unsupported"), sql[:60]
+    assert all(map(cluster.alive, cluster.nodes))
+
+
+@pytest.mark.apart
+def test_planning_stops_at_the_users_time_limit(up):
+    cluster = up("--workers 1")
+    cluster.load("t", "SELECT i AS x FROM range(1000) r(i)")
+    reader = cluster.issue("ada")
+    cluster.sql("ALTER USER ada SET statement_timeout = '1s'")
+    sums = ", ".join(f"SUM(x{' + 1' * 150} + {n})" for n in range(25))
+    began = time.monotonic()
+    assert code_of(cluster, f"WITH a AS (SELECT x{' + 1' * 190} AS x FROM t) SELECT {sums} FROM a", token=reader) == "timeout"
+    assert time.monotonic() - began < 5
+    time.sleep(2)
+    assert cores_in_use(cluster) < 0.3
+
+
+@pytest.mark.xfail
+def test_Q19_a_union_with_a_sum_has_duckdbs_places(up):
+    """DuckDB rounds a decimal to the places of a sum beside it, and here it keeps its own."""
+    check_unless_refused(with_orders(up), "SELECT SUM(price) FROM orders UNION ALL SELECT 0.125")
