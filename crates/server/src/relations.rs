@@ -3,7 +3,7 @@
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Snapshot, is_staging};
 use ballpark_cluster::Caller;
-use ballpark_error::{Error, Result};
+use ballpark_error::Result;
 use sha2::{Digest, Sha256};
 
 use crate::gateway::Gateway;
@@ -23,7 +23,7 @@ impl Gateway {
         let snapshot = self.coordinator.catalog.latest().await?;
         caller.require_not_shut_out(&snapshot.access)?;
         let (visible, all) = (caller.visible(&snapshot), caller.sight_of(&snapshot, &snapshot));
-        tokio::task::spawn_blocking(move || list(&visible, &all.emptied())).await.map_err(Error::bug)
+        self.coordinator.plan_aside(caller, move || Ok(list(&visible, &all.emptied()))).await
     }
 }
 

@@ -16,7 +16,6 @@ use ballpark_cluster::{Caller, QueryRequest, State, Update};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, Statement};
 use futures::StreamExt;
-use tokio::task::spawn_blocking;
 
 use crate::earshot::Earshot;
 use crate::gateway::{Gateway, check_length};
@@ -113,9 +112,8 @@ impl Gateway {
             let mut fields = schema.fields().iter().zip(&estimated);
             if fields.any(|(field, is_estimated)| *is_estimated && wrapper.names_bounds_of(field.name())) {
                 let columns = columns(&schema, &estimated, true);
-                let planning =
-                    spawn_blocking(move || wrapper.plan(columns).map(|plan| Some((wrapper, plan))));
-                return planning.await.map_err(Error::bug)?;
+                let planning = move || wrapper.plan(columns).map(|plan| Some((wrapper, plan)));
+                return self.coordinator.plan_aside(caller, planning).await;
             }
         }
         Ok(None)

@@ -8,6 +8,7 @@ use ballpark_error::Result;
 use super::run::overdue;
 use crate::exact::Asker;
 use crate::fairness::Share;
+use crate::pool::Priority;
 use crate::{Caller, Coordinator};
 
 impl Coordinator {
@@ -26,6 +27,16 @@ impl Coordinator {
             done = self.exact.compute(asker(caller, age), work) => done,
             error = overdue(timeout.map(Duration::from_secs_f64), age) => Err(error),
         }
+    }
+
+    /// Plans where queries are planned. Dropping this stops it.
+    pub async fn plan_aside<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        plan: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let urgent = Priority::urgent_for(Duration::ZERO).of(Share::new(&caller.name, 0));
+        self.queries.planner.plan(urgent, plan).await
     }
 
     /// Runs a query of the names of tables and columns. Dropping this cancels it.

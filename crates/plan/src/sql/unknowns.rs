@@ -49,9 +49,13 @@ fn condition(expr: Expr, is_required: bool) -> Result<Expr> {
 fn marked(sought: Box<Expr>, mut rows: Subquery) -> Result<Expr> {
     if let [column] = &rows.subquery.schema().columns()[..]
         && let Some(head) = rows.subquery.head_output_expr()?
-        && [&head, &sought].iter().flat_map(|it| it.column_refs()).any(|it| it.relation.is_none() && it.name == column.name)
+        && [&head, &sought]
+            .iter()
+            .flat_map(|it| it.column_refs())
+            .any(|it| it.relation.is_none() && it.name == column.name)
     {
-        let named = LogicalPlanBuilder::from(rows.subquery).project([Expr::Column(column.clone()).alias("#sought")])?;
+        let named = LogicalPlanBuilder::from(rows.subquery)
+            .project([Expr::Column(column.clone()).alias("#sought")])?;
         rows.subquery = named.alias("#among")?.build()?.into();
     }
     Ok(Expr::InSubquery(InSubquery::new(sought, rows, false)))
