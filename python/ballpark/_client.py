@@ -132,8 +132,8 @@ class Client:
         """
         pandas = sys.modules.get("pandas")
         is_pandas = pandas is not None and isinstance(data, pandas.DataFrame)
-        if is_pandas and any(name is not None and name not in data.columns for name in data.index.names):
-            data = data.reset_index()
+        if is_pandas:
+            data = _with_index(data)
         rows = pa.Table.from_pandas(data, preserve_index=False) if is_pandas else pa.table(data)
         options = {
             "shard_key": shard_key,
@@ -263,6 +263,17 @@ class Query:
                     raise
                 if failures % len(self._coordinators) == 0:
                     time.sleep(_pause(failures // len(self._coordinators), error))
+
+
+def _with_index(frame: Any) -> Any:
+    """With a column for each level of its index, if any has a name and is not a copy of a column."""
+    copies = [name for name in frame.index.names if name is not None and name in frame.columns]
+    for name in copies:
+        if not frame.index.get_level_values(name).equals(frame.set_index(name).index):
+            raise ValueError(f"the index and a column are both named {name!r}, and differ; rename or drop one")
+    if all(name is None or name in copies for name in frame.index.names):
+        return frame
+    return (frame.droplevel(copies) if copies else frame).reset_index()
 
 
 def _read_rows(reply: HTTPResponse, count: int) -> pa.Table:

@@ -46,13 +46,15 @@ class Embedded:
             for name, value in os.environ.items()
             if name not in ("BALLPARK_URL", "BALLPARK_TOKEN")
         }
+        # As text, the pipe would turn a carriage return into a line feed.
         done = subprocess.run(
-            [self._binary, "load-files-of"], input=sql, capture_output=True, encoding="utf-8", env=environment
+            [self._binary, "load-files-of"], input=sql.encode(), capture_output=True, env=environment
         )
+        log = done.stderr.decode(errors="replace")
         if done.returncode:
-            raise Error("bad_file", _complaint(done.stderr))
-        print(done.stderr, end="", file=sys.stderr)
-        return done.stdout
+            raise Error("bad_file", _complaint(log))
+        print(log, end="", file=sys.stderr)
+        return done.stdout.decode()
 
 
 def _release(holder: "subprocess.Popen[str]") -> None:

@@ -223,12 +223,8 @@ def test_D04_sync_loads_no_file_again_after_a_replacement_is_undone(up):
     assert count(cluster) == 1000
 
 
-@pytest.mark.xfail
 def test_D05_a_load_id_still_counts_once_after_a_restore(up):
-    """A job that is run again after a restore, or after an upgrade by backup and restore, loads its rows a second time under
-    the same id. Breaks docs/promises.md, promise 1 ("once however often it is retried") and docs/http.md, Commands. Only a comment
-    in the source admits it. Cause: crates/cluster/src/upkeep/backup.rs:31 keeps no receipts, and
-    crates/ballpark/src/client/backup.rs:155 gives the table one id of its own. Fails every time."""
+    """A job that is run again after a restore loads nothing twice under its id."""
     old, new = up("--workers 2"), up("--workers 2")
     file = parquet(old, "monday.parquet", ids(0, 1000))
     for _ in range(2):
@@ -239,6 +235,20 @@ def test_D05_a_load_id_still_counts_once_after_a_restore(up):
 
     new.run("load", "t", file, "--load-id", "monday", check=False)
     assert count(new) == 1000
+
+
+def test_D05_a_restored_id_refuses_other_rows_outlives_a_second_restore_and_undoes_nothing(up):
+    cluster = up("--workers 2")
+    monday, other = (parquet(cluster, name, ids(first, first + 1000)) for name, first in [("a.parquet", 0), ("b.parquet", 5000)])
+    cluster.run("load", "t", monday, "--load-id", "monday")
+    for _ in range(2):
+        cluster.run("backup", cluster.folder / "backup")
+        cluster.sql("DROP TABLE t")
+        cluster.run("restore", cluster.folder / "backup")
+    cluster.run("load", "t", monday, "--load-id", "monday")
+    assert "used before" in cluster.run("load", "t", other, "--load-id", "monday", check=False).stderr
+    assert cluster.run("undo", "t", "monday", check=False).returncode == 1
+    assert count(cluster) == 1000
 
 
 def test_D06_a_restore_adds_nothing_to_a_table_that_sync_has_made_meanwhile(up):

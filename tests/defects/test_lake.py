@@ -190,13 +190,8 @@ def test_L01_no_request_for_rows_hides_a_write(up):
 
 
 @pytest.mark.parametrize("source", ["./events", "events/*", "./delta"])
-@pytest.mark.xfail
 def test_L02_an_embedded_query_sees_changes_inside_a_folder(embedded, tmp_path, source):
-    """After rows are added to a partitioned folder or a Delta table, the old sum still comes back, marked exact.
-    Breaks promise 3 of docs/promises.md, and docs/clients.md, With no cluster ("all loaded again when any of them changes").
-    The copy is named after the size and time of what the pattern matches, which here are folders, and not of the files
-    that the load then finds under them (crates/ballpark/src/client/files.rs:100). Fails every time.
-    """
+    """After rows are added to a partitioned folder or a Delta table, an embedded query has them."""
 
     def add(x):
         write(tmp_path / f"events/year=2026/month=1/{x}.parquet", pa.table({"x": [x]}))
@@ -226,13 +221,8 @@ def test_L03_sync_loads_no_file_twice_after_a_replacement_is_undone(up, tmp_path
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_L04_one_bad_file_in_a_bucket_does_not_kill_the_workers(up, store):
-    """A Parquet file of 160 KB whose schema is 20,000 structs deep aborts each worker that is given it, one after another.
-    Breaks docs/loading.md ("or it refuses") and docs/architecture.md ("Why faults cost only time"): all queries stop.
-    The footer is decoded by recursion with no limit, and a stack overflow is not a panic that `guarded` can catch
-    (crates/lake/src/read/parquet.rs:45). The chunk is then dealt again (crates/cluster/src/load/import.rs:117). Fails every time.
-    """
+    """A Parquet file of 160 KB whose schema is 20,000 structs deep is refused, and every worker lives."""
     s3, variables = store
     cluster = up("--workers 3", BALLPARK_ALLOW_SOURCE="s3://lake", **variables)
     # Thrift: a list of 20,002 schema elements, which are the root, the groups and one leaf. There are no rows.
@@ -250,17 +240,23 @@ def test_L04_one_bad_file_in_a_bucket_does_not_kill_the_workers(up, store):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_L05_a_small_frame_with_a_categorical_column_keeps_within_memory(up):
-    """Loading a DataFrame of 2 MB takes a coordinator with `--memory 1024` to 3 GiB. Longer labels take it further.
-    Breaks deploy/README.md, Memory (loading takes "half of a coordinator's, however large the loads").
-    Blocks are sized by the dictionary's bytes (crates/cluster/src/load/route.rs:148), and only then is every row given
-    its own copy of its text (crates/storage/src/schema.rs:145). Fails every time.
-    """
+    """A DataFrame of 2 MB whose rows share three long texts keeps a coordinator within its memory."""
     cluster, rows = up(f"{SMALL} --coordinator-flag=--memory=1024"), 200_000
     terms = pd.Categorical.from_codes(np.arange(rows) % 3, [letter * 8000 for letter in "abc"])
     with contextlib.suppress(ballpark.Error):
         ballpark.Client(cluster.urls, cluster.token).load("t", pd.DataFrame({"n": range(rows), "terms": terms}))
+    assert peak_mib(cluster, "coordinator-0") < 1024
+
+
+@pytest.mark.apart
+def test_L05_a_categorical_column_whose_long_texts_lie_together_is_loaded(up):
+    cluster = up(f"{SMALL} --coordinator-flag=--memory=1024")
+    terms = pd.Categorical.from_codes(
+        (np.arange(200_000) < 4000).astype("int8"), ["short", "a" * 200_000]
+    )
+    ballpark.Client(cluster.urls, cluster.token).load("t", pd.DataFrame({"terms": terms}))
+    assert cluster.sql("SELECT COUNT(*) FROM t") == [[200_000]]
     assert peak_mib(cluster, "coordinator-0") < 1024
 
 
@@ -276,13 +272,8 @@ def test_L06_a_flight_parameter_with_a_zone_keeps_its_instant(up):
         assert cursor.fetchall() == [(3,)]
 
 
-@pytest.mark.xfail
 def test_L07_an_embedded_pattern_with_two_stars_counts_each_file_once(embedded, tmp_path):
-    """`FROM 'events/**/*'` counts a file once more for each folder above it: 321 where the sum is 111.
-    Breaks promise 3 of docs/promises.md. `ballpark load` with the same pattern is right.
-    The pattern also matches the folders, and each match is handed to the load as a source of its own
-    (crates/ballpark/src/client/files.rs:94 and :134). Fails every time.
-    """
+    """`FROM 'events/**/*'` matches folders too, and counts each file once."""
     for name, x in [("a", 1), ("2026/b", 10), ("2026/04/c", 100)]:
         write(tmp_path / f"events/{name}.parquet", pa.table({"x": [x]}))
     assert embedded("SELECT SUM(x) FROM 'events/**/*.parquet'") == [[111]]
@@ -291,13 +282,8 @@ def test_L07_an_embedded_pattern_with_two_stars_counts_each_file_once(embedded, 
 
 
 @pytest.mark.parametrize("history", ["made again", "failed commit"])
-@pytest.mark.xfail
 def test_L08_an_iceberg_folder_loads_its_current_table(up, tmp_path, history):
-    """The folder of a table that was dropped and made again loads the dropped one. That of a Hadoop table loads a commit that failed.
-    Breaks docs/loading.md ("What it stores is what the files say, or it tells you the difference, or it refuses").
-    The name with the highest leading digits is taken for the newest, whatever `table-uuid` and `version-hint.text` say
-    (crates/lake/src/list/iceberg.rs:33). Fails every time.
-    """
+    """Neither a table that was dropped and made again, nor a commit that failed, is taken for the current one."""
     cluster, catalog, wrong, right = up(SMALL), iceberg(tmp_path), pa.table({"n": [1]}), pa.table({"n": [7]})
     table, metadata = catalog.create_table("n.t", wrong.schema), tmp_path / "n/t/metadata"
     if history == "made again":
@@ -315,13 +301,8 @@ def test_L08_an_iceberg_folder_loads_its_current_table(up, tmp_path, history):
         assert column(cluster, "SELECT n FROM t") == [7]
 
 
-@pytest.mark.xfail
 def test_L09_the_fields_of_an_iceberg_struct_are_matched_by_id(up, tmp_path):
-    """A field of a struct that was dropped and added again comes back with its deleted values. Swapped names swap values.
-    Breaks docs/loading.md (what it stores is what the table says, or it refuses).
-    Only top-level columns are matched by field id; those inside go by their names in the file
-    (crates/lake/src/read/parquet.rs:81-92, crates/lake/src/list/iceberg.rs:114). Fails every time.
-    """
+    """A field of a struct that was dropped and added again does not come back with its old values."""
     cluster, rows = up(SMALL), pa.table({"n": [1], "address": [{"city": "Oslo", "zip": "0150"}]})
     table = iceberg(tmp_path).create_table("n.t", rows.schema)
     table.append(rows)
@@ -332,14 +313,22 @@ def test_L09_the_fields_of_an_iceberg_struct_are_matched_by_id(up, tmp_path):
         assert cluster.sql("SELECT address.city, address.zip FROM t") == [["Oslo", None]]
 
 
+def test_L09_renamed_fields_keep_their_values_and_json_is_never_stale(up, tmp_path):
+    cluster, rows = up(SMALL), pa.table({"leg": [{"start": "Oslo", "end": "Rome"}], "stops": [[{"city": "Bonn", "pin": "1"}]]})
+    table = iceberg(tmp_path).create_table("n.t", rows.schema)
+    table.append(rows)
+    cluster.run("load", "before", tmp_path / "n/t")
+    for old, new in [("start", "was"), ("end", "start"), ("was", "end")]:
+        table.update_schema().rename_column(f"leg.{old}", new).commit()
+    table.update_schema().delete_column("stops.element.pin").commit()
+    assert not accepts(cluster, "load", "t", tmp_path / "n/t")
+    cluster.run("load", "t", tmp_path / "n/t", "--skip", "stops")
+    assert cluster.sql('SELECT "leg.start", "leg.end" FROM t') == [["Rome", "Oslo"]]
+
+
 @pytest.mark.parametrize("kind", ["hudi", "iceberg"])
-@pytest.mark.xfail
 def test_L10_the_files_of_a_table_are_refused_however_deep_they_lie(up, tmp_path, kind):
-    """A Hudi table with partitions like `americas/brazil`, or Iceberg's hashed layout, loads every old version of its rows.
-    Breaks docs/loading.md, Sources ("The files of a Delta, Iceberg or Hudi table are refused").
-    The table's root is sought only through folders that have `=` in their names (crates/lake/src/list/mod.rs:178).
-    Fails every time.
-    """
+    """A Hudi table with partitions like `americas/brazil`, and Iceberg's hashed layout, are not taken for plain files."""
     cluster, old, new = up(SMALL), pa.table({"n": [1]}), pa.table({"n": [7]})
     if kind == "hudi":
         source = tmp_path / "trips"
@@ -355,13 +344,8 @@ def test_L10_the_files_of_a_table_are_refused_however_deep_they_lie(up, tmp_path
 
 
 @pytest.mark.parametrize("first, later", [("10001", "01234"), ("1.5", "9007199254740993")])
-@pytest.mark.xfail
 def test_L11_a_later_file_loses_no_more_than_the_first_would(up, tmp_path, first, later):
-    """The postcode 01234 is stored as 1234, and a long id is rounded, with no word, if they come in the second `sync`.
-    In one load with the first file, both are kept. Breaks docs/loading.md (stored as it is, or told, or refused).
-    The guards apply only while the type is `Guessed`, and it is `Given` once the table exists
-    (crates/lake/src/read/values.rs:56 and :62, crates/lake/src/survey/mod.rs:231). Fails every time.
-    """
+    """The postcode 01234 and a long id are kept or refused in the second `sync`, as in the first."""
     cluster, folder = up(SMALL), tmp_path / "in"
     write(folder / "a.csv", f"n,x\n1,{first}\n")
     cluster.run("sync", "t", folder)
@@ -397,25 +381,22 @@ def test_L13_follow_deletions_deletes_nothing_when_no_file_has_changed_or_gone(u
     assert 2025 in column(cluster, "SELECT year FROM t")
 
 
-@pytest.mark.xfail
 def test_L14_an_embedded_query_of_files_keeps_its_literals(embedded, tmp_path):
-    """In a query that names a file, the literal for two apostrophes becomes one, and other rows match.
-    Breaks promise 3 of docs/promises.md. The same condition on a table is right.
-    The statement is written out again by sqlparser, which does not double a quote that follows another
-    (crates/ballpark/src/client/files.rs:38). Fails every time.
-    """
+    """In a query that names a file, the literal for two apostrophes stays as it is."""
     write(tmp_path / "parts.parquet", pa.table({"n": [1, 2], "size": ["12''", "12'"]}))
     embedded.client.load("parts", pq.read_table("parts.parquet"))
     assert embedded("SELECT n FROM parts WHERE size = '12'''''") == [[1]]
     assert embedded("SELECT n FROM 'parts.parquet' WHERE size = '12'''''") in ([[1]], None)
 
 
-@pytest.mark.xfail
+def test_L14_each_pattern_and_nothing_else_gets_a_table(embedded, tmp_path):
+    write(tmp_path / "odd [1]/a.csv", "n\n1\n2\n")
+    sql = "SELECT 'a.csv', SUM(a.n - -b.n) FROM'odd [1]/a.csv', read_csv( 'odd [1]/a.csv' ) b WHERE 'é\\' <> '' GROUP BY 1"
+    assert embedded(sql) == [["a.csv", 12]]
+
+
 def test_L15_python_sends_the_embedded_cluster_the_sql_that_it_was_given(embedded):
-    """With no cluster, a carriage return in a literal becomes a line feed, so `replace(note, '\\r', '')` removes the wrong one.
-    Breaks promise 3 of docs/promises.md. The command line is right.
-    The SQL passes through a pipe that is read with universal newlines (python/ballpark/_embedded.py:50). Fails every time.
-    """
+    """With no cluster, a carriage return in a literal stays one."""
     embedded.client.load("t", pa.table({"note": ["a\r\nb"]}))
     sql = "SELECT replace(note, '\r', '') FROM t"
     assert embedded(sql) == [["a\nb"]]
@@ -452,12 +433,8 @@ def test_L16_bounds_and_frames_keep_the_digits_that_a_double_lacks(up):
     assert answer.to_arrow()["id"].to_pylist() == [1234567890123456789]
 
 
-@pytest.mark.xfail
 def test_L17_nanoseconds_in_an_old_timestamp_are_not_cut_off_unasked(up, tmp_path):
-    """An INT96 timestamp, as Impala and Hive write it, loses its nanoseconds with no word. Any other is refused.
-    Breaks docs/loading.md, Columns and types (rounding, "as of nanoseconds, which are otherwise refused").
-    It is read in microseconds, before the check (crates/lake/src/read/parquet.rs:180). Fails every time.
-    """
+    """An INT96 timestamp with nanoseconds is refused, as any other is."""
     cluster, rows = up(SMALL), pa.table({"ts": pa.array([1767225600123456789], pa.timestamp("ns"))})
     assert not accepts(cluster, "load", "t", write(tmp_path / "new.parquet", rows))
     pq.write_table(rows, tmp_path / "old.parquet", use_deprecated_int96_timestamps=True)
@@ -466,25 +443,16 @@ def test_L17_nanoseconds_in_an_old_timestamp_are_not_cut_off_unasked(up, tmp_pat
 
 
 @pytest.mark.parametrize("value", ["90071992547409.93", "12345678901234567.00"])
-@pytest.mark.xfail
 def test_L18_a_guessed_double_loses_no_digit(up, tmp_path, value):
-    """An amount of 16 or 17 digits is guessed to be a DOUBLE, and comes back as ...409.94 or ...568.
-    Breaks docs/loading.md, and journal/loads-that-differ-from-their-files.md ("A wider type, or refused").
-    Up to 17 digits are assumed to fit, where only 15 are sure to (crates/lake/src/read/values.rs:112). Fails every time.
-    """
+    """An amount of 16 or 17 digits that a double would change is not stored as one."""
     cluster = up(SMALL)
     if accepts(cluster, "load", "t", write(tmp_path / "a.csv", f"n,amount\n1,{value}\n2,1.50\n")):
         (stored,) = column(cluster, "SELECT amount FROM t WHERE n = 1")
         assert decimal.Decimal(str(stored)) == decimal.Decimal(value)
 
 
-@pytest.mark.xfail
 def test_L19_a_column_of_numbers_that_begins_empty_is_not_made_text(up, tmp_path):
-    """A column whose first values come after row 65,536 is stored as text, so the maximum of 9 and 10 is 9.
-    Breaks docs/loading.md, Columns and types (a column of numbers is "never made text unasked").
-    No evidence gives VARCHAR, which every later value fits, so the file is never looked at whole
-    (crates/lake/src/survey/evidence.rs:156). Fails every time.
-    """
+    """A column whose first values come after row 65,536 gets their type."""
     cluster = up(SMALL)
     if accepts(cluster, "load", "t", write(tmp_path / "a.csv", "n,refund\n" + "1,\n" * 70_000 + "2,10\n3,9\n")):
         assert cluster.sql("SELECT MAX(refund) FROM t") == [[10]]
@@ -514,36 +482,23 @@ def test_L20_a_time_is_written_truly_or_the_query_fails(up, tmp_path):
                 connection.execute("SELECT * FROM far", binary=is_binary)
 
 
-@pytest.mark.xfail
 def test_L21_an_error_is_not_stored_as_an_item_of_a_list(up, tmp_path):
-    """A list with an `infinity` in it is stored as `["ERROR: Cast error: Failed to convert..."]`, and acknowledged.
-    Breaks docs/loading.md (what it stores is what the files say, or it refuses).
-    Arrow's JSON encoder writes its errors into the text (crates/lake/src/read/nested.rs:137). Fails every time.
-    """
+    """A list with an `infinity` in it is not stored with the text of an error."""
     cluster, file = up(SMALL), tmp_path / "a.parquet"
     duckdb.sql(f"COPY (SELECT [DATE '2026-01-01', 'infinity'::DATE] AS valid) TO '{file}'")
     if accepts(cluster, "load", "t", file):
         assert "ERROR" not in column(cluster, "SELECT valid FROM t")[0]
 
 
-@pytest.mark.xfail
 def test_L22_skip_leaves_out_only_the_column_that_it_names(up, tmp_path):
-    """`--skip price` also drops the CSV column `price.1`, as pandas and R name one, and `--skip ID` drops `id`.
-    Breaks docs/loading.md, Columns and types. A name with a dot is taken for a field of a struct even in CSV, and case
-    is ignored even where a name matches exactly (crates/lake/src/options.rs:86). Fails every time.
-    """
+    """`--skip price` spares the CSV column `price.1`, and `--skip ID` spares `id`."""
     cluster, file = up(SMALL), write(tmp_path / "a.csv", "n,id,ID,price,price.1\n1,2,3,4,5\n")
     if accepts(cluster, "load", "t", file, "--skip", "price,ID"):
         assert cluster.sql("SELECT * FROM t") == [[1, 2, 5]]
 
 
-@pytest.mark.xfail
 def test_L23_sync_notices_that_a_tables_columns_have_changed(up, tmp_path):
-    """After an Iceberg column is dropped and added again, `sync` says "in step", and the table keeps the dropped values.
-    Breaks docs/loading.md, Keeping a table in step.
-    A file's version is its size alone, though the schema also decides its rows (crates/lake/src/list/iceberg.rs:81,
-    and list/delta.rs:73 likewise). Fails every time.
-    """
+    """After an Iceberg column is dropped and added again, `sync` does not keep the dropped values."""
     cluster, rows = up(SMALL), pa.table({"n": [1], "cost": [5]})
     table = iceberg(tmp_path).create_table("n.t", rows.schema)
     table.append(rows)
@@ -556,12 +511,24 @@ def test_L23_sync_notices_that_a_tables_columns_have_changed(up, tmp_path):
         assert cluster.sql("SELECT * FROM t") == [[1, None]]
 
 
-@pytest.mark.xfail
+def test_L23_a_column_that_is_added_changes_no_file(up, tmp_path):
+    cluster, rows = up(SMALL), pa.table({"n": [1]})
+    table = iceberg(tmp_path).create_table("n.t", rows.schema)
+    table.append(rows)
+    cluster.run("sync", "t", tmp_path / "n/t")
+    table.update_schema().add_column("region", StringType()).commit()
+    table.update_spec().add_identity("region").commit()
+    table.append(pa.table({"n": [2], "region": ["eu"]}))
+    cluster.run("sync", "t", tmp_path / "n/t", "--merge-schema")
+    cluster.run("load", "afresh", tmp_path / "n/t")
+    for name in ("t", "afresh"):
+        assert cluster.sql(f"SELECT * FROM {name} ORDER BY n") == [[1, None], [2, "eu"]]
+    table.update_schema().rename_column("n", "m").commit()
+    assert not accepts(cluster, "sync", "t", tmp_path / "n/t")
+
+
 def test_L24_an_iceberg_partition_value_that_only_the_manifest_has_is_loaded(up, tmp_path):
-    """A file that has field ids, and lacks the column that it is partitioned by, loads that column as NULL.
-    Breaks docs/loading.md, Sources (such files "are refused").
-    The check is made only of files without ids (crates/lake/src/read/parquet.rs:63). Fails every time.
-    """
+    """A file that has field ids, and lacks the column that it is partitioned by, does not load that column as NULL."""
     cluster = up(SMALL)
     table = iceberg(tmp_path).create_table("n.t", pa.schema([("n", pa.int64()), ("region", pa.string())]))
     table.update_spec().add_identity("region").commit()
@@ -577,12 +544,8 @@ def test_L24_an_iceberg_partition_value_that_only_the_manifest_has_is_loaded(up,
         assert cluster.sql("SELECT * FROM t") == [[1, "eu"]]
 
 
-@pytest.mark.xfail
 def test_L25_a_delta_table_that_maps_columns_by_name_is_read_by_name(up, tmp_path):
-    """Files that came with field ids of their own load into the wrong columns, once column mapping by name is turned on.
-    Breaks docs/loading.md, Sources (Delta tables, "with ... column mapping"). Delta's protocol says to go by the name.
-    The id is preferred in both modes (crates/lake/src/list/delta.rs:49). Fails every time.
-    """
+    """Under column mapping by name, the field ids that files came with mean nothing."""
     cluster, folder = up(SMALL), tmp_path / "delta"
     folder.mkdir()
     duckdb.sql(f"COPY (SELECT 1 AS a, 2 AS b, 3 AS c) TO '{folder}/a.parquet' (FIELD_IDS 'auto')")
@@ -594,13 +557,8 @@ def test_L25_a_delta_table_that_maps_columns_by_name_is_read_by_name(up, tmp_pat
         assert cluster.sql("SELECT * FROM t") == [[1, 2, 3]]
 
 
-@pytest.mark.xfail
 def test_L26_sync_loads_a_file_once_though_a_link_leads_to_it_too(up, tmp_path):
-    """With a link such as `latest -> 2026-04-01` in the folder, that day's rows are loaded twice, with no word.
-    Breaks docs/loading.md, Keeping a table in step ("each is loaded once").
-    Links are followed, and files are told apart by their paths (crates/lake/src/list/folder.rs:112, list/mod.rs:121).
-    Fails every time.
-    """
+    """With a link such as `latest -> 2026-04-01` in the folder, that day's rows are loaded once."""
     cluster = up(SMALL)
     write(tmp_path / "in/2026-04-01/a.csv", "n\n1\n")
     (tmp_path / "in/latest").symlink_to("2026-04-01")
@@ -608,12 +566,8 @@ def test_L26_sync_loads_a_file_once_though_a_link_leads_to_it_too(up, tmp_path):
         assert column(cluster, "SELECT n FROM t") == [1]
 
 
-@pytest.mark.xfail
 def test_L27_sync_notices_a_changed_file_that_kept_its_size_and_time(up, tmp_path):
-    """A file that is replaced by one of the same size and date, as from an archive with fixed dates, leaves `sync` "in step".
-    Breaks docs/loading.md, Keeping a table in step ("If a file that was loaded has changed ... sync stops").
-    A version is the size and mtime, without the inode or ctime (crates/lake/src/object.rs:102). Fails every time.
-    """
+    """A file that is replaced by one of the same size and date, as from an archive, has changed."""
     cluster = up(SMALL)
     for price in (10, 99):
         os.utime(write(tmp_path / "in/.a.csv", f"price\n{price}\n"), (315532800, 315532800))
@@ -660,12 +614,8 @@ def test_L30_a_write_whose_reply_is_lost_is_not_sent_again(up, client, start):
 
 
 @pytest.mark.parametrize("way", ["view", "delete"])
-@pytest.mark.xfail
 def test_L31_an_embedded_query_of_a_file_answers_from_what_the_file_has(embedded, tmp_path, way):
-    """A view of a file goes on answering from its old rows, and a DELETE changes what every later query of the file sees.
-    Breaks docs/clients.md, With no cluster, and journal/an-embedded-cluster.md ("A table is then never stale").
-    The copy's name is put into statements of every kind (crates/ballpark/src/client/files.rs:31). Fails every time.
-    """
+    """Neither a view nor a DELETE makes a query of a file answer from other rows than the file has."""
     write(tmp_path / "a.csv", "n\n1\n2\n")
     assert embedded("SELECT SUM(n) FROM 'a.csv'") == [[3]]
     if way == "view":
@@ -678,13 +628,8 @@ def test_L31_an_embedded_query_of_a_file_answers_from_what_the_file_has(embedded
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_L32_a_parquet_file_with_long_repeated_texts_can_be_loaded(up, tmp_path):
-    """A sound file of 1 MB is refused with "a batch is over 256 MiB; send smaller batches", which no flag can do.
-    Breaks docs/loading.md (a refusal "names the file, the row and the flag that would settle it").
-    Batches are sized by the encoded bytes of a row, and a dictionary hides the texts' (crates/lake/src/read/parquet.rs:104).
-    Fails every time.
-    """
+    """A sound file of 1 MB, whose dictionary hides 350 MB of text, is loaded."""
     cluster, rows = up(SMALL), 70_000
     terms = pa.DictionaryArray.from_arrays(np.arange(rows, dtype="int32") % 3, [letter * 5000 for letter in "abc"])
     pq.write_table(pa.table({"n": range(rows), "terms": terms}), tmp_path / "a.parquet", store_schema=False)
@@ -692,27 +637,40 @@ def test_L32_a_parquet_file_with_long_repeated_texts_can_be_loaded(up, tmp_path)
     assert cluster.sql("SELECT COUNT(*) FROM t") == [[rows]]
 
 
-@pytest.mark.xfail
+@pytest.mark.apart
+def test_L32_so_can_one_with_such_texts_in_lists_and_maps(up, tmp_path):
+    cluster, rows = up(SMALL), 60_000
+    terms = pa.DictionaryArray.from_arrays(np.arange(rows, dtype="int32") % 3, [letter * 5000 for letter in "abc"])
+    offsets = np.arange(rows + 1, dtype="int32")
+    table = pa.table({"terms": pa.ListArray.from_arrays(offsets, terms), "tags": pa.MapArray.from_arrays(offsets, ["k"] * rows, ["v"] * rows)})
+    pq.write_table(table, tmp_path / "a.parquet", store_schema=False)
+    cluster.run("load", "t", tmp_path / "a.parquet")
+    assert cluster.sql("SELECT COUNT(*), MAX(tags) FROM t") == [[rows, '{"k":"v"}']]
+
+
 def test_L33_a_code_that_begins_like_a_date_is_kept(up, tmp_path):
-    """The docket numbers 2024-3-7A and 2024-3-7B are both stored as the date 2024-03-07.
-    Breaks docs/loading.md (what it stores is what the files say).
-    Arrow's parser ignores what follows a short date, within ten characters (crates/lake/src/read/values.rs:131). Fails every time.
-    """
+    """The docket numbers 2024-3-7A and 2024-3-7B are no dates."""
     cluster = up(SMALL)
     if accepts(cluster, "load", "t", write(tmp_path / "a.csv", "docket\n2024-3-7A\n2024-3-7B\n")):
         assert sorted(column(cluster, "SELECT docket FROM t")) == ["2024-3-7A", "2024-3-7B"]
 
 
-@pytest.mark.xfail
 def test_L34_a_pandas_period_is_not_stored_as_its_ordinal(up):
-    """The month 2026-01, as `to_period("M")` gives it, is loaded by the Python client as the BIGINT 672, with no word.
-    Breaks docs/loading.md, and crates/storage/src/schema.rs ("A conversion keeps every value or is refused").
-    An Arrow extension type is taken for its storage (crates/storage/src/schema.rs:28). Fails every time.
-    """
+    """The month 2026-01, as `to_period` gives it, is not loaded as the number 672."""
     cluster = up(SMALL)
     with contextlib.suppress(ballpark.Error, TypeError, ValueError):
         ballpark.Client(cluster.urls, cluster.token).load("t", pd.DataFrame({"month": [pd.Period("2026-01", "M")]}))
         assert str(column(cluster, "SELECT month FROM t")[0]).startswith("2026-01")
+
+
+def test_L34_nor_from_a_file_and_an_index_is_not_dropped_for_a_column_of_its_name(up, tmp_path):
+    cluster = up(SMALL)
+    pd.DataFrame({"month": [pd.Period("2026-01", "M")]}).to_parquet(tmp_path / "a.parquet")
+    assert not accepts(cluster, "load", "t", tmp_path / "a.parquet")
+    client, frame = ballpark.Client(cluster.urls, cluster.token), pd.DataFrame({"id": [1, 2]}).set_index("id", drop=False)
+    client.load("t", frame)
+    with pytest.raises(ValueError, match="both named"):
+        client.load("t", frame.assign(id=[8, 9]))
 
 
 def test_L35_csv_output_tells_an_empty_text_from_null(up):
@@ -723,45 +681,36 @@ def test_L35_csv_output_tells_an_empty_text_from_null(up):
     assert len(set(lines)) == 2
 
 
-@pytest.mark.xfail
 def test_L36_a_very_long_first_line_is_no_panic(up, tmp_path):
-    """A CSV file whose first line has a field of over 65,535 characters makes `ballpark load` panic.
-    Breaks docs/loading.md (it loads, or refuses and names the file).
-    The name's length is used as a width in `format!` (crates/ballpark/src/client/load/mod.rs:154). Fails every time.
-    """
+    """A CSV file whose first line has a field of over 65,535 characters is loaded or refused."""
     accepts(up(SMALL), "load", "t", write(tmp_path / "a.csv", f"n,{'x' * 70_000}\n1,2\n"))
 
 
-@pytest.mark.xfail
 def test_L37_a_named_decimal_type_rounds_text_too(up, tmp_path):
-    """`--type price='DECIMAL(12,2)'` rounds Parquet's 1.256, and refuses CSV's, with no flag left that would settle it.
-    Breaks docs/loading.md, Columns and types ("It also permits rounding"), whose example this is.
-    The parser of decimals does not look at where the type came from (crates/lake/src/read/values.rs:69). Fails every time.
-    """
+    """`--type price='DECIMAL(12,2)'` rounds CSV as it does Parquet."""
     cluster = up(SMALL)
     for name, content in [("a.parquet", pa.table({"price": [1.256]})), ("a.csv", "price\n1.256\n")]:
         cluster.run("load", "t", write(tmp_path / name, content), "--type", "price=DECIMAL(12,2)")
     assert column(cluster, "SELECT price FROM t") == ["1.26", "1.26"]
 
 
-@pytest.mark.xfail
+def test_L37_text_is_rounded_half_away_from_zero_and_never_to_infinity(up, tmp_path):
+    cluster, texts = up(SMALL), ["-1.255", "0.004", "9.995", "1255e-3", "1e-200", "0.1" + "9" * 50]
+    cluster.run("load", "t", write(tmp_path / "a.csv", "\n".join(["price", *texts])), "--type", "price=DECIMAL(12,2)")
+    assert column(cluster, "SELECT price FROM t ORDER BY 1") == ["-1.26", "0.00", "0.00", "0.20", "1.26", "10.00"]
+    assert not accepts(cluster, "load", "u", write(tmp_path / "a.parquet", pa.table({"x": [1e300]})), "--type", "x=FLOAT")
+
+
 def test_L38_the_header_of_a_joined_file_is_no_row(up, tmp_path):
-    """Two spreadsheets' CSV files, each with a byte order mark, are joined by `cat`. The second header is loaded as a row.
-    Breaks journal/loads-that-differ-from-their-files.md ("joined files loaded their headers": "Refused").
-    Only the first mark is removed, so the lines differ (crates/lake/src/read/csv/records.rs:103). Fails every time.
-    """
+    """Two spreadsheets' CSV files, each with a byte order mark, are joined by `cat`. The second header is no row."""
     cluster, text = up(SMALL), "name,city\nAda,Oslo\n"
     assert not accepts(cluster, "load", "t", write(tmp_path / "plain.csv", text * 2))
     if accepts(cluster, "load", "t", write(tmp_path / "marked.csv", f"\ufeff{text}" * 2)):
         assert column(cluster, "SELECT city FROM t") == ["Oslo", "Oslo"]
 
 
-@pytest.mark.xfail
 def test_L39_skip_of_a_field_inside_json_is_obeyed_or_refused(up, tmp_path):
-    """`--skip user.ssn` is accepted and does nothing if `user` is kept whole, so the field that was to be left out is stored.
-    Breaks docs/loading.md, Columns and types. For Parquet the same flags are refused.
-    For JSON, names given to --skip are never checked (crates/lake/src/survey/mod.rs:187). Fails every time.
-    """
+    """`--skip user.ssn` is refused if `user` is kept whole."""
     cluster, row = up(SMALL), {"n": 1, "user": {"name": "Ada", "ssn": "123-45"}}
     flags = ["--type", "user=JSON", "--skip", "user.ssn"]
     assert not accepts(cluster, "load", "p", write(tmp_path / "a.parquet", pa.Table.from_pylist([row])), *flags)

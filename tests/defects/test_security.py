@@ -309,11 +309,8 @@ def test_S16_closing_a_table_does_not_refuse_statements_that_do_not_use_it(up, c
     assert isinstance(reply, list), reply
 
 
-@pytest.mark.xfail
 def test_S17_a_table_in_a_bucket_cannot_make_a_load_read_a_local_file(up):
-    """A Delta log in someone else's bucket names file:///..., and `ballpark load s3://...` loads that file of the operator's machine
-    into a table that all may read, saying nothing of it. Breaks docs/loading.md ("what it stores is what the files say, or it tells you").
-    Cause: crates/lake/src/list/delta.rs:71 accepts any URL, as iceberg.rs:77 does. Fails always."""
+    """A Delta log in someone else's bucket names file:///..., and that file of the operator's machine is not loaded."""
     cluster = up(ONE)
     private = cluster.folder / "private.parquet"
     pq.write_table(pa.table({"note": ["a local secret"]}), private)
@@ -598,11 +595,8 @@ def test_S33_an_export_with_too_much_sql_is_refused_cheaply(up):
 
 
 @pytest.mark.apart
-@pytest.mark.xfail
 def test_S34_a_load_of_a_dictionary_keeps_within_the_memory_of_loads(up):
-    """A body of 1 MB, in which 600 rows share one long text, takes a coordinator of 512 MiB past 1 GiB, and more rows take more.
-    Breaks deploy/README.md, Memory (loading has "half of a coordinator's ... however large the loads").
-    Cause: crates/cluster/src/load/route.rs:127 sizes a block by the rows as they are encoded. Fails always."""
+    """A body of 1 MB, in which 600 rows share one long text, keeps a coordinator within its memory."""
     cluster = up(SMALL)
     texts = pa.DictionaryArray.from_arrays(pa.array([0] * 600, pa.int8()), ["a" * (1 << 20)])
     send(cluster, "POST", "/v1/tables/t/load", stream_of(pa.record_batch({"s": texts})), cluster.tokens["loader"])

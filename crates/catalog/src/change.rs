@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Correction, ProjectionChange, Provenance, Publication, Refresh, Snapshot, Stored, Table,
+    AccessChange, Correction, ProjectionChange, Provenance, Publication, Refresh, RestoredReceipt, Snapshot, Stored, Table,
     View, Worker,
 };
 
@@ -112,6 +112,11 @@ pub enum Change {
         /// What it does to rows, so that an undo can do it again. It is empty if that cannot be done.
         rewrite: Option<Vec<u8>>,
     },
+    /// A restored table has the rows of these loads, so that one which is sent again still counts once.
+    Receipts {
+        table: String,
+        receipts: Vec<RestoredReceipt>,
+    },
 }
 
 /// As a load's `table_id`: there must be no table of that name yet. No table has this id.
@@ -198,6 +203,7 @@ impl Snapshot {
             Change::DropView { name } => drop(Arc::make_mut(&mut self.views).remove(name)),
             Change::Replace { table_id, removed, added, .. } => self.replace(*table_id, removed, added),
             Change::Holders { changes, .. } => self.change_holders(changes),
+            Change::Receipts { .. } => {}
             Change::Sweep { horizon } => self.horizon = self.horizon.max(*horizon),
             Change::Join(workers) => self.join(workers),
             Change::Retire { worker } => {

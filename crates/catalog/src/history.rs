@@ -59,6 +59,15 @@ impl Fingerprint {
     }
 }
 
+/// A receipt as it passes from one cluster to another, in a backup.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RestoredReceipt {
+    /// The hash of the load's id.
+    pub id: u128,
+    pub rows: u64,
+    pub digest: u128,
+}
+
 /// What outlives every version. Receipts are kept for as long as their table.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Lasting {
@@ -191,6 +200,13 @@ impl History {
         self.lasting.receipts.get(&key).copied()
     }
 
+    /// Of the loads that a table had by some version.
+    pub fn receipts_of(&self, table_id: u64, version: u64) -> impl Iterator<Item = RestoredReceipt> {
+        let receipts = self.lasting.receipts.range((table_id, 0)..=(table_id, u128::MAX));
+        let earlier = receipts.filter(move |(_, receipt)| receipt.version <= version);
+        earlier.map(|(&(_, id), &Receipt { rows, digest, .. })| RestoredReceipt { id, rows, digest })
+    }
+
     /// This history, and what has been read from the log since.
     pub(crate) fn followed_by(&self, tail: &Tail) -> Result<Self> {
         let mut history = match tail.checkpoint.as_ref().filter(|_| tail.oldest > self.latest().version) {
@@ -225,6 +241,12 @@ impl History {
             }
             Change::Correct { correction, .. } if let Some(id) = &correction.undone_load => {
                 self.lasting.receipts.remove(&(correction.table_id, xxh3_128(id.as_bytes())));
+            }
+            Change::Receipts { table, receipts } => {
+                for &RestoredReceipt { id, rows, digest } in receipts {
+                    let receipt = Receipt { rows, version: *version, digest };
+                    self.lasting.receipts.entry((tables[table].id, id)).or_insert(receipt);
+                }
             }
             _ => {}
         }

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
@@ -14,6 +14,7 @@ use moka::sync::Cache;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore};
 
+use crate::list::VERSION_MARK;
 use crate::store::{changed, failure, is_remote, store_of, wait};
 use crate::{File, bad_file};
 
@@ -99,9 +100,11 @@ impl Object {
     }
 }
 
+/// A program can set the time at which a file was modified, but not the time at which it was last changed in any way.
 pub fn local_version(metadata: &std::fs::Metadata) -> String {
     let modified = metadata.modified().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    format!("{}-{}", metadata.len(), modified.unwrap_or_default().as_nanos())
+    let (modified, changed) = (modified.unwrap_or_default().as_nanos(), (metadata.ctime(), metadata.ctime_nsec()));
+    format!("{}-{modified}{VERSION_MARK}{}.{}", metadata.len(), changed.0, changed.1)
 }
 
 pub struct ObjectReader {

@@ -1,8 +1,13 @@
 //! What a user may say about how files are to be read.
 
+use std::collections::BTreeSet;
+
 use arrow::datatypes::DataType;
 use ballpark_error::{Error, Result};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+
+use crate::reading::find;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Format {
@@ -52,19 +57,44 @@ pub struct Options {
     /// Take a quote in CSV for a character like any other
     #[arg(long)]
     pub no_quotes: bool,
+    /// A name in a flag, and a column that it does not mean though it [`covers`] that.
+    #[arg(skip)]
+    pub(crate) spared: Vec<(String, String)>,
 }
 
 impl Options {
+    /// A name that is exactly that of a file's column means no other column of that file: `price` does not mean `price.1`,
+    /// nor `ID` `id`. Each item has the columns of one file.
+    pub(crate) fn spare_namesakes<'a>(&mut self, files: impl Iterator<Item = Vec<&'a String>>) {
+        let renamed = self.rename.iter().map(|(old, _)| old);
+        let named = self.columns.iter().chain(&self.skip).chain(renamed).chain(self.types.iter().map(|it| &it.0));
+        let mut spared = BTreeSet::new();
+        for (columns, named) in files.cartesian_product(named) {
+            if let Some(meant) = find(columns.iter().copied(), named) {
+                let others = columns.iter().filter(|it| **it != columns[meant] && covers(named, it));
+                spared.extend(others.map(|other| (named.clone(), other.to_string())));
+            }
+        }
+        self.spared = spared.into_iter().collect();
+    }
+
+    fn means(&self, named: &str, column: &str) -> bool {
+        covers(named, column) && !self.spared.iter().any(|(flag, spared)| flag == named && spared == column)
+    }
+
+    pub(crate) fn renamed(&self, name: &str) -> String {
+        let renamed = self.rename.iter().find(|(old, _)| self.means(old, name));
+        renamed.map_or(name.into(), |(old, new)| format!("{new}{}", &name[old.len()..]))
+    }
+
     /// What a column of the files is called from here on, or `None` if it need not be read.
     pub(crate) fn target(&self, name: &str) -> Option<String> {
-        let renamed = self.rename.iter().find(|(old, _)| covers(old, name));
-        let target = renamed.map_or(name.into(), |(old, new)| format!("{new}{}", &name[old.len()..]));
-        (self.keeps(name) || self.filters_on(&target)).then_some(target)
+        Some(self.renamed(name)).filter(|target| self.keeps(name) || self.filters_on(target))
     }
 
     /// Whether a column of the files goes into the table.
     pub(crate) fn keeps(&self, name: &str) -> bool {
-        let among = |names: &[String]| names.iter().any(|named| covers(named, name));
+        let among = |names: &[String]| names.iter().any(|named| self.means(named, name));
         (self.columns.is_empty() || among(&self.columns)) && !among(&self.skip)
     }
 
@@ -78,7 +108,7 @@ impl Options {
     }
 
     pub(crate) fn type_of(&self, target: &str) -> Option<&DataType> {
-        self.types.iter().rfind(|(name, _)| name.eq_ignore_ascii_case(target)).map(|(_, named)| named)
+        self.types.iter().rfind(|(name, _)| name.len() == target.len() && self.means(name, target)).map(|(_, named)| named)
     }
 }
 

@@ -40,8 +40,10 @@ pub(crate) struct Column {
 pub(crate) enum Origin {
     /// From some of the text. A value may lose nothing, not even a leading zero.
     Guessed,
-    /// From the table, or from a file that has types. Text is rounded to fit a float, and nothing else is.
+    /// From the table, or from a file that has types. It may have been guessed once, so a value may lose no more.
     Given,
+    /// Text, for want of any value in the rows that were looked at.
+    Unseen,
     /// From the user, who has thereby asked for any rounding that it takes.
     Named,
 }
@@ -120,10 +122,10 @@ impl Assembly {
         let mut constants = Vec::new();
         for (name, value) in &file.constants {
             let Some(at) = reading.column_for(name)? else { continue };
-            // In a path, `month=01` is a number.
-            let column = Column { origin: Origin::Given, ..reading.columns[at].clone() };
-            let parsed = values::parse(std::iter::once(value.as_deref()), &column);
-            constants.push((at, parsed.map_err(|misfit| misfit.error(&column).during("its folder"))?));
+            let column = &reading.columns[at];
+            let value = value.as_deref().map(|it| if column.data_type.is_numeric() { unpadded(it) } else { it });
+            let parsed = values::parse(std::iter::once(value), column);
+            constants.push((at, parsed.map_err(|misfit| misfit.error(column).during("its folder"))?));
         }
         Ok(Self { reading: reading.clone(), constants, filter: reading.filter()?, schema: reading.schema() })
     }
@@ -155,6 +157,11 @@ impl Assembly {
             filter.evaluate(filter.columns().iter().map(|&at| columns[at].clone()).collect(), rows)?;
         Ok(filter_record_batch(&batch, passes.as_boolean())?)
     }
+}
+
+/// In a path, `month=01` is a number.
+pub(crate) fn unpadded(value: &str) -> &str {
+    value.strip_prefix('0').filter(|rest| matches!(rest.as_bytes(), [b'0'..=b'9'])).unwrap_or(value)
 }
 
 /// By its exact name, or else whatever the case.

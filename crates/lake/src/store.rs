@@ -31,6 +31,15 @@ pub fn is_remote(place: &str) -> bool {
     scheme == "gs" || S3.contains(&scheme) || AZURE.contains(&scheme)
 }
 
+/// Whether both lie in one bucket, however its scheme is spelled.
+pub(crate) fn is_same_bucket(a: &str, b: &str) -> bool {
+    fn bucket(place: &str) -> Option<(bool, bool, &str)> {
+        let (scheme, name) = split(place).ok()?.0.split_once("://")?;
+        Some((S3.contains(&scheme), AZURE.contains(&scheme), name))
+    }
+    bucket(a).is_some() && bucket(a) == bucket(b)
+}
+
 /// The places that an admin lets a cluster's nodes read. Only object stores can be among them, so that no user can make a
 /// node read its own disk or call an address of the user's choosing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 
-pub use self::columns::{compact, shown_bytes};
+pub use self::columns::{compact, rows_within, shown_bytes};
 pub use self::overseer::{Overseer, carry_on, oversee_thread, overseen};
 pub use self::system::held;
 

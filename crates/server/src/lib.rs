@@ -32,5 +32,5 @@ pub use http::{Export, FILES_KEY, ImportLine, ImportRequest, Sources};
 pub use listen::{Tls, serve};
 pub use oidc::OidcOptions;
 pub use status::{ColumnStatus, NodeStatus, Status, TableStatus};
-pub use text::{only_reads, parse_share, statements};
+pub use text::{only_reads, parse_share, statements, tokens};
 pub use tokens::{Tokens, parse_role};

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, make_array};
-use arrow::compute::{CastOptions, cast_with_options};
+use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{DataType, Decimal128Type, Field, Int64Type, Schema, SchemaRef, TimeUnit};
 use ballpark_error::{Error, Result};
 
@@ -25,6 +25,7 @@ pub fn stored_schema(schema: &Schema) -> Result<SchemaRef> {
         if fields.iter().any(|earlier| earlier.name() == name) {
             return Err(Error::user("bad_schema", format!("two columns are named {name:?}; rename one")));
         }
+        require_plain(field)?;
         let data_type = stored_type(field.data_type()).ok_or_else(|| {
             let advice = "convert it to a number, a date, a timestamp or text";
             let message = format!("column {name:?} is {}, which is not stored; {advice}", field.data_type());
@@ -60,6 +61,7 @@ fn match_columns(given: &Schema, table: &Schema) -> Result<Vec<usize>> {
             find_column(given, name).filter(|source| !sources.contains(source)).ok_or_else(|| {
                 mismatch(format!("the table's column {name:?} is missing; the rows have {}", names(given)))
             })?;
+        require_plain(given.field(source))?;
         let from = given.field(source).data_type();
         if *from != DataType::Null && !stored_type(from).is_some_and(|from| widens(&from, to)) {
             return Err(mismatch(format!("column {name:?} is {from}, but the table's is {to}; convert it")));
@@ -123,6 +125,25 @@ pub fn widens(from: &DataType, to: &DataType) -> bool {
     }
 }
 
+/// A dictionary's value for each row. Rows that share a text there share it still.
+pub fn undictionary(values: &ArrayRef) -> Result<ArrayRef> {
+    let dictionary = values.as_any_dictionary();
+    let entries = dictionary.values();
+    let entries = if entries.data_type().is_string() { &cast(entries, &DataType::Utf8View)? } else { entries };
+    Ok(take(entries, dictionary.keys(), None)?)
+}
+
+/// The name of an extension type whose numbers stand for something else, as a pandas period's 672 does for January 2026.
+pub fn disguise_of(field: &Field) -> Option<&str> {
+    field.extension_type_name().filter(|_| field.data_type().is_numeric())
+}
+
+fn require_plain(field: &Field) -> Result<()> {
+    let Some(extension) = disguise_of(field) else { return Ok(()) };
+    let (name, advice) = (field.name(), "convert it to a number, a date, a timestamp or text");
+    Err(Error::user("bad_schema", format!("column {name:?} is {extension}, which is not stored; {advice}")))
+}
+
 /// The same values in a stored type, which theirs [`widens`] to.
 pub fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let strictly = |values: &dyn Array, to: &DataType| {
@@ -142,7 +163,7 @@ pub fn convert(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         _ => {}
     }
     let converted = match values.data_type() {
-        DataType::Dictionary(_, plain) => return convert(&strictly(values, plain)?, to),
+        DataType::Dictionary(..) => return convert(&undictionary(values)?, to),
         DataType::Timestamp(unit, Some(_)) => {
             let in_utc = values.to_data().into_builder().data_type(DataType::Timestamp(*unit, None));
             strictly(&make_array(in_utc.build()?), to)?

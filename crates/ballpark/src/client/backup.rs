@@ -6,7 +6,7 @@
 //! before it whole.
 //!
 //! Restoring is loading: each table's rows are read from the folder and sent as one load. So a backup fits a
-//! cluster of any shape. The ids of the original loads are not restored.
+//! cluster of any shape. The ids of the original loads follow, so that each still counts once.
 
 use std::collections::BTreeMap;
 use std::collections::HashSet;
@@ -33,6 +33,8 @@ use super::upload::{Load, Source, naming_files};
 
 const LIST_FILE: &str = "backup.json";
 const LOCK_FILE: &str = "backup.lock";
+/// They make one entry of the catalog.
+const RECEIPTS_AT_ONCE: usize = 10_000;
 const DOWNLOADS_AT_ONCE: usize = 4;
 const DOWNLOAD_WITHIN: Duration = Duration::from_secs(300);
 
@@ -201,6 +203,11 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             Ok(Source { schema: naming_files(&definition.schema, &table.files), batches: Box::new(batches) })
         };
         let loaded = client.load(&load, source).await.map_err(|error| error.during(&definition.name))?;
+        for receipts in table.receipts.chunks(RECEIPTS_AT_ONCE) {
+            let path = ["tables", &definition.name, "receipts"];
+            let sent = client.ask_any_with(Method::PUT, &path, |request| request.json(receipts)).await;
+            sent.map_err(|error| error.during(format_args!("{} lacks the ids of its loads, so drop it and restore it again", definition.name)))?;
+        }
         println!(
             "Restored {} rows into {}.",
             thousands(loaded.rows),

@@ -1,16 +1,20 @@
 //! `FROM 'events/*.parquet'`: files that a query names are loaded into the embedded cluster, and kept for next time.
 //!
-//! A table is named after its pattern, and after the names, sizes and times of the files that it matched:
+//! A table is named after its pattern, and after the version of the files that a load of it would read:
 //! `events_5c1e09aa31f0_93d2b7e44a1c`. So a query never reads a table whose files have changed. It loads another,
 //! and drops those of the same pattern. Only this client reads the files, since no SQL may reach a server's.
 
 use std::convert::Infallible;
-use std::ops::ControlFlow;
-use std::path::{Path, PathBuf};
+use std::ops::{ControlFlow, Range};
+use std::path::Path;
+use std::sync::Arc;
 
 use ballpark_error::{Error, Result};
+use ballpark_lake::Listing;
 use futures::TryStreamExt;
-use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, Ident, TableAlias, TableFactor, VisitMut};
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, Statement, TableFactor, Visit};
+use sqlparser::tokenizer::Token;
+use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::connection::Client;
@@ -20,97 +24,131 @@ use super::update::Query;
 /// DuckDB's functions that mean the same as a bare pattern.
 const READERS: [&str; 5] = ["read_parquet", "read_csv", "read_csv_auto", "read_json", "read_json_auto"];
 
-/// Returns the SQL with a table in the place of each pattern.
+/// Returns the SQL with a table in the place of each pattern. The rest stays as it was written.
 pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
-    let mut found = Patterns(Vec::new());
-    let Ok(mut statement) = ballpark_plan::as_written(sql) else { return Ok(sql.into()) };
+    // The parser does not say where a quoted name was. So it is given each string as the number of its token.
+    let tokens = ballpark_server::tokens(sql).unwrap_or_default();
+    let strings = tokens.iter().enumerate().filter(|(_, (token, _))| matches!(token, Token::SingleQuotedString(_)));
+    let numbered = spliced(sql, strings.map(|(at, (_, place))| (place.clone(), format!("'{at}'"))).collect());
+    let Ok(statement) = ballpark_plan::as_written(&numbered) else { return Ok(sql.into()) };
+    let mut found = Patterns { tokens: &tokens, found: Vec::new() };
     let _ = statement.visit(&mut found);
-    if found.0.is_empty() {
-        return Ok(sql.into());
+    let only_reads_them = matches!(
+        statement,
+        Statement::Query(_) | Statement::Explain { .. } | Statement::CreateTable(_) | Statement::Insert(_)
+    );
+    if !found.found.is_empty() && !only_reads_them {
+        let advice = "make a table of it first, with CREATE TABLE AS or `ballpark load`";
+        return Err(Error::user("unsupported", format!("a file cannot be changed, or named in a view; {advice}")));
     }
-    for files in found.0 {
-        files?.load(client).await?;
+    let mut tables = Vec::new();
+    for Pattern { text, place, has_alias } in found.found.into_iter().collect::<Result<Vec<_>>>()? {
+        let files = Files::of(&text)?;
+        let table = files.load(client).await?;
+        tables.push((place, if has_alias { format!(" {table} ") } else { format!(" {table} AS \"{}\" ", files.stem) }));
     }
-    Ok(statement.to_string())
+    Ok(spliced(sql, tables))
 }
 
-struct Patterns(Vec<Result<Files>>);
+/// With other text in some places, which do not overlap.
+fn spliced(sql: &str, mut changes: Vec<(Range<usize>, String)>) -> String {
+    changes.sort_by_key(|(place, _)| place.start);
+    let (mut spliced, mut copied) = (String::new(), 0);
+    for (place, text) in changes {
+        spliced.extend([&sql[copied..place.start], &text]);
+        copied = place.end;
+    }
+    spliced + &sql[copied..]
+}
 
-impl ast::VisitorMut for Patterns {
+struct Pattern {
+    text: String,
+    /// In the SQL, with the call around it if there is one.
+    place: Range<usize>,
+    has_alias: bool,
+}
+
+struct Patterns<'a> {
+    tokens: &'a [(Token, Range<usize>)],
+    found: Vec<Result<Pattern>>,
+}
+
+impl ast::Visitor for Patterns<'_> {
     type Break = Infallible;
 
-    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
-        if let TableFactor::Table { name, alias, args, .. } = table
-            && let Some(pattern) = pattern(name, args.as_ref())
-        {
-            let files = pattern.and_then(|pattern| Files::matching(&pattern));
-            if let Ok(files) = &files {
-                (*name, *args) = (Ident::new(files.table()).into(), None);
-                let name = Ident::with_quote('"', &files.stem);
-                alias.get_or_insert(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
-            }
-            self.0.push(files);
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Infallible> {
+        if let TableFactor::Table { name, alias, args, .. } = table {
+            self.found.extend(self.pattern(name, args.as_ref(), alias.is_some()));
         }
         ControlFlow::Continue(())
     }
 }
 
-fn pattern(name: &ast::ObjectName, arguments: Option<&ast::TableFunctionArgs>) -> Option<Result<String>> {
-    let [part] = &name.0[..] else { return None };
-    let name = part.as_ident()?;
-    match arguments.map(|arguments| &arguments.args[..]) {
-        None => (name.quote_style == Some('\'') && name.value.contains(['.', '/']))
-            .then(|| Ok(name.value.clone())),
-        Some(_) if !READERS.contains(&name.value.to_lowercase().as_str()) => None,
-        Some([FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(path)))]) => {
-            path.value.clone().into_string().map(Ok)
-        }
-        Some(_) => {
-            let advice = "folders such as year=2026 give columns anyway, and `ballpark load --help` has the other choices";
-            Some(Err(Error::user(
-                "unsupported",
-                format!("{name} takes one pattern and no options; {advice}"),
-            )))
+impl Patterns<'_> {
+    fn pattern(
+        &self,
+        name: &ast::ObjectName,
+        arguments: Option<&ast::TableFunctionArgs>,
+        has_alias: bool,
+    ) -> Option<Result<Pattern>> {
+        let [part] = &name.0[..] else { return None };
+        let name = part.as_ident()?;
+        let at = |number: &str, before: usize, after: usize| {
+            let at: usize = number.parse().ok()?;
+            let (Token::SingleQuotedString(text), _) = self.tokens.get(at)? else { return None };
+            let place = self.tokens[at.checked_sub(before)?].1.start..self.tokens.get(at + after)?.1.end;
+            Some(Pattern { text: text.clone(), place, has_alias })
+        };
+        match arguments.map(|arguments| &arguments.args[..]) {
+            None if name.quote_style != Some('\'') => None,
+            None => at(&name.value, 0, 0).filter(|pattern| pattern.text.contains(['.', '/'])).map(Ok),
+            Some(_) if !READERS.contains(&name.value.to_lowercase().as_str()) => None,
+            Some([FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(path)))])
+                if let ast::Value::SingleQuotedString(number) = &path.value =>
+            {
+                at(number, 2, 1).map(Ok)
+            }
+            Some(_) => {
+                let advice = "folders such as year=2026 give columns anyway, and `ballpark load --help` has the other choices";
+                Some(Err(Error::user(
+                    "unsupported",
+                    format!("{name} takes one pattern and no options; {advice}"),
+                )))
+            }
         }
     }
 }
 
 struct Files {
-    pattern: PathBuf,
+    /// Absolute.
+    pattern: String,
     /// What the query may call them: `events` for `events/*.parquet`.
     stem: String,
-    paths: Vec<PathBuf>,
-    version: u64,
 }
 
 impl Files {
-    fn matching(pattern: &str) -> Result<Self> {
+    fn of(pattern: &str) -> Result<Self> {
         let absolute = std::path::absolute(pattern)?;
-        let matches =
-            glob::glob(pattern).map_err(|error| Error::user("bad_sql", format!("'{pattern}': {error}")))?;
-        let paths: Vec<_> = matches.collect::<Result<_, _>>().map_err(std::io::Error::from)?;
-        if paths.is_empty() {
+        let matches = glob::glob(pattern).map_err(|error| Error::user("bad_sql", format!("'{pattern}': {error}")));
+        if !absolute.exists() && matches?.next().is_none() {
             return Err(Error::user("not_found", format!("no file matches {}", absolute.display())));
         }
-        let mut stamps = String::new();
-        for path in &paths {
-            let file = path.metadata()?;
-            stamps += &format!("{path:?} {} {:?}\n", file.len(), file.modified()?);
-        }
-        Ok(Self { stem: stem(&absolute), pattern: absolute, paths, version: xxh3_64(stamps.as_bytes()) })
+        Ok(Self { stem: stem(&absolute), pattern: absolute.display().to_string() })
     }
 
     /// What the tables of every version of these files begin with.
     fn family(&self) -> String {
-        format!("{}_{:012x}_", self.stem, xxh3_64(self.pattern.as_os_str().as_encoded_bytes()) >> 16)
+        format!("{}_{:012x}_", self.stem, xxh3_64(self.pattern.as_bytes()) >> 16)
     }
 
-    fn table(&self) -> String {
-        format!("{}{:012x}", self.family(), self.version >> 16)
+    async fn list(&self) -> Result<Arc<Listing>> {
+        let sources = [self.pattern.clone()];
+        spawn_blocking(move || ballpark_lake::list(&sources, &Default::default())).await.map_err(Error::bug)?.map(Arc::new)
     }
 
-    async fn load(self, client: &Client) -> Result<()> {
-        let pattern = self.pattern.display();
+    /// Returns the table that has what they have now.
+    async fn load(&self, client: &Client) -> Result<String> {
+        let pattern = &self.pattern;
         if client.embedded.is_none() {
             let advice = format!(
                 "run `ballpark load {} '{pattern}'`, or unset BALLPARK_URL and BALLPARK_TOKEN",
@@ -121,13 +159,14 @@ impl Files {
                 format!("only the embedded cluster reads files; {advice}"),
             ));
         }
-        let table = self.table();
+        let listing = self.list().await?;
+        let table = format!("{}{:012x}", self.family(), listing.version() >> 16);
         if client.schema(&table).await?.is_some() {
-            return Ok(());
+            return Ok(table);
         }
         eprintln!("Loading {pattern}, which is kept until it changes.");
         // Under one id, two clients that load the same files at once load them once.
-        load::load(client, load::Options::plain(&table, self.paths.clone(), &table), |line| {
+        load::load(client, load::Options::plain(&table, pattern, &table), listing, |line| {
             eprintln!("{}", super::printable_lines(line))
         })
         .await?;
@@ -137,7 +176,7 @@ impl Files {
                 dropping.try_collect::<Vec<_>>().await?;
             }
         }
-        Ok(())
+        Ok(table)
     }
 }
 

@@ -12,6 +12,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take};
 use ballpark_catalog::Definition;
 use ballpark_error::{Error, Result};
+use ballpark_memory::rows_within;
 use ballpark_storage::{PartitionId, conform, partition_of, positions};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
@@ -124,17 +125,20 @@ pub(super) fn blocks(
         let mut block = Block { is_whole_load: true, ..Block::default() };
         while let Some(batch) = batches.next().await {
             let batch = batch?;
-            let row_bytes = bytes_of(&batch).div_ceil(batch.num_rows().max(1));
             let mut taken = 0;
             while taken < batch.num_rows() {
                 if block.rows >= most_rows || block.bytes >= BLOCK_BYTES {
                     yield Block { is_whole_load: false, ..mem::take(&mut block) };
                 }
-                let room = (most_rows - block.rows).min((BLOCK_BYTES - block.bytes).div_ceil(row_bytes));
-                let rows = room.min(batch.num_rows() - taken);
-                block.batches.push(batch.slice(taken, rows));
+                let rest = batch.slice(taken, (most_rows - block.rows).min(batch.num_rows() - taken));
+                let (rows, bytes) = rows_within(rest.columns(), BLOCK_BYTES - block.bytes);
+                block.batches.push(rest.slice(0, rows));
                 block.rows += rows;
-                block.bytes += rows * row_bytes;
+                block.bytes += bytes + ARRAY_OVERHEAD_BYTES * batch.num_columns();
+                // The next row did not fit.
+                if rows < rest.num_rows() {
+                    block.bytes = BLOCK_BYTES;
+                }
                 taken += rows;
             }
         }
@@ -146,11 +150,7 @@ pub(super) fn blocks(
 
 /// Counts what the rows use. Arrow's own measure counts a buffer again for each column that shares it.
 fn bytes_of(batch: &RecordBatch) -> usize {
-    let bytes = |column: &ArrayRef| match column.as_string_view_opt() {
-        Some(strings) => 16 * strings.len() + strings.total_buffer_bytes_used(),
-        None => column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size()),
-    };
-    batch.columns().iter().map(|column| ARRAY_OVERHEAD_BYTES + bytes(column)).sum()
+    rows_within(batch.columns(), usize::MAX).1 + ARRAY_OVERHEAD_BYTES * batch.num_columns()
 }
 
 pub(super) fn digest_of(block: Block, table: &Definition) -> Result<u128> {

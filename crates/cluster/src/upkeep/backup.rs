@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ballpark_catalog::{
-    AccessChange, BackedUpAccess, Change, Definition, PUBLIC, Snapshot, Table, is_staging,
+    AccessChange, BackedUpAccess, Change, Definition, PUBLIC, RestoredReceipt, Snapshot, Table, is_staging,
 };
 use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 use bytes::Bytes;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Coordinator;
@@ -35,6 +36,9 @@ pub struct BackedUpTable {
     pub rows: u64,
     /// Without these, `ballpark sync` would load them all again after a restore.
     pub files: BTreeMap<String, String>,
+    /// One for each load, which would otherwise count again if it were sent again. Older backups have none.
+    #[serde(default)]
+    pub receipts: Vec<String>,
     pub retention: Option<String>,
     /// Their ids, oldest rows first, so that loading them in this order makes narrow time bands again.
     pub segments: Vec<String>,
@@ -45,14 +49,15 @@ impl Backup {
 }
 
 impl BackedUpTable {
-    fn of(table: &Table) -> Self {
+    fn of(table: &Table, receipts: impl Iterator<Item = RestoredReceipt>) -> Self {
+        let receipts = receipts.map(|RestoredReceipt { id, rows, digest }| format!("{id:x} {rows:x} {digest:x}")).collect();
         let mut segments: Vec<_> = table.segments.iter().map(|stored| &stored.info).collect();
         segments
             .sort_by_cached_key(|info| table.time_column.and_then(|column| info.columns.of(column).range));
         let segments = segments.iter().map(|info| info.id.to_string()).collect();
         let (files, retention) =
             (table.provenance.files.clone().into_iter().collect(), table.retention.clone());
-        Self { definition: table.definition(), rows: table.rows(), files, retention, segments }
+        Self { definition: table.definition(), rows: table.rows(), files, receipts, retention, segments }
     }
 }
 
@@ -80,7 +85,7 @@ impl Coordinator {
             .tables
             .values()
             .filter(|table| !is_staging(&table.name))
-            .map(|table| BackedUpTable::of(table))
+            .map(|table| BackedUpTable::of(table, self.catalog.referenced().receipts_of(table.id, snapshot.version)))
             .collect();
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
         let names = snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staging(name));
@@ -111,6 +116,17 @@ impl Coordinator {
     /// Takes some of a backup's `closed`.
     pub async fn restore_readers(&self, closed: BTreeMap<String, BTreeSet<String>>) -> Result<()> {
         self.define(Change::Access(AccessChange::RestoreReaders(closed))).await
+    }
+
+    /// Takes some of the `receipts` of a backup's table.
+    pub async fn restore_receipts(&self, table: String, receipts: Vec<String>) -> Result<()> {
+        let read = |text: &String| {
+            let (id, rows, digest) = text.split(' ').map(|it| u128::from_str_radix(it, 16).ok()).collect_tuple()?;
+            Some(RestoredReceipt { id: id?, rows: rows?.try_into().ok()?, digest: digest? })
+        };
+        let receipts = receipts.iter().map(read).collect::<Option<_>>();
+        let receipts = receipts.ok_or_else(|| Error::user("bad_backup", "the receipt of a load is damaged"))?;
+        self.define(Change::Receipts { table, receipts }).await
     }
 
     /// The file of a segment that the snapshot has, or that the latest one still does.

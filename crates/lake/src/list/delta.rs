@@ -7,6 +7,7 @@ use ballpark_error::{Error, Result};
 use delta_kernel::Snapshot;
 use delta_kernel::engine::arrow_conversion::TryFromKernel;
 use delta_kernel::scan::state::ScanFile;
+use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel_default_engine::DefaultEngineBuilder;
 use object_store::ObjectStore;
 use object_store::local::LocalFileSystem;
@@ -29,11 +30,9 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     let scan = snapshot.clone().scan_builder().build().map_err(unreadable)?;
 
     let mut declared = Vec::new();
-    let is_mapped = snapshot
-        .table_properties()
-        .column_mapping_mode
-        .is_some_and(|mode| mode != delta_kernel::table_features::ColumnMappingMode::None);
-    for column in snapshot.schema().fields() {
+    let mode = snapshot.table_properties().column_mapping_mode.unwrap_or(ColumnMappingMode::None);
+    let is_mapped = mode != ColumnMappingMode::None;
+    for (place, column) in (1..).zip(snapshot.schema().fields()) {
         let field = Field::try_from_kernel(column).map_err(unreadable)?;
         let physical = field.metadata().get("delta.columnMapping.physicalName").filter(|_| is_mapped);
         if is_mapped && field.data_type().is_nested() {
@@ -41,16 +40,16 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
                 format!("column {:?} is nested, which cannot be read with column mapping", field.name());
             return Err(Error::user("unsupported", message));
         }
+        let id = field.metadata().get("delta.columnMapping.id").and_then(|id| id.parse().ok());
+        // A table that turns mapping on numbers its columns in order.
+        listing.fields.insert(id.filter(|_| is_mapped).unwrap_or(place), field.name().clone());
         declared.push(Declared {
             name: field.name().clone(),
-            must_be_in_files: false,
             data_type: field.data_type().clone(),
             name_in_files: physical.unwrap_or(field.name()).clone(),
-            id: field
-                .metadata()
-                .get("delta.columnMapping.id")
-                .filter(|_| is_mapped)
-                .and_then(|id| id.parse().ok()),
+            // Under mapping by name, any ids in the files are those of whoever wrote them first.
+            id: id.filter(|_| mode == ColumnMappingMode::Id),
+            inner: None,
         });
     }
 
@@ -58,6 +57,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     for files in scan.scan_metadata(&engine).map_err(unreadable)? {
         found = files.and_then(|files| files.visit_scan_files(found, Vec::push)).map_err(unreadable)?;
     }
+    let mut files = Vec::new();
     for ScanFile { path, size, dv_info, partition_values, .. } in found {
         let mut deleted = dv_info.get_row_indexes(&engine, &root).map_err(unreadable)?.unwrap_or_default();
         deleted.sort_unstable();
@@ -67,7 +67,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
             let value = partition_values.get(&column.name_in_files).filter(|value| !value.is_empty())?;
             Some((column.name.clone(), Some(value.clone())))
         });
-        listing.files.push(File {
+        files.push(File {
             place: place_of(&root.join(&path).map_err(unreadable)?)?,
             bytes: size as u64,
             version: format!("{size}-{:x}", xxh3_64(&marks)),
@@ -76,10 +76,9 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
             ..File::default()
         });
     }
-    listing.files.sort_by(|a, b| a.place.cmp(&b.place));
     listing.notes.push(format!("{place} is a Delta table, at version {}.", snapshot.version()));
     listing.declared = Some(declared);
-    Ok(())
+    listing.add_of_table(place, files)
 }
 
 fn root_of(place: &str) -> Result<(Arc<dyn ObjectStore>, Url)> {

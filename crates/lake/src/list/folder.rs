@@ -1,5 +1,6 @@
 //! Files, folders and patterns, alike on this machine and in an object store.
 
+use std::collections::HashMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
@@ -25,7 +26,14 @@ pub enum Found {
 }
 
 pub fn find(place: &str) -> Result<Found> {
-    let pattern = place.find(['*', '?', '[']).and_then(|at| place[..at].rfind('/'));
+    let mut pattern = place.find(['*', '?', '[']).and_then(|at| place[..at].rfind('/'));
+    // A folder that is there means itself, whatever is in its name.
+    while let Some(next) = pattern.and_then(|at| Some(at + 1 + place[at + 1..].find('/')?))
+        && !is_remote(place)
+        && Path::new(&place[..next]).is_dir()
+    {
+        pattern = place[next..].find(['*', '?', '[']).and_then(|at| place[..next + at].rfind('/'));
+    }
     let pattern = pattern.map(|at| Found::Pattern(place[..at].into(), place[at + 1..].into()));
     if !is_remote(place) {
         return match fs::metadata(place) {
@@ -76,7 +84,24 @@ pub fn matching(folder: &str, pattern: Option<&str>, notes: &mut Vec<String>) ->
         ));
     }
     files.sort_by(|a, b| a.place.cmp(&b.place));
-    Ok(files)
+    Ok(if is_remote(folder) { files } else { once_each(folder, files, notes) })
+}
+
+/// Links may lead to one file by several paths. The one with no link in it is kept, or else the first.
+fn once_each(folder: &str, files: Vec<File>, notes: &mut Vec<String>) -> Vec<File> {
+    let real = |place: &str| fs::canonicalize(place).unwrap_or_else(|_| place.into());
+    let (root, targets) = (real(&format!("{folder}/")), Vec::from_iter(files.iter().map(|file| real(&file.place))));
+    let mut kept = HashMap::new();
+    for (at, (file, target)) in files.iter().zip(&targets).enumerate() {
+        if !kept.contains_key(target) || *target == root.join(&file.place[folder.len() + 1..]) {
+            kept.insert(target, at);
+        }
+    }
+    let is_kept = |at: usize| kept[&targets[at]] == at;
+    if let Some(at) = (0..files.len()).find(|&at| !is_kept(at)) {
+        notes.push(format!("Links to files that are loaded anyway are left out, such as {}.", files[at].place));
+    }
+    files.into_iter().enumerate().filter_map(|(at, file)| is_kept(at).then_some(file)).collect()
 }
 
 pub fn has_files(folder: &str) -> Result<bool> {

@@ -8,10 +8,11 @@ use std::io::Read;
 use apache_avro::types::Value as Avro;
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use ballpark_error::{Error, Result};
+use itertools::Itertools;
 use serde_json::Value;
 
 use super::folder::{self, Found};
-use super::{Declared, File, Listing};
+use super::{Declared, File, Listing, parent, require_same_store};
 use crate::bad_file;
 use crate::object::{Object, READING_BLOCK};
 
@@ -29,30 +30,45 @@ fn metadata_files(place: &str) -> Result<Vec<String>> {
     Ok(files.into_iter().map(|file| file.place).filter(|place| place.ends_with(METADATA)).collect())
 }
 
-/// They are named `v3.metadata.json` or `00003-UUID.metadata.json`. A commit that lost a race leaves two of one number.
+/// They are named `v3.metadata.json` or `00003-UUID.metadata.json`. One with any other name is a commit that never took place.
+/// A commit that lost a race leaves two of one number, and so does a table that was dropped and made again.
 pub fn newest_metadata(place: &str) -> Result<String> {
-    let number = |file: &String| -> Option<u64> {
-        let name = file.rsplit('/').next()?.trim_start_matches('v');
-        name.split(|letter: char| !letter.is_ascii_digit()).next()?.parse().ok()
+    let number = |file: &str| -> Option<u64> {
+        let name = file.rsplit('/').next()?.split('.').next()?;
+        let of_a_catalog = || name.split_once('-').filter(|(_, id)| uuid::Uuid::try_parse(id).is_ok());
+        name.strip_prefix('v').or_else(|| Some(of_a_catalog()?.0))?.parse().ok()
     };
-    match &itertools::Itertools::max_set_by_key(metadata_files(place)?.into_iter(), number)[..] {
-        [newest] => Ok(newest.clone()),
-        _ => Err(bad_file("only its Iceberg catalog knows which metadata file is current; name that file")),
+    let numbered = metadata_files(place)?.into_iter().filter_map(|file| Some((number(&file)?, file)));
+    let numbered = Vec::from_iter(numbered.into_group_map().into_iter().sorted());
+    let unknown = || bad_file("only its Iceberg catalog knows which metadata file is current; name that file");
+    let Some([newest]) = numbered.last().map(|(_, files)| &files[..]) else { return Err(unknown()) };
+    // The numbers of a later table either meet those of the first, or lie below them all.
+    let telling = numbered.iter().enumerate().filter(|(at, (_, files))| *at == 0 || files.len() > 1);
+    let table = read_metadata(newest)?["table-uuid"].take();
+    for file in telling.flat_map(|(_, (_, files))| files) {
+        if read_metadata(file)?["table-uuid"] != table {
+            return Err(unknown());
+        }
     }
+    Ok(newest.clone())
+}
+
+fn read_metadata(file: &str) -> Result<Value> {
+    serde_json::from_slice(&read(file)?).map_err(unreadable)
 }
 
 pub fn list(metadata_file: &str, listing: &mut Listing) -> Result<()> {
-    let metadata: Value = serde_json::from_slice(&read(metadata_file)?).map_err(unreadable)?;
+    let metadata = read_metadata(metadata_file)?;
+    let folder = parent(metadata_file).unwrap_or_default();
+    let root = folder.strip_suffix("/metadata").unwrap_or(folder);
+    let records = |location: &str| require_same_store(root, location).and_then(|()| records(location));
     let find = |list: &str, key: &str, current: &str| {
         metadata[list].as_array()?.iter().find(|entry| entry[key] == metadata[current])
     };
     let schema = find("schemas", "schema-id", "current-schema-id").unwrap_or(&metadata["schema"]);
     let columns = schema["fields"].as_array().ok_or_else(|| unreadable("it has no schema"))?;
-    let specs = metadata["partition-specs"].as_array().into_iter().flatten();
-    let partitions = specs.filter_map(|spec| spec["fields"].as_array()).flatten();
-    let by_value: Vec<_> =
-        partitions.filter(|it| it["transform"] == "identity").map(|it| &it["source-id"]).collect();
-    listing.declared = Some(columns.iter().map(|column| declared(column, &by_value)).collect::<Result<_>>()?);
+    listing.declared = Some(columns.iter().map(declared).collect::<Result<_>>()?);
+    listing.fields = fields_in(schema).into_iter().map(|(id, name)| (id, name.into())).collect();
     listing.notes.push(format!("This is an Iceberg table, as {metadata_file} describes it."));
 
     let Some(snapshot) = find("snapshots", "snapshot-id", "current-snapshot-id") else {
@@ -61,7 +77,9 @@ pub fn list(metadata_file: &str, listing: &mut Listing) -> Result<()> {
     };
     let manifests =
         snapshot["manifest-list"].as_str().ok_or_else(|| unreadable("it has no manifest list"))?;
+    let mut files = Vec::new();
     for manifest in records(manifests)? {
+        let spec = partition_spec(&metadata, number(&manifest, "partition_spec_id"))?;
         for entry in records(text(&manifest, "manifest_path")?)? {
             let file = field(&entry, "data_file").ok_or_else(|| unreadable("an entry names no file"))?;
             if number(&entry, "status") == Some(REMOVED) {
@@ -75,29 +93,55 @@ pub fn list(metadata_file: &str, listing: &mut Listing) -> Result<()> {
             }
             let bytes = number(file, "file_size_in_bytes").ok_or_else(|| unreadable("a file has no size"))?;
             let place = plain(text(file, "file_path")?).into();
-            listing.files.push(File {
+            files.push(File {
                 place,
                 bytes: bytes as u64,
                 version: bytes.to_string(),
+                partitioned_by: partitioned_by(file, spec),
                 ..File::default()
             });
         }
     }
-    listing.files.sort_by(|a, b| a.place.cmp(&b.place));
-    Ok(())
+    listing.add_of_table(root, files)
 }
 
-/// `by_value` has the ids of the columns by whose values the table is partitioned.
-fn declared(column: &Value, by_value: &[&Value]) -> Result<Declared> {
+/// The fields of one of the ways in which the table has been partitioned. The first version of the format may have just one.
+fn partition_spec(metadata: &Value, id: Option<i64>) -> Result<&[Value]> {
+    let mut specs = metadata["partition-specs"].as_array().into_iter().flatten();
+    let fields = specs.find(|spec| spec["spec-id"].as_i64() == id).map_or(&metadata["partition-spec"], |it| &it["fields"]);
+    Ok(fields.as_array().ok_or_else(|| unreadable("a manifest's partitioning is not listed"))?)
+}
+
+/// The ids of the columns for which a file's entry has a value.
+fn partitioned_by(file: &Avro, spec: &[Value]) -> Vec<i32> {
+    let Some(Avro::Record(values)) = field(file, "partition") else { return Vec::new() };
+    let is_null = |value: &Avro| matches!(value, Avro::Null) || matches!(value, Avro::Union(_, it) if **it == Avro::Null);
+    let valued = spec.iter().zip(values).filter(|(it, (_, value))| it["transform"] == "identity" && !is_null(value));
+    valued.filter_map(|(it, _)| id_of(&it["source-id"])).collect()
+}
+
+fn declared(column: &Value) -> Result<Declared> {
     let field = arrow_field(column)?;
-    let (name, id) = (field.name().clone(), column["id"].as_i64().map(|id| id as i32));
+    let inner = fields_in(&column["type"]).into_iter().map(|(id, name)| (id, name.into()));
     Ok(Declared {
-        name_in_files: name.clone(),
-        name,
+        name: field.name().clone(),
+        name_in_files: field.name().clone(),
         data_type: field.data_type().clone(),
-        id,
-        must_be_in_files: by_value.contains(&&column["id"]),
+        id: id_of(&column["id"]),
+        inner: Some(inner.collect()),
     })
+}
+
+/// The id and the name of every field of every struct in a type, however deep.
+fn fields_in(of: &Value) -> Vec<(i32, &str)> {
+    let fields = of["fields"].as_array().into_iter().flatten();
+    let own = fields.clone().filter_map(|field| Some((id_of(&field["id"])?, field["name"].as_str()?)));
+    let types = fields.map(|field| &field["type"]).chain(["element", "key", "value"].map(|part| &of[part]));
+    own.chain(types.filter(|it| it.is_object()).flat_map(fields_in)).collect()
+}
+
+fn id_of(id: &Value) -> Option<i32> {
+    id.as_i64()?.try_into().ok()
 }
 
 fn arrow_field(column: &Value) -> Result<Field> {

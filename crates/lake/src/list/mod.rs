@@ -13,12 +13,15 @@ use ballpark_error::{Error, Result};
 use itertools::Itertools;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use self::folder::Found;
-use crate::store::{is_remote, without_secrets};
+use crate::store::{is_remote, is_same_bucket, without_secrets};
 use crate::{Options, bad_file};
 
 const MOST_RANGES: u64 = 1024;
+/// Comes before the part of a version that earlier releases did not record.
+pub(crate) const VERSION_MARK: char = '@';
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct File {
@@ -27,12 +30,14 @@ pub struct File {
     /// What it is a temporary copy of: standard input, a pipe or a download.
     pub copy_of: Option<String>,
     pub bytes: u64,
-    /// Differs whenever its rows may.
+    /// Differs whenever its rows may. To compare it with one from another time, use [`Listing::is_unchanged`].
     pub version: String,
     /// If so, `version` is checked as it is read. The files of a Delta or Iceberg table never change.
     pub is_mutable: bool,
     /// Columns that have one value throughout, which its path or its table's log gives.
     pub constants: Vec<(String, Option<String>)>,
+    /// The ids of the columns that it must have. Iceberg lets a file lack one that it is partitioned by, and keeps the value elsewhere.
+    pub partitioned_by: Vec<i32>,
     /// The indexes of the rows that its table has deleted, ascending.
     pub deleted: Vec<u64>,
     /// Read only the row groups that start within these bytes. Text has one, which starts at 0.
@@ -47,8 +52,8 @@ pub(crate) struct Declared {
     pub name_in_files: String,
     /// Parquet's field id. It counts for more than the name.
     pub id: Option<i32>,
-    /// Iceberg lets a file lack a column that it is partitioned by, and keeps the value elsewhere.
-    pub must_be_in_files: bool,
+    /// The name of each field inside it, by id, if the table goes by those.
+    pub inner: Option<BTreeMap<i32, String>>,
 }
 
 #[derive(Default)]
@@ -57,6 +62,8 @@ pub struct Listing {
     /// What the user should be told.
     pub notes: Vec<String>,
     pub(crate) declared: Option<Vec<Declared>>,
+    /// The name of each of a table's fields, by an id that it keeps for life.
+    fields: BTreeMap<i32, String>,
     /// Files without a name, which last for as long as they are open.
     copies: Vec<std::fs::File>,
 }
@@ -132,6 +139,44 @@ impl Listing {
         self.declared.is_some()
     }
 
+    /// Whether one of its files has the rows that it had at a `recorded` version.
+    pub fn is_unchanged(&self, version: &str, recorded: &str) -> bool {
+        match (version.split_once(VERSION_MARK), recorded.split_once(VERSION_MARK)) {
+            (Some((file, _)), None) => file == recorded,
+            (Some((file, _)), Some((then, fields))) if self.is_table() => {
+                let last = fields.split_once('-').and_then(|(last, _)| last.parse().ok());
+                file == then && last.is_some_and(|last| self.version_of_fields(last) == fields)
+            }
+            _ => version == recorded,
+        }
+    }
+
+    /// Differs whenever any of its rows or columns may.
+    pub fn version(&self) -> u64 {
+        xxh3_64(format!("{:?} {:?}", File::versions(&self.files), self.declared).as_bytes())
+    }
+
+    /// A field that is renamed or dropped changes what a file's rows are. One that is added later has a higher id, and does not.
+    fn version_of_fields(&self, last: i32) -> String {
+        format!("{last}-{:x}", xxh3_64(format!("{:?}", Vec::from_iter(self.fields.range(..=last))).as_bytes()))
+    }
+
+    /// Takes the files that a table's log names. `root` is the table's folder.
+    fn add_of_table(&mut self, root: &str, mut files: Vec<File>) -> Result<()> {
+        let fields = self.version_of_fields(self.fields.keys().next_back().copied().unwrap_or(0));
+        for file in &mut files {
+            require_same_store(root, &file.place)?;
+            file.version += &format!("{VERSION_MARK}{fields}");
+        }
+        let is_inside = |place: &str| without_scheme(place).starts_with(&format!("{}/", without_scheme(root)));
+        if let Some(file) = files.iter().find(|file| !is_inside(&file.place) || file.place.contains("/../")) {
+            self.notes.push(format!("It names files outside its folder, such as {}.", file.place));
+        }
+        files.sort_by(|a, b| a.place.cmp(&b.place));
+        self.files.append(&mut files);
+        Ok(())
+    }
+
     fn add(&mut self, source: &str, options: &Options) -> Result<()> {
         let place = match source.split_once("://") {
             _ if source == "-" => return self.add_copy("standard input", std::io::stdin().lock()),
@@ -176,11 +221,8 @@ fn absolute(path: &str) -> Result<String> {
 /// A table's folder also holds the files that it has replaced, and rows that it has deleted. Only its log can tell.
 fn refuse_parts_of_tables(files: &[File]) -> Result<()> {
     let is_partition = |folder: &str| folder.rsplit('/').next().is_some_and(|name| name.contains('='));
-    let roots = files.iter().filter_map(|file| {
-        let mut folders = std::iter::successors(parent(&file.place), |folder| parent(folder));
-        folders.find(|folder| !is_partition(folder))
-    });
-    for root in roots.unique() {
+    let folders = files.iter().flat_map(|file| std::iter::successors(parent(&file.place), |folder| parent(folder)));
+    for root in folders.filter(|folder| !is_partition(folder)).unique() {
         let iceberg_root = root.strip_suffix("/data").map(|table| (table, iceberg::is_at(table)));
         let (kind, table) = match iceberg_root {
             // Whoever may read a file may not be allowed to list its neighbours.
@@ -195,6 +237,18 @@ fn refuse_parts_of_tables(files: &[File]) -> Result<()> {
         )));
     }
     Ok(())
+}
+
+/// Whoever wrote a table's log must not choose what else is read with the user's rights.
+fn require_same_store(table: &str, named: &str) -> Result<()> {
+    if !is_remote(table) || is_same_bucket(table, named) {
+        return Ok(());
+    }
+    Err(bad_file(format!("it names {}, which is not in its own bucket", without_secrets(named))))
+}
+
+fn without_scheme(place: &str) -> &str {
+    place.split_once("://").map_or(place, |(_, rest)| rest)
 }
 
 fn parent(place: &str) -> Option<&str> {

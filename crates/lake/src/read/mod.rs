@@ -1,6 +1,7 @@
 //! Reading one file, a few megabytes at a time.
 
 pub(crate) mod csv;
+mod footer;
 pub(crate) mod json;
 pub(crate) mod nested;
 pub(crate) mod parquet;

@@ -4,17 +4,18 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder, make_array, new_empty_array,
+    Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder, UInt32Array, make_array, new_empty_array,
 };
 use arrow::buffer::NullBuffer;
 use arrow::compute::kernels::cmp::distinct;
-use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{DataType, Field, FieldRef, Float64Type};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use ballpark_error::{Error, Result};
 use ballpark_plan::type_name;
-use ballpark_storage::{convert, stored_type, widens};
+use ballpark_storage::{convert, disguise_of, stored_type, undictionary, widens};
 
 use super::values;
 use crate::reading::{Column, Origin};
@@ -26,30 +27,40 @@ const UUID: DataType = DataType::FixedSizeBinary(16);
 pub struct Leaf {
     pub name: String,
     pub data_type: DataType,
+    /// As in [`disguise_of`].
+    disguise: Option<String>,
     /// Which field of the struct, at each level.
     path: Vec<usize>,
 }
 
-pub fn leaves(field: &Field, keeps_whole: &dyn Fn(&str) -> bool) -> Vec<Leaf> {
+/// `name_now` says what a field inside is called, unless it has been dropped.
+pub fn leaves(
+    field: &Field,
+    keeps_whole: &dyn Fn(&str) -> bool,
+    name_now: &dyn Fn(&Field) -> Option<String>,
+) -> Vec<Leaf> {
     match field.data_type() {
         DataType::Struct(fields) if !keeps_whole(field.name()) => {
             let of_field = |(at, inner): (usize, &FieldRef)| {
-                let named = inner.as_ref().clone().with_name(format!("{}.{}", field.name(), inner.name()));
+                let named = inner.as_ref().clone().with_name(format!("{}.{}", field.name(), name_now(inner)?));
                 let inside = move |leaf: Leaf| Leaf { path: [&[at], &leaf.path[..]].concat(), ..leaf };
-                leaves(&named, keeps_whole).into_iter().map(inside)
+                Some(leaves(&named, keeps_whole, name_now).into_iter().map(inside))
             };
-            fields.iter().enumerate().flat_map(of_field).collect()
+            fields.iter().enumerate().filter_map(of_field).flatten().collect()
         }
-        other => vec![Leaf { name: field.name().clone(), data_type: other.clone(), path: Vec::new() }],
+        other => {
+            let disguise = disguise_of(field).map(String::from);
+            vec![Leaf { name: field.name().clone(), data_type: other.clone(), disguise, path: Vec::new() }]
+        }
     }
 }
 
 impl Leaf {
     /// The type that would hold its values.
     pub fn stored_type(&self) -> Result<DataType> {
-        let plain = plain(&new_empty_array(&self.data_type)).ok();
+        let plain = plain(&new_empty_array(&self.data_type)).ok().filter(|_| self.disguise.is_none());
         plain.and_then(|plain| stored_type(plain.data_type())).ok_or_else(|| {
-            let Self { name, data_type, .. } = self;
+            let (name, data_type) = (&self.name, self.disguise.clone().unwrap_or(self.data_type.to_string()));
             let advice = format!("leave it out with --skip {name}, or convert it with --type {name}=TYPE");
             Error::user(
                 "bad_schema",
@@ -111,12 +122,19 @@ fn convert_as_named(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
     if to.is_integer() && distinct(&strictly(&converted, values.data_type())?, values)?.true_count() > 0 {
         return Err(Error::user("bad_value", "a value is not a whole number"));
     }
+    let infinities = |floats: &ArrayRef| -> Result<usize> {
+        let doubles = cast(floats, &DataType::Float64)?;
+        Ok(doubles.as_primitive::<Float64Type>().iter().flatten().filter(|it| it.is_infinite()).count())
+    };
+    if to.is_floating() && values.data_type().is_floating() && infinities(&converted)? > infinities(values)? {
+        return Err(Error::user("bad_value", format!("a value is too large for {}", type_name(to))));
+    }
     Ok(converted)
 }
 
 fn plain(values: &ArrayRef) -> Result<ArrayRef> {
     Ok(match values.data_type() {
-        DataType::Dictionary(_, plain_type) => plain(&cast(values, plain_type)?)?,
+        DataType::Dictionary(..) => plain(&undictionary(values)?)?,
         DataType::Time32(_) | DataType::Time64(_) => cast(values, &DataType::Utf8View)?,
         &UUID => {
             let text = |bytes: &[u8]| uuid::Uuid::from_slice(bytes).unwrap_or_default().to_string();
@@ -130,7 +148,9 @@ fn plain(values: &ArrayRef) -> Result<ArrayRef> {
 fn json(values: &ArrayRef) -> Result<ArrayRef> {
     let field = Arc::new(Field::new("", values.data_type().clone(), true));
     let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Floats));
-    let mut encoder = make_encoder(&field, values, &options)?;
+    // An encoder looks at all the items that its lists were cut from.
+    let values = &take(values, &UInt32Array::from_iter_values(0..values.len() as u32), None)?;
+    let mut encoder = make_encoder(&field, values, &options).map_err(|error| Error::user("bad_value", error))?;
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), Vec::new());
     for row in 0..values.len() {
         text.clear();
@@ -140,7 +160,8 @@ fn json(values: &ArrayRef) -> Result<ArrayRef> {
     Ok(Arc::new(texts.finish()))
 }
 
-/// Arrow would write NaN and infinity as null. Here they are strings, which cast back.
+/// Arrow would write NaN and infinity as null. Here they are strings, which cast back. For a date or a time that it
+/// cannot write it would write its error, so such a one is refused.
 #[derive(Debug)]
 struct Floats;
 
@@ -153,6 +174,10 @@ impl EncoderFactory for Floats {
         values: &'a dyn Array,
         _: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        if values.data_type().is_temporal() {
+            let formatter = ArrayFormatter::try_new(values, &FormatOptions::new())?;
+            (0..values.len()).try_for_each(|row| formatter.value(row).write(&mut String::new()))?;
+        }
         let doubles =
             values.data_type().is_floating().then(|| cast(values, &DataType::Float64)).transpose()?;
         Ok(doubles

@@ -11,6 +11,7 @@ use arrow::compute::filter;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use arrow::error::ArrowError;
 use ballpark_error::{Error, Result};
+use ballpark_memory::{compact, rows_within};
 use bytes::Bytes;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{
@@ -18,15 +19,19 @@ use parquet::arrow::arrow_reader::{
 };
 use parquet::arrow::{PARQUET_FIELD_ID_META_KEY, ProjectionMask};
 use parquet::basic::Type;
+use parquet::column::reader::ColumnReaderImpl;
+use parquet::data_type::Int96Type;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::RowGroupMetaData;
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FooterTail, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::reader::{ChunkReader, Length};
 
 use super::nested::{Leaf, leaves};
-use super::{BATCH_BYTES, BATCH_ROWS, BATCHES_AHEAD};
+use super::{BATCH_BYTES, BATCH_ROWS, BATCHES_AHEAD, footer};
 use crate::list::Declared;
 use crate::object::{Object, ObjectReader};
-use crate::reading::Assembly;
+use crate::reading::{Assembly, Origin};
 use crate::{File, Reading, bad_file};
 
 const MOST_READERS: usize = 8;
@@ -42,58 +47,82 @@ pub type Bound = (Leaf, usize, usize);
 impl ParquetFile {
     pub fn open(object: &Arc<Object>) -> Result<Self> {
         let chunks = Chunks(object.clone());
-        let footer = ArrowReaderMetadata::load(&chunks, Default::default()).map_err(unreadable)?;
+        let footer = read_footer(&chunks)?;
         let groups = footer.metadata().row_groups();
         let rows = footer.metadata().file_metadata().num_rows();
         if groups.iter().map(|group| i128::from(group.num_rows())).sum::<i128>() != rows.into() {
             return Err(bad_file("its footer contradicts itself on the number of rows; write it again"));
         }
-        Ok(Self { footer: with_old_timestamps_in_microseconds(footer)?, chunks })
+        Ok(Self { footer: in_safer_types(footer)?, chunks })
     }
 
     /// Files that were adopted by a table, and not written by it, have no field ids. A column that has since been renamed, or
     /// that only their folders had, would be read as NULL.
-    pub fn require_declared(&self, declared: &[Declared]) -> Result<()> {
+    pub fn require_declared(&self, declared: &[Declared], file: &File) -> Result<()> {
         let fields = self.footer.schema().fields();
-        let has_no_id = |field: &&FieldRef| !field.metadata().contains_key(PARQUET_FIELD_ID_META_KEY);
-        let is_unknown =
-            |field: &&FieldRef| declared.iter().all(|it| it.id.is_some() && !is_declared_as(field, it));
-        let is_missing =
-            |it: &&Declared| it.must_be_in_files && !fields.iter().any(|field| is_declared_as(field, it));
-        let name = match fields.iter().any(|field| has_no_id(&field)) {
-            true => fields
-                .iter()
-                .find(is_unknown)
-                .map(|it| it.name())
-                .or(declared.iter().find(is_missing).map(|it| &it.name)),
-            false => None,
+        let is_unknown = |field: &&FieldRef| {
+            id_of(field).is_none() && declared.iter().all(|it| it.id.is_some() && !is_declared_as(field, it))
         };
-        let refusal = |name| {
-            bad_file(format!(
-                "it has no field ids, so column {name:?} cannot be matched; have its table rewrite it"
-            ))
+        let is_missing = |it: &&Declared| {
+            it.id.is_some_and(|id| file.partitioned_by.contains(&id))
+                && !fields.iter().any(|field| is_declared_as(field, it))
         };
-        name.map_or(Ok(()), |name| Err(refusal(name)))
+        let refusal = match (fields.iter().find(is_unknown), declared.iter().find(is_missing)) {
+            (Some(field), _) => format!("it has no field ids, so column {:?} cannot be matched", field.name()),
+            (_, Some(column)) => format!("it lacks column {:?}, which it is partitioned by", column.name),
+            _ => return Ok(()),
+        };
+        Err(bad_file(format!("{refusal}; have its table rewrite it")))
     }
 
     /// Each with the index of its top-level field.
-    pub fn leaves(&self, reading: &Reading) -> Vec<(Leaf, usize)> {
-        let named = self.footer.schema().fields().iter().enumerate().filter_map(|(root, field)| {
-            // A column that its table no longer declares has been dropped.
-            let name = match &reading.declared {
-                Some(declared) => &declared.iter().find(|column| is_declared_as(field, column))?.name,
-                None => field.name(),
+    pub fn leaves(&self, reading: &Reading) -> Result<Vec<(Leaf, usize)>> {
+        let (keeps_whole, mut all) = (|name: &str| reading.keeps_whole(name), Vec::new());
+        for (root, field) in self.footer.schema().fields().iter().enumerate() {
+            let declared = reading.declared.as_ref().map(|all| all.iter().find(|it| is_declared_as(field, it)));
+            let (name, inner) = match declared {
+                None => (field.name(), None),
+                Some(Some(column)) => (&column.name, column.inner.as_ref()),
+                // A column that its table no longer declares has been dropped.
+                Some(None) => continue,
             };
-            Some((field.as_ref().clone().with_name(name), root))
-        });
-        let keeps_whole = |name: &str| reading.keeps_whole(name);
-        named
-            .flat_map(|(field, root)| leaves(&field, &keeps_whole).into_iter().map(move |leaf| (leaf, root)))
-            .collect()
+            // So has a field inside one.
+            let name_now = |field: &Field| match inner.zip(id_of(field)) {
+                Some((names, id)) => names.get(&id).cloned(),
+                None => Some(field.name().clone()),
+            };
+            for leaf in leaves(&field.as_ref().clone().with_name(name), &keeps_whole, &name_now) {
+                if reading.options.target(&leaf.name).is_some() && !has_same_names(&leaf.data_type, &name_now) {
+                    let (name, advice) = (&leaf.name, "have its table rewrite it, or leave that out with --skip");
+                    return Err(bad_file(format!("fields inside {name:?} have been renamed or dropped since it was written; {advice}")));
+                }
+                all.push((leaf, root));
+            }
+        }
+        Ok(all)
+    }
+
+    /// Old timestamps are read in microseconds, so they are first looked at as they are stored.
+    fn require_no_nanoseconds(&self, leaf: usize, group: usize, first_row: u64, name: &str) -> Result<()> {
+        let (column, group) = (self.footer.parquet_schema().column(leaf), self.footer.metadata().row_group(group));
+        let pages = SerializedPageReader::new(Arc::new(self.chunks.clone()), group.column(leaf), group.num_rows() as usize, None);
+        let mut reader = ColumnReaderImpl::<Int96Type>::new(column, Box::new(pages.map_err(unreadable)?));
+        for row in first_row + 1.. {
+            let mut times = Vec::new();
+            let read = reader.read_records(1, Some(&mut Vec::new()), Some(&mut Vec::new()), &mut times);
+            if read.map_err(unreadable)?.0 == 0 {
+                break;
+            }
+            if times.iter().any(|time| time.to_nanos() != time.to_micros().wrapping_mul(1000)) {
+                let advice = format!("give --type {name}=TIMESTAMP to drop what is finer than a microsecond");
+                return Err(Error::user("bad_value", format!("row {row}: column {name:?}: a time has nanoseconds; {advice}")));
+            }
+        }
+        Ok(())
     }
 
     pub fn batches(self, file: &File, assembly: Arc<Assembly>) -> Result<Batches> {
-        let bound = bind(self.leaves(&assembly.reading), file, &assembly.reading)?;
+        let bound = bind(self.leaves(&assembly.reading)?, file, &assembly.reading)?;
         let mut roots = bound.iter().map(|(_, root, _)| *root).dedup().collect_vec();
         if roots.is_empty() {
             // Something must be read, to count the rows.
@@ -116,6 +145,16 @@ impl ParquetFile {
                 rows.push(first_row..end_row);
             }
             first_row = end_row;
+        }
+        let schema = self.footer.parquet_schema();
+        for leaf in (0..schema.num_columns()).filter(|&leaf| schema.column(leaf).physical_type() == Type::INT96) {
+            let fills = |(it, root, _): &&Bound| *root == schema.get_column_root_idx(leaf) && (it.data_type.is_nested() || it.data_type.is_temporal());
+            let mut columns = bound.iter().filter(fills).map(|(.., at)| &assembly.reading.columns[*at]);
+            if let Some(column) = columns.find(|column| column.origin != Origin::Named) {
+                for (&group, rows) in wanted.iter().zip(&rows) {
+                    self.require_no_nanoseconds(leaf, group, rows.start, &column.name)?;
+                }
+            }
         }
         self.chunks.0.expect_readers(self.footer.parquet_schema().num_columns());
         let mut decoded = Vec::new();
@@ -142,6 +181,7 @@ impl ParquetFile {
             bound,
             roots,
             decoded,
+            unsent: Vec::new(),
             deleted: file.deleted.clone(),
             indexes,
             promised,
@@ -157,28 +197,59 @@ pub fn bind(leaves: Vec<(Leaf, usize)>, file: &File, reading: &Reading) -> Resul
     wanted.map(|bound| bound.0.require_fit(&reading.columns[bound.2]).map(|()| bound)).collect()
 }
 
+fn id_of(field: &Field) -> Option<i32> {
+    field.metadata().get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()
+}
+
 fn is_declared_as(field: &Field, column: &Declared) -> bool {
-    match (field.metadata().get(PARQUET_FIELD_ID_META_KEY), column.id) {
-        (Some(written), Some(id)) => *written == id.to_string(),
-        _ => field.name().eq_ignore_ascii_case(&column.name_in_files),
+    match id_of(field).zip(column.id) {
+        Some((written, id)) => written == id,
+        None => field.name().eq_ignore_ascii_case(&column.name_in_files),
     }
 }
 
-/// Spark's INT96 timestamps are read in nanoseconds by default, where the usual "end of time", 9999, wraps round.
-fn with_old_timestamps_in_microseconds(footer: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
-    fn coarsened(field: &FieldRef, is_old: &mut impl Iterator<Item = bool>) -> FieldRef {
+/// Whether a value that is stored as JSON would have the keys that its table gives it now.
+fn has_same_names(of: &DataType, name_now: &dyn Fn(&Field) -> Option<String>) -> bool {
+    let is_same = |field: &FieldRef| has_same_names(field.data_type(), name_now);
+    match of {
+        DataType::Struct(fields) => fields.iter().all(|it| name_now(it).as_ref() == Some(it.name()) && is_same(it)),
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => is_same(item),
+        DataType::Map(entries, _) => matches!(entries.data_type(), DataType::Struct(pair) if pair.iter().all(is_same)),
+        _ => true,
+    }
+}
+
+/// The file ends with its footer, the footer's length, and four letters.
+fn read_footer(chunks: &Chunks) -> Result<ArrowReaderMetadata> {
+    let before = |end: u64, length: usize| {
+        let start = end.checked_sub(length as u64).ok_or_else(|| ParquetError::EOF("it is too short".into()))?;
+        chunks.get_bytes(start, length)
+    };
+    let tail = before(chunks.len(), FOOTER_SIZE).and_then(|tail| FooterTail::try_from(&tail[..])).map_err(unreadable)?;
+    if tail.is_encrypted_footer() {
+        return Err(bad_file("it is encrypted; decrypt it first"));
+    }
+    let footer = before(chunks.len() - FOOTER_SIZE as u64, tail.metadata_length()).map_err(unreadable)?;
+    footer::check(&footer)?;
+    let metadata = ParquetMetaDataReader::decode_metadata(&footer).map_err(unreadable)?;
+    ArrowReaderMetadata::try_new(metadata.into(), Default::default()).map_err(unreadable)
+}
+
+/// Spark's INT96 timestamps are read in nanoseconds by default, where the usual "end of time", 9999, wraps round. And by
+/// default each row gets its own copy of a text that the file has once, which only a view shares.
+fn in_safer_types(footer: ArrowReaderMetadata) -> Result<ArrowReaderMetadata> {
+    fn safer(field: &FieldRef, is_old: &mut impl Iterator<Item = bool>) -> FieldRef {
         let data_type = match field.data_type() {
-            DataType::Struct(fields) => {
-                DataType::Struct(fields.iter().map(|it| coarsened(it, is_old)).collect())
-            }
-            DataType::List(item) => DataType::List(coarsened(item, is_old)),
-            DataType::LargeList(item) => DataType::LargeList(coarsened(item, is_old)),
-            DataType::FixedSizeList(item, size) => DataType::FixedSizeList(coarsened(item, is_old), *size),
-            DataType::Map(entries, is_sorted) => DataType::Map(coarsened(entries, is_old), *is_sorted),
+            DataType::Struct(fields) => DataType::Struct(fields.iter().map(|it| safer(it, is_old)).collect()),
+            DataType::List(item) => DataType::List(safer(item, is_old)),
+            DataType::LargeList(item) => DataType::LargeList(safer(item, is_old)),
+            DataType::FixedSizeList(item, size) => DataType::FixedSizeList(safer(item, is_old), *size),
+            DataType::Map(entries, is_sorted) => DataType::Map(safer(entries, is_old), *is_sorted),
             leaf => match (leaf, is_old.next()) {
                 (DataType::Timestamp(_, zone), Some(true)) => {
                     DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
                 }
+                (DataType::Utf8 | DataType::LargeUtf8, _) => DataType::Utf8View,
                 _ => leaf.clone(),
             },
         };
@@ -186,12 +257,14 @@ fn with_old_timestamps_in_microseconds(footer: ArrowReaderMetadata) -> Result<Ar
     }
 
     let mut is_old = footer.parquet_schema().columns().iter().map(|leaf| leaf.physical_type() == Type::INT96);
-    if !is_old.clone().any(|is_old| is_old) {
-        return Ok(footer.clone());
-    }
-    let fields = footer.schema().fields().iter().map(|field| coarsened(field, &mut is_old)).collect_vec();
+    let has_old = is_old.clone().any(|is_old| is_old);
+    let fields = footer.schema().fields().iter().map(|field| safer(field, &mut is_old)).collect_vec();
     let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
-    ArrowReaderMetadata::try_new(footer.metadata().clone(), options).map_err(unreadable)
+    match ArrowReaderMetadata::try_new(footer.metadata().clone(), options) {
+        // The library takes no schema at all for some odd files.
+        Err(_) if !has_old => Ok(footer.clone()),
+        safer => safer.map_err(unreadable),
+    }
 }
 
 fn unreadable(error: ParquetError) -> Error {
@@ -205,6 +278,8 @@ pub struct Batches {
     roots: Vec<usize>,
     /// Each gives the next few of them, in batches of the same rows.
     decoded: Vec<Receiver<Result<RecordBatch, ArrowError>>>,
+    /// The rest of the last such batch, of each field. Its texts may be far longer than they were in the file.
+    unsent: Vec<ArrayRef>,
     deleted: Vec<u64>,
     /// Of the rows that are still to come, in the file.
     indexes: Box<dyn Iterator<Item = u64> + Send>,
@@ -218,16 +293,20 @@ impl Batches {
         let damaged = |why: &dyn ToString| {
             bad_file(format!("the file is damaged at or after row {} ({})", read + 1, why.to_string()))
         };
-        let parts: Vec<_> =
-            self.decoded.iter().flat_map(Receiver::recv).try_collect().map_err(|it| damaged(&it))?;
-        let Some(rows) = parts.first().map(RecordBatch::num_rows) else {
-            let short = || bad_file(format!("it ends at row {read}, but its footer promises {promised}"));
-            return if read == promised { Ok(None) } else { Err(short()) };
-        };
-        let roots = parts.iter().flat_map(RecordBatch::columns).cloned().collect_vec();
-        if roots.len() != self.roots.len() || roots.iter().any(|values| values.len() != rows) {
-            return Err(damaged(&"its columns differ in length"));
+        if self.unsent.first().is_none_or(|values| values.is_empty()) {
+            let parts: Vec<_> = self.decoded.iter().flat_map(Receiver::recv).try_collect().map_err(|it| damaged(&it))?;
+            let Some(rows) = parts.first().map(RecordBatch::num_rows) else {
+                let short = || bad_file(format!("it ends at row {read}, but its footer promises {promised}"));
+                return if read == promised { Ok(None) } else { Err(short()) };
+            };
+            self.unsent = parts.iter().flat_map(RecordBatch::columns).cloned().collect();
+            if self.unsent.len() != self.roots.len() || self.unsent.iter().any(|values| values.len() != rows) {
+                return Err(damaged(&"its columns differ in length"));
+            }
         }
+        let (rows, _) = rows_within(&self.unsent, 2 * BATCH_BYTES);
+        let roots = self.unsent.iter().map(|values| values.slice(0, rows)).collect_vec();
+        self.unsent.iter_mut().for_each(|values| *values = values.slice(rows, values.len() - rows));
         let indexes = self.indexes.by_ref().take(rows).collect_vec();
         if indexes.len() < rows {
             return Err(damaged(&"it has more rows than its footer says"));
@@ -253,7 +332,7 @@ impl Batches {
         }
         let columns = self.bound.iter().map(|(leaf, root, at)| {
             let values = &roots[self.roots.partition_point(|other| other < root)];
-            Ok((*at, leaf.read(values, &self.assembly.reading.columns[*at])?))
+            Ok((*at, compact(&leaf.read(values, &self.assembly.reading.columns[*at])?)))
         });
         self.assembly.rows(columns.collect::<Result<_>>()?, roots[0].len())
     }

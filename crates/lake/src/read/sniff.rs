@@ -13,7 +13,7 @@ use crate::object::Object;
 use crate::{File, Format, Reading, bad_file};
 
 const START_BYTES: u64 = 1 << 16;
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const OTHER_KINDS: [(&[u8], &str); 10] = [
     (b"Obj\x01", "Avro"),
     (b"ARROW1", "Arrow IPC"),
@@ -57,7 +57,7 @@ pub fn open(file: &File, object: &Arc<Object>, reading: &Reading) -> Result<Open
         }
         Format::Parquet => {
             let parquet = ParquetFile::open(object)?;
-            reading.declared.iter().try_for_each(|declared| parquet.require_declared(declared))?;
+            reading.declared.iter().try_for_each(|declared| parquet.require_declared(declared, file))?;
             Ok(Opened::Parquet(parquet))
         }
         Format::Json => Ok(Opened::Json(ObjectCutter::new(rest()))),

@@ -1,5 +1,6 @@
 //! Text to values. Arrow's own parsers are used with care, since they drop a decimal's excess digits and a date's time.
 
+use std::iter::once;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::timezone::Tz;
@@ -11,9 +12,12 @@ use ballpark_plan::type_name;
 
 use crate::UNFORESEEN;
 use crate::reading::{Column, Origin};
+use crate::survey::Kind;
 
-/// A double tells apart all numbers of 15 digits, and programs that print one use up to this many.
-const DOUBLE_DIGITS: usize = 17;
+/// A double tells apart all numbers of so many digits.
+const DOUBLE_DIGITS: usize = 15;
+/// No amount has more places than this. A number that does was printed from a double.
+const AMOUNT_PLACES: usize = 6;
 
 /// The first value that does not fit its column.
 pub struct Misfit {
@@ -27,11 +31,15 @@ impl Misfit {
         self.error(column).during(format_args!("row {row}"))
     }
 
-    pub fn error(self, Column { name, data_type, origin, .. }: &Column) -> Error {
+    pub fn error(self, column @ Column { name, data_type, origin, .. }: &Column) -> Error {
         let (value, sql_type) = (self.value, type_name(data_type));
         let advice = match origin {
             _ if *data_type == TIMESTAMP && nanoseconds(&value).is_some() => {
                 format!("give --type {name}=TIMESTAMP to drop what is finer than a microsecond")
+            }
+            Origin::Unseen => format!("the rows that were looked at had no value, so give --type {name}=TYPE"),
+            Origin::Given if parse(once(Some(&*value)), &Column { origin: Origin::Named, ..column.clone() }).is_ok() => {
+                format!("give --type '{name}={sql_type}' to store it as nearly as that can")
             }
             Origin::Guessed => format!(
                 "that type was guessed from other rows, so give --type {name}=TYPE, or --null {value:?} if it means NULL"
@@ -47,29 +55,36 @@ pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None)
 pub fn parse<'a>(values: impl Iterator<Item = Option<&'a str>>, column: &Column) -> Result<ArrayRef, Misfit> {
     let is_null = |value: &str| column.nulls.iter().any(|null| null == value.trim_ascii());
     let values = values.map(|value| value.filter(|value| !is_null(value)));
-    let (data_type, is_guessed) = (&column.data_type, column.origin == Origin::Guessed);
+    let (data_type, may_round) = (&column.data_type, column.origin == Origin::Named);
+    // The other types of number are never guessed, so whoever chose one meant a number, and no finer than that.
     match *data_type {
         DataType::Int8 => numbers::<Int8Type>(values, data_type, |value| value.parse().ok()),
         DataType::Int16 => numbers::<Int16Type>(values, data_type, |value| value.parse().ok()),
         DataType::Int32 => numbers::<Int32Type>(values, data_type, |value| value.parse().ok()),
         DataType::Int64 => numbers::<Int64Type>(values, data_type, |value| {
-            value.parse().ok().filter(|_| !(is_guessed && is_code(value)))
+            value.parse().ok().filter(|_| may_round || !is_code(value))
         }),
         DataType::Float32 => numbers::<Float32Type>(values, data_type, |value| {
             Float32Type::parse(value).filter(|number| number.is_finite() || is_word(value))
         }),
         DataType::Float64 => numbers::<Float64Type>(values, data_type, |value| {
-            double(value).filter(|_| !(is_guessed && (is_code(value) || outgrows_double(value))))
+            double(value).filter(|_| may_round || !(is_code(value) || outgrows_double(value)))
         }),
         DataType::Date32 => numbers::<Date32Type>(values, data_type, date),
         DataType::Timestamp(..) => numbers::<TimestampMicrosecondType>(values, data_type, |value| {
             let (micros, rest) = nanoseconds(value)?;
-            (rest == 0 || column.origin == Origin::Named).then_some(micros)
+            (rest == 0 || may_round).then_some(micros)
         }),
         DataType::Decimal128(digits, scale) => numbers::<Decimal128Type>(values, data_type, |value| {
-            decimal(value, digits, scale).filter(|_| !(is_guessed && is_code(value)))
+            decimal(value, digits, scale, may_round).filter(|_| may_round || digits < 38 || !is_code(value))
         }),
         DataType::Boolean => Ok(Arc::new(parsed(values, boolean).collect::<Result<BooleanArray, _>>()?)),
+        _ if column.origin == Origin::Unseen => {
+            let texts = StringViewArray::from_iter(values);
+            let is_text = |value: &str| matches!(Kind::of(value, false), Kind::Text | Kind::Code).then_some(());
+            parsed(texts.iter(), is_text).try_for_each(|it| it.map(drop))?;
+            Ok(Arc::new(texts))
+        }
         _ => Ok(Arc::new(StringViewArray::from_iter(values))),
     }
 }
@@ -102,15 +117,23 @@ pub fn is_code(number: &str) -> bool {
         && number.bytes().skip(1).all(|byte| byte.is_ascii_digit())
 }
 
-/// Of a number: whether it has digits that a double would lose. One with an exponent was a float all along.
+/// Of a number: whether a double would lose any of its digits. One with an exponent was a float all along.
 pub fn outgrows_double(number: &str) -> bool {
-    if number.len() < DOUBLE_DIGITS - 1 || number.contains(['e', 'E']) {
+    let nearest = || number.parse::<f64>().unwrap_or(f64::NAN);
+    if let Some((mantissa, _)) = number.split_once(['e', 'E']) {
+        return mantissa.contains(|digit| ('1'..='9').contains(&digit)) && number.len() > 5 && nearest() == 0.0;
+    }
+    if number.len() <= DOUBLE_DIGITS {
         return false;
     }
-    match number.parse::<i128>() {
-        Ok(whole) => whole.unsigned_abs() > 1 << f64::MANTISSA_DIGITS,
-        Err(_) => number.trim_matches(['-', '+', '0', '.']).replace('.', "").len() > DOUBLE_DIGITS,
+    if let Ok(whole) = number.parse::<i128>() {
+        return whole.unsigned_abs() > 1 << f64::MANTISSA_DIGITS;
     }
+    let digits = |text: &str| text.trim_matches(['-', '+', '0', '.']).replace('.', "");
+    let (written, places) = (digits(number), number.split_once('.').map_or(0, |(_, it)| it.trim_end_matches('0').len()));
+    // Some programs print a double to 17 digits, though fewer would tell it from its neighbours.
+    let is_printed = || places > AMOUNT_PLACES && written.len() <= 17 && written == digits(&format!("{:.places$}", nearest()));
+    !(written.len() <= DOUBLE_DIGITS || written == digits(&nearest().to_string()) || is_printed())
 }
 
 /// One that is too large is refused, where it would become infinite.
@@ -127,8 +150,11 @@ fn boolean(value: &str) -> Option<bool> {
     any_of(["true", "t", "1"]).then_some(true).or_else(|| any_of(["false", "f", "0"]).then_some(false))
 }
 
+/// Arrow would ignore whatever follows the day.
 pub fn date(value: &str) -> Option<i32> {
-    Date32Type::parse(value).filter(|_| value.len() <= "2026-04-01".len())
+    let is_plain = value.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-')
+        && matches!((value.split('-').count(), value.rsplit('-').next()?.len()), (3, 1 | 2) | (1, 8));
+    Date32Type::parse(value).filter(|_| is_plain && value.len() <= "2026-04-01".len())
 }
 
 /// A time's microseconds in UTC, and the nanoseconds beyond them.
@@ -138,22 +164,26 @@ pub fn nanoseconds(value: &str) -> Option<(i64, u32)> {
     Some((time.timestamp_micros(), time.timestamp_subsec_nanos() % 1000))
 }
 
-/// Refuses what would have to be rounded.
-fn decimal(value: &str, digits: u8, scale: i8) -> Option<i128> {
+/// If it may round, a half goes away from zero.
+fn decimal(value: &str, digits: u8, scale: i8, may_round: bool) -> Option<i128> {
     let (mantissa, exponent) = value.split_once(['e', 'E']).unwrap_or((value, "0"));
     let unsigned = mantissa.strip_prefix(['+', '-']).filter(|rest| !rest.is_empty()).unwrap_or(mantissa);
     let (whole, fraction) = unsigned.split_once('.').filter(|_| unsigned != ".").unwrap_or((unsigned, ""));
-    let fraction = fraction.trim_end_matches('0');
+    let exponent = i32::from(exponent.parse::<i16>().ok()?);
+    // Only the first of the digits that are rounded off counts, and all of them might overflow.
+    let counted = if may_round { (i32::from(scale) + exponent + 1).max(0) as usize } else { usize::MAX };
+    let (fraction, rest) = fraction.split_at_checked(counted.min(fraction.len()))?;
+    let fraction = rest.bytes().all(|byte| byte.is_ascii_digit()).then(|| fraction.trim_end_matches('0'))?;
     let written = whole
         .chars()
         .chain(fraction.chars())
         .try_fold(0i128, |sum, digit| sum.checked_mul(10)?.checked_add(digit.to_digit(10)?.into()))?;
-    let shift = i32::from(scale) + i32::from(exponent.parse::<i8>().ok()?) - fraction.len() as i32;
-    let power = 10i128.checked_pow(shift.unsigned_abs())?;
-    let scaled = if shift < 0 {
-        (written % power == 0).then(|| written / power)?
-    } else {
-        written.checked_mul(power)?
+    let shift = i32::from(scale) + exponent - fraction.len() as i32;
+    let scaled = match 10i128.checked_pow(shift.unsigned_abs()) {
+        Some(power) if shift >= 0 => written.checked_mul(power)?,
+        Some(power) if may_round || written % power == 0 => written / power + i128::from(written % power >= power / 2),
+        None if shift < 0 && may_round => 0,
+        _ => return None,
     };
     let fits = !mantissa.is_empty() && scaled < 10i128.pow(digits.into());
     fits.then_some(if mantissa.starts_with('-') { -scaled } else { scaled })

@@ -130,6 +130,10 @@ impl Evidence {
         self.kinds.is_empty() && self.nulls.is_empty()
     }
 
+    pub fn has_values(&self) -> bool {
+        !self.kinds.is_empty()
+    }
+
     pub fn has_zones(&self) -> bool {
         self.kinds.contains_key(&Kind::ZonedTime)
     }

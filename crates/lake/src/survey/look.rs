@@ -25,6 +25,18 @@ pub enum Shape {
     Json,
 }
 
+impl Look {
+    /// Of the file's columns.
+    pub fn names(&self) -> Vec<&String> {
+        match &self.shape {
+            Shape::Parquet(leaves) => leaves.iter().map(|(leaf, _)| &leaf.name).collect(),
+            Shape::Csv(names) => names.iter().collect(),
+            // An object that is null in some rows is no column of its own.
+            Shape::Json => self.evidence.iter().filter(|(_, seen)| !seen.is_empty()).map(|(name, _)| name).collect(),
+        }
+    }
+}
+
 /// `reading` has only the columns that the table has already.
 pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
     let block = if depth == Depth::Sample { GLANCING_BLOCK } else { READING_BLOCK };
@@ -39,7 +51,7 @@ pub fn look(file: &File, reading: &Reading, depth: Depth) -> Result<Look> {
         }
     };
     let shape = guarded(file.name(), &object, || match sniff::open(file, &object, reading)? {
-        Opened::Parquet(parquet) => Ok(Shape::Parquet(parquet.leaves(reading))),
+        Opened::Parquet(parquet) => Ok(Shape::Parquet(parquet.leaves(reading)?)),
         Opened::Csv(mut reader) => {
             require_header(&reader.names, reading)?;
             reader.names.iter().for_each(|name| note(name, 0, &mut std::iter::empty()));

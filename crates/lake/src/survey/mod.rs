@@ -17,12 +17,14 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use self::evidence::Evidence;
+pub(crate) use self::evidence::Kind;
 use self::look::{Look, Shape, look};
+use crate::list::Declared;
 use crate::options::covers;
 use crate::read::nested::{Leaf, leaves};
 use crate::read::parquet;
 use crate::read::values::TIMESTAMP;
-use crate::reading::{Column, Origin, find};
+use crate::reading::{Column, Origin, find, unpadded};
 use crate::{File, Listing, Options, Reading, bad_file};
 
 const SAMPLED_FILES: usize = 64;
@@ -73,7 +75,18 @@ pub fn survey(
     let sample = sample(files, if options.merge_schema { Depth::Whole } else { depth });
     let looks: Vec<_> = sample.par_iter().map(|file| look(file, &reading, depth)).collect();
     let mut looks: Vec<Look> = looks.into_iter().try_collect()?;
+    reading.options.spare_namesakes(looks.iter().map(Look::names));
+    let options = &reading.options.clone();
     let seen = gather(&mut looks, files, &reading)?;
+    let is_undeclared = |column: &&Column| find(seen.keys(), &column.name).is_none();
+    if let Some(column) = reading.columns.iter().find(is_undeclared)
+        && listing.is_table()
+        && !options.merge_schema
+    {
+        let advice = "give --merge-schema to leave it NULL";
+        let message = format!("the table's column {:?} is missing from the source; {advice}", column.name);
+        return Err(Error::user("schema_mismatch", message));
+    }
 
     let mut survey =
         Survey { reading: Arc::new(reading.clone()), new_columns: Vec::new(), remarks: Vec::new() };
@@ -88,7 +101,10 @@ pub fn survey(
                 format!("the table has a column {name:?}, so it cannot be left out and filtered on");
             return Err(Error::user("schema_mismatch", message));
         }
-        let (column, remark) = seen.settle(name, at.map(|at| &reading.columns[at]), options)?;
+        let (mut column, remark) = seen.settle(name, at.map(|at| &reading.columns[at]), options)?;
+        if column.origin == Origin::Guessed && !seen.evidence.has_values() && depth == Depth::Sample {
+            column.origin = Origin::Unseen;
+        }
         let field = Field::new(&column.name, column.data_type.clone(), true);
         if seen.is_stored && (at.is_none() || !remark.is_empty()) {
             survey.remarks.push((field.clone(), remark));
@@ -131,7 +147,8 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
     let options = &reading.options;
     let mut by_source: IndexMap<String, Seen> = IndexMap::new();
     let keeps_whole = |name: &str| reading.keeps_whole(name);
-    for leaf in reading.declared.iter().flatten().flat_map(|column| leaves(&column.field(), &keeps_whole)) {
+    let leaves_of = |column: &Declared| leaves(&column.field(), &keeps_whole, &|field| Some(field.name().clone()));
+    for leaf in reading.declared.iter().flatten().flat_map(leaves_of) {
         by_source.entry(leaf.name.clone()).or_default().leaves.push(leaf);
     }
     for look in looks.iter_mut().filter(|_| reading.declared.is_none()) {
@@ -147,9 +164,7 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
     for (name, value) in files.iter().flat_map(|file| &file.constants).unique() {
         let seen = by_source.entry(name.clone()).or_default();
         seen.is_in_folders = true;
-        // In a path, `month=01` is a number.
-        let value = value.as_deref().unwrap_or_default();
-        let value = value.strip_prefix('0').filter(|rest| rest.len() == 1).unwrap_or(value);
+        let value = unpadded(value.as_deref().unwrap_or_default());
         seen.evidence.add(value, false, &options.nulls, || "a folder's name".into());
     }
 
@@ -181,6 +196,15 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
     for (name, _) in options.types.iter().filter(|_| is_json) {
         if find(by_target.keys(), name).is_none() {
             by_target.insert(name.clone(), Seen { is_stored: true, ..Seen::default() });
+        }
+    }
+    // Any field may be skipped that JSON could have, but not one inside a value that is stored whole.
+    let wholes = by_target.keys().chain(reading.columns.iter().map(|column| &column.name));
+    for (skipped, whole) in options.skip.iter().cartesian_product(wholes) {
+        let is_inside = options.renamed(skipped).len() > whole.len() && covers(whole, &options.renamed(skipped));
+        if is_json && is_inside && !sources.iter().any(|name| covers(skipped, name)) {
+            let message = format!("{whole:?} is stored whole, so {skipped:?} cannot be left out of it");
+            return Err(Error::user("unknown_column", message));
         }
     }
     if !looks.is_empty() {

@@ -53,6 +53,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
         .route("/v1/access", put(restore_access))
         .route("/v1/access/readers", put(restore_readers))
+        .route("/v1/tables/{name}/receipts", put(restore_receipts))
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
         .route_service("/arrow.flight.protocol.FlightService/{method}", Flight::service(gateway.clone()))
@@ -212,6 +213,20 @@ async fn restore_readers(
     };
     gateway.audit(&caller, "restore", "readers").of(restoring).await?;
     Ok(Json(json!({ "restored": "readers" })))
+}
+
+async fn restore_receipts(
+    State(gateway): State<Arc<Gateway>>,
+    Authenticated(caller): Authenticated,
+    Path(table): Path<String>,
+    body: Body,
+) -> Result<Json<Value>, Refusal> {
+    let restoring = async {
+        caller.require(Role::Admin, "restore the ids of loads")?;
+        gateway.coordinator.restore_receipts(table.clone(), load::json_body(body).await?).await
+    };
+    gateway.audit(&caller, "restore", &table).of(restoring).await?;
+    Ok(Json(json!({ "restored": "receipts" })))
 }
 
 async fn segment_file(

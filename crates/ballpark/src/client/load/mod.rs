@@ -4,7 +4,6 @@ mod note;
 mod parts;
 mod sync;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
@@ -20,6 +19,9 @@ use super::connection::Client;
 use super::digits::thousands;
 use super::upload::Loaded;
 use crate::client::printable_lines;
+
+/// Longer names are not lined up.
+const NAME_WIDTH: usize = 60;
 
 /// Where the rows are, and where they go.
 #[derive(Clone, Default, clap::Args)]
@@ -60,21 +62,20 @@ pub struct Options {
 }
 
 impl Options {
-    pub fn plain(table: &str, files: Vec<PathBuf>, load_id: &str) -> Self {
-        let sources = files.iter().map(|path| path.display().to_string()).collect();
-        let target = Target { table: table.into(), sources, ..Target::default() };
+    pub fn plain(table: &str, source: &str, load_id: &str) -> Self {
+        let target = Target { table: table.into(), sources: vec![source.into()], ..Target::default() };
         Self { target, load_id: Some(load_id.into()), ..Self::default() }
     }
 }
 
 pub async fn run(client: &Client, options: Options) -> Result<()> {
-    load(client, options, |line| println!("{}", printable_lines(line))).await
+    let listing = options.target.list().await?;
+    load(client, options, listing, |line| println!("{}", printable_lines(line))).await
 }
 
 /// `say` is given what the user should be told, a line at a time.
-pub async fn load(client: &Client, options: Options, say: fn(&str)) -> Result<()> {
+pub async fn load(client: &Client, options: Options, listing: Arc<Listing>, say: fn(&str)) -> Result<()> {
     let Options { target, load_id, replace, replace_where, dry_run } = options;
-    let listing = target.list().await?;
     listing.notes.iter().for_each(|note| say(note));
     if listing.files.is_empty() && !listing.is_table() {
         return Err(Error::user(
@@ -178,7 +179,7 @@ impl Job<'_> {
             (self.listing.clone(), self.files.clone(), self.target.reading.clone());
         let survey = move || ballpark_lake::survey(&listing, &files, &options, table.as_ref(), depth);
         let survey = spawn_blocking(survey).await.map_err(Error::bug)??;
-        let width = survey.remarks.iter().map(|(field, _)| field.name().chars().count()).max().unwrap_or(0);
+        let width = survey.remarks.iter().map(|(field, _)| field.name().chars().count()).max().unwrap_or(0).min(NAME_WIDTH);
         for (field, why) in &survey.remarks {
             let (name, sql_type) = (field.name().escape_debug().to_string(), type_name(field.data_type()));
             (self.say)(format!("  {name:width$}  {sql_type:13}  {why}").trim_end());

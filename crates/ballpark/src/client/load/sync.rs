@@ -66,8 +66,8 @@ async fn catch_up(
         ));
     }
     let mut files = listing.files.clone();
-    let stale: Vec<_> =
-        loaded.files.iter().filter(|(name, version)| present.get(*name) != Some(version)).collect();
+    let is_unchanged = |name, then| present.get(name).is_some_and(|now| listing.is_unchanged(now, then));
+    let stale: Vec<_> = loaded.files.iter().filter(|(name, then)| !is_unchanged(*name, then)).collect();
     // A slip in the name of a bucket's folder looks just the same, and so does a disk that is not mounted.
     if !stale.is_empty() && files.is_empty() && !listing.is_table() {
         return Err(Error::user(
@@ -148,7 +148,7 @@ fn from_elsewhere(absent: Vec<(String, String)>, target: &Target, listing: &List
     let (bases, beside): (HashSet<_>, HashSet<_>) = (bases.collect(), beside.collect());
     let is_intact = |name: &String, version: &String| {
         let alone = ballpark_lake::list(std::slice::from_ref(name), &target.reading);
-        alone.is_ok_and(|alone| alone.files.iter().any(|file| file.version == *version))
+        alone.is_ok_and(|alone| alone.files.iter().any(|file| alone.is_unchanged(&file.version, version)))
     };
     let is_own = |name: &String, version: &String| {
         let is_near = folders_of(name).any(|folder| bases.contains(folder))

@@ -8,7 +8,7 @@ use std::io::BufRead;
 use ballpark_error::{Error, Result};
 use csv_core::ReadRecordResult;
 
-use crate::read::sniff::{Text, unread};
+use crate::read::sniff::{BYTE_ORDER_MARK, Text, unread};
 use crate::read::{BATCH_BYTES, BATCH_ROWS, MAX_ROW_BYTES};
 use crate::{Reading, bad_file};
 
@@ -100,13 +100,18 @@ impl RecordReader {
                 let error = bad_file(format!("it has {found} fields, and the first line {fields}"));
                 return Err(error.during(row_name(row)));
             }
-            if self.header.as_deref() == Some(&self.text[start..]) {
+            if self.starts_another_file(&self.text[start..]) {
                 let error =
-                    bad_file("it repeats the header; load files that each have one as they are, not joined");
+                    bad_file("it repeats the header or a byte order mark; load files that each have one as they are, not joined");
                 return Err(error.during(row_name(row)));
             }
         }
         self.take_rows(fields).map(|records| (records.len() > 0).then_some(records))
+    }
+
+    /// Spreadsheets begin each file with a byte order mark.
+    fn starts_another_file(&self, row: &[u8]) -> bool {
+        row.starts_with(BYTE_ORDER_MARK) || self.header.as_deref() == Some(row)
     }
 
     /// Adds one row to the batch, unless the file has ended.

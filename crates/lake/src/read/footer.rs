@@ -1,0 +1,114 @@
+//! A look at a Parquet footer before the library decodes it.
+//!
+//! The library builds a schema by recursion, and reserves room for as many items as a list claims. Neither a stack that
+//! overflows nor an allocation that fails can be caught, so one small file would end the process.
+//!
+//! The footer is in Thrift's compact encoding, in which every field says its own type.
+
+use ballpark_error::Result;
+
+use crate::bad_file;
+
+const MOST_DEPTH: usize = 64;
+
+const I32: u8 = 5;
+const BINARY: u8 = 8;
+const LIST: u8 = 9;
+const STRUCT: u8 = 12;
+
+/// The field of the footer that lists the schema's elements, depth first, and the field of one that counts its children.
+const SCHEMA: u64 = 2;
+const CHILDREN: u64 = 5;
+
+pub fn check(footer: &[u8]) -> Result<()> {
+    let mut is_too_deep = false;
+    let walked = Thrift(footer).each_field(|thrift, id, kind| {
+        if id != SCHEMA {
+            return thrift.skip(kind, 0);
+        }
+        // The library does not look at the types that fields say, so it could otherwise read what is skipped here.
+        let (count, _) = thrift.list().filter(|&(_, of)| kind == LIST && of == STRUCT)?;
+        let mut unlisted: Vec<u64> = Vec::new();
+        for _ in 0..count {
+            let children = thrift.schema_element().filter(|&children| children < count)?;
+            unlisted.last_mut().into_iter().for_each(|siblings| *siblings -= 1);
+            unlisted.push(children);
+            is_too_deep = unlisted.len() > MOST_DEPTH;
+            (!is_too_deep).then_some(())?;
+            while unlisted.pop_if(|children| *children == 0).is_some() {}
+        }
+        Some(())
+    });
+    walked.ok_or_else(|| match is_too_deep {
+        true => bad_file(format!("its columns are nested over {MOST_DEPTH} deep; flatten them")),
+        false => bad_file("not a whole Parquet file; was it cut short? (its footer is malformed)"),
+    })
+}
+
+/// What is still to be read. Each method gives `None` for bytes that are malformed.
+struct Thrift<'a>(&'a [u8]);
+
+impl Thrift<'_> {
+    /// How many children it has.
+    fn schema_element(&mut self) -> Option<u64> {
+        let mut children = 0;
+        self.each_field(|thrift, id, kind| match (id, kind) {
+            (CHILDREN, I32) => thrift.natural().map(|count| children = count),
+            (1..=3 | 6..=9, I32) | (4, BINARY) | (10, STRUCT) | (11.., _) => thrift.skip(kind, 0),
+            _ => None,
+        })?;
+        Some(children)
+    }
+
+    /// `read` is given the id and the type of each field of a struct.
+    fn each_field(&mut self, mut read: impl FnMut(&mut Self, u64, u8) -> Option<()>) -> Option<()> {
+        let mut id = 0;
+        loop {
+            let head = self.take(1)?[0];
+            if head & 15 == 0 {
+                return Some(());
+            }
+            id = if head >> 4 == 0 { self.natural().filter(|&id| id < 1 << 15)? } else { id + u64::from(head >> 4) };
+            read(self, id, head & 15)?;
+        }
+    }
+
+    fn skip(&mut self, kind: u8, depth: usize) -> Option<()> {
+        match kind {
+            _ if depth > MOST_DEPTH => None,
+            // A field that is true or false says so by its type.
+            1 | 2 => Some(()),
+            3 => self.take(1).map(drop),
+            4..=6 => self.varint().map(drop),
+            7 => self.take(8).map(drop),
+            BINARY => self.varint().and_then(|length| self.take(length).map(drop)),
+            LIST | 10 => {
+                let (count, of) = self.list()?;
+                (0..count).try_for_each(|_| self.skip(of.max(3), depth + 1))
+            }
+            STRUCT => self.each_field(|thrift, _, kind| thrift.skip(kind, depth + 1)),
+            _ => None,
+        }
+    }
+
+    /// How many items it has, and their type.
+    fn list(&mut self) -> Option<(u64, u8)> {
+        let head = self.take(1)?[0];
+        let count = if head >> 4 == 15 { self.varint()? } else { (head >> 4).into() };
+        (count <= self.0.len() as u64).then_some((count, head & 15))
+    }
+
+    /// A signed number, which must not be negative.
+    fn natural(&mut self) -> Option<u64> {
+        self.varint().filter(|zigzag| zigzag % 2 == 0).map(|zigzag| zigzag / 2)
+    }
+
+    fn varint(&mut self) -> Option<u64> {
+        let length = self.0.iter().take(10).position(|byte| byte & 128 == 0)? + 1;
+        Some(self.take(length as u64)?.iter().rfold(0, |number, byte| number << 7 | u64::from(byte & 127)))
+    }
+
+    fn take(&mut self, bytes: u64) -> Option<&[u8]> {
+        self.0.split_off(..usize::try_from(bytes).ok()?)
+    }
+}

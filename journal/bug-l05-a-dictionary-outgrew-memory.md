@@ -1,0 +1,14 @@
+# L05, S34: a dictionary took a coordinator past its memory
+
+**How it showed.** A categorical column of 2 MB took one with `--memory=1024` to 3 GiB.
+
+**Cause.** A block was sized by the average of the rows as they were encoded, and only then was each row given its own text.
+
+**Fix.** Blocks are cut by the decoded bytes of the very rows that they take (`memory/columns.rs`), and a dictionary's texts
+become views.
+
+**Test.** The `test_L05_` tests in tests/defects/test_lake.py, and `test_S34_` in test_security.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

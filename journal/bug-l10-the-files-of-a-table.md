@@ -1,0 +1,13 @@
+# L10: the files of a table were loaded as plain files
+
+**How it showed.** A Hudi table with plain partition folders, and Iceberg's hashed layout, loaded old versions of rows.
+
+**Cause.** A table's root was sought only in the nearest folder with no `=` in its name.
+
+**Fix.** Every folder above a file is looked at.
+
+**Test.** `test_L10_` in tests/defects/test_lake.py.
+
+**Cost.** Two more requests to a store for each folder above the files.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# L14: a query of a file had its literals changed
+
+**How it showed.** The literal for two apostrophes became one.
+
+**Cause.** The statement was printed from its syntax tree.
+
+**Fix.** Each table's name is spliced into the text, and the rest stays as it was written.
+
+**Test.** `test_L14_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

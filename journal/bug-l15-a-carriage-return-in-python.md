@@ -1,0 +1,13 @@
+# L15: Python changed a carriage return in SQL
+
+**How it showed.** With no cluster, it became a line feed.
+
+**Cause.** The SQL passed through a pipe that was read as text.
+
+**Fix.** The pipe carries bytes.
+
+**Test.** `test_L15_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# L17: INT96 timestamps lost their nanoseconds
+
+**How it showed.** They were cut off with no word, where any other timestamp is refused.
+
+**Cause.** They are read in microseconds, since the year 9999 wraps round in nanoseconds.
+
+**Fix.** Such a column is first read as it is stored, unless `--type` permits rounding.
+
+**Test.** `test_L17_` in tests/defects/test_lake.py.
+
+**Cost.** An INT96 column is read twice.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,14 @@
+# L19: a column that began empty became text
+
+**How it showed.** The greatest of 9 and 10 was 9.
+
+**Cause.** No evidence gave VARCHAR, which every later value fits.
+
+**Fix.** In such a column a number, a date or a boolean is unforeseen. So local files are looked at whole, and remote ones are
+refused with the flag to give.
+
+**Test.** `test_L19_` in tests/defects/test_lake.py.
+
+**Cost.** Such a load reads its files again.
+
+**Who tried to break it.** Nobody yet.

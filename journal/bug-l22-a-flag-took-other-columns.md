@@ -1,0 +1,14 @@
+# L22: a flag took other columns than it named
+
+**How it showed.** `--skip price` dropped `price.1`, and `--skip ID` dropped `id`.
+
+**Cause.** A name with a dot was always a field of a struct, and case never counted.
+
+**Fix.** A name that is a column of a file means no other column of that file, for `--skip`, `--columns`, `--rename` and `--type`
+alike.
+
+**Test.** `test_L22_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

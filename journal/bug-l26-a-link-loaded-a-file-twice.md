@@ -1,0 +1,13 @@
+# L26: a link made a file count twice
+
+**How it showed.** With `latest -> 2026-04-01` in a folder, that day was loaded twice.
+
+**Cause.** Files were told apart by their paths.
+
+**Fix.** Of the paths under a folder that lead to one file, the one with no link is kept, and a note says so.
+
+**Test.** `test_L26_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

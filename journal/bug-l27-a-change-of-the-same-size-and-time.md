@@ -1,0 +1,14 @@
+# L27: sync missed a changed file
+
+**How it showed.** One of the same size and date left it in step.
+
+**Cause.** A version was the size and the time of modification, which a program can set.
+
+**Fix.** It also has the time at which the inode changed. Versions that were recorded without that are compared without it.
+
+**Test.** `test_L27_` in tests/defects/test_lake.py.
+
+**Cost.** A `chmod`, a new hard link or a move to another disk counts as a change, so `sync` stops, or reloads under
+`--follow-deletions`.
+
+**Who tried to break it.** Nobody yet.

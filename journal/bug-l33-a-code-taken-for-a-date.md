@@ -1,0 +1,13 @@
+# L33: a code was stored as a date
+
+**How it showed.** 2024-3-7A and 2024-3-7B both became 2024-03-07.
+
+**Cause.** Arrow ignores what follows a short date.
+
+**Fix.** A date has only digits and two hyphens, or eight digits.
+
+**Test.** `test_L33_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

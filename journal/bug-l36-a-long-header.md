@@ -1,0 +1,13 @@
+# L36: a long header made the client panic
+
+**How it showed.** A name of over 65,535 characters did it.
+
+**Cause.** Its length was used as a width in `format!`.
+
+**Fix.** Names are lined up to 60 characters.
+
+**Test.** `test_L36_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

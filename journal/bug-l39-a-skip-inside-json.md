@@ -1,0 +1,13 @@
+# L39: a skipped field was stored
+
+**How it showed.** `--skip user.ssn` did nothing where `user` was kept whole.
+
+**Cause.** For JSON, the names given to `--skip` were never checked.
+
+**Fix.** A name inside a value that is stored whole is refused.
+
+**Test.** `test_L39_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
