@@ -11,8 +11,8 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Correction, ProjectionChange, Provenance, Publication, Refresh, RestoredReceipt, Snapshot, Stored, Table,
-    View, Worker,
+    AccessChange, Correction, ProjectionChange, Provenance, Publication, Refresh, RestoredReceipt, Snapshot,
+    Stored, Table, View, Worker,
 };
 
 /// A change that names files carries `begun`: a version read before any of those files was written.

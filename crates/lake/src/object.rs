@@ -103,7 +103,8 @@ impl Object {
 /// A program can set the time at which a file was modified, but not the time at which it was last changed in any way.
 pub fn local_version(metadata: &std::fs::Metadata) -> String {
     let modified = metadata.modified().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    let (modified, changed) = (modified.unwrap_or_default().as_nanos(), (metadata.ctime(), metadata.ctime_nsec()));
+    let (modified, changed) =
+        (modified.unwrap_or_default().as_nanos(), (metadata.ctime(), metadata.ctime_nsec()));
     format!("{}-{modified}{VERSION_MARK}{}.{}", metadata.len(), changed.0, changed.1)
 }
 

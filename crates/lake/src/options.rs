@@ -67,7 +67,8 @@ impl Options {
     /// nor `ID` `id`. Each item has the columns of one file.
     pub(crate) fn spare_namesakes<'a>(&mut self, files: impl Iterator<Item = Vec<&'a String>>) {
         let renamed = self.rename.iter().map(|(old, _)| old);
-        let named = self.columns.iter().chain(&self.skip).chain(renamed).chain(self.types.iter().map(|it| &it.0));
+        let named =
+            self.columns.iter().chain(&self.skip).chain(renamed).chain(self.types.iter().map(|it| &it.0));
         let mut spared = BTreeSet::new();
         for (columns, named) in files.cartesian_product(named) {
             if let Some(meant) = find(columns.iter().copied(), named) {
@@ -108,7 +109,10 @@ impl Options {
     }
 
     pub(crate) fn type_of(&self, target: &str) -> Option<&DataType> {
-        self.types.iter().rfind(|(name, _)| name.len() == target.len() && self.means(name, target)).map(|(_, named)| named)
+        self.types
+            .iter()
+            .rfind(|(name, _)| name.len() == target.len() && self.means(name, target))
+            .map(|(_, named)| named)
     }
 }
 

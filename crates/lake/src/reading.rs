@@ -123,7 +123,8 @@ impl Assembly {
         for (name, value) in &file.constants {
             let Some(at) = reading.column_for(name)? else { continue };
             let column = &reading.columns[at];
-            let value = value.as_deref().map(|it| if column.data_type.is_numeric() { unpadded(it) } else { it });
+            let value =
+                value.as_deref().map(|it| if column.data_type.is_numeric() { unpadded(it) } else { it });
             let parsed = values::parse(std::iter::once(value), column);
             constants.push((at, parsed.map_err(|misfit| misfit.error(column).during("its folder"))?));
         }

@@ -45,14 +45,21 @@ fn decoded_bytes(column: &dyn Array) -> usize {
     match column.data_type() {
         DataType::Null => views,
         DataType::Utf8View => views + column.as_string_view().total_buffer_bytes_used(),
-        DataType::Dictionary(..) if let dictionary = column.as_any_dictionary() && !dictionary.values().is_empty() => {
-            let Ok(lengths) = length(dictionary.values()).and_then(|it| cast(&it, &DataType::Int64)) else { return views };
+        DataType::Dictionary(..)
+            if let dictionary = column.as_any_dictionary()
+                && !dictionary.values().is_empty() =>
+        {
+            let Ok(lengths) = length(dictionary.values()).and_then(|it| cast(&it, &DataType::Int64)) else {
+                return views;
+            };
             let lengths = lengths.as_primitive::<Int64Type>().values();
             views + dictionary.normalized_keys().iter().map(|&key| lengths[key] as usize).sum::<usize>()
         }
         DataType::Struct(_) => column.as_struct().columns().iter().map(|field| decoded_bytes(field)).sum(),
         DataType::List(_) => of_items(column.as_list::<i32>().values(), column.as_list::<i32>().offsets()),
-        DataType::LargeList(_) => of_items(column.as_list::<i64>().values(), column.as_list::<i64>().offsets()),
+        DataType::LargeList(_) => {
+            of_items(column.as_list::<i64>().values(), column.as_list::<i64>().offsets())
+        }
         DataType::Map(..) => of_items(column.as_map().entries(), column.as_map().offsets()),
         DataType::FixedSizeList(..) => decoded_bytes(column.as_fixed_size_list().values()),
         _ => column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size()),

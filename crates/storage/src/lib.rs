@@ -38,7 +38,9 @@ pub use paging::{Reader, map_file};
 pub use position::{PartitionId, Position, partition_of, positions, positions_agree, positions_of_partition};
 pub use prefetch::{Projected, prefetch};
 pub use rows::{KeyRuns, Rows};
-pub use schema::{conform, convert, disguise_of, find_column, normalize, stored_schema, stored_type, undictionary, widens};
+pub use schema::{
+    conform, convert, disguise_of, find_column, normalize, stored_schema, stored_type, undictionary, widens,
+};
 pub use segment::Segment;
 pub use sketch::DistinctSketch;
 pub use store::{Kept, Store};

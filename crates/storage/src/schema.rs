@@ -129,7 +129,8 @@ pub fn widens(from: &DataType, to: &DataType) -> bool {
 pub fn undictionary(values: &ArrayRef) -> Result<ArrayRef> {
     let dictionary = values.as_any_dictionary();
     let entries = dictionary.values();
-    let entries = if entries.data_type().is_string() { &cast(entries, &DataType::Utf8View)? } else { entries };
+    let entries =
+        if entries.data_type().is_string() { &cast(entries, &DataType::Utf8View)? } else { entries };
     Ok(take(entries, dictionary.keys(), None)?)
 }
 

@@ -206,7 +206,12 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         for receipts in table.receipts.chunks(RECEIPTS_AT_ONCE) {
             let path = ["tables", &definition.name, "receipts"];
             let sent = client.ask_any_with(Method::PUT, &path, |request| request.json(receipts)).await;
-            sent.map_err(|error| error.during(format_args!("{} lacks the ids of its loads, so drop it and restore it again", definition.name)))?;
+            sent.map_err(|error| {
+                error.during(format_args!(
+                    "{} lacks the ids of its loads, so drop it and restore it again",
+                    definition.name
+                ))
+            })?;
         }
         println!(
             "Restored {} rows into {}.",

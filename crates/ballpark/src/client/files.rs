@@ -28,7 +28,8 @@ const READERS: [&str; 5] = ["read_parquet", "read_csv", "read_csv_auto", "read_j
 pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
     // The parser does not say where a quoted name was. So it is given each string as the number of its token.
     let tokens = ballpark_server::tokens(sql).unwrap_or_default();
-    let strings = tokens.iter().enumerate().filter(|(_, (token, _))| matches!(token, Token::SingleQuotedString(_)));
+    let strings =
+        tokens.iter().enumerate().filter(|(_, (token, _))| matches!(token, Token::SingleQuotedString(_)));
     let numbered = spliced(sql, strings.map(|(at, (_, place))| (place.clone(), format!("'{at}'"))).collect());
     let Ok(statement) = ballpark_plan::as_written(&numbered) else { return Ok(sql.into()) };
     let mut found = Patterns { tokens: &tokens, found: Vec::new() };
@@ -39,13 +40,19 @@ pub async fn load_named(client: &Client, sql: &str) -> Result<String> {
     );
     if !found.found.is_empty() && !only_reads_them {
         let advice = "make a table of it first, with CREATE TABLE AS or `ballpark load`";
-        return Err(Error::user("unsupported", format!("a file cannot be changed, or named in a view; {advice}")));
+        return Err(Error::user(
+            "unsupported",
+            format!("a file cannot be changed, or named in a view; {advice}"),
+        ));
     }
     let mut tables = Vec::new();
     for Pattern { text, place, has_alias } in found.found.into_iter().collect::<Result<Vec<_>>>()? {
         let files = Files::of(&text)?;
         let table = files.load(client).await?;
-        tables.push((place, if has_alias { format!(" {table} ") } else { format!(" {table} AS \"{}\" ", files.stem) }));
+        tables.push((
+            place,
+            if has_alias { format!(" {table} ") } else { format!(" {table} AS \"{}\" ", files.stem) },
+        ));
     }
     Ok(spliced(sql, tables))
 }
@@ -129,7 +136,8 @@ struct Files {
 impl Files {
     fn of(pattern: &str) -> Result<Self> {
         let absolute = std::path::absolute(pattern)?;
-        let matches = glob::glob(pattern).map_err(|error| Error::user("bad_sql", format!("'{pattern}': {error}")));
+        let matches =
+            glob::glob(pattern).map_err(|error| Error::user("bad_sql", format!("'{pattern}': {error}")));
         if !absolute.exists() && matches?.next().is_none() {
             return Err(Error::user("not_found", format!("no file matches {}", absolute.display())));
         }
@@ -143,7 +151,10 @@ impl Files {
 
     async fn list(&self) -> Result<Arc<Listing>> {
         let sources = [self.pattern.clone()];
-        spawn_blocking(move || ballpark_lake::list(&sources, &Default::default())).await.map_err(Error::bug)?.map(Arc::new)
+        spawn_blocking(move || ballpark_lake::list(&sources, &Default::default()))
+            .await
+            .map_err(Error::bug)?
+            .map(Arc::new)
     }
 
     /// Returns the table that has what they have now.

@@ -8,7 +8,7 @@ use std::mem;
 use std::pin::pin;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take};
 use ballpark_catalog::Definition;
 use ballpark_error::{Error, Result};

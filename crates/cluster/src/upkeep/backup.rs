@@ -50,7 +50,9 @@ impl Backup {
 
 impl BackedUpTable {
     fn of(table: &Table, receipts: impl Iterator<Item = RestoredReceipt>) -> Self {
-        let receipts = receipts.map(|RestoredReceipt { id, rows, digest }| format!("{id:x} {rows:x} {digest:x}")).collect();
+        let receipts = receipts
+            .map(|RestoredReceipt { id, rows, digest }| format!("{id:x} {rows:x} {digest:x}"))
+            .collect();
         let mut segments: Vec<_> = table.segments.iter().map(|stored| &stored.info).collect();
         segments
             .sort_by_cached_key(|info| table.time_column.and_then(|column| info.columns.of(column).range));
@@ -85,7 +87,9 @@ impl Coordinator {
             .tables
             .values()
             .filter(|table| !is_staging(&table.name))
-            .map(|table| BackedUpTable::of(table, self.catalog.referenced().receipts_of(table.id, snapshot.version)))
+            .map(|table| {
+                BackedUpTable::of(table, self.catalog.referenced().receipts_of(table.id, snapshot.version))
+            })
             .collect();
         let cluster = uuid::Uuid::from_u128(self.catalog.cluster());
         let names = snapshot.tables.keys().chain(snapshot.views.keys()).filter(|name| !is_staging(name));
@@ -121,11 +125,13 @@ impl Coordinator {
     /// Takes some of the `receipts` of a backup's table.
     pub async fn restore_receipts(&self, table: String, receipts: Vec<String>) -> Result<()> {
         let read = |text: &String| {
-            let (id, rows, digest) = text.split(' ').map(|it| u128::from_str_radix(it, 16).ok()).collect_tuple()?;
+            let (id, rows, digest) =
+                text.split(' ').map(|it| u128::from_str_radix(it, 16).ok()).collect_tuple()?;
             Some(RestoredReceipt { id: id?, rows: rows?.try_into().ok()?, digest: digest? })
         };
         let receipts = receipts.iter().map(read).collect::<Option<_>>();
-        let receipts = receipts.ok_or_else(|| Error::user("bad_backup", "the receipt of a load is damaged"))?;
+        let receipts =
+            receipts.ok_or_else(|| Error::user("bad_backup", "the receipt of a load is damaged"))?;
         self.define(Change::Receipts { table, receipts }).await
     }
 

@@ -40,7 +40,8 @@ pub fn newest_metadata(place: &str) -> Result<String> {
     };
     let numbered = metadata_files(place)?.into_iter().filter_map(|file| Some((number(&file)?, file)));
     let numbered = Vec::from_iter(numbered.into_group_map().into_iter().sorted());
-    let unknown = || bad_file("only its Iceberg catalog knows which metadata file is current; name that file");
+    let unknown =
+        || bad_file("only its Iceberg catalog knows which metadata file is current; name that file");
     let Some([newest]) = numbered.last().map(|(_, files)| &files[..]) else { return Err(unknown()) };
     // The numbers of a later table either meet those of the first, or lie below them all.
     let telling = numbered.iter().enumerate().filter(|(at, (_, files))| *at == 0 || files.len() > 1);
@@ -108,15 +109,20 @@ pub fn list(metadata_file: &str, listing: &mut Listing) -> Result<()> {
 /// The fields of one of the ways in which the table has been partitioned. The first version of the format may have just one.
 fn partition_spec(metadata: &Value, id: Option<i64>) -> Result<&[Value]> {
     let mut specs = metadata["partition-specs"].as_array().into_iter().flatten();
-    let fields = specs.find(|spec| spec["spec-id"].as_i64() == id).map_or(&metadata["partition-spec"], |it| &it["fields"]);
+    let fields = specs
+        .find(|spec| spec["spec-id"].as_i64() == id)
+        .map_or(&metadata["partition-spec"], |it| &it["fields"]);
     Ok(fields.as_array().ok_or_else(|| unreadable("a manifest's partitioning is not listed"))?)
 }
 
 /// The ids of the columns for which a file's entry has a value.
 fn partitioned_by(file: &Avro, spec: &[Value]) -> Vec<i32> {
     let Some(Avro::Record(values)) = field(file, "partition") else { return Vec::new() };
-    let is_null = |value: &Avro| matches!(value, Avro::Null) || matches!(value, Avro::Union(_, it) if **it == Avro::Null);
-    let valued = spec.iter().zip(values).filter(|(it, (_, value))| it["transform"] == "identity" && !is_null(value));
+    let is_null = |value: &Avro| {
+        matches!(value, Avro::Null) || matches!(value, Avro::Union(_, it) if **it == Avro::Null)
+    };
+    let valued =
+        spec.iter().zip(values).filter(|(it, (_, value))| it["transform"] == "identity" && !is_null(value));
     valued.filter_map(|(it, _)| id_of(&it["source-id"])).collect()
 }
 

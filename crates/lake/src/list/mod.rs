@@ -158,7 +158,10 @@ impl Listing {
 
     /// A field that is renamed or dropped changes what a file's rows are. One that is added later has a higher id, and does not.
     fn version_of_fields(&self, last: i32) -> String {
-        format!("{last}-{:x}", xxh3_64(format!("{:?}", Vec::from_iter(self.fields.range(..=last))).as_bytes()))
+        format!(
+            "{last}-{:x}",
+            xxh3_64(format!("{:?}", Vec::from_iter(self.fields.range(..=last))).as_bytes())
+        )
     }
 
     /// Takes the files that a table's log names. `root` is the table's folder.
@@ -168,7 +171,8 @@ impl Listing {
             require_same_store(root, &file.place)?;
             file.version += &format!("{VERSION_MARK}{fields}");
         }
-        let is_inside = |place: &str| without_scheme(place).starts_with(&format!("{}/", without_scheme(root)));
+        let is_inside =
+            |place: &str| without_scheme(place).starts_with(&format!("{}/", without_scheme(root)));
         if let Some(file) = files.iter().find(|file| !is_inside(&file.place) || file.place.contains("/../")) {
             self.notes.push(format!("It names files outside its folder, such as {}.", file.place));
         }
@@ -221,7 +225,8 @@ fn absolute(path: &str) -> Result<String> {
 /// A table's folder also holds the files that it has replaced, and rows that it has deleted. Only its log can tell.
 fn refuse_parts_of_tables(files: &[File]) -> Result<()> {
     let is_partition = |folder: &str| folder.rsplit('/').next().is_some_and(|name| name.contains('='));
-    let folders = files.iter().flat_map(|file| std::iter::successors(parent(&file.place), |folder| parent(folder)));
+    let folders =
+        files.iter().flat_map(|file| std::iter::successors(parent(&file.place), |folder| parent(folder)));
     for root in folders.filter(|folder| !is_partition(folder)).unique() {
         let iceberg_root = root.strip_suffix("/data").map(|table| (table, iceberg::is_at(table)));
         let (kind, table) = match iceberg_root {

@@ -68,7 +68,11 @@ impl Thrift<'_> {
             if head & 15 == 0 {
                 return Some(());
             }
-            id = if head >> 4 == 0 { self.natural().filter(|&id| id < 1 << 15)? } else { id + u64::from(head >> 4) };
+            id = if head >> 4 == 0 {
+                self.natural().filter(|&id| id < 1 << 15)?
+            } else {
+                id + u64::from(head >> 4)
+            };
             read(self, id, head & 15)?;
         }
     }

@@ -42,7 +42,8 @@ pub fn leaves(
     match field.data_type() {
         DataType::Struct(fields) if !keeps_whole(field.name()) => {
             let of_field = |(at, inner): (usize, &FieldRef)| {
-                let named = inner.as_ref().clone().with_name(format!("{}.{}", field.name(), name_now(inner)?));
+                let named =
+                    inner.as_ref().clone().with_name(format!("{}.{}", field.name(), name_now(inner)?));
                 let inside = move |leaf: Leaf| Leaf { path: [&[at], &leaf.path[..]].concat(), ..leaf };
                 Some(leaves(&named, keeps_whole, name_now).into_iter().map(inside))
             };
@@ -150,7 +151,8 @@ fn json(values: &ArrayRef) -> Result<ArrayRef> {
     let options = EncoderOptions::default().with_explicit_nulls(true).with_encoder_factory(Arc::new(Floats));
     // An encoder looks at all the items that its lists were cut from.
     let values = &take(values, &UInt32Array::from_iter_values(0..values.len() as u32), None)?;
-    let mut encoder = make_encoder(&field, values, &options).map_err(|error| Error::user("bad_value", error))?;
+    let mut encoder =
+        make_encoder(&field, values, &options).map_err(|error| Error::user("bad_value", error))?;
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(values.len()), Vec::new());
     for row in 0..values.len() {
         text.clear();

@@ -24,8 +24,8 @@ use parquet::data_type::Int96Type;
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{FooterTail, ParquetMetaDataReader, RowGroupMetaData};
-use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::reader::{ChunkReader, Length};
+use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::nested::{Leaf, leaves};
 use super::{BATCH_BYTES, BATCH_ROWS, BATCHES_AHEAD, footer};
@@ -68,7 +68,9 @@ impl ParquetFile {
                 && !fields.iter().any(|field| is_declared_as(field, it))
         };
         let refusal = match (fields.iter().find(is_unknown), declared.iter().find(is_missing)) {
-            (Some(field), _) => format!("it has no field ids, so column {:?} cannot be matched", field.name()),
+            (Some(field), _) => {
+                format!("it has no field ids, so column {:?} cannot be matched", field.name())
+            }
             (_, Some(column)) => format!("it lacks column {:?}, which it is partitioned by", column.name),
             _ => return Ok(()),
         };
@@ -79,7 +81,8 @@ impl ParquetFile {
     pub fn leaves(&self, reading: &Reading) -> Result<Vec<(Leaf, usize)>> {
         let (keeps_whole, mut all) = (|name: &str| reading.keeps_whole(name), Vec::new());
         for (root, field) in self.footer.schema().fields().iter().enumerate() {
-            let declared = reading.declared.as_ref().map(|all| all.iter().find(|it| is_declared_as(field, it)));
+            let declared =
+                reading.declared.as_ref().map(|all| all.iter().find(|it| is_declared_as(field, it)));
             let (name, inner) = match declared {
                 None => (field.name(), None),
                 Some(Some(column)) => (&column.name, column.inner.as_ref()),
@@ -92,9 +95,13 @@ impl ParquetFile {
                 None => Some(field.name().clone()),
             };
             for leaf in leaves(&field.as_ref().clone().with_name(name), &keeps_whole, &name_now) {
-                if reading.options.target(&leaf.name).is_some() && !has_same_names(&leaf.data_type, &name_now) {
-                    let (name, advice) = (&leaf.name, "have its table rewrite it, or leave that out with --skip");
-                    return Err(bad_file(format!("fields inside {name:?} have been renamed or dropped since it was written; {advice}")));
+                if reading.options.target(&leaf.name).is_some() && !has_same_names(&leaf.data_type, &name_now)
+                {
+                    let (name, advice) =
+                        (&leaf.name, "have its table rewrite it, or leave that out with --skip");
+                    return Err(bad_file(format!(
+                        "fields inside {name:?} have been renamed or dropped since it was written; {advice}"
+                    )));
                 }
                 all.push((leaf, root));
             }
@@ -104,8 +111,14 @@ impl ParquetFile {
 
     /// Old timestamps are read in microseconds, so they are first looked at as they are stored.
     fn require_no_nanoseconds(&self, leaf: usize, group: usize, first_row: u64, name: &str) -> Result<()> {
-        let (column, group) = (self.footer.parquet_schema().column(leaf), self.footer.metadata().row_group(group));
-        let pages = SerializedPageReader::new(Arc::new(self.chunks.clone()), group.column(leaf), group.num_rows() as usize, None);
+        let (column, group) =
+            (self.footer.parquet_schema().column(leaf), self.footer.metadata().row_group(group));
+        let pages = SerializedPageReader::new(
+            Arc::new(self.chunks.clone()),
+            group.column(leaf),
+            group.num_rows() as usize,
+            None,
+        );
         let mut reader = ColumnReaderImpl::<Int96Type>::new(column, Box::new(pages.map_err(unreadable)?));
         for row in first_row + 1.. {
             let mut times = Vec::new();
@@ -115,7 +128,10 @@ impl ParquetFile {
             }
             if times.iter().any(|time| time.to_nanos() != time.to_micros().wrapping_mul(1000)) {
                 let advice = format!("give --type {name}=TIMESTAMP to drop what is finer than a microsecond");
-                return Err(Error::user("bad_value", format!("row {row}: column {name:?}: a time has nanoseconds; {advice}")));
+                return Err(Error::user(
+                    "bad_value",
+                    format!("row {row}: column {name:?}: a time has nanoseconds; {advice}"),
+                ));
             }
         }
         Ok(())
@@ -147,8 +163,13 @@ impl ParquetFile {
             first_row = end_row;
         }
         let schema = self.footer.parquet_schema();
-        for leaf in (0..schema.num_columns()).filter(|&leaf| schema.column(leaf).physical_type() == Type::INT96) {
-            let fills = |(it, root, _): &&Bound| *root == schema.get_column_root_idx(leaf) && (it.data_type.is_nested() || it.data_type.is_temporal());
+        for leaf in
+            (0..schema.num_columns()).filter(|&leaf| schema.column(leaf).physical_type() == Type::INT96)
+        {
+            let fills = |(it, root, _): &&Bound| {
+                *root == schema.get_column_root_idx(leaf)
+                    && (it.data_type.is_nested() || it.data_type.is_temporal())
+            };
             let mut columns = bound.iter().filter(fills).map(|(.., at)| &assembly.reading.columns[*at]);
             if let Some(column) = columns.find(|column| column.origin != Origin::Named) {
                 for (&group, rows) in wanted.iter().zip(&rows) {
@@ -212,9 +233,13 @@ fn is_declared_as(field: &Field, column: &Declared) -> bool {
 fn has_same_names(of: &DataType, name_now: &dyn Fn(&Field) -> Option<String>) -> bool {
     let is_same = |field: &FieldRef| has_same_names(field.data_type(), name_now);
     match of {
-        DataType::Struct(fields) => fields.iter().all(|it| name_now(it).as_ref() == Some(it.name()) && is_same(it)),
+        DataType::Struct(fields) => {
+            fields.iter().all(|it| name_now(it).as_ref() == Some(it.name()) && is_same(it))
+        }
         DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => is_same(item),
-        DataType::Map(entries, _) => matches!(entries.data_type(), DataType::Struct(pair) if pair.iter().all(is_same)),
+        DataType::Map(entries, _) => {
+            matches!(entries.data_type(), DataType::Struct(pair) if pair.iter().all(is_same))
+        }
         _ => true,
     }
 }
@@ -222,10 +247,13 @@ fn has_same_names(of: &DataType, name_now: &dyn Fn(&Field) -> Option<String>) ->
 /// The file ends with its footer, the footer's length, and four letters.
 fn read_footer(chunks: &Chunks) -> Result<ArrowReaderMetadata> {
     let before = |end: u64, length: usize| {
-        let start = end.checked_sub(length as u64).ok_or_else(|| ParquetError::EOF("it is too short".into()))?;
+        let start =
+            end.checked_sub(length as u64).ok_or_else(|| ParquetError::EOF("it is too short".into()))?;
         chunks.get_bytes(start, length)
     };
-    let tail = before(chunks.len(), FOOTER_SIZE).and_then(|tail| FooterTail::try_from(&tail[..])).map_err(unreadable)?;
+    let tail = before(chunks.len(), FOOTER_SIZE)
+        .and_then(|tail| FooterTail::try_from(&tail[..]))
+        .map_err(unreadable)?;
     if tail.is_encrypted_footer() {
         return Err(bad_file("it is encrypted; decrypt it first"));
     }
@@ -294,13 +322,15 @@ impl Batches {
             bad_file(format!("the file is damaged at or after row {} ({})", read + 1, why.to_string()))
         };
         if self.unsent.first().is_none_or(|values| values.is_empty()) {
-            let parts: Vec<_> = self.decoded.iter().flat_map(Receiver::recv).try_collect().map_err(|it| damaged(&it))?;
+            let parts: Vec<_> =
+                self.decoded.iter().flat_map(Receiver::recv).try_collect().map_err(|it| damaged(&it))?;
             let Some(rows) = parts.first().map(RecordBatch::num_rows) else {
                 let short = || bad_file(format!("it ends at row {read}, but its footer promises {promised}"));
                 return if read == promised { Ok(None) } else { Err(short()) };
             };
             self.unsent = parts.iter().flat_map(RecordBatch::columns).cloned().collect();
-            if self.unsent.len() != self.roots.len() || self.unsent.iter().any(|values| values.len() != rows) {
+            if self.unsent.len() != self.roots.len() || self.unsent.iter().any(|values| values.len() != rows)
+            {
                 return Err(damaged(&"its columns differ in length"));
             }
         }

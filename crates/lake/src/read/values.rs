@@ -37,8 +37,13 @@ impl Misfit {
             _ if *data_type == TIMESTAMP && nanoseconds(&value).is_some() => {
                 format!("give --type {name}=TIMESTAMP to drop what is finer than a microsecond")
             }
-            Origin::Unseen => format!("the rows that were looked at had no value, so give --type {name}=TYPE"),
-            Origin::Given if parse(once(Some(&*value)), &Column { origin: Origin::Named, ..column.clone() }).is_ok() => {
+            Origin::Unseen => {
+                format!("the rows that were looked at had no value, so give --type {name}=TYPE")
+            }
+            Origin::Given
+                if parse(once(Some(&*value)), &Column { origin: Origin::Named, ..column.clone() })
+                    .is_ok() =>
+            {
                 format!("give --type '{name}={sql_type}' to store it as nearly as that can")
             }
             Origin::Guessed => format!(
@@ -81,7 +86,8 @@ pub fn parse<'a>(values: impl Iterator<Item = Option<&'a str>>, column: &Column)
         DataType::Boolean => Ok(Arc::new(parsed(values, boolean).collect::<Result<BooleanArray, _>>()?)),
         _ if column.origin == Origin::Unseen => {
             let texts = StringViewArray::from_iter(values);
-            let is_text = |value: &str| matches!(Kind::of(value, false), Kind::Text | Kind::Code).then_some(());
+            let is_text =
+                |value: &str| matches!(Kind::of(value, false), Kind::Text | Kind::Code).then_some(());
             parsed(texts.iter(), is_text).try_for_each(|it| it.map(drop))?;
             Ok(Arc::new(texts))
         }
@@ -121,7 +127,9 @@ pub fn is_code(number: &str) -> bool {
 pub fn outgrows_double(number: &str) -> bool {
     let nearest = || number.parse::<f64>().unwrap_or(f64::NAN);
     if let Some((mantissa, _)) = number.split_once(['e', 'E']) {
-        return mantissa.contains(|digit| ('1'..='9').contains(&digit)) && number.len() > 5 && nearest() == 0.0;
+        return mantissa.contains(|digit| ('1'..='9').contains(&digit))
+            && number.len() > 5
+            && nearest() == 0.0;
     }
     if number.len() <= DOUBLE_DIGITS {
         return false;
@@ -130,9 +138,12 @@ pub fn outgrows_double(number: &str) -> bool {
         return whole.unsigned_abs() > 1 << f64::MANTISSA_DIGITS;
     }
     let digits = |text: &str| text.trim_matches(['-', '+', '0', '.']).replace('.', "");
-    let (written, places) = (digits(number), number.split_once('.').map_or(0, |(_, it)| it.trim_end_matches('0').len()));
+    let (written, places) =
+        (digits(number), number.split_once('.').map_or(0, |(_, it)| it.trim_end_matches('0').len()));
     // Some programs print a double to 17 digits, though fewer would tell it from its neighbours.
-    let is_printed = || places > AMOUNT_PLACES && written.len() <= 17 && written == digits(&format!("{:.places$}", nearest()));
+    let is_printed = || {
+        places > AMOUNT_PLACES && written.len() <= 17 && written == digits(&format!("{:.places$}", nearest()))
+    };
     !(written.len() <= DOUBLE_DIGITS || written == digits(&nearest().to_string()) || is_printed())
 }
 
@@ -181,7 +192,9 @@ fn decimal(value: &str, digits: u8, scale: i8, may_round: bool) -> Option<i128> 
     let shift = i32::from(scale) + exponent - fraction.len() as i32;
     let scaled = match 10i128.checked_pow(shift.unsigned_abs()) {
         Some(power) if shift >= 0 => written.checked_mul(power)?,
-        Some(power) if may_round || written % power == 0 => written / power + i128::from(written % power >= power / 2),
+        Some(power) if may_round || written % power == 0 => {
+            written / power + i128::from(written % power >= power / 2)
+        }
         None if shift < 0 && may_round => 0,
         _ => return None,
     };

@@ -32,7 +32,9 @@ impl Look {
             Shape::Parquet(leaves) => leaves.iter().map(|(leaf, _)| &leaf.name).collect(),
             Shape::Csv(names) => names.iter().collect(),
             // An object that is null in some rows is no column of its own.
-            Shape::Json => self.evidence.iter().filter(|(_, seen)| !seen.is_empty()).map(|(name, _)| name).collect(),
+            Shape::Json => {
+                self.evidence.iter().filter(|(_, seen)| !seen.is_empty()).map(|(name, _)| name).collect()
+            }
         }
     }
 }

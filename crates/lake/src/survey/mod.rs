@@ -147,7 +147,8 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
     let options = &reading.options;
     let mut by_source: IndexMap<String, Seen> = IndexMap::new();
     let keeps_whole = |name: &str| reading.keeps_whole(name);
-    let leaves_of = |column: &Declared| leaves(&column.field(), &keeps_whole, &|field| Some(field.name().clone()));
+    let leaves_of =
+        |column: &Declared| leaves(&column.field(), &keeps_whole, &|field| Some(field.name().clone()));
     for leaf in reading.declared.iter().flatten().flat_map(leaves_of) {
         by_source.entry(leaf.name.clone()).or_default().leaves.push(leaf);
     }
@@ -201,7 +202,8 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
     // Any field may be skipped that JSON could have, but not one inside a value that is stored whole.
     let wholes = by_target.keys().chain(reading.columns.iter().map(|column| &column.name));
     for (skipped, whole) in options.skip.iter().cartesian_product(wholes) {
-        let is_inside = options.renamed(skipped).len() > whole.len() && covers(whole, &options.renamed(skipped));
+        let is_inside =
+            options.renamed(skipped).len() > whole.len() && covers(whole, &options.renamed(skipped));
         if is_json && is_inside && !sources.iter().any(|name| covers(skipped, name)) {
             let message = format!("{whole:?} is stored whole, so {skipped:?} cannot be left out of it");
             return Err(Error::user("unknown_column", message));

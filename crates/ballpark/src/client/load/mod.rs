@@ -179,7 +179,13 @@ impl Job<'_> {
             (self.listing.clone(), self.files.clone(), self.target.reading.clone());
         let survey = move || ballpark_lake::survey(&listing, &files, &options, table.as_ref(), depth);
         let survey = spawn_blocking(survey).await.map_err(Error::bug)??;
-        let width = survey.remarks.iter().map(|(field, _)| field.name().chars().count()).max().unwrap_or(0).min(NAME_WIDTH);
+        let width = survey
+            .remarks
+            .iter()
+            .map(|(field, _)| field.name().chars().count())
+            .max()
+            .unwrap_or(0)
+            .min(NAME_WIDTH);
         for (field, why) in &survey.remarks {
             let (name, sql_type) = (field.name().escape_debug().to_string(), type_name(field.data_type()));
             (self.say)(format!("  {name:width$}  {sql_type:13}  {why}").trim_end());

@@ -101,8 +101,9 @@ impl RecordReader {
                 return Err(error.during(row_name(row)));
             }
             if self.starts_another_file(&self.text[start..]) {
-                let error =
-                    bad_file("it repeats the header or a byte order mark; load files that each have one as they are, not joined");
+                let error = bad_file(
+                    "it repeats the header or a byte order mark; load files that each have one as they are, not joined",
+                );
                 return Err(error.during(row_name(row)));
             }
         }
