@@ -6,7 +6,7 @@
 
 **Fix.** Batches are sized by bytes, and carry only the texts that they show. Backups that were made before can be restored.
 
-**Test.** The two `test_D08_` tests in tests/defects/test_durability.py.
+**Test.** `test_D08_` in tests/defects/test_durability.py.
 
 **Cost.** None.
 

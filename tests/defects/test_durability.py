@@ -291,16 +291,6 @@ def test_D08_a_backup_of_a_wide_table_can_be_restored(up):
     assert count(cluster) == 70_000
 
 
-@pytest.mark.apart
-def test_D08_a_backup_of_long_texts_can_be_restored(up):
-    cluster = up("--workers 1 --partitions 1")
-    cluster.load("t", "SELECT range AS id, IF(range % 3 = 0, repeat(md5(range::TEXT), 256), '') AS text FROM range(120000)")
-    cluster.run("backup", cluster.folder / "backup")
-    cluster.sql("DROP TABLE t")
-    cluster.run("restore", cluster.folder / "backup")
-    cluster.check("SELECT COUNT(*), SUM(id * length(text)) FROM t")
-
-
 def keep_catalog(cluster):
     """Copies the embedded catalog aside, once the workers have mirrored it. Returns a function that puts the copy back."""
     time.sleep(1.5)

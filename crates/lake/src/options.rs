@@ -59,6 +59,7 @@ pub struct Options {
     pub no_quotes: bool,
     /// A name in a flag, and a column that it does not mean though it [`covers`] that.
     #[arg(skip)]
+    #[serde(default)]
     pub(crate) spared: Vec<(String, String)>,
 }
 

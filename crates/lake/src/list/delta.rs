@@ -32,7 +32,7 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
     let mut declared = Vec::new();
     let mode = snapshot.table_properties().column_mapping_mode.unwrap_or(ColumnMappingMode::None);
     let is_mapped = mode != ColumnMappingMode::None;
-    for (place, column) in (1..).zip(snapshot.schema().fields()) {
+    for column in snapshot.schema().fields() {
         let field = Field::try_from_kernel(column).map_err(unreadable)?;
         let physical = field.metadata().get("delta.columnMapping.physicalName").filter(|_| is_mapped);
         if is_mapped && field.data_type().is_nested() {
@@ -41,8 +41,11 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
             return Err(Error::user("unsupported", message));
         }
         let id = field.metadata().get("delta.columnMapping.id").and_then(|id| id.parse().ok());
-        // A table that turns mapping on numbers its columns in order.
-        listing.fields.insert(id.filter(|_| is_mapped).unwrap_or(place), field.name().clone());
+        listing.fields.extend(id.filter(|_| is_mapped).map(|id| (id, field.name().clone())));
+        // Files that were loaded before mapping was turned on know of no ids. They see only this, of any column that is new or renamed.
+        if physical.is_some_and(|physical| physical != field.name()) {
+            listing.fields.insert(0, String::new());
+        }
         declared.push(Declared {
             name: field.name().clone(),
             data_type: field.data_type().clone(),

@@ -37,6 +37,7 @@ pub struct File {
     /// Columns that have one value throughout, which its path or its table's log gives.
     pub constants: Vec<(String, Option<String>)>,
     /// The ids of the columns that it must have. Iceberg lets a file lack one that it is partitioned by, and keeps the value elsewhere.
+    #[serde(default)]
     pub partitioned_by: Vec<i32>,
     /// The indexes of the rows that its table has deleted, ascending.
     pub deleted: Vec<u64>,
