@@ -7,6 +7,7 @@
 **Fix.** A quotient is unbounded if its divisor may be zero, and so is a logarithm, a remainder of floats, and a sine or the like
 of a column with a NaN. A stored range, `NULLIF`, a `CASE`, a `FILTER` or a predicate on the table can rule zero out
 (`online/zeros`).
+A fractional power of what may be negative is unbounded too.
 
 **Test.** In `tests/defects/test_intervals.py`: `test_I13_*`, two.
 

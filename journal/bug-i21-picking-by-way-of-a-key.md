@@ -7,8 +7,9 @@ NULL` after a left join.
 
 **Fix.** Any test, join key, anti join or sort key that is not certain is a pick. If it cannot be traced to a number, each row
 that is not sure of its fate is taken to have beaten all the others with no lead. A group keeps the picks of its first row.
+The same holds for the `HAVING` of a plain query.
 
-**Test.** In `tests/defects/test_intervals.py`: `test_I21_*`, two.
+**Test.** In `tests/defects/test_intervals.py`: `test_I21_*`, three.
 
 **Cost.** Such rows have intervals about twice as wide, even if they won clearly.
 

@@ -427,7 +427,7 @@ def test_I13_a_divisor_that_is_kept_from_zero_keeps_its_interval(up):
             "SELECT AVG(revenue / (x + 1)) FROM shipments",
         ):
             assert first_estimate(cluster, sql.replace("x", distance), seed=1)["rows"][0][0]["high"] is not None, (sql, distance)
-        for value in (f"revenue / ABS({distance} - 100)", f"CASE WHEN {distance} >= 0 THEN revenue / {distance} END"):
+        for value in (f"revenue / ABS({distance} - 100)", f"POWER({distance} - 1, 0.5)", f"CASE WHEN {distance} >= 0 THEN revenue / {distance} END"):
             assert not ask(cluster, f"SELECT AVG({value}) FROM shipments", 5, moment=stop, until=0.05), value
 
 
@@ -444,6 +444,20 @@ def test_I21_other_ways_of_picking_by_a_key_cover(up):
         "SELECT lane, mean FROM lanes ORDER BY lane = (SELECT lane FROM lanes ORDER BY mean LIMIT 1) DESC, lane LIMIT 1",
     ):
         assert_honest(cluster, f"{lanes} {sql}", 50, means)
+
+
+def test_I21_a_having_that_compares_no_numbers_covers(up):
+    cluster = up(SMALL)
+    _, means = load_alike_lanes(cluster)
+    for test in ("AVG(price)::VARCHAR LIKE '501%'", "CASE FLOOR(AVG(price)) WHEN 501 THEN true ELSE false END"):
+        assert_honest(cluster, f"{means} HAVING {test}", 50, means)
+
+
+def test_the_lowest_of_many_maxima_covers(up):
+    """The ends of a MAX over groups are those of their intervals, and must widen with those when it is picked."""
+    cluster = up(SMALL)
+    lanes, means = load_alike_lanes(cluster)
+    assert_honest(cluster, f"{lanes} SELECT lane, MAX(mean) FROM lanes GROUP BY lane ORDER BY 2 LIMIT 2", 50, means)
 
 
 def test_I22_a_limit_by_an_estimated_text_covers(up):

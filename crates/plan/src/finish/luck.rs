@@ -20,7 +20,7 @@ use ballpark_error::Result;
 use ballpark_estimate::Estimator;
 use datafusion::common::ExprSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, cast};
 use itertools::{Itertools, izip};
 
 use super::delta::Cell;
@@ -85,7 +85,7 @@ pub struct Criterion {
     formula: Option<Formula>,
 }
 
-/// A comparison that some groups may pass, or fail, by luck.
+/// A test that some groups may pass, or fail, by luck.
 #[derive(Clone, Debug)]
 pub struct Threshold {
     passes: Scalar,
@@ -128,7 +128,32 @@ impl Threshold {
                 by: By::comparison(&test),
             })
         };
-        picking.flat_map(|expr| comparisons(expr, scope)).filter_map(of).collect()
+        // What is no comparison of numbers is its own criterion, by which no lead can be measured.
+        let untraced = outline.having.iter().flat_map(tests_in).filter(|test| {
+            !is_for_good(test) && comparisons(test, scope).first().is_none_or(|(first, _)| first != *test)
+        });
+        let compared = picking.flat_map(|expr| comparisons(expr, scope));
+        compared.chain(untraced.map(|test| (test.clone(), test.clone()))).filter_map(of).collect()
+    }
+}
+
+/// Whether a group that passes it now is sure to in the end, as an aggregate that has a value keeps one.
+fn is_for_good(test: &Expr) -> bool {
+    let may_lose_it = |node: &Expr| match node {
+        Expr::ScalarFunction(call) => call.name() == "nullif",
+        _ => matches!(node, Expr::Case(_) | Expr::TryCast(_)),
+    };
+    matches!(test, Expr::IsNotNull(_)) && test.exists(|node| Ok(may_lose_it(node))).is_ok_and(|may| !may)
+}
+
+/// The tests that AND, OR and NOT have made a predicate of.
+pub fn tests_in(predicate: &Expr) -> Vec<&Expr> {
+    match predicate {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
+            [tests_in(left), tests_in(right)].concat()
+        }
+        Expr::Not(test) => tests_in(test),
+        test => vec![test],
     }
 }
 

@@ -240,6 +240,12 @@ impl Reckoner<'_> {
             ("log" | "log10", [value]) => map(self.positive(value), f64::log10),
             ("power", [base, exponent]) => {
                 let (c, d) = self.ends(exponent);
+                // A root of a negative number is NaN.
+                let is_whole = c == d && c.fract() == 0.0
+                    || matches!(exponent, Expr::Cast(cast) if self.scope.type_of(&cast.expr).is_integer());
+                if !is_whole && first().0 < 0.0 {
+                    return UNBOUNDED;
+                }
                 let ((a, b), (c, d)) =
                     if d < 0.0 { (self.reciprocal(base), (-d, -c)) } else { (first(), (c, d)) };
                 let sizes = hull([a.abs().powf(c), a.abs().powf(d), b.abs().powf(c), b.abs().powf(d)]);

@@ -70,6 +70,8 @@ pub struct Quantity {
     /// How far it may be off besides. Infinite where the deviation is not to be trusted.
     pub slack: f64,
     pub ends: Ends,
+    /// Whether its ends are those of other intervals, and so no more certain than its slack.
+    pub has_soft_ends: bool,
     /// Left to the last, so that an interval is rounded outward and no further.
     pub rounding: Option<Rounding>,
 }
@@ -85,7 +87,7 @@ impl Kind {
 
 impl Quantity {
     pub fn new(value: f64, deviation: Deviation, slack: f64, ends: Ends) -> Self {
-        Self { value, deviation, slack, ends, rounding: None }
+        Self { value, deviation, slack, ends, has_soft_ends: false, rounding: None }
     }
 
     pub fn within(value: f64, ends: Ends) -> Self {
@@ -94,11 +96,14 @@ impl Quantity {
 
     /// Its slack was worked out for the confidence that was `asked`. Nothing in it grows faster than `ln(1 / α)`.
     pub fn cell(&self, confidence: f64, asked: f64) -> Cell {
-        let slack = self.slack * ((1.0 - confidence).ln() / (1.0 - asked).ln()).max(1.0);
+        let growth = ((1.0 - confidence).ln() / (1.0 - asked).ln()).max(1.0);
+        let is_stretched = self.has_soft_ends && growth > 1.0;
+        let end = |end: f64| if is_stretched { self.value + growth * (end - self.value) } else { end };
+        let (slack, ends) = (self.slack * growth, (end(self.ends.0), end(self.ends.1)));
         let rounding = if self.deviation.terms() > 0 { 1e-12 * self.value.abs() } else { 0.0 };
         let half =
             self.deviation.half_width(confidence).map(|width| width.map(|half| half + slack + rounding));
-        let cell = Cell::around(self.value, half.filter(|half| half.stated.is_finite()), self.ends);
+        let cell = Cell::around(self.value, half.filter(|half| half.stated.is_finite()), ends);
         self.rounding.map_or(cell, |(step, round)| cell.rounded(step, round))
     }
 
@@ -107,7 +112,7 @@ impl Quantity {
         let Some((step, round)) = self.rounding else { return self };
         let to_step = |value| rounded(value, step, round);
         let ends = (to_step(self.ends.0), to_step(self.ends.1));
-        Self::new(to_step(self.value), self.deviation, self.slack + step, ends)
+        Self { value: to_step(self.value), slack: self.slack + step, ends, rounding: None, ..self }
     }
 }
 
@@ -305,7 +310,9 @@ fn apply(
     }
     with_evidence(operands, given, (name, row), |evidence, deviations| {
         let (point, ends) = evidence.point(node, row, confidence)?;
-        Some(Quantity::new(point.value, deviations.combined(&point.gradient), point.slack, ends))
+        let has_soft_ends = operands.iter().any(|it| (it.quantity)(row).is_some_and(|it| it.has_soft_ends));
+        let deviation = deviations.combined(&point.gradient);
+        Some(Quantity { has_soft_ends, ..Quantity::new(point.value, deviation, point.slack, ends) })
     })
 }
 

@@ -197,10 +197,8 @@ fn extreme(of: &Estimated, frame: &Frame, sign: f64, unseen: f64, asked: f64) ->
     let (low, high) = all.into_iter().reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))?;
     let high = if frame.missing.most > 0.0 { high.max(unseen) } else { high };
     let values = frame.rows.clone().filter_map(|row| Some(sign * (of.quantity)(row)?.rounded().value));
-    Some(Quantity::within(
-        sign * values.reduce(f64::max)?,
-        if sign > 0.0 { (low, high) } else { (-high, -low) },
-    ))
+    let ends = if sign > 0.0 { (low, high) } else { (-high, -low) };
+    Some(Quantity { has_soft_ends: true, ..Quantity::within(sign * values.reduce(f64::max)?, ends) })
 }
 
 fn sum_of_all(of: &Estimated, frame: &Frame, is_estimated: bool) -> Option<Quantity> {
@@ -215,6 +213,7 @@ fn sum_of_all(of: &Estimated, frame: &Frame, is_estimated: bool) -> Option<Quant
         sum.deviation.add(&member.deviation, 1.0);
         (sum.deviation.terms() <= MOST_CURVED).then_some(())?;
         (sum.value, sum.slack) = (sum.value + member.value, sum.slack + member.slack);
+        sum.has_soft_ends |= member.has_soft_ends;
         sum.ends = (sum.ends.0 + member.ends.0, sum.ends.1 + member.ends.1);
     }
     sum

@@ -14,7 +14,7 @@ use itertools::Itertools;
 use super::column::{Column, Estimated, Kind, Total, floats};
 use super::{Context, room_for};
 use crate::finish::delta::Presence;
-use crate::finish::luck::{By, Contest, comparisons};
+use crate::finish::luck::{By, Contest, comparisons, tests_in};
 use crate::online::{Domain, Planned, Scope, obstacle, substitute};
 
 #[derive(Clone)]
@@ -88,17 +88,6 @@ fn pick(context: &Context, criteria: &[&Column], passed: Vec<bool>, by: By) -> P
 /// Among so many rows, by estimates that cannot be traced. Each that is not sure of its fate may have beaten all.
 pub fn blind_pick(rows: usize, is_sure: impl Fn(usize) -> bool + 'static) -> Pick {
     Rc::new(move |row| if is_sure(row) { 1.0 } else { By::Test.least_odds(rows as f64) })
-}
-
-/// The tests that AND, OR and NOT have made a predicate of.
-fn tests_in(predicate: &Expr) -> Vec<&Expr> {
-    match predicate {
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
-            [tests_in(left), tests_in(right)].concat()
-        }
-        Expr::Not(test) => tests_in(test),
-        test => vec![test],
-    }
 }
 
 impl Unseen {
