@@ -1,5 +1,6 @@
 """Catalogs that are old, empty or damaged, and the mirrors that they catch up from."""
 
+import contextlib
 import json
 import shutil
 import threading
@@ -20,6 +21,11 @@ def newest(folder):
 
 def mirror(cluster, name):
     return data_dir(cluster, name) / "catalog"
+
+
+def listens(cluster):
+    with contextlib.suppress(OSError):
+        return cluster.http("GET", "/healthz")
 
 
 def test_D09_workers_that_were_displaced_as_witnesses_know_of_those_who_displaced_them(up):
@@ -81,6 +87,7 @@ def test_D10_two_new_workers_do_not_found_a_cluster_over_one_whose_workers_are_d
     for name in ("coordinator-0", *WORKERS[:2]):
         cluster.start(name)
     time.sleep(5)
+    assert not eventually(lambda: listens(cluster) and status(cluster))["catalog_answers"]
     with pytest.raises(Refused, match="no_workers"):
         cluster.sql("CREATE TABLE t (id BIGINT)")
     cluster.manage("up")
@@ -115,6 +122,41 @@ def test_D13_not_even_the_first_answer_after_a_rollback_lacks_the_load(up, sleep
     put_back()
     cluster.resume("coordinator-1")
     assert count_or_none(cluster, url=cluster.urls[1]) in (1005, None)
+
+
+def test_D13_a_sleeper_does_not_lay_new_entries_over_those_that_the_catalog_has_lost(up):
+    """It has read entries that no mirror has. The catalog is put back, and a load gets the number of one of them."""
+    cluster = up("--workers 3 --coordinators 2")
+    cluster.load("t", ids(0, 1000))
+    put_back, first = keep_catalog(cluster), {"BALLPARK_URL": cluster.urls[0]}
+    for name in WORKERS:
+        cluster.kill(name)
+    for table in range(6):
+        with pytest.raises(Refused, match="outcome_unknown"):
+            cluster.sql(f"CREATE TABLE unsafe_{table} (id BIGINT)", url=cluster.urls[1])
+    cluster.pause("coordinator-1")
+    cluster.kill("coordinator-0")
+    put_back()
+    cluster.manage("up")
+    cluster.run("load", "t", parquet(cluster, "next.parquet", ids(1000, 1005)), env=first)
+    for table in range(6):
+        cluster.sql(f"CREATE TABLE safe_{table} (id BIGINT)")
+    cluster.resume("coordinator-1")
+    assert count_or_none(cluster, url=cluster.urls[1]) in (1005, None)
+    assert count(cluster) == 1005
+
+
+def test_D14_a_coordinator_that_waits_says_for_whom(up):
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    for name in ("coordinator-0", *WORKERS[1:]):
+        cluster.kill(name)
+    cluster.start("coordinator-0")
+    assert not eventually(lambda: listens(cluster) and status(cluster))["catalog_answers"]
+    with pytest.raises(Refused, match="503.*start worker-1, worker-2"):
+        count(cluster)
+    cluster.start("worker-1")
+    assert eventually(lambda: count_or_none(cluster), 30) == 1000
 
 
 def test_D14_a_running_coordinator_vouches_for_the_catalog_while_two_hosts_are_down(up):

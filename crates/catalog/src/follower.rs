@@ -6,6 +6,7 @@
 //!
 //! A read makes the next [`History`] aside, and then puts it in place. Nobody else ever waits for that work.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use ballpark_error::{Error, Result};
@@ -14,7 +15,7 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 
 use crate::Standing;
-use crate::history::History;
+use crate::history::{History, decode};
 use crate::log::{Log, Tail};
 
 type Read = Shared<BoxFuture<'static, Result<()>>>;
@@ -32,12 +33,14 @@ struct Replica {
     /// not follow from them.
     renounced: OnceLock<Error>,
     standing: Standing,
+    /// During a lapse the log may have been rolled back and have grown as long again, with other entries.
+    must_compare: AtomicBool,
 }
 
 impl Follower {
     pub fn new(log: Arc<dyn Log>) -> Self {
-        let (history, renounced, standing, read) = Default::default();
-        Self { replica: Arc::new(Replica { log, history, renounced, standing }), read }
+        let (history, renounced, standing, must_compare, read) = Default::default();
+        Self { replica: Arc::new(Replica { log, history, renounced, standing, must_compare }), read }
     }
 
     /// As far as the last read.
@@ -85,8 +88,8 @@ impl Replica {
         loop {
             let (oldest, after) = (self.known().oldest(), self.known().latest().version);
             let tail = self.log.read(after).await?;
-            self.standing.note_read();
-            if tail.end < after {
+            self.must_compare.fetch_or(self.standing.note_read(), Relaxed);
+            if tail.end < after || self.has_another_entry(after, &tail).await? {
                 let message = "the catalog has lost changes that this coordinator saw; restart every \
                                coordinator, and it will catch up from the workers";
                 self.renounced.get_or_init(|| Error::transient("catalog_rolled_back", message));
@@ -108,6 +111,22 @@ impl Replica {
                 _ => {}
             }
         }
+    }
+
+    /// Whether, after a lapse, the log has something else in place of the last entry that was read.
+    async fn has_another_entry(&self, version: u64, tail: &Tail) -> Result<bool> {
+        let mut has_another = false;
+        if self.must_compare.load(Relaxed)
+            && version > tail.oldest
+            && let Some(nonce) = self.known().nonce(version)
+            && let Some((_, record)) =
+                self.log.read(version - 1).await?.entries.first().filter(|it| it.0 == version)
+        {
+            // An entry begins with its nonce.
+            has_another = decode::<u128>(record)? != nonce;
+        }
+        self.must_compare.store(false, Relaxed);
+        Ok(has_another)
     }
 
     fn absorb(&self, tail: &Tail) -> Result<()> {

@@ -32,13 +32,14 @@ impl Standing {
         self.0.send_modify(|state| (state.last_read, state.lapses) = (Some(Instant::now()), 1));
     }
 
-    pub(crate) fn note_read(&self) {
+    /// Says whether there has been a lapse.
+    pub(crate) fn note_read(&self) -> bool {
         self.0.send_if_modified(|state| {
             let Some(last_read) = &mut state.last_read else { return false };
             let has_lapsed = std::mem::replace(last_read, Instant::now()).elapsed() > LAPSE;
             state.lapses += u64::from(has_lapsed);
             has_lapsed
-        });
+        })
     }
 
     /// How long ago the log last answered.

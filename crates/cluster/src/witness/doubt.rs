@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::hearing::{Hearing, Word};
-use super::{ASK_EVERY, ReadMirror, TRY_AGAIN_AFTER};
+use super::{ASK_EVERY, PARTITION, ReadMirror, TRY_AGAIN_AFTER};
 use crate::Coordinator;
 use crate::coordinator::patiently;
 use crate::copies::with;
@@ -200,21 +200,33 @@ impl Coordinator {
     /// Whether the other coordinators can tell that the log lacks nothing.
     async fn is_vouched_for(&self) -> bool {
         let (mut replies, mut all_can, mut newest) = (self.ask_others(), self.has_caught_up(), 0);
+        let mut is_confirmed = false;
         while let Some(reply) = replies.next().await {
             match reply {
                 Ok(its) if its.has_caught_up && its.cluster == self.catalog.cluster() => {
                     newest = newest.max(its.version);
                     if its.is_confirmed {
-                        all_can = true;
+                        (all_can, is_confirmed) = (true, true);
                         break;
                     }
                 }
                 _ => all_can = false,
             }
         }
+        if all_can && !is_confirmed {
+            self.ask_witnesses().await;
+        }
         all_can
             && (newest <= self.catalog.known().version
                 || self.catalog.unconfirmed().await.is_ok_and(|it| it.version >= newest))
+    }
+
+    /// A coordinator that was added during a lapse is lost with its changes, so only a mirror can tell of it.
+    async fn ask_witnesses(&self) {
+        let snapshot = self.catalog.known();
+        let witnesses = snapshot.homes_among(PARTITION, |worker| !self.peers.is_silent(&worker.address));
+        let asking: FuturesUnordered<_> = witnesses.into_iter().map(|witness| self.hear(witness)).collect();
+        let _ = timeout(LAPSE, asking.count()).await;
     }
 
     /// Returns once each of the other coordinators has read the log, or has not for so long that it will doubt it.

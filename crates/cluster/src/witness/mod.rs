@@ -238,7 +238,13 @@ impl Coordinator {
                 !failures.contains_key(&*worker.name) && !self.peers.is_silent(&worker.address)
             };
             let mut witnesses = snapshot.homes_among(PARTITION, can);
-            let are_enough = witnesses.len() >= snapshot.hosts_needed();
+            if witnesses.len() < snapshot.hosts_needed() {
+                let message = "too few hosts can keep the catalog's log; see `ballpark status`";
+                let cause = failures.into_values().next();
+                return Err(
+                    cause.map_or(Error::transient("too_few_copies", message), |cause| cause.during(message))
+                );
+            }
             // Earlier workers that are down hold nothing up, or a lost one could never be replaced. They are told later.
             let mut is_handed_over = true;
             for before in &earlier {
@@ -250,12 +256,7 @@ impl Coordinator {
                 if is_handed_over {
                     self.witnesses.handed_over.fetch_max(snapshot.version, Relaxed);
                 }
-                let message = "too few hosts can keep the catalog's log; see `ballpark status`";
-                return match failures.into_values().next() {
-                    _ if are_enough => Ok(()),
-                    Some(cause) => Err(cause.during(message)),
-                    None => Err(Error::transient("too_few_copies", message)),
-                };
+                return Ok(());
             }
             for (worker, outcome) in witnesses.into_iter().zip(outcomes) {
                 match outcome {
