@@ -269,6 +269,8 @@ def test_H13_every_build_of_long_texts_keeps_a_worker_within_its_memory(up):
         "add a column": run("ALTER TABLE t ADD COLUMN more INT"),
         "lengthen": run("UPDATE short SET body = repeat(id::VARCHAR, 170)"),
         "growth": grow,
+        "load documents": lambda: cluster.load("long", "SELECT repeat(md5(range::VARCHAR), 3200) AS body FROM range(4000)"),
+        "delete documents": run("DELETE FROM long WHERE body LIKE '0%'"),
         "copy": run("CREATE TABLE u AS SELECT * FROM t WHERE id % 10 = 0"),
     }
     for name, step in steps.items():

@@ -271,7 +271,7 @@ impl WorkerNode {
     async fn count_matches(self: &Arc<Self>, CountMatches { segment, rewrite }: CountMatches) -> Result<u64> {
         let (id, segment) = (segment.id, self.segment(&segment).await?);
         let condition = rewrite.condition.ok_or_else(|| Error::bug("there is no condition to count by"))?;
-        let place = self.builds.place().await;
+        let place = self.builds.place(Some(segment.info())).await;
         let counting = blocking(move || {
             let _place = place;
             ballpark_memory::begin_work();

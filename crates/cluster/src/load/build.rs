@@ -36,8 +36,10 @@ const OPENS_AT_ONCE: usize = 4;
 /// What a value takes once decoded, at most, besides its text.
 const VALUE_BYTES: u64 = 16;
 const STRETCH_BYTES: u64 = 4 << 20;
-/// Fewer would read one page many times. More could be made very large by a rewrite.
-const STRETCH_ROWS: (u64, u64) = (256, 8192);
+/// More could be made very large by a rewrite.
+const STRETCH_ROWS: u64 = 8192;
+/// Reading any of so many texts copies them all.
+const PAGE_ROWS: u64 = 256;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Build {
@@ -74,14 +76,20 @@ fn widest_row(info: &SegmentInfo, columns: &[usize]) -> u64 {
     columns.iter().map(|&at| VALUE_BYTES + u64::from(info.columns.of(at).longest_text)).sum()
 }
 
+/// In its file.
+fn mean_row(info: &SegmentInfo) -> u64 {
+    (info.bytes / info.rows.max(1)).max(1)
+}
+
 /// Some rows of a segment, in stretches whose columns take little memory.
 pub(crate) fn stretches(
     info: &SegmentInfo,
     columns: &[usize],
     rows: Range<u32>,
 ) -> impl Iterator<Item = Range<u32>> + use<> {
-    let each =
-        (STRETCH_BYTES / widest_row(info, columns).max(1)).clamp(STRETCH_ROWS.0, STRETCH_ROWS.1) as u32;
+    // One long text is no reason to read every page many times.
+    let least = (STRETCH_BYTES / mean_row(info)).clamp(PAGE_ROWS / 16, PAGE_ROWS);
+    let each = (STRETCH_BYTES / widest_row(info, columns).max(1)).clamp(least, STRETCH_ROWS) as u32;
     rows.clone().step_by(each as usize).map(move |start| start..rows.end.min(start + each))
 }
 
@@ -182,9 +190,11 @@ impl Builds {
         Self { budget: Arc::new(Semaphore::new(budget_mib as usize)), budget_mib, least_mib }
     }
 
-    /// A turn for work that reads one stretch at a time.
-    pub async fn place(&self) -> Option<OwnedSemaphorePermit> {
-        self.budget.clone().acquire_many_owned(self.least_mib).await.ok()
+    /// A turn for work that reads one stretch at a time, of this segment if it is known.
+    pub async fn place(&self, segment: Option<&SegmentInfo>) -> Option<OwnedSemaphorePermit> {
+        let pages_mib = segment.map_or(0, |info| (4 * PAGE_ROWS * mean_row(info)) >> 20);
+        let charge = pages_mib.clamp(self.least_mib.into(), self.budget_mib.into());
+        self.budget.clone().acquire_many_owned(charge as u32).await.ok()
     }
 }
 
@@ -234,7 +244,7 @@ impl WorkerNode {
             Source::Segments(located) => {
                 let segments = {
                     // What is fetched is whole in memory for a moment.
-                    let _place = self.builds.place().await;
+                    let _place = self.builds.place(None).await;
                     self.segments(located.iter().map(|it| (it.id, &it.holders[..])).collect()).await?
                 };
                 let (columns, positions) = (order.source_columns(), order.layout.positions());
