@@ -103,10 +103,12 @@ def test_D16_a_load_does_not_make_its_table_again(up, flags, step):
     assert "t" not in tables(cluster) and tables(cluster)["u"] == 5
 
 
-def test_D16_a_load_that_is_sent_again_is_found_in_its_renamed_table(up):
+@pytest.mark.parametrize("earlier", [0, 5])
+def test_D16_a_load_that_is_sent_again_is_found_in_its_renamed_table(up, earlier):
     cluster = up("--workers 2")
-    cluster.load("t", ids(0, 5))
-    file = parquet(cluster, "a.parquet", ids(5, 100))
+    if earlier:
+        cluster.load("t", ids(0, earlier))
+    file = parquet(cluster, "a.parquet", ids(earlier, 100))
     with held(cluster, "load", "t", file, at=lambda _, path: "/load?" in path) as (load, release):
         release(reply=False)
         cluster.sql("ALTER TABLE t RENAME TO u")
@@ -143,6 +145,14 @@ def test_D22_an_undo_never_draws_random_values_again(up):
     drawn = cluster.sql("SELECT * FROM t WHERE id < 50 ORDER BY id")
     cluster.run("undo", "t", "load-3", check=False)
     assert cluster.sql("SELECT * FROM t WHERE id < 50 ORDER BY id") == drawn
+
+
+@pytest.mark.xfail
+def test_a_load_can_be_undone_after_another_loads_rows_were_given_random_values(up):
+    """Compaction has merged the two loads, and the UPDATE cannot be made again, so the undo is refused and changes nothing."""
+    cluster = merged(up)
+    cluster.sql("UPDATE t SET noise = random() * 1e9 WHERE id < 50")
+    cluster.run("undo", "t", "load-3")
 
 
 def test_D22_two_replacements_are_undone_one_after_the_other(up):
@@ -237,6 +247,15 @@ def test_a_repeat_after_a_column_was_renamed_is_not_just_told_to_take_another_id
     cluster.sql("ALTER TABLE t RENAME COLUMN noise TO other")
     repeat = cluster.run("load", "t", file, "--load-id", "once", "--rename", "noise=other", check=False)
     assert count(cluster) == 5 and (repeat.returncode == 0 or "renamed" in repeat.stderr)
+
+
+@pytest.mark.xfail
+def test_a_repeat_after_a_column_was_renamed_is_acknowledged(up):
+    """A digest is seeded by the columns' names, so the repeat is refused as a different load. It loads nothing."""
+    cluster = up("--workers 1")
+    file = cluster.load("t", ids(0, 5), "--load-id once")
+    cluster.sql("ALTER TABLE t RENAME COLUMN noise TO other")
+    cluster.run("load", "t", file, "--load-id", "once", "--rename", "noise=other")
 
 
 @pytest.mark.parametrize("name", ["x (loading y)", ".."])

@@ -126,7 +126,8 @@ impl Coordinator {
 
         let snapshot = self.catalog.latest().await?;
         let id = request.load_id.take().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
-        request.table = self.name_now(&request.table, request.table_id, &id, &snapshot);
+        request.table =
+            self.name_now(&request.table, request.table_id, (&id, request.id_is_random), &snapshot);
         let table = request.definition(&snapshot)?;
         if self.catalog.receipt(&table.name, &id).is_some() {
             let digest = match rows {
@@ -172,9 +173,17 @@ impl Coordinator {
     }
 
     /// A load that is sent again must be found in its table, even if that has been renamed since it went in.
-    fn name_now(&self, name: &str, table_id: Option<u64>, load_id: &str, snapshot: &Snapshot) -> String {
-        let table = snapshot.tables.values().find(|table| Some(table.id) == table_id);
-        let has_it = table.filter(|table| self.catalog.receipt(&table.name, load_id).is_some());
+    /// One that created its table knew no `table_id`.
+    fn name_now(
+        &self,
+        name: &str,
+        table_id: Option<u64>,
+        (load_id, is_random): (&str, bool),
+        snapshot: &Snapshot,
+    ) -> String {
+        let mut tables =
+            snapshot.tables.values().filter(|table| table_id.map_or(is_random, |id| id == table.id));
+        let has_it = tables.find(|table| self.catalog.receipt(&table.name, load_id).is_some());
         has_it.map_or(name, |table| &table.name).into()
     }
 

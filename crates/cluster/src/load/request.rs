@@ -17,6 +17,8 @@ pub struct LoadRequest {
     pub shard_key: Option<String>,
     pub time_column: Option<String>,
     pub load_id: Option<String>,
+    /// No other load has this id, so whichever table has had it is this load's.
+    pub id_is_random: bool,
     pub schema: SchemaRef,
     /// The version of each file that the rows are from, by its name.
     pub files: BTreeMap<String, String>,
@@ -33,6 +35,7 @@ impl Default for LoadRequest {
         Self {
             table,
             table_id: None,
+            id_is_random: false,
             shard_key,
             time_column,
             load_id,

@@ -43,7 +43,8 @@ impl Job<'_> {
             return Ok(false);
         }
         let schema = naming_files(schema, &[(ID.into(), load.load_id.clone().unwrap_or_default())].into());
-        let note = Load { staging: Some(self.note_key()), load_id: None, ..load.clone() };
+        let note =
+            Load { staging: Some(self.note_key()), load_id: None, id_is_random: false, ..load.clone() };
         let no_rows = || Ok(Source { schema: schema.clone(), batches: Box::new(std::iter::empty()) });
         self.client.load(&note, no_rows).await.map(|_| true)
     }

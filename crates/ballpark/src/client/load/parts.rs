@@ -75,6 +75,7 @@ impl Job<'_> {
         let load = Load {
             table: self.target.table.clone(),
             table_id: sources.table_id,
+            id_is_random: self.load_id.is_none(),
             shard_key: self.target.shard_key.clone(),
             time_column: self.target.time_column.clone(),
             load_id: Some(id.into()),
@@ -121,7 +122,13 @@ impl Courier<'_> {
         if files.is_empty() {
             parts.push(Vec::new());
         }
-        let part = Load { staging: Some(key.clone()), load_id: None, new_files_only: true, ..load.clone() };
+        let part = Load {
+            staging: Some(key.clone()),
+            load_id: None,
+            id_is_random: false,
+            new_files_only: true,
+            ..load.clone()
+        };
         let outcome = async {
             for files in &parts {
                 self.send(&part, files).await?;
@@ -138,6 +145,7 @@ impl Courier<'_> {
                 staging: key,
                 digest: staged.digest,
                 table_id: load.table_id,
+                id_is_random: load.id_is_random,
                 load_id,
                 new_files_only,
                 replacing: replacing.clone(),

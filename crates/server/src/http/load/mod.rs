@@ -44,6 +44,8 @@ pub fn routes() -> Router<Arc<Gateway>> {
 #[serde(deny_unknown_fields)]
 struct Options {
     table_id: Option<u64>,
+    #[serde(default)]
+    id_is_random: bool,
     shard_key: Option<String>,
     time_column: Option<String>,
     load_id: Option<String>,
@@ -55,11 +57,12 @@ struct Options {
 type Given = Result<Query<Options>, QueryRejection>;
 
 fn request(table: String, options: Given) -> Result<LoadRequest> {
-    let Query(Options { table_id, shard_key, time_column, load_id, staging, new_files_only }) =
+    let Query(Options { table_id, id_is_random, shard_key, time_column, load_id, staging, new_files_only }) =
         options.map_err(|error| Error::user("bad_request", error.body_text()))?;
     Ok(LoadRequest {
         table,
         table_id,
+        id_is_random,
         shard_key,
         time_column,
         load_id,
