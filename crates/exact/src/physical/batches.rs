@@ -65,6 +65,14 @@ impl Batches {
     }
 }
 
+/// DataFusion counts all that a slice was cut from, for each slice.
+pub fn copied(slice: &RecordBatch) -> datafusion::common::Result<RecordBatch> {
+    if slice.num_columns() == 0 {
+        return Ok(slice.clone());
+    }
+    Ok(compacted(&take_record_batch(slice, &UInt32Array::from_iter_values(0..slice.num_rows() as u32))?)?)
+}
+
 impl fmt::Debug for Batches {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{} rows", self.count())
@@ -92,14 +100,7 @@ impl Leaf for Arc<Batches> {
         _: Arc<TaskContext>,
     ) -> datafusion::common::Result<SendableRecordBatchStream> {
         let is_on_disk = self.is_on_disk;
-        // DataFusion would count the whole file for each batch.
-        let own = move |batch: RecordBatch| {
-            if !is_on_disk {
-                return Ok(batch);
-            }
-            let copy = take_record_batch(&batch, &UInt32Array::from_iter_values(0..batch.num_rows() as u32))?;
-            Ok(compacted(&copy)?)
-        };
+        let own = move |batch| if is_on_disk { copied(&batch) } else { Ok(batch) };
         let batches = futures::stream::iter(self.batches.clone().into_iter().map(own));
         Ok(Box::pin(RecordBatchStreamAdapter::new(schema, batches)))
     }

@@ -7,6 +7,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use ballpark_plan::Barrier;
 use datafusion::catalog::Session;
@@ -17,10 +18,14 @@ use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext
 use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::CardinalityEffect;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
 use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
+use futures::{TryStreamExt, stream};
+
+use super::batches::copied;
 
 /// Nothing is fused with a scan through an opaque step, which is just what a view's [`Barrier`] asks.
 pub struct Barriers;
@@ -103,7 +108,17 @@ impl ExecutionPlan for OpaqueExec {
     }
 
     fn execute(&self, stream: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        self.input.execute(stream, context)
+        // A window over whole partitions gives all its rows at once, and a sort cannot spill a part of a batch.
+        let most = context.session_config().batch_size();
+        let parts = move |batch: RecordBatch| {
+            let rows = batch.num_rows();
+            stream::iter((0..rows).step_by(most).map(move |first| match rows <= most {
+                true => Ok(batch.clone()),
+                false => copied(&batch.slice(first, most.min(rows - first))),
+            }))
+        };
+        let batches = self.input.execute(stream, context)?.map_ok(parts).try_flatten();
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }
 

@@ -15,6 +15,7 @@ pub const ANY_SIZES: [&[usize]; 3] =
     [&[2000, 30_000, 270_000, 360_000], &[300, 5000, 40_000, 320_000], &[1, 40, 400]];
 /// Enough for a plan to have several streams, on several workers.
 pub const LARGE_SIZES: [&[usize]; 3] = [&[70_000, 270_000], &[5000, 60_000], &[40, 400]];
+pub const SMALL_SIZES: [&[usize]; 3] = [&[500, 3000], &[300, 1000], &[1, 40]];
 
 pub fn load(harness: &Harness, dice: &Dice, sizes: &[&[usize]; 3]) -> Result<()> {
     let sizes = sizes.map(|choices| dice.pick(choices));

@@ -3,7 +3,8 @@
 //! A *world* is a cluster, three tables and 260 queries, all fixed by one seed. `WORLDS=100..600` runs
 //! other worlds than the usual few, `FLAT=0` asks only the nested ones, and `SQL='SELECT ...'` asks that instead, to narrow down a failure.
 //! In a *projected* world the tables have projections, most joins are ones that those have made, and the rows change.
-//! A *changing* world has large tables, and queries that are composed of any steps. Between them rows are deleted, the partitions
+//! A *changing* world has queries that are composed of any steps, and large tables if its seed is even.
+//! Between them rows are deleted, the partitions
 //! grow and projections come and go, and some are resumed. `COMPOSED=1000` asks so many in each.
 
 mod changing;
@@ -135,7 +136,11 @@ fn explore_changing(seed: u64, tally: &mut Tally) -> Result<()> {
     let dice = Dice { random: StdRng::seed_from_u64(seed).into(), is_projected: false };
     let partitions = dice.pick(&[2, 8]);
     let harness = start(dice.pick(&[2, 3]), partitions)?;
-    data::load(&harness, &dice, &data::LARGE_SIZES)?;
+    data::load(
+        &harness,
+        &dice,
+        if seed.is_multiple_of(2) { &data::LARGE_SIZES } else { &data::SMALL_SIZES },
+    )?;
     if let Ok(sql) = env::var("SQL") {
         return sql.split(';').try_for_each(|sql| ask(&harness, &dice, sql, true, tally));
     }
