@@ -151,3 +151,10 @@ def test_an_empty_answer_does_not_hand_later_answers_to_other_subqueries(up):
     nothing = "SELECT MAX(id) FROM orders GROUP BY kind HAVING COUNT(*) > 1000"
     cluster.check(f"SELECT COUNT(*) FROM {some} WHERE {sought} NOT IN ({nothing})")
     cluster.check(f"SELECT COUNT(*) FROM {some} WHERE region = 1 OR {sought} IN ({nothing})")
+
+
+def test_a_part_that_is_run_once_may_be_all_of_a_subquery(up):
+    cluster = with_orders(up)
+    heaviest = "SELECT kind FROM orders GROUP BY kind ORDER BY SUM(weight) DESC, kind LIMIT 2"
+    on_both_paths(cluster, f"SELECT id FROM orders WHERE id = 5 OR kind NOT IN ({heaviest})")
+    on_both_paths(cluster, f"SELECT b.id FROM orders a JOIN orders b ON a.id = b.id AND b.kind IN ({heaviest}) WHERE a.kind IN ({heaviest})")

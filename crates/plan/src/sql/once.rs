@@ -12,7 +12,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Extension, LogicalPlan, SubqueryAlias, UserDefinedLogicalNodeCore,
+    Expr, ExprSchemable, Extension, LogicalPlan, Projection, SubqueryAlias, UserDefinedLogicalNodeCore,
 };
 use datafusion::sql::sqlparser::ast::{Query, Statement, Visit, Visitor};
 
@@ -136,6 +136,9 @@ fn marked(
         let inner = |plan| marked(plan, uses, count);
         let input = node.map_subqueries(inner)?.data.map_children(inner)?.data;
         let once = LogicalPlan::Extension(Extension { node: Arc::new(Once { number, input }) });
+        // DataFusion cannot find the column of a subquery that ends in a step that it does not know.
+        let columns = once.schema().columns().into_iter().map(Expr::Column).collect();
+        let once = LogicalPlan::Projection(Projection::try_new(columns, once.into())?);
         Ok(Transformed::new(once, true, TreeNodeRecursion::Jump))
     })
 }

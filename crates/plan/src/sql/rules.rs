@@ -54,6 +54,8 @@ pub fn all() -> Optimizer {
         Arc::new(EliminateLimit::new()),
         Arc::new(EliminateOuterJoin::new()),
         Arc::new(Rule("push_down_filters", Some(ApplyOrder::TopDown), |plan, _| filters::push_down(plan))),
+        // A subquery in an ON has only now become a filter.
+        Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(NullKeys),
         Arc::new(ExtractEquijoinPredicate::new()),
         Arc::new(PushDownLimit::new()),

@@ -23,11 +23,12 @@ pub fn draw(dice: &Dice) -> String {
         2 | 3 => {
             // The windows and the last sort begin alike, which tempts a planner to let one sort serve them all.
             let first = dice.pick(&["k", "n", "kind"]);
-            let windows =
-                (0..1 + dice.below(3)).map(|at| format!("{} AS w{at}", maker.window(first))).collect_vec();
-            let ties = (0..windows.len()).map(|at| format!("w{at}")).join(", ");
             let (from, order) = (maker.table(depth.min(1)), maker.order(&[first]));
-            format!("SELECT *, {} FROM {from} ORDER BY {order}, {ties} LIMIT {limit}", windows.join(", "))
+            let ranked =
+                dice.one_in(2).then(|| format!("RANK() OVER (PARTITION BY {first} ORDER BY {order})"));
+            let windows = ranked.into_iter().chain((0..1 + dice.below(2)).map(|_| maker.window(first)));
+            let windows = windows.enumerate().map(|(at, window)| format!("{window} AS w{at}")).join(", ");
+            format!("SELECT *, {windows} FROM {from} ORDER BY {order} LIMIT {limit}")
         }
         _ => {
             let (from, filter) = (maker.table(depth + 1), maker.filter(""));
@@ -228,12 +229,20 @@ impl Maker<'_> {
 
     /// `of` is an alias and its dot, or nothing.
     fn test(&self, of: &str) -> String {
+        if !self.dice.one_in(5) {
+            return self.plain_test(of);
+        }
+        let (not, joint) = (self.dice.pick(&["", "NOT "]), self.dice.pick(&["AND", "OR", "OR"]));
+        format!("{not}({} {joint} {})", self.plain_test(of), self.test(of))
+    }
+
+    fn plain_test(&self, of: &str) -> String {
         let (dice, not) = (self.dice, self.dice.pick(&["", "NOT "]));
         let (integer, versus) =
             (format!("{of}{}", dice.pick(&INTEGERS)), dice.pick(&["<", "<=", ">", ">=", "<>"]));
         let constant = dice.pick(&["0", "1", "7", "2.5", "40", "3000000000"]);
         let list = || dice.pick(&["(1, 2)", "(0, 3, 4, 7)", "(1, NULL)"]);
-        match dice.below(11) {
+        match dice.below(9) {
             0 | 1 => {
                 format!("{of}kind {} '{}'", dice.pick(&["=", "=", versus]), dice.pick(&["red", "green"]))
             }
@@ -248,8 +257,7 @@ impl Maker<'_> {
             ),
             6 => format!("({integer} >= {constant} AND {constant} {versus} {integer})"),
             7 => format!("CASE WHEN {integer} <> 0 THEN 100 % {integer} = 0 END"),
-            8 => format!("{of}price {not}BETWEEN {constant} AND 50"),
-            _ => format!("{not}({} {} {})", self.test(of), dice.pick(&["AND", "OR", "OR"]), self.test(of)),
+            _ => format!("{of}price {not}BETWEEN {constant} AND 50"),
         }
     }
 }
