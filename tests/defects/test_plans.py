@@ -57,6 +57,11 @@ def test_subqueries_that_are_written_alike_have_random_numbers_of_their_own(up):
     cluster = with_orders(up)
     cluster.both("CREATE VIEW drawn AS SELECT kind, MAX(random()) AS r FROM orders GROUP BY kind")
     cluster.check("SELECT COUNT(DISTINCT r) FROM (SELECT * FROM drawn UNION ALL SELECT * FROM drawn)")
+    cluster.check("SELECT (SELECT random()) = (SELECT random())")
+    one = "(SELECT id FROM orders ORDER BY random() LIMIT 1)"
+    cluster.check(f"SELECT COUNT(*) FROM orders WHERE id = {one}")
+    cluster.check(f"SELECT COUNT(*) FROM orders WHERE id IN {one}")
+    cluster.check(f"WITH c AS (SELECT {one} AS id) SELECT COUNT(*) FROM c a JOIN c b ON a.id = b.id")
 
 
 def test_a_random_condition_is_asked_of_each_joined_row(up):
@@ -75,6 +80,7 @@ def test_Q07_no_rewrite_of_an_expression_loses_a_null(up):
         "power(weight, 0)",
         "log(weight + 2, 1)",
         "-(kind & 3)",
+        "state LIKE 'a' ESCAPE '!'",
         "(id & 0) + (id | -id) + (id & -id)",
     ]:
         cluster.check(f"SELECT id, {value} FROM orders")

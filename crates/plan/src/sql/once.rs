@@ -12,7 +12,8 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result};
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Extension, LogicalPlan, Projection, SubqueryAlias, UserDefinedLogicalNodeCore,
+    Expr, ExprSchemable, Extension, LogicalPlan, LogicalPlanBuilder, Projection, Subquery, SubqueryAlias,
+    UserDefinedLogicalNodeCore,
 };
 use datafusion::sql::sqlparser::ast::{Query, Statement, Visit, Visitor};
 
@@ -105,6 +106,23 @@ impl Visitor for Ctes {
         self.0.extend(ctes.map(|cte| cte.alias.name.value.to_lowercase()));
         ControlFlow::Continue(())
     }
+}
+
+/// Subqueries that are alike are answered once. But each that was written has random numbers of its own, and so gets a name.
+pub fn tell_draws_apart(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut draws = 0;
+    plan.transform_down_with_subqueries(|node| match node {
+        _ if is_random_cte(&node) => Ok(Transformed::new(node, false, TreeNodeRecursion::Jump)),
+        LogicalPlan::Subquery(it) if it.outer_ref_columns.is_empty() && has(&it.subquery, is_volatile) => {
+            draws += 1;
+            let named = LogicalPlanBuilder::from(it.subquery).alias(format!("#draw {draws}"))?;
+            let columns = named.schema().columns().into_iter().map(Expr::Column);
+            let subquery = named.project(columns)?.build()?.into();
+            Ok(Transformed::yes(LogicalPlan::Subquery(Subquery { subquery, ..it })))
+        }
+        other => Ok(Transformed::no(other)),
+    })
+    .data()
 }
 
 pub fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -154,6 +154,7 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
         return plan_err!("a query cannot write; to add rows, use `ballpark load`");
     }
     bulk::check(&plan)?;
+    let plan = once::tell_draws_apart(plan)?;
     let plan = correlated::admit(order::settle(grouping::compute_keys_first(plan)?)?)?;
     let plan = unknowns::spell_out(plan)?;
     // That has copied subqueries.

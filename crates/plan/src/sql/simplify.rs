@@ -101,6 +101,16 @@ impl Simplifier {
                     _ => expr.in_list(list, negated),
                 }
             }
+            // Only a backslash can escape as the query runs, but another escape may well be unused.
+            Expr::Like(like @ Like { escape_char: Some(escape), .. })
+                if like
+                    .pattern
+                    .as_literal()
+                    .and_then(|it| it.try_as_str()?)
+                    .is_some_and(|it| !it.contains([escape, '\\'])) =>
+            {
+                Expr::Like(Like { escape_char: None, ..like })
+            }
             Expr::Case(case) if case.expr.is_none() => self.without_dead_branches(case)?,
             other => other,
         })

@@ -1,0 +1,13 @@
+# Q07: a DELETE removed rows whose condition was NULL
+
+**How it showed.** `DELETE .. WHERE NOT s IN ('a', 'b') OR NOT s IN ('c', 'd')` also removed the rows where `s` was NULL.
+
+**Cause.** DataFusion's simplifier merged lists as sets of known values. It also takes `-x` for the complement of `x`.
+
+**Fix.** DataFusion's simplifier sees only constants. `plan/sql/simplify.rs` has the few rewrites that the planners need, and none treats lists as sets. The conditions of a DELETE or an UPDATE are now also asked in their order, so `s <> 'n/a' AND CAST(s AS INT) > 5` no longer fails there.
+
+**Test.** `test_Q07_*` in `tests/defects/test_sql.py`, with siblings in `test_plans.py`.
+
+**Cost.** See [the rules that are trusted](the-rules-that-are-trusted.md).
+
+**Who tried to break it.** Nobody yet.

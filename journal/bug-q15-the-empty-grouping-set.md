@@ -1,0 +1,13 @@
+# Q15: the empty grouping set had no row
+
+**How it showed.** `GROUP BY GROUPING SETS (())` gave no row on a table that was not small.
+
+**Cause.** DataFusion takes sets with no keys for no sets.
+
+**Fix.** It is read as `GROUP BY ()`. Several sets that are all empty are refused.
+
+**Test.** `test_Q15_*` in `tests/defects/test_sql.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

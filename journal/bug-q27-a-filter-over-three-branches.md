@@ -1,0 +1,13 @@
+# Q27: a filter over a union tested another column
+
+**How it showed.** Over three branches of unequal types, `WHERE state = 'a'` tested `o.state` in a branch that gave `r.state`.
+
+**Cause.** DataFusion's rule for unions copied a projection into each branch, with the union's names and types.
+
+**Fix.** That rule is off. Unions that lie directly in one another are flattened by position.
+
+**Test.** `test_Q27_*` in `tests/defects/test_sql.py`, with siblings in `test_plans.py`.
+
+**Cost.** See [the rules that are trusted](the-rules-that-are-trusted.md).
+
+**Who tried to break it.** Nobody yet.

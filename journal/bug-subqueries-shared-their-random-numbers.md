@@ -1,0 +1,13 @@
+# Subqueries that were written alike shared their random numbers
+
+**How it showed.** `(SELECT random()) = (SELECT random())` was true, and two uses of a view of `MAX(random())` had the same values.
+
+**Cause.** An exact query remembers the rows of a subquery, or of an aggregate that it holds twice, by its plan.
+
+**Fix.** Each subquery that calls `random()` gets a name of its own, and such an aggregate is shared only if it is a CTE's.
+
+**Test.** `test_subqueries_that_are_written_alike_have_random_numbers_of_their_own` in `tests/defects/test_plans.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
