@@ -76,7 +76,7 @@ impl Adapter {
 
     /// A mistake of typing is left for DataFusion, which reports it better.
     pub fn type_of(&self, expr: &Expr) -> DataType {
-        expr.get_type(&self.0).unwrap_or(DataType::Null)
+        super::type_of(expr, &self.0)
     }
 
     /// A subquery has its own note of the type of each outer column that it names.

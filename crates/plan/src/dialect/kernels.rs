@@ -139,6 +139,18 @@ impl Kernel {
     }
 }
 
+/// NULL for a mistake of typing, and once the plan is no longer wanted, so that whatever asks in a loop soon ends.
+pub fn type_of(expr: &Expr, schema: &dyn ExprSchema) -> DataType {
+    match (expr, Kernel::called_by(expr)) {
+        _ if ballpark_memory::carry_on().is_err() => DataType::Null,
+        // DataFusion would spell out the name of every operand, at every level.
+        (_, Some((Kernel::Add | Kernel::Subtract | Kernel::Multiply | Kernel::Short, [first, ..]))) => {
+            type_of(first, schema)
+        }
+        _ => expr.get_type(schema).unwrap_or(DataType::Null),
+    }
+}
+
 /// Sees `a + b` alike whether it is an operator or a checked kernel.
 pub fn arithmetic(expr: &Expr) -> Option<(&Expr, Operator, &Expr)> {
     match (expr, Kernel::called_by(expr)) {

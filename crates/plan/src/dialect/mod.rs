@@ -56,7 +56,7 @@ pub use coalesce::Coalesce;
 use covariance::Covariance;
 pub use floats::{Extreme, comparable, mend_floats, mend_floats_in};
 pub use json::Json;
-pub use kernels::{Kernel, arithmetic, quicken};
+pub use kernels::{Kernel, arithmetic, quicken, type_of};
 pub use quantile::Quantile;
 use sliding::WindowSum;
 pub use spelling::{Spelling, check_interval};

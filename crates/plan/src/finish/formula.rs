@@ -142,6 +142,7 @@ impl Reader<'_> {
             (_, Some((Kernel::Mean, [sum, count]))) => {
                 Node::Mean(Box::new([self.read(sum)?, self.read(count)?]))
             }
+            (_, Some((Kernel::Single | Kernel::TrySingle, [value]))) => self.read(value)?,
             (_, Some((Kernel::Nearest, [value]))) => {
                 Node::Round { value: self.boxed(value)?, step: 1.0, round: f64::round_ties_even }
             }

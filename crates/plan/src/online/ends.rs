@@ -208,7 +208,7 @@ impl Reckoner<'_> {
             ("round" | "round_float" | "nearest" | "floor" | "ceil" | "trunc", [_, places @ ..]) => {
                 rounded(first(), places.first().map_or(0.0, |places| self.ends(places).0))
             }
-            ("labelled", [value, _]) => self.ends(value),
+            ("labelled" | "single_of" | "try_single_of" | "finite", _) => first(),
             ("date_trunc", [part, time]) => self.truncated(part, time).unwrap_or(UNBOUNDED),
             ("date_part", [part, time]) => self.part_of(part, time).map_or(UNBOUNDED, |it| rounded(it, 0.0)),
             ("quotient", [left, right]) => {

@@ -10,13 +10,13 @@ use arrow::datatypes::{DataType, Field, FieldRef};
 use ballpark_catalog::{Selection, Table};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, ExprSchema, plan_datafusion_err};
-use datafusion::logical_expr::{Case, Expr, ExprSchemable, Operator};
+use datafusion::logical_expr::{Case, Expr, Operator};
 use itertools::Itertools;
 
 use super::facts::Facts;
 use super::pilot::Measured;
 use super::{Planned, obstacle};
-use crate::dialect::{Kernel, arithmetic, digits, mend_floats, quicken};
+use crate::dialect::{Kernel, arithmetic, digits, mend_floats, quicken, type_of};
 use crate::{Scalar, Source};
 
 /// A set of inputs, one bit for each.
@@ -141,7 +141,7 @@ impl Scope {
 
     /// DataFusion has typed the expression already, so this cannot fail but by a bug, which `bind` then meets.
     pub fn type_of(&self, expr: &Expr) -> DataType {
-        expr.get_type(self).unwrap_or(DataType::Null)
+        type_of(expr, self)
     }
 
     pub fn inputs_of(&self, expr: &Expr) -> Inputs {
