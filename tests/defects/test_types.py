@@ -102,6 +102,7 @@ def test_operands_have_one_type_wherever_they_meet(up):
         "SELECT MAX(LEAST(day, '9999-06-01')), MAX(NULLIF(day, '9999-12-31')) FROM billed",
         "SELECT MAX(COALESCE(NULLIF(day, day), '9999-06-01')), MAX(COALESCE(NULL, day, TIMESTAMP '2026-01-01')) FROM billed",
         "SELECT COUNT(*) FROM (SELECT i + 1 AS n FROM paid) WHERE n = 1 OR n NOT IN (SELECT n FROM (SELECT i * 2 AS n FROM billed))",
+        "SELECT COUNT(*) FROM (SELECT day FROM paid WHERE i > 0 UNION SELECT '9999-12-31')",
         "SELECT date_trunc('year', DATE '9999-12-31'), epoch(to_timestamp(253402214400))",
     )
 
@@ -115,11 +116,14 @@ def test_numbers_are_duckdbs(up):
         "SELECT SUM(ROUND(price)) // 7, MEDIAN(id::DECIMAL(38, 0)) FROM orders",
         "SELECT kind, REGR_SLOPE(id, kind), REGR_INTERCEPT(id, kind), CORR(id, weight), COVAR_SAMP(id, price) FROM orders GROUP BY 1",
         "SELECT COALESCE(SUM(price), 0.00), CEIL(9.9), FLOOR(-9.9), 2 ^ -3 ^ 2 FROM orders",
+        "SELECT trunc(price * 1.2345, 3)::VARCHAR, COUNT(*) OVER (ORDER BY day RANGE INTERVAL '24 hours' PRECEDING) FROM orders",
+        "SELECT STRING_AGG(state, '' ORDER BY id, id) FROM orders",
         "SELECT 'Q' || id // 3, id & 6 << 1, id | 1 & 2 FROM orders",
         "SELECT weight * 0 / 0 AS x, -weight * 0 AS y, COUNT(*) FROM orders GROUP BY ROLLUP (1, 2)",
     )
     for name in ["CORR", "COVAR_SAMP", *(f"REGR_{it}" for it in "SLOPE INTERCEPT R2 AVGX AVGY SXX SYY SXY COUNT".split())]:
         cluster.check(f"SELECT id, ROUND({name}(id * id % 89, weight) OVER (ORDER BY id ROWS 6 PRECEDING), 5) FROM orders WHERE id < 99")
+    assert code_of(cluster, "SELECT COUNT(*) FROM orders WHERE state ~ '('") == "bad_value"
     for value in ["CAST(MAX(weight) * 1e300 AS FLOAT)", "MAX(-id - 1) << 1", "SUM(id) // 7, SUM(ROUND(price)) // 7"]:
         check_unless_refused(cluster, f"SELECT {value} FROM orders")
 
@@ -133,10 +137,14 @@ def test_an_infinite_date_is_compared_and_grouped_but_not_computed_with(up):
         "SELECT COUNT(*) FROM contracts WHERE ends > TIMESTAMP '2026-06-01 10:00:00'",
         "SELECT COUNT(*) FROM contracts WHERE ends = closed AND closed::DATE = ends",
         "SELECT COUNT(*) FROM contracts GROUP BY ends, closed",
+        "SELECT COUNT(*) FROM contracts WHERE ends = 'infinity' OR closed = '-infinity'",
+        "SELECT COUNT(*) FROM contracts WHERE closed < DATE 'infinity' AND ends <> TIMESTAMP '-infinity'",
+        "SELECT COUNT(*) FROM contracts WHERE COALESCE(ends, 'infinity') > '2030-01-01'",
         "SELECT SUM(year(CASE WHEN ends BETWEEN '0001-01-01' AND '9999-12-31' THEN ends END)) FROM contracts",
     )
     for value in ["ends - DATE '2026-01-01'", "year(closed)", "closed - INTERVAL '1 day'", "date_trunc('day', closed)", "ends::VARCHAR"]:
         assert code_of(cluster, f"SELECT {value} FROM (SELECT * FROM contracts) c") == "unsupported", value
+    assert code_of(cluster, "SELECT year(DATE 'infinity')") == "unsupported"
     assert code_of(cluster, "DELETE FROM contracts WHERE epoch(closed) > 0") == "unsupported"
 
 

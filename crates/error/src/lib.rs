@@ -106,6 +106,10 @@ impl Error {
             DataFusionError::Execution(what) => Self::user("bad_value", what),
             DataFusionError::ResourcesExhausted(what) => Self::user("too_large", what),
             DataFusionError::IoError(inner) => Self::transient(io_code(inner), inner),
+            // That is how the operator `~` reports a pattern that does not compile.
+            DataFusionError::Internal(what) if what.contains("Regular expression did not compile") => {
+                Self::user("bad_value", what)
+            }
             other => Self::bug(other),
         }
     }

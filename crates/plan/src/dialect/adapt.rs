@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Values, WindowFrame,
     WindowFrameBound, binary_expr, cast, lit, when,
 };
+use itertools::Itertools;
 
 use super::casts::{as_written, convert, ignore_offset, unify_union};
 use super::hugeint::Sources;
@@ -106,10 +107,14 @@ impl Adapter {
         {
             *value = when(*filter, std::mem::take(value)).end()?;
         }
-        if let Expr::ScalarFunction(call) = &mut expr
-            && call.name() == "coalesce"
-        {
-            call.func = coalesce();
+        match &mut expr {
+            Expr::ScalarFunction(call) if call.name() == "coalesce" => call.func = coalesce(),
+            // DataFusion drops a key that is repeated from its rows, but not from their type.
+            Expr::AggregateFunction(call) => {
+                let keys = &mut call.params.order_by;
+                *keys = keys.drain(..).unique_by(|by| by.expr.clone()).collect();
+            }
+            _ => {}
         }
         refusals::check(&expr, self)?;
         if let Some((kernel @ (Kernel::Divide | Kernel::Quotient), [left, right])) = Kernel::called_by(&expr)
@@ -157,12 +162,7 @@ impl Adapter {
                 {
                     return Ok(checked);
                 }
-                let adds_text = matches!(binary.op, Operator::Plus)
-                    && [&binary.left, &binary.right].iter().any(|it| self.type_of(it).is_string());
-                // What is added to a time is no time.
-                if !adds_text {
-                    self.unify(vec![&mut binary.left, &mut binary.right]);
-                }
+                self.unify(vec![&mut binary.left, &mut binary.right]);
             }
             Expr::Negative(value) if !matches!(**value, Expr::Literal(..)) => {
                 return Ok(self.checked(Kernel::Subtract, &lit(0i64), value).unwrap_or(expr));
@@ -265,6 +265,13 @@ impl Adapter {
                     // The result may need a digit more.
                     convert(value, &DataType::Decimal128((digits + 1).min(38), places));
                     convert(&mut expr, &DataType::Decimal128(digits.min(37), 0))
+                }
+                ("trunc", [value, Expr::Literal(ScalarValue::Int64(Some(kept @ 0..38)), _)])
+                    if let DataType::Decimal128(digits, places) = self.type_of(value)
+                        && (*kept as i8) < places =>
+                {
+                    let to = DataType::Decimal128(digits.min(37), *kept as i8);
+                    convert(&mut expr, &to)
                 }
                 ("to_timestamp", [seconds]) if self.type_of(seconds).is_floating() => {
                     let microseconds = cast(std::mem::take(seconds), DataType::Float64) * lit(1e6);

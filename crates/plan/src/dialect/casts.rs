@@ -15,7 +15,7 @@ use itertools::Itertools;
 use super::adapt::Adapter;
 use super::refusals::text_of;
 use super::spelling::has_offset;
-use super::{Kernel, Spelling, TIMESTAMP, digits};
+use super::{Kernel, Spelling, TIMESTAMP, digits, infinity};
 use crate::EXACT_SUM;
 
 impl Adapter {
@@ -39,6 +39,9 @@ impl Adapter {
             }
             DataType::Float32 if from == DataType::Float64 => Kernel::Single.apply(value),
             _ if to.is_string() => self.write(value),
+            _ if let Some(infinite) = text_of(value).and_then(|text| infinity::named(text, to)) => {
+                *value = infinite
+            }
             DataType::Date32 | DataType::Timestamp(..) if from.is_string() => ignore_offset(value),
             DataType::Interval(_) if from.is_string() => respell(value, Spelling::ForInterval),
             DataType::Interval(_) if matches!(from, DataType::Duration(_)) => Kernel::InDays.apply(value),
@@ -159,6 +162,8 @@ pub fn unify_union(union: Union) -> Result<LogicalPlan> {
         let types: Vec<_> = union.inputs.iter().map(|it| it.schema().field(at).data_type().clone()).collect();
         let mut yielded = types.iter().map(|of| stronger(of, &types).unwrap_or(of.clone()));
         match yielded.try_fold(DataType::Null, |a, b| type_union_coercion(&a, &b)) {
+            // Beside a text it would have nanoseconds.
+            Some(DataType::Timestamp(..)) => Ok(TIMESTAMP),
             Some(common) => Ok(common),
             None => plan_err!("column {} of a UNION has the types {types:?}; cast it to one", at + 1),
         }

@@ -1,7 +1,7 @@
 //! Dates and timestamps that are infinite, which a file may bring as the greatest and least of their types.
 //!
 //! They sort, compare and group like any others, and stay infinite from one type to the other. Anything else would
-//! compute with their bits. So a query that reads a table which has one fails if it is about to do that.
+//! compute with their bits. So a query that names one, or reads a table which has one, fails if it is about to do that.
 
 use std::sync::Arc;
 
@@ -9,10 +9,10 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Date32Type, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use ballpark_error::Error;
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast, WindowFrameBound, WindowFrameUnits};
+use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast, WindowFrameBound, WindowFrameUnits, lit};
 
 use super::adapt::Adapter;
 use super::{DAY, Kernel, TIMESTAMP};
@@ -38,6 +38,24 @@ pub fn guard(plan: LogicalPlan) -> Result<LogicalPlan> {
     .data()
 }
 
+/// The constant of this type that a text stands for, if that is an infinity.
+pub fn named(text: &str, of: &DataType) -> Option<Expr> {
+    let (sign, word) = text.strip_prefix('-').map_or((1, text), |word| (-1, word));
+    let value = sign * infinity_of(of).filter(|_| word.eq_ignore_ascii_case("infinity"))?;
+    Some(lit(match of {
+        DataType::Date32 => ScalarValue::Date32(Some(value as i32)),
+        _ => ScalarValue::TimestampMicrosecond(Some(value), None),
+    }))
+}
+
+fn is_infinite(constant: &Expr) -> bool {
+    match constant.as_literal() {
+        Some(ScalarValue::Date32(Some(day))) => day.saturating_abs() == i32::MAX,
+        Some(ScalarValue::TimestampMicrosecond(Some(time), _)) => time.saturating_abs() == i64::MAX,
+        _ => false,
+    }
+}
+
 fn reads_any(plan: &LogicalPlan) -> Result<bool> {
     let found = plan.apply_with_subqueries(|node| {
         if let LogicalPlan::TableScan(scan) = node
@@ -51,7 +69,10 @@ fn reads_any(plan: &LogicalPlan) -> Result<bool> {
                 }
             }
         }
-        Ok(TreeNodeRecursion::Continue)
+        node.apply_expressions(|expr| match expr.exists(|part| Ok(is_infinite(part)))? {
+            true => Ok(TreeNodeRecursion::Stop),
+            false => Ok(TreeNodeRecursion::Continue),
+        })
     })?;
     Ok(found == TreeNodeRecursion::Stop)
 }
@@ -65,11 +86,9 @@ fn infinity_of(of: &DataType) -> Option<i64> {
 
 fn guarded(mut expr: Expr, adapter: &Adapter) -> Expr {
     let may_be_infinite = |value: &Expr| {
-        let is_constant = match value {
-            Expr::Cast(cast) => cast.expr.as_literal().is_some(),
-            other => other.as_literal().is_some(),
-        };
-        !is_constant && infinity_of(&adapter.type_of(value)).is_some()
+        let uncast = if let Expr::Cast(cast) = value { &cast.expr } else { value };
+        (uncast.as_literal().is_none() || is_infinite(uncast))
+            && infinity_of(&adapter.type_of(value)).is_some()
     };
     let computed_with: Vec<&mut Expr> = match &mut expr {
         Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {

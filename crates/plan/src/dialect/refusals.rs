@@ -9,7 +9,7 @@ use datafusion::logical_expr::{
 
 use super::adapt::Adapter;
 use super::spelling::has_zone;
-use super::{Kernel, digits};
+use super::{DAY, Kernel, digits};
 
 /// Of one expression, but not of those inside it.
 pub fn check(expr: &Expr, adapter: &Adapter) -> Result<()> {
@@ -150,7 +150,9 @@ fn takes_pairs(aggregate: &str) -> bool {
 fn misses_offset(frame: &WindowFrame, key: &DataType) -> bool {
     let misses = |offset: &str| match (key, digits(key), offset.parse::<f64>()) {
         (DataType::Date32, _, Ok(days)) => days.fract() != 0.0,
-        (DataType::Date32, ..) => parse_interval_month_day_nano(offset).is_ok_and(|it| it.nanoseconds != 0),
+        (DataType::Date32, ..) => {
+            parse_interval_month_day_nano(offset).is_ok_and(|it| it.nanoseconds % (1000 * DAY) != 0)
+        }
         (_, Some((_, places)), Ok(number)) => {
             let fraction = offset.split_once('.').map_or("", |(_, fraction)| fraction.trim_end_matches('0'));
             let fits = |number: f64| ScalarValue::from(number).cast_to(key).is_ok();

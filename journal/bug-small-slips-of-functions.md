@@ -1,0 +1,14 @@
+# Three small slips of functions
+
+**How it showed.** `trunc(decimal, 3)` kept its zeros as text. STRING_AGG failed with a key twice in its ORDER BY. A pattern
+that does not compile was an internal error under `~`.
+
+**Cause.** Each is DataFusion's own behaviour.
+
+**Fix.** The result of `trunc` has the places that it was cut to, a repeated key is dropped, and the pattern is the user's error.
+
+**Test.** `test_numbers_are_duckdbs` in `tests/defects/test_types.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
