@@ -6,6 +6,7 @@
 interval back to what it had been.
 
 **Fix.** A quantity says whether its ends are of that kind, and they then grow with its confidence as its slack does.
+Nor do they settle the test of a `CASE`.
 
 **Test.** In `tests/defects/test_intervals.py`: `test_the_lowest_of_many_maxima_covers`.
 

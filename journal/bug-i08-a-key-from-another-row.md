@@ -7,10 +7,11 @@ join by estimates was not even provisional.
 
 **Fix.** A provisional column knows the rows in which it is settled. A notice names it, and the answer is not usable until its
 largest rows are. It stays a plain cell, since a key may be a text.
+Nor is a rank excused any more if it has no interval at all, as over the rows that a `HAVING` has picked.
 
 **Test.** In `tests/defects/test_intervals.py`: `test_I08_*`, two.
 
-**Cost.** A query that shows such a key runs to the exact answer. An outer join waits until its largest rows have their partners,
+**Cost.** A query that shows such a key, or such a rank, runs to the exact answer. An outer join waits until its largest rows have their partners,
 or cannot get any.
 
 **Who tried to break it.** Nobody yet.

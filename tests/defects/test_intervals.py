@@ -397,6 +397,7 @@ def test_I08_no_query_stops_on_a_key_that_estimates_have_chosen(up):
         "SELECT lane, mean, FIRST_VALUE(lane) OVER (ORDER BY mean DESC) AS chosen FROM lanes",
         "SELECT MAX(mean), (SELECT name FROM names WHERE lane = (SELECT lane FROM lanes ORDER BY mean LIMIT 1)) AS chosen FROM lanes",
         "SELECT MAX(mean), (SELECT COUNT(*) FROM grades WHERE least < (SELECT AVG(mean) FROM lanes)) AS chosen FROM lanes",
+        "SELECT lane, mean, RANK() OVER (ORDER BY mean) AS chosen FROM lanes WHERE mean > 400",
         "SELECT lane, mean, grade AS chosen FROM lanes LEFT JOIN grades ON mean > least",
         "SELECT a.lane, a.mean, b.one AS chosen FROM lanes a LEFT JOIN (SELECT lane, 0 AS one FROM lanes WHERE mean > 500) b ON a.lane = b.lane",
     ):

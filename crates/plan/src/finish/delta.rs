@@ -107,6 +107,8 @@ pub struct Operand {
     pub value: Option<f64>,
     pub slack: f64,
     pub ends: Ends,
+    /// Whether those are no more certain than an interval is.
+    pub has_soft_ends: bool,
 }
 
 impl<'a> Evidence<'a> {
@@ -407,8 +409,8 @@ impl Site<'_> {
             (Test::IsNotNull(_), Some(_)) => (true, self.presence(node) == Presence::Surely),
             (&Test::Sign(op, _), Some(point)) => {
                 let (outcome, (low, high)) = (holds(op, point.value), self.ends(node));
-                let is_certain =
-                    [low, high, low.max(0.0).min(high)].iter().all(|&it| holds(op, it) == outcome);
+                let is_certain = !self.evidence.operands.iter().any(|it| it.has_soft_ends)
+                    && [low, high, low.max(0.0).min(high)].iter().all(|&it| holds(op, it) == outcome);
                 (outcome == Some(true), is_certain || self.has_sure_sign(&point))
             }
         }

@@ -120,7 +120,7 @@ impl Outer {
             None => return obstacle("it only lists groups, and no sample tells which groups it missed"),
         }
         doubts.extend(named().filter(|(outlook, _)| **outlook == Outlook::Provisional).map(|(_, name)| {
-            format!("{name} may change until the answer is usable, since the sample decides which row it comes from")
+            format!("{name} may yet change, since the sample decides which row it comes from")
         }));
         let is_estimated = |outlook: &Outlook| matches!(outlook, Outlook::Interval | Outlook::NoInterval(_));
         let estimated_columns = outlooks.iter().map(is_estimated).collect();

@@ -79,9 +79,13 @@ impl Context {
             };
             let cells = rows.iter().zip(&confidences).map(cell).collect_vec();
             let (cells, deciding) = cells.split_at(shown);
-            for (error, cell, &row) in izip!(&mut errors, deciding, &largest).filter(|_| !is_rank) {
+            for (error, cell, &row) in izip!(&mut errors, deciding, &largest) {
                 // Some NULLs are there to stay, as before the first month.
-                if cell.value.is_some() || presence(row as usize) != Presence::Never {
+                let is_excused = match cell.value {
+                    Some(_) => is_rank && cell.low.or(cell.high).is_some(),
+                    None => presence(row as usize) == Presence::Never,
+                };
+                if !is_excused {
                     *error = Some(worse(error.unwrap_or(Some(Width::default())), cell.relative_half_width()));
                 }
             }

@@ -310,7 +310,7 @@ fn apply(
     }
     with_evidence(operands, given, (name, row), |evidence, deviations| {
         let (point, ends) = evidence.point(node, row, confidence)?;
-        let has_soft_ends = operands.iter().any(|it| (it.quantity)(row).is_some_and(|it| it.has_soft_ends));
+        let has_soft_ends = evidence.operands.iter().any(|it| it.has_soft_ends);
         let deviation = deviations.combined(&point.gradient);
         Some(Quantity { has_soft_ends, ..Quantity::new(point.value, deviation, point.slack, ends) })
     })
@@ -324,16 +324,17 @@ fn with_evidence<T>(
     ask: impl FnOnce(&Evidence, &Deviations) -> T,
 ) -> T {
     let presence = &|at: usize| (operands[at].presence)(row);
+    let null = |slack| Operand { value: None, slack, ends: ANYTHING, has_soft_ends: false };
     let operand = |(at, of): (usize, &Estimated)| match ((of.quantity)(row).map(Quantity::rounded), &of.total)
     {
-        (Some(Quantity { value, deviation, slack, ends, .. }), _) => {
-            (Operand { value: Some(value), slack, ends }, deviation)
+        (Some(Quantity { value, deviation, slack, ends, has_soft_ends, .. }), _) => {
+            (Operand { value: Some(value), slack, ends, has_soft_ends }, deviation)
         }
         // The NULL may stand for a whole row that is missing.
         (None, Some(total)) if total.null_is_empty && total.can_be_summed => {
-            (Operand { value: None, slack: 0.0, ends: ANYTHING }, total.unseen.named((name, row, at)))
+            (null(0.0), total.unseen.named((name, row, at)))
         }
-        (None, _) => (Operand { value: None, slack: f64::INFINITY, ends: ANYTHING }, Deviation::default()),
+        (None, _) => (null(f64::INFINITY), Deviation::default()),
     };
     let (operands, deviations): (Vec<_>, _) = operands.iter().enumerate().map(operand).unzip();
     let deviations = Deviations(deviations);

@@ -124,11 +124,7 @@ impl<'a> Sorted<'a> {
             }
             () => return self.aggregated(name, &arguments[0], values),
         };
-        let mut column = Column::rough(values, doubt);
-        if let Kind::Estimated(estimated) = &mut column.kind {
-            estimated.is_rank = is_rank;
-        }
-        Ok(column)
+        Ok(Column::rough(values, doubt))
     }
 
     fn values(&self, call: &WindowFunction, of: &DataType) -> Planned<ArrayRef> {
