@@ -107,6 +107,11 @@ def test_operands_have_one_type_wherever_they_meet(up):
     )
 
 
+def test_a_subquery_may_be_correlated_by_a_key_that_every_alternative_has(up):
+    alternatives = "(b.day = a.day AND b.state = 'a' AND b.id < 40) OR (b.day = a.day AND b.kind = 2 AND b.id > 570)"
+    check_both_paths(with_orders(up), f"SELECT id FROM orders a WHERE (SELECT COUNT(*) FROM orders b WHERE {alternatives}) > 0")
+
+
 def test_numbers_are_duckdbs(up):
     cluster = with_orders(up)
     check_both_paths(

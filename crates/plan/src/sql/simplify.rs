@@ -278,9 +278,9 @@ fn as_list(expr: &Expr) -> Option<(&Expr, &[Expr])> {
 }
 
 fn is_key(condition: &Expr) -> bool {
-    let is_column = |side: &Expr| match side {
-        Expr::Cast(cast) => cast.expr.try_as_col().is_some(),
-        other => other.try_as_col().is_some(),
+    let is_column = |side: &Expr| {
+        let uncast = if let Expr::Cast(cast) = side { &cast.expr } else { side };
+        matches!(uncast, Expr::Column(_) | Expr::OuterReferenceColumn(..))
     };
     matches!(condition, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
         if is_column(left) && is_column(right))
