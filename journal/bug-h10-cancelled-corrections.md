@@ -6,8 +6,9 @@
 
 **Fix.** Work that is put on a pool or a blocking thread is told when nobody waits for it (`memory/overseer.rs`), and every expression asks between
 its steps. Both requests of a correction are leased, so they also stop when the cancel cannot arrive.
+While the client is out of reach they are put off, and what has been rewritten is kept.
 
-**Test.** `test_H10`, `test_P05`, and a paused coordinator in `tests/defects/test_runaways.py`.
+**Test.** `test_H10`, `test_P05`, and a paused coordinator and a client that is cut off in `tests/defects/test_runaways.py`.
 
 **Cost.** Both requests are tasks in the node protocol. A coordinator that stalls for over a second has the rewrites that were under way done again.
 

@@ -4,7 +4,7 @@
 
 **Cause.** An expression was computed for a whole frame or batch at once, which was bounded only in bytes.
 
-**Fix.** Functions whose cost is the product of two lengths (`levenshtein`, regular expressions, `translate`, the trims) take a few rows at a time, and ask
+**Fix.** Functions whose cost is the product of two lengths (`levenshtein`, regular expressions, LIKE, `translate`, the trims) take a few rows at a time, and ask
 in between whether to carry on (`plan/dialect/stepwise.rs`). One pair of very long texts has an edit distance of our own, which asks for each letter.
 Any formula begins with 1,024 rows, and takes more only while its steps are quick. Frames are cut as before, so no result depends on a clock.
 

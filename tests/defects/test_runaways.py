@@ -1,10 +1,12 @@
 """Other cases of the causes in test_liveness.py: work that would not stop, and queries that fail or wait because of others."""
 
+import subprocess
 import time
 
 import psycopg
 import pytest
-from test_liveness import ENDLESS, ROWS, SLOW_BOUNDS, Query, busy_nodes, postgres, restart, start  # noqa: F401
+from harness import eventually
+from test_liveness import ENDLESS, ROWS, SLOW_BOUNDS, Query, busy_nodes, cut, postgres, restart, start  # noqa: F401
 
 pytestmark = pytest.mark.apart
 
@@ -19,9 +21,11 @@ DEAR = "levenshtein(repeat(s, 60), repeat(reverse(s), 60))"
         f"SELECT SUM(CASE WHEN id % 2 = 0 THEN {DEAR} END) FROM t WHERE {DEAR} > 0",
         f"SELECT t.id FROM t JOIN t u ON t.id = u.h + 1 AND levenshtein(repeat(t.s, 60), repeat(u.s, 60)) = 1",
         r"SELECT MAX(regexp_matches(s, s || '\w{40}')::TEXT) FROM t",
+        r"SELECT MAX((s SIMILAR TO s || '\w{40}')::TEXT) FROM t",
+        "SELECT MAX((repeat(s, 100) ILIKE replace(repeat(s, 40), 'a', '%') || '_')::TEXT) FROM t",
         "SELECT SUM(levenshtein(one, other)) FROM pages",
     ],
-    ids=["sort", "window", "filter", "join", "patterns", "one_long_row"],
+    ids=["sort", "window", "filter", "join", "patterns", "similar", "like", "one_long_row"],
 )
 def test_a_cancel_stops_a_dear_function_wherever_it_is(start, sql):
     cluster = start("--workers 2 --partitions 4 --layout fixed")
@@ -45,6 +49,22 @@ def test_a_correction_stops_when_its_coordinator_falls_silent(start):
         cluster.resume("coordinator-0")
 
 
+@pytest.mark.parametrize(
+    "statement", [f"UPDATE t SET a = {DEAR}", f"CREATE TABLE z AS SELECT SUM({DEAR}) AS n FROM t"], ids=["update", "create"]
+)
+def test_a_write_does_no_work_while_its_client_is_out_of_reach(cut, start, statement):
+    cluster = start("--workers 2 --partitions 4")
+    cluster.load("t", ROWS.format(500_000), "--shard-key id")
+    query = Query(cluster, statement)
+    assert query.outcome(1.5) == "running"
+    rules = "add table inet c\nadd chain inet c cuts { type filter hook input priority 0; }\n"
+    rules += f"add rule inet c cuts tcp dport {query.socket.getsockname()[1]} drop\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    assert not busy_nodes(cluster)
+    subprocess.run(["nft", "delete", "table", "inet", "c"], check=True)
+    eventually(lambda: busy_nodes(cluster))
+
+
 def test_functions_that_work_in_steps_give_the_same_answers(start):
     cluster = start("--workers 2 --layout fixed")
     pattern = "CASE WHEN i % 13 > 0 THEN '^' || i % 10 || '.{' || i % 3 || '}[A-c]' END"
@@ -53,6 +73,7 @@ def test_functions_that_work_in_steps_give_the_same_answers(start):
     cluster.load("pages", "SELECT i, repeat(md5(i::TEXT), 150 + i) AS one, repeat(md5((-i)::TEXT), 140) AS other FROM range(4) r(i)")
     values = ["regexp_matches(s, p)::INT", "(NOT regexp_matches(s, p, 'i'))::INT", "regexp_matches(s, '(a.{2,9}){3,20}')::INT"]
     values += ["length(regexp_replace(s, p, ''))", "levenshtein(s, reverse(s))", "length(rtrim(s, 'abc'))"]
+    values += ["(s SIMILAR TO p || '.*')::INT", "(s NOT LIKE id % 10 || '%a_')::INT", "(s ILIKE '%A' || id % 10 || '%')::INT"]
     for value in values:
         for without in [[], ["estimates"]]:
             cluster.check(f"SELECT {value} AS v, COUNT(*), SUM(id) FROM t GROUP BY 1", without=without)
@@ -87,6 +108,17 @@ def test_a_modest_query_outlives_a_greedy_one_that_is_older(start):
     while not greedy.ended.is_set():
         assert Query(cluster, "SELECT MAX((t.x + u.id)::TEXT) FROM t, u WHERE u.id < 3").outcome(60) == "exact"
     assert greedy.outcome(0) == "out_of_memory"
+
+
+def test_a_greedy_query_is_refused_beside_two_long_ones(start):
+    cluster = start("--workers 1 --layout fixed --worker-flag=--memory=2048 --coordinator-flag=--memory=2048")
+    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    cluster.load("u", "SELECT i AS id FROM range(40000) r(i)")
+    long = [Query(cluster, "SELECT MAX((t.x + u.id)::TEXT) FROM t, u") for _ in range(2)]
+    long[-1].outcome(3)
+    sql = "SELECT MAX(n) FROM (SELECT SUM(a.id + b.id) OVER () AS n FROM t a JOIN t b ON a.a = b.a)"
+    assert Query(cluster, sql, cluster.issue("reader")).outcome(180) == "out_of_memory"
+    assert [query.outcome(0) for query in long] == ["running"] * 2
 
 
 def test_estimates_go_on_without_a_worker_that_is_short_of_memory(start):

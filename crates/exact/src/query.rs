@@ -229,7 +229,9 @@ impl Crowding {
 
     /// Before the next attempt, which would otherwise meet the same queries.
     pub fn pause(&self) -> Duration {
-        (RETRY_PAUSE * (1 << self.made_way.min(8))).min(LONGEST_PAUSE)
+        let pause = (RETRY_PAUSE * (1 << self.made_way.min(8))).min(LONGEST_PAUSE);
+        // Those that made way together would otherwise come back together, and none could be told from the others.
+        if self.is_felt() { pause.mul_f64(0.5 + rand::random::<f64>()) } else { pause }
     }
 
     /// Passes an error on, unless waiting for other queries may mend it.

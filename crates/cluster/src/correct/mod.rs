@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::copies::{Fleet, blocking, with};
 use crate::load::{Build, Delivery, Source, stretches};
+use crate::query::until;
 use crate::{Coordinator, Located, WorkerNode};
 
 const EXAMINED_AT_ONCE: usize = 64;
@@ -42,7 +43,11 @@ pub(crate) struct Besides {
     pub forgets_files: bool,
     /// The condition that a retention gave. The rows are deleted only if it still gives that.
     pub expired: Option<String>,
+    /// Whether the client that asked is in reach. Nothing is examined or rewritten while it is not.
+    pub has_client: Option<HasClient>,
 }
+
+pub(crate) type HasClient = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// What the attempts so far have done to one table.
 struct Correcting<'a> {
@@ -98,7 +103,14 @@ impl Coordinator {
             return Ok(0);
         }
         self.require_hosts(&snapshot)?;
-        let removed = self.rewrite(own, table, &snapshot).await?;
+        let has_client = || besides.has_client.as_ref().is_none_or(|has_client| has_client());
+        let removed = loop {
+            tokio::select! {
+                removed = self.rewrite(own, table, &snapshot) => break removed?,
+                () = until(|| !has_client()) => tracing::info!("its client is out of reach"),
+            }
+            until(has_client).await;
+        };
         let rows = removed.iter().map(|id| own.matches[id]).sum();
         if rows == 0 && own.plan.becomes == table.definition() && besides.publication.is_none() {
             // It may have found nothing only because of an earlier attempt, which is not safe yet.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ballpark_catalog::Setting;
 use ballpark_error::Result;
 
-use super::run::overdue;
+use super::run::{overdue, until};
 use crate::exact::Asker;
 use crate::fairness::Share;
 use crate::pool::Priority;
@@ -17,14 +17,24 @@ impl Coordinator {
         &self,
         caller: &Caller,
         age: Duration,
+        has_client: impl Fn() -> bool,
         work: impl Fn() -> F,
     ) -> Result<T>
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let timeout = caller.setting(&self.catalog.known().access, Setting::StatementTimeout);
+        let asker = asker(caller, age);
+        let while_in_reach = async {
+            loop {
+                tokio::select! {
+                    done = self.exact.compute(asker, &work) => return done,
+                    () = until(|| !has_client()) => until(&has_client).await,
+                }
+            }
+        };
         tokio::select! {
-            done = self.exact.compute(asker(caller, age), work) => done,
+            done = while_in_reach => done,
             error = overdue(timeout.map(Duration::from_secs_f64), age) => Err(error),
         }
     }

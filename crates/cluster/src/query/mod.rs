@@ -55,6 +55,7 @@ use self::registry::{Admitted, Registry};
 use self::resume::Bookmark;
 use self::ripple::Ended;
 use self::run::Run;
+pub(crate) use self::run::until;
 use self::sharing::SharedScans;
 use self::statement::{Query, Reading};
 use self::update::Technique;

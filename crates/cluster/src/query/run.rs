@@ -86,7 +86,7 @@ impl Run {
         query: Either<Query, BoxFuture<'static, Result<Query>>>,
         timeout: Option<Duration>,
         cancellation: CancellationToken,
-        has_client: impl Fn() -> bool,
+        has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) {
         let running = async {
             let query = match query {
@@ -288,7 +288,7 @@ pub(super) async fn overdue(timeout: Option<Duration>, age: Duration) -> Error {
 }
 
 /// All queries look at the same moments. A long queue would otherwise wake its coordinator thousands of times a second.
-pub(super) async fn until(holds: impl Fn() -> bool) {
+pub(crate) async fn until(holds: impl Fn() -> bool) {
     static EPOCH: LazyLock<Instant> = LazyLock::new(Instant::now);
     while !holds() {
         let looks = EPOCH.elapsed().div_duration_f64(LOOK_EVERY).floor();

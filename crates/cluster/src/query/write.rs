@@ -1,6 +1,7 @@
 //! Running a statement that changes a table. It can take long, so it has updates like a query. But it is run only once:
-//! it is never resumed, and once it has begun to change anything, it is not begun again.
+//! it is never resumed. While its client is out of reach, the work that leads up to the change is put off.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -42,7 +43,7 @@ impl Run {
         &mut self,
         write: &Write,
         timeout: Option<Duration>,
-        has_client: impl Fn() -> bool,
+        has_client: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Result<String> {
         if self.request.resume.is_some() {
             return Err(Error::user(
@@ -57,7 +58,8 @@ impl Run {
                 coordinator.define(change.clone()).await.map(|()| outcome.clone())
             }
             Write::Correct(plan) => {
-                let rows = coordinator.correct(plan, Besides::default()).await.map_err(with_advice)?;
+                let besides = Besides { has_client: Some(Arc::new(has_client)), ..Besides::default() };
+                let rows = coordinator.correct(plan, besides).await.map_err(with_advice)?;
                 Ok(match &plan.rewrite {
                     Some(rewrite) if rewrite.deletes() => format!("deleted {}", counted(rows)),
                     Some(_) if plan.becomes == plan.table.definition() => {

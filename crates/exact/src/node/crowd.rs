@@ -3,6 +3,8 @@
 //! Nothing says whose the memory is. So the oldest query's attempt is spared, the others make way and are tried again
 //! later, and a query fails only for a shortage that it causes by itself. The oldest always gains ground, and so every
 //! query that fits alone comes to its end.
+//!
+//! Those that opened last make way first. The rest were running well enough before, and go on if that is enough.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -11,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
 use ballpark_memory::Overseer;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::sandbox::{Condition, WEIGH_EVERY};
@@ -24,6 +27,9 @@ pub const LIKELY_GREEDY: &str = "likely_greedy";
 pub(super) const FREEING: Duration = Duration::from_secs(1);
 /// An attempt that has been open for so long, and still holds little, is not likely to be the one that grows.
 const SETTLED: Duration = Duration::from_secs(2);
+
+/// How long those that have made way have to ease a shortage before more do, and the same on a node that is nearly full.
+const BETWEEN_WAVES: (Duration, Duration) = (Duration::from_millis(400), Duration::from_millis(100));
 
 /// Memory is the process's, and so is this.
 static ALL: Mutex<Vec<Weak<Condition>>> = Mutex::new(Vec::new());
@@ -47,10 +53,6 @@ impl Condition {
         !self.closed.load(Relaxed)
     }
 
-    fn is_older_than(&self, other: &Self) -> bool {
-        (self.asker.since, self.opened) < (other.asker.since, other.opened)
-    }
-
     fn make_way(&self) {
         let is_settled =
             |it: &Arc<Self>| it.asker.query == self.asker.query || it.opened + SETTLED < self.opened;
@@ -69,23 +71,28 @@ impl Overseer for Condition {
     }
 
     fn make_room(&self, look: &mut dyn FnMut() -> Result<()>) -> Result<()> {
-        let began = Instant::now();
+        let mut alone_since = Instant::now();
         while let Err(shortage) = look() {
             self.carry_on()?;
-            let neighbours = self.neighbours();
-            let open = || neighbours.iter().filter(|it| it.is_open());
-            if open().any(|it| it.is_older_than(self)) {
-                self.make_way();
-                return self.carry_on();
+            let (neighbours, is_full) = (self.neighbours(), ballpark_memory::is_nearly_full());
+            let last_ended = neighbours.iter().filter_map(|it| Some(it.outgrown.get()?.1)).max();
+            let is_easing = |time| last_ended.is_some_and(|at| at.elapsed() < time);
+            let open = neighbours.iter().map(Arc::as_ref).filter(|it| it.is_open()).chain([self]);
+            let younger = open.sorted_by_key(|it| (it.asker.since, it.opened)).skip(1).collect_vec();
+            if let Some(latest) = younger.iter().map(|it| it.opened).max() {
+                let is_due =
+                    |it: &&Self| is_full || !is_easing(BETWEEN_WAVES.0) && latest < it.opened + SETTLED;
+                younger.into_iter().filter(is_due).for_each(Self::make_way);
+                alone_since = Instant::now();
+            } else {
+                let has_company = ballpark_memory::had_large_work_within(FREEING)
+                    || neighbours.iter().any(|it| it.asker.query != self.asker.query);
+                let may_ease = (has_company || !neighbours.is_empty()) && alone_since.elapsed() < FREEING;
+                if !may_ease || is_full && !is_easing(BETWEEN_WAVES.1) {
+                    self.end_with(if has_company { crowded(LIKELY_GREEDY) } else { shortage });
+                }
             }
-            open().for_each(|it| it.make_way());
-            let has_company = ballpark_memory::had_large_work_within(FREEING)
-                || neighbours.iter().any(|it| it.asker.query != self.asker.query);
-            let may_ease = (has_company || !neighbours.is_empty()) && began.elapsed() < FREEING;
-            if !may_ease || ballpark_memory::is_nearly_full() {
-                self.end_with(if has_company { crowded(LIKELY_GREEDY) } else { shortage });
-                return self.carry_on();
-            }
+            self.carry_on()?;
             thread::sleep(WEIGH_EVERY);
         }
         Ok(())

@@ -28,12 +28,17 @@ use super::opaque::OpaqueExec;
 type Plan = Arc<dyn ExecutionPlan>;
 
 #[derive(Debug)]
-pub struct Arrange;
+pub struct Arrange {
+    /// A sort under a LIMIT keeps only its first rows, but cannot spill them. Beyond so many, it sorts all of its rows.
+    pub most_kept: usize,
+}
 
 impl PhysicalOptimizerRule for Arrange {
     fn optimize(&self, plan: Plan, options: &ConfigOptions) -> Result<Plan> {
-        plan.transform_up(|step| arranged(step, options.execution.target_partitions).map(Transformed::yes))
-            .data()
+        plan.transform_up(|step| {
+            arranged(step, options.execution.target_partitions, self.most_kept).map(Transformed::yes)
+        })
+        .data()
     }
 
     fn name(&self) -> &str {
@@ -45,9 +50,11 @@ impl PhysicalOptimizerRule for Arrange {
     }
 }
 
-fn arranged(step: Plan, streams: usize) -> Result<Plan> {
+fn arranged(step: Plan, streams: usize, most_kept: usize) -> Result<Plan> {
     if let Some(sort) = step.downcast_ref::<SortExec>() {
-        return Ok(merged(OpaqueExec::over(sort.input().clone()), sort.expr().clone(), sort.fetch()));
+        let (input, kept) =
+            (OpaqueExec::over(sort.input().clone()), sort.fetch().filter(|&rows| rows <= most_kept));
+        return Ok(merged(sorted(input, sort.expr().clone(), kept), sort.expr().clone(), sort.fetch()));
     }
     let needs = |step: &Plan| {
         step.input_distribution_requirements()
@@ -70,7 +77,7 @@ fn arranged(step: Plan, streams: usize) -> Result<Plan> {
             Distribution::UnspecifiedDistribution => input,
             _ if streams == 1 || matches!(spread, Distribution::SinglePartition) => {
                 return Ok(Transformed::yes(match order {
-                    Some(order) => merged(input, order, None),
+                    Some(order) => merged(sorted(input, order.clone(), None), order, None),
                     None => gathered(input, most_rows),
                 }));
             }
@@ -89,8 +96,8 @@ fn sorted(input: Plan, order: LexOrdering, fetch: Option<usize>) -> Plan {
     Arc::new(SortExec::new(order, input).with_preserve_partitioning(true).with_fetch(fetch))
 }
 
-fn merged(input: Plan, order: LexOrdering, fetch: Option<usize>) -> Plan {
-    Arc::new(SortPreservingMergeExec::new(order.clone(), sorted(input, order, fetch)).with_fetch(fetch))
+fn merged(sorted: Plan, order: LexOrdering, fetch: Option<usize>) -> Plan {
+    Arc::new(SortPreservingMergeExec::new(order, sorted).with_fetch(fetch))
 }
 
 fn gathered(input: Plan, most_rows: Option<usize>) -> Plan {

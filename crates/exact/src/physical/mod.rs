@@ -16,7 +16,6 @@ mod leaf;
 mod opaque;
 mod session;
 mod sink;
-mod whole_sorts;
 
 pub use self::batches::{Batches, BatchesExec};
 pub use self::checkpoint::{Checkpoint, Checkpoints};

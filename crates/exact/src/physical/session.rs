@@ -43,7 +43,6 @@ use super::fuse::Fuse;
 use super::interrupt::{Stoppable, YieldAfterJoins, stoppable, while_open};
 use super::opaque::Barriers;
 use super::sink::SinkExec;
-use super::whole_sorts::WholeSorts;
 use super::{Batches, BatchesExec, Checkpoint, Checkpoints};
 use crate::Sink;
 use crate::node::Sandbox;
@@ -236,8 +235,7 @@ impl Planner {
         let most_kept = if self.setting.manner == Manner::Frugal { self.batch_rows() } else { usize::MAX };
         vec![
             Arc::new(Fuse(self.pieces.clone())),
-            Arc::new(Arrange),
-            Arc::new(WholeSorts(most_kept)),
+            Arc::new(Arrange { most_kept }),
             Arc::new(EnsureCooperative::new()),
             Arc::new(SanityCheckPlan::new()),
             Arc::new(YieldAfterJoins),

@@ -18,8 +18,9 @@ use datafusion::functions::regex::regexp_like;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, lit,
+    Signature, Volatility, lit,
 };
+use datafusion::physical_expr_common::datum::apply_cmp;
 use itertools::Itertools;
 
 use super::text::Lengthening;
@@ -37,6 +38,17 @@ pub fn in_steps(expr: Expr) -> Result<Transformed<Expr>> {
     let is_simple = |pattern: &Expr| {
         pattern.as_literal().is_some_and(|it| it.try_as_str().flatten().map_or(0, states) <= FEW_STATES)
     };
+    let is_short = |pattern: &Expr| {
+        pattern.as_literal().is_some_and(|it| it.try_as_str().flatten().map_or(0, str::len) <= FEW_STATES)
+    };
+    let matching = |function: Arc<ScalarUDF>, arguments: Vec<Expr>, is_negated: bool| {
+        let call = Stepwise::of(function).call(arguments);
+        Transformed::yes(if is_negated { !call } else { call })
+    };
+    let by_regexp = |text: Expr, pattern: Expr, ignores_case: bool, is_negated| {
+        let arguments = [text, pattern].into_iter().chain(ignores_case.then(|| lit("i")));
+        matching(regexp_like(), arguments.collect(), is_negated)
+    };
     expr.transform_up(|part| {
         Ok(match part {
             Expr::ScalarFunction(ScalarFunction { func, args }) if Stepwise::suits(&func) => {
@@ -46,17 +58,21 @@ pub fn in_steps(expr: Expr) -> Result<Transformed<Expr>> {
                 if [RegexMatch, RegexIMatch, RegexNotMatch, RegexNotIMatch].contains(&op)
                     && !is_simple(&right) =>
             {
-                let flags = matches!(op, RegexIMatch | RegexNotIMatch).then(|| lit("i"));
-                let call =
-                    Stepwise::of(regexp_like()).call([*left, *right].into_iter().chain(flags).collect());
-                Transformed::yes(if matches!(op, RegexNotMatch | RegexNotIMatch) { !call } else { call })
+                let ignores_case = matches!(op, RegexIMatch | RegexNotIMatch);
+                by_regexp(*left, *right, ignores_case, matches!(op, RegexNotMatch | RegexNotIMatch))
+            }
+            Expr::SimilarTo(like) if like.escape_char.is_none() && !is_simple(&like.pattern) => {
+                by_regexp(*like.expr, *like.pattern, like.case_insensitive, like.negated)
+            }
+            Expr::Like(like) if like.escape_char.is_none_or(|it| it == '\\') && !is_short(&like.pattern) => {
+                matching(Like::function(like.case_insensitive), vec![*like.expr, *like.pattern], like.negated)
             }
             other => Transformed::no(other),
         })
     })
 }
 
-/// One of DataFusion's functions, under the same name.
+/// A function, under the same name.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Stepwise(Arc<ScalarUDF>);
 
@@ -74,6 +90,7 @@ impl Stepwise {
 
     pub fn all() -> Vec<ScalarUDF> {
         let dear = SessionStateDefaults::default_scalar_functions().into_iter().filter(|it| Self::suits(it));
+        let dear = dear.chain([false, true].map(Like::function));
         dear.map(|function| Self::of(Lengthening::of(&function).map_or(function, Arc::new))).collect()
     }
 
@@ -166,6 +183,38 @@ impl ScalarUDFImpl for Stepwise {
         };
         let costs = lengths(&call, 0)?.into_iter().zip(others).map(|(one, other)| one.saturating_mul(other));
         Ok(self.invoke_in_steps(&call, costs, |_| false)?.into())
+    }
+}
+
+/// LIKE and ILIKE, as functions.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Like {
+    ignores_case: bool,
+    signature: Signature,
+}
+
+impl Like {
+    fn function(ignores_case: bool) -> Arc<ScalarUDF> {
+        Arc::new(Self { ignores_case, signature: Signature::any(2, Volatility::Immutable) }.into())
+    }
+}
+
+impl ScalarUDFImpl for Like {
+    fn name(&self) -> &str {
+        if self.ignores_case { "ilike_in_steps" } else { "like_in_steps" }
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Boolean)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let operator = if self.ignores_case { Operator::ILikeMatch } else { Operator::LikeMatch };
+        apply_cmp(operator, &call.args[0], &call.args[1])
     }
 }
 
