@@ -184,6 +184,9 @@ impl Query<'_> {
                         if error.is_transient() {
                             let pings = pieces.holders().into_iter().map(|holder| peers.ping(holder));
                             timeout(ROLL_CALL, join_all(pings)).await.ok();
+                            // Said at once: a coordinator that is cut off waits in vain for its catalog below.
+                            let unreachable = Pieces::locate(plan, self.cluster, |_| false).unreachable();
+                            self.progress.send_modify(|progress| progress.unreachable = unreachable);
                         }
                         if members.iter().any(|member| peers.is_silent(member)) {
                             self.members_lost.add_permits(1);
