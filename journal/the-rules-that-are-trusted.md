@@ -38,3 +38,10 @@ estimates, an outer query's comma joins are made in the order in which they were
 
 They had missed all of this, so `random/composed.rs` now stacks any steps on any others, with the same six names at every step, and
 `random/changing.rs` deletes, grows the partitions, and builds and drops a projection between queries. Queries with estimates are also resumed.
+
+On 255d56e, about 1,000 of them found Q24 (a count of 1 for 17,144), J01 (another column's sum), Q27 (as its failed comparison), Q07, Q26 and Q29. The
+generator was still being adjusted between those runs.
+
+On the mended engine 14,672 were asked, in seven worlds, and no answer differed from DuckDB's. That is well short of the 100,000 that were wanted.
+Three were refused because a part that is run once was all of a subquery, and one was nested too deeply for the parser. The first is mended, and the generator
+now nests less. An earlier run found a sort that ran out of memory on the one large batch that a window gave it, so such a batch is now cut.
