@@ -11,6 +11,7 @@ times.
 
 **Test.** In `tests/defects/test_intervals.py`: `test_I10_*`, and `test_a_quotient_whose_divisor_is_only_just_known_covers`.
 
-**Cost.** A CASE whose test is between 1 and 2.5 half-widths clear is usable later.
+**Cost.** A CASE whose test is between 1 and 2.5 half-widths clear is usable later. A quotient is wider while its
+divisor is not known to an eighth. Ending that allowance at about 18% covered only 94% of the runs that stated an interval.
 
 **Who tried to break it.** Nobody yet.

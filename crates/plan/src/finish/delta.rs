@@ -14,7 +14,7 @@ use ballpark_estimate::{Ends, Estimator, Width};
 use datafusion::logical_expr::Operator;
 
 use super::formula::{Curve, Formula, Node, Test, holds};
-use super::luck::{CLEAR_LEAD, Confidence};
+use super::luck::Confidence;
 use super::{Aggregate, certain};
 
 /// The relative half-width within which a curve such as `1 / x` is close enough to its tangent.
@@ -270,15 +270,11 @@ impl Site<'_> {
 
     /// How many times as wide an interval must be, for going along the tangent of a curve that is steep near zero.
     /// Infinite unless the argument is known to this `share`. One that only just is may owe that to an estimate that
-    /// strayed from zero.
+    /// strayed from zero, or to a variance that came out low. That doubt ends at half the share.
     fn for_nearness_to_zero(&self, argument: &Point, share: f64) -> f64 {
-        let (size, error) = (argument.value.abs(), self.error(argument));
-        let lead = size / error - share.recip();
-        if error <= share * size {
-            1.0 + FOR_NO_LEAD * (1.0 - lead / CLEAR_LEAD).max(0.0)
-        } else {
-            f64::INFINITY
-        }
+        let (error, most) = (self.error(argument), share * argument.value.abs());
+        let narrowness = (2.0 * error / most - 1.0).max(0.0);
+        if error <= most { 1.0 + FOR_NO_LEAD * narrowness } else { f64::INFINITY }
     }
 
     /// Unlike a sampling error, a slack is often used up to its very end, as by a count of "9 or 10" months. The

@@ -35,7 +35,7 @@ const REACH: f64 = 2.0;
 const PASSING_BY_LUCK: f64 = 1.5;
 
 /// A lead of so many half-widths owes nothing to luck.
-pub const CLEAR_LEAD: f64 = 1.5;
+const CLEAR_LEAD: f64 = 1.5;
 /// No lead at all would call for an endless interval. A group is taken to be picked at least once in so many runs, or
 /// once for each of its rivals. With few rivals, this makes its interval at most 1.7 times as wide.
 const MOST_RUNS_FOR_A_PICK: f64 = 50.0;
