@@ -10,6 +10,8 @@ and that of `ABS` is as wide as that of its argument. A divisor that only just m
 times.
 
 **Test.** In `tests/defects/test_intervals.py`: `test_I10_*`, and `test_a_quotient_whose_divisor_is_only_just_known_covers`.
+`no_interval_is_stated_where_the_shape_of_the_function_is_in_doubt` took a test for sure at 1.9 half-widths. It now expects no
+interval there, the same interval as before at 2.6, and one that spans both branches where each has a value.
 
 **Cost.** A CASE whose test is between 1 and 2.5 half-widths clear is usable later. A quotient is wider while its
 divisor is not known to an eighth. Ending that allowance at about 18% covered only 94% of the runs that stated an interval.
