@@ -4,7 +4,7 @@
 
 **Cause.** The clients repeated whatever did not begin like a write.
 
-**Fix.** They repeat only what is known to read, in both grammars. The error for a lost reply says that the write may have taken
+**Fix.** They repeat only what is known to read, and both grammars end a comment in the same place. The error for a lost reply says that the write may have taken
 effect.
 
 **Test.** `test_L30_` in tests/defects/test_lake.py, and a unit test in server/text.rs.

@@ -613,6 +613,16 @@ def test_L30_a_write_whose_reply_is_lost_is_not_sent_again(up, client, start):
     assert cluster.sql("SELECT COUNT(*) FROM t") in ([[0]], [[1]])
 
 
+def test_L30_a_comment_ends_in_one_place_whichever_grammar_reads_the_statement(up):
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT 7 AS n")
+    assert cluster.sql("/* /* */ DELETE FROM t -- */\nSELECT n // 2 FROM t") == [[3]]
+    with pytest.raises(Refused):
+        cluster.sql("-- x\rSELECT\nDELETE FROM t")
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        assert cursor.execute("/* /* */ DELETE */ SELECT n FROM t").fetchall() == [(7,)]
+
+
 @pytest.mark.parametrize("way", ["view", "delete"])
 def test_L31_an_embedded_query_of_a_file_answers_from_what_the_file_has(embedded, tmp_path, way):
     """Neither a view nor a DELETE makes a query of a file answer from other rows than the file has."""

@@ -38,6 +38,10 @@ impl Dialect for DuckDb {
         PostgreSqlDialect {}.prec_value(precedence)
     }
 
+    fn supports_nested_comments(&self) -> bool {
+        true
+    }
+
     as_duckdb!(
         allow_extract_single_quotes,
         support_map_literal_syntax,

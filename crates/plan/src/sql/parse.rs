@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
 
 use super::grammar::DuckDb;
 use super::limits::{self, MOST_DEPTH, MOST_NESTED_QUERIES, MOST_SELECTS, flow, within};
@@ -74,6 +74,14 @@ pub fn as_written(sql: &str) -> Result<ast::Statement> {
 fn parse_as(dialect: &dyn Dialect, sql: &str) -> Result<Vec<ast::Statement>, ParserError> {
     let tokens = Tokenizer::new(dialect, sql).tokenize_with_location()?;
     limits::check_tokens(&tokens)?;
+    // Only PostgreSQL's tokenizer ends a comment at a lone carriage return. What is code must not depend on the grammar.
+    let hides_code = |token: &TokenWithSpan| match &token.token {
+        Token::Whitespace(Whitespace::SingleLineComment { comment, .. }) => comment.trim_end().contains('\r'),
+        _ => false,
+    };
+    if tokens.iter().any(hides_code) {
+        return Err(ParserError::ParserError("a comment has a carriage return in it".into()));
+    }
     Parser::new(dialect)
         .with_tokens_with_locations(tokens.into_iter().flat_map(part_sign).collect())
         .parse_statements()
