@@ -182,9 +182,10 @@ impl Query<'_> {
                     Err(error) => {
                         tracing::info!(%error, members = members.len(), "an exact attempt failed");
                         if error.is_transient() {
-                            let pings = pieces.holders().into_iter().map(|holder| peers.ping(holder));
+                            let unknown = pieces.holders().into_iter().filter(|it| !peers.is_silent(it));
+                            let pings = unknown.map(|holder| peers.ping(holder));
                             timeout(ROLL_CALL, join_all(pings)).await.ok();
-                            // Said at once: a coordinator that is cut off waits in vain for its catalog below.
+                            // Said at once, since only then does a coordinator ask whether it is cut off.
                             let unreachable = Pieces::locate(plan, self.cluster, |_| false).unreachable();
                             self.progress.send_modify(|progress| progress.unreachable = unreachable);
                         }
