@@ -6,8 +6,10 @@ that stopped. All are then cancelled in one way, and the kernel says what each n
 
 import json
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import product
 
 from client import Client, Query
 from cluster import Cluster, wait_for
@@ -45,6 +47,7 @@ WINDOW = 1
 AFTERMATH_SECONDS, GLANCE = 10, 0.4
 # The contract has a build begin within 10 s of the fifth asking.
 ASKINGS, BUILD_BEGINS = 6, 12
+COMPANY_SECONDS = 30
 
 
 def run(scene: Scene, layout: str) -> None:
@@ -66,6 +69,51 @@ def run(scene: Scene, layout: str) -> None:
         if not wait_for(lambda: max(_cores(cluster, 0.3).values()) < 0.2, 3):
             cluster.kill(cluster.names("worker"))
             cluster.start(cluster.names("worker"))
+    if layout == "auto":
+        plans = {plan: client.plan(sql, **OPTIONS[plan]) for plan, sql in SQL.items()}
+        scene.record("projections_read", by=[plan for plan, text in plans.items() if "projection" in text])
+
+
+def in_company(scene: Scene) -> None:
+    """Queries are cancelled while a projection is being built, and among other queries. Those must go on to their ends.
+
+    Until then their work hides what is left of the cancelled queries'. So the processors are watched from two seconds
+    after the cancel, or from the end of the other work if that is later.
+    """
+    cluster = scene.start("--workers 3 --coordinators 2 --layout fixed")
+    client = Client(cluster, scene.record)
+    prepare(client, Data(scene.seed, ["census"]))
+
+    def build(pool: ThreadPoolExecutor) -> Callable[[], bool]:
+        _execute(client, "DROP PROJECTION IF EXISTS beside")
+        _execute(client, "CREATE PROJECTION beside WITH (shard_key = batch) AS SELECT batch, stamp, route FROM events")
+        time.sleep(0.5)
+        return lambda: _execute(client, "SHOW PROJECTIONS")[0][1] == "current"
+
+    def queries(pool: ThreadPoolExecutor) -> Callable[[], bool]:
+        asked = [pool.submit(client.query("census", [name], max_step=0.01).run) for name in client.coordinators * 2]
+        return lambda: all(query.done() for query in asked)
+
+    for company, way in product((queries, build), ("through another", "by disconnecting")):
+        told, _ = WAYS[way]
+        doomed = [ask(client, plan) for plan in SQL for _ in range(2)]
+        with ThreadPoolExecutor(4 * len(doomed)) as pool, ExitStack() as ending:
+            streams = [pool.submit(query.run) for query in doomed]
+            for query in doomed:
+                ending.callback(query.hang_up)
+            wait_for(lambda: all(query.last for query in doomed), 30)
+            time.sleep(0.5)
+            before = _cores(cluster, WINDOW)
+            is_over = company(pool)
+            trial = {"queries": len(doomed), "running": sum(not it.done() for it in streams), "alone": is_over()}
+            sent = time.monotonic()
+            for query in doomed:
+                pool.submit(query.cancel, told) if told else query.hang_up()
+            time.sleep(CANCEL_SECONDS - 0.2)
+            trial["outlasted"] = wait_for(is_over, COMPANY_SECONDS, every=0.1)
+            time.sleep(max(0, sent + CANCEL_SECONDS - time.monotonic()))
+            way += f", beside {company.__name__}, seen from {time.monotonic() - sent:.1f} s"
+            scene.record("cancel_measured", way=way, before=before, after=_cores(cluster, WINDOW), **trial)
 
 
 def aftermath(scene: Scene, layout: str) -> None:
@@ -109,13 +157,17 @@ def _have_projections_built(client: Client) -> None:
     time.sleep(BUILD_BEGINS)
 
     def are_built() -> bool:
-        _, reply = client.call("coordinator-0", "POST", "/v1/query", json.dumps({"sql": "SHOW PROJECTIONS"}))
-        states = [row[1] for row in json.loads(reply.splitlines()[-1])["rows"]]
+        states = [row[1] for row in _execute(client, "SHOW PROJECTIONS")]
         return bool(states) and not any(state.startswith("building") for state in states)
 
     assert wait_for(are_built, 120), "no projection was built"
     time.sleep(BUILD_BEGINS)
     assert wait_for(are_built, 120), "a second build did not end"
+
+
+def _execute(client: Client, sql: str) -> list[list]:
+    _, reply = client.call("coordinator-0", "POST", "/v1/query", json.dumps({"sql": sql}))
+    return json.loads(reply.splitlines()[-1])["rows"]
 
 
 def prepare(client: Client, data: Data) -> None:

@@ -55,9 +55,10 @@ class Client:
         return json.loads(body) if status == 200 else {}
 
     def explain(self, shape: str, sql: str, wanted: str, **options) -> None:
-        body = json.dumps({"sql": f"EXPLAIN {sql}", **options})
-        _, plan = self.call(self.coordinators[0], "POST", "/v1/query", body)
-        self.record("explained", shape=shape, wanted=wanted, plan=plan)
+        self.record("explained", shape=shape, wanted=wanted, plan=self.plan(sql, **options))
+
+    def plan(self, sql: str, **options) -> str:
+        return self.call(self.coordinators[0], "POST", "/v1/query", json.dumps({"sql": f"EXPLAIN {sql}", **options}))[1]
 
     def query(self, shape: str, coordinators: list[str], sql: str | None = None, **options) -> "Query":
         request = {"sql": sql} if sql else {"sql": self.questions[shape].sql(), **self.questions[shape].options}

@@ -115,9 +115,9 @@ def _is_refusal(last: dict) -> bool | None:
     return False if last.get("error", {}).get("transient") is False else None
 
 
-def run(scene: Scene) -> None:
+def run(scene: Scene, kept_in: type[Ledger] = Ledger) -> None:
     storm = Storm(scene)
-    ledger = Ledger(scene, storm)
+    ledger = kept_in(scene, storm)
     plan = [("kill", "worker"), ("kill", "coordinator")]
     if not scene.short:
         plan += [(kind, role) for kind in ("pause", "cut", "wipe") for role in ("worker", "coordinator", "catalog")]

@@ -147,11 +147,37 @@ QUESTIONS = {
         "exact only", "device", "SUM(royalty), AVG(fee)", f"plays p FULL JOIN {SESSION}", NO_ESTIMATES
     ),
 }
+# These are asked only where a scenario names them.
+NESTED = {
+    "shares": Question("outer query", "device", "SUM(seconds) / SUM(SUM(seconds)) OVER ()", f"plays p JOIN {SESSION}"),
+    "above_average": Question(
+        "sample plays", "country", "SUM(royalty)", "plays p WHERE seconds > (SELECT AVG(age) FROM listeners)"
+    ),
+    "by_key": Question(
+        "sample sessions",
+        "LEAST(fees, 3)::INTEGER",
+        "AVG(copies)",
+        "(SELECT session, COUNT(*) AS copies, SUM(fee) AS fees FROM sessions GROUP BY 1) s",
+    ),
+    "union_all": Question(
+        "outer query",
+        "band",
+        "SUM(amount)",
+        "(SELECT track % 5 AS band, fee AS amount FROM plays p JOIN sessions s USING (session)"
+        " UNION ALL SELECT age % 5, credit FROM listeners) amounts",
+    ),
+}
+PARTITIONED = {"without": ["cached_lookups", "sought_lookups", "gathered_lookups", "shuffled_joins"]}
+EVERY_QUESTION = {
+    **QUESTIONS,
+    **NESTED,
+    "partitioned": Question("partitioned", "age // 10", "SUM(credit)", f"plays p JOIN {LISTENER}", PARTITIONED),
+}
 
 
 class Music:
     def __init__(self, seed: int, record: Recorder, shapes: Iterable[str] = QUESTIONS, unique: bool = False) -> None:
-        self.questions = {shape: QUESTIONS[shape] for shape in shapes}
+        self.questions = {shape: EVERY_QUESTION[shape] for shape in shapes}
         self._seed, self._record, self._unique, self._filled = seed, record, unique, Counter()
         self._duckdb = duckdb.connect(config={"threads": 4})
         self._lock = threading.Lock()
@@ -186,7 +212,7 @@ class Music:
                 run(f"CREATE TABLE IF NOT EXISTS {batch.table} AS FROM sent LIMIT 0")
                 run(f"INSERT INTO {batch.table} FROM sent")
             for shape in shapes:
-                question = QUESTIONS[shape]
+                question = self.questions[shape]
                 rows = run(f"{question.every_group()} ORDER BY n DESC").fetchall()
                 rows = [(group.isoformat() if isinstance(group, datetime) else group, *rest) for group, *rest in rows]
                 picked = [row[0] for row in run(question.sql()).fetchall()] if question.pick else None

@@ -13,6 +13,8 @@ from rush import FIRST_SWEEP
 from scene import Scene
 from storm import Storm
 
+NEWCOMERS = 7
+
 
 def embedded(scene: Scene) -> None:
     storm = Storm(scene, flags="--catalog embedded")
@@ -38,6 +40,23 @@ def embedded(scene: Scene) -> None:
             storm.cluster.start(newest)
     with _forgetting(storm, "empty_catalog"):
         pass
+    storm.finish(audits=1)
+
+
+def outgrown(scene: Scene) -> None:
+    """The old catalog is from before most of the workers joined, so it knows none of those that mirror the new one."""
+    storm = Storm(scene, flags="--catalog embedded")
+    with storm.working():
+        # The second time, the newcomers are down at first, and only the earlier workers can tell of them.
+        for are_down in (False, True):
+            storm.faults.photograph_catalog(storm.coordinators)
+            newcomers = [storm.cluster.manage("add").split()[0] for _ in range(NEWCOMERS)]
+            for name in newcomers:
+                storm.cluster.equip(name)
+            storm.settle()
+            with _forgetting(storm, "old_catalog", killed=newcomers * are_down):
+                storm.cluster.start(newcomers)
+                storm.serve(storm.coordinators)
     storm.finish(audits=1)
 
 

@@ -23,6 +23,10 @@ import cancels
 import clocks
 import corrections
 import cut_off
+import drivers
+import growth
+import long_loads
+import nested
 import old_catalog
 import overload
 import pile_ups
@@ -42,6 +46,7 @@ SCENARIOS = {
     "rush": rush.one_machine_after_another,
     "embedded": rush.embedded,
     "old_catalog": old_catalog.embedded,
+    "outgrown_catalog": old_catalog.outgrown,
     "old_etcd": old_catalog.etcd,
     "workers": partial(storm.one_at_a_time, role="worker"),
     "coordinators": partial(storm.one_at_a_time, role="coordinator"),
@@ -59,9 +64,14 @@ SCENARIOS = {
     "cut_off_embedded": partial(cut_off.run, catalog="embedded"),
     "clocks": clocks.run,
     "corrections": corrections.run,
+    "drivers": drivers.run,
+    "long_loads": long_loads.run,
+    "nested": nested.run,
+    "growth": growth.run,
     "projections": projections.run,
     "cancels": partial(cancels.run, layout="fixed"),
     "cancels_auto": partial(cancels.run, layout="auto"),
+    "cancels_in_company": cancels.in_company,
     "after_cancels": partial(cancels.aftermath, layout="auto"),
     "after_cancels_fixed": partial(cancels.aftermath, layout="fixed"),
     "overload": partial(overload.run, layout="auto"),
@@ -71,7 +81,7 @@ SCENARIOS = {
 FULL = [name for name in SCENARIOS if name != "brief"]
 SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "cancels"]
 # These use every core, or measure what their cores can do.
-ALONE = ("cancels", "cancels_auto", "after_cancels", "after_cancels_fixed", "overload", "overload_fixed")
+ALONE = [name for name in SCENARIOS if "cancels" in name or "overload" in name]
 # A scenario is ended after so long, and so many times `--hold`.
 LIMIT_SECONDS, HOLDS = 900, 130
 

@@ -1,7 +1,8 @@
 """A judge that passes everything proves nothing. So each rule is shown a real record with one lie planted in it.
 
-The records are those that `run.py --short` leaves. BALLPARK_RECORDS names another folder of them. No two
-are alike, so a lie must pick a place where it is sure to be one, and bring its own runs if the record has too few.
+The records are those that `run.py --short` leaves. BALLPARK_RECORDS names another folder of them. Lies about
+the other scenarios are told only if those have been played. No two records are alike,
+so a lie must pick a place where it is sure to be one, and bring its own runs if the record has too few.
 """
 
 import copy
@@ -22,6 +23,7 @@ from judge.history import Fault, History, Load, Query, intervals
 from judge.overload import overload_is_borne
 from judge.promises import cancel_is_not_denied, no_narrowing_on_missing_data, says_that_it_waits
 from meters import HEADLINE
+from run import SHORT
 
 RECORDS = Path(os.environ.get("BALLPARK_RECORDS", Path(__file__).parents[2] / "target/faults"))
 LIES: list[tuple[str, str, Callable[[History], None]]] = []
@@ -734,6 +736,58 @@ def a_dropped_projection_stays_on_the_disks(history):
     append(history, "disks_measured", listed=10 << 20, found=11 << 20, seconds=120)
 
 
+@caught_by("cancel_spares_other_work", "cancels")
+def a_cancel_stops_a_build_too(history):
+    history.all("cancel_measured")[0]["outlasted"] = False
+
+
+@caught_by("the_test_was_real", "cancels")
+def a_build_is_over_before_the_cancel(history):
+    history.all("cancel_measured")[0]["alone"] = True
+
+
+@caught_by("the_test_was_real", "cancels")
+def no_cancelled_query_reads_a_projection(history):
+    append(history, "projections_read", by=[])
+
+
+@caught_by("partitions_grow")
+def a_coordinator_forgets_a_growth(history):
+    append(history, "grown", wanted=16, acknowledged=True, found={"coordinator-0": 16, "coordinator-1": 8})
+
+
+@caught_by("cancel_stops_the_work", "cancels_in_company")
+def work_goes_on_behind_a_build(history):
+    trial = history.all("cancel_measured")[-1]
+    trial["after"]["worker-0"] = trial["before"]["worker-0"]
+
+
+@caught_by("corrections_are_atomic_and_last", "drivers")
+def a_driver_returns_and_nothing_was_changed(history):
+    misread(history, history.all("ledger_made")[0]["state"])
+
+
+@caught_by("on_two_hosts", "long_loads")
+def a_long_load_is_published_without_its_rows(history):
+    *_, last = (load for load in history.loads if load["manner"] == "in_parts")
+    last.all("load_found")[0]["hosts"] = []
+
+
+@caught_by("includes_acknowledged_loads", "outgrown_catalog")
+def an_old_catalog_answers_for_itself(history):
+    updates(history, "census", "exact")[-1]["snapshot"] = updates(history, "census", "exact")[0]["snapshot"]
+
+
+@caught_by("exact_is_exact", "nested")
+def a_share_is_of_another_total(history):
+    updates(history, "shares", "exact")[-1]["rows"][0][2] *= 1.000001
+
+
+@caught_by("exact_is_exact", "growth")
+def a_lookup_misses_a_row_of_a_new_partition(history):
+    updates(history, "partitioned", "exact")[-1]["rows"][0][1] -= 1
+
+
 @functools.cache
 def original(scenario: str) -> tuple[bytes, list]:
     events = record.read(RECORDS / scenario / "record.jsonl.gz")
@@ -742,6 +796,8 @@ def original(scenario: str) -> tuple[bytes, list]:
 
 @pytest.mark.parametrize(("rule", "scenario", "lie"), LIES, ids=[lie.__name__ for _, _, lie in LIES])
 def test_a_planted_violation_is_caught(rule, scenario, lie):
+    if scenario not in SHORT and not (RECORDS / scenario).exists():
+        pytest.skip(f"`run.py {scenario}` has left no record")
     frozen, before = original(scenario)
     events = pickle.loads(frozen)
     lie(History(events))

@@ -291,6 +291,20 @@ def cancel_stops_the_work(history: History):
             yield trial, f"these woke again, so many seconds after the cancel: {busy}"
 
 
+def cancel_spares_other_work(history: History):
+    """A build or a query that was going on beside the cancelled ones comes to its end."""
+    for trial in history.all("cancel_measured"):
+        if not trial.get("outlasted", True):
+            yield trial, f"cancelled {trial['way']}, and the other work never ended"
+
+
+def partitions_grow(history: History):
+    """The partitions can be raised under load, and no fault takes that back."""
+    for event in history.all("grown"):
+        if not event["acknowledged"] or {*event["found"].values()} != {event["wanted"]}:
+            yield event, f"{event['wanted']} were asked for, and the coordinators have {event['found']}"
+
+
 def a_line_each_second(history: History):
     """A coordinator that is left running never leaves a stream silent for 1.5 seconds, nor is so late to begin it."""
     for query in history.queries:
@@ -352,6 +366,12 @@ def the_test_was_real(history: History):
     for event in history.all("door_tried"):
         if event["entitled"] and not event["got_in"]:
             yield event, f"the door was shut to one who has the right: {event['attempt']}: {event['evidence']}"
+    for event in history.all("projections_read"):
+        if not event["by"]:
+            yield event, "no query that was cancelled reads a projection"
+    for trial in history.all("cancel_measured"):
+        if trial.get("alone"):
+            yield trial, f"the other work was over before the cancel {trial['way']}"
     # Work must be going on before a cancel, and must go on without one.
     for kind, moment in (("cancel_measured", "before"), ("cancel_withheld", "after")):
         for trial in history.all(kind):
@@ -488,6 +508,8 @@ RULES = [
     cancel_ends_the_stream,
     cancel_is_not_denied,
     cancel_stops_the_work,
+    cancel_spares_other_work,
+    partitions_grow,
     a_line_each_second,
     nodes_stay_up,
     strangers_stay_out,
