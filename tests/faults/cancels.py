@@ -71,7 +71,8 @@ def run(scene: Scene, layout: str) -> None:
             cluster.start(cluster.names("worker"))
     if layout == "auto":
         plans = {plan: client.plan(sql, **OPTIONS[plan]) for plan, sql in SQL.items()}
-        scene.record("projections_read", by=[plan for plan, text in plans.items() if "projection" in text])
+        names = [row[0] for row in _execute(client, "SHOW PROJECTIONS")]
+        scene.record("projections_read", by=[plan for plan in SQL if any(name in plans[plan] for name in names)])
 
 
 def in_company(scene: Scene) -> None:

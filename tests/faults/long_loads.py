@@ -1,7 +1,7 @@
 """A long load is stored in parts, and published at the end. Here its rows are lost in between.
 
-The command talks through a relay, which holds its publication back while the harm is done. The cluster may refuse it then.
-If it acknowledges it, every promise about a load applies.
+The command talks through a relay, which holds its publication back while the harm is done. The cluster may refuse it
+then. If it acknowledges it, every promise about a load applies.
 """
 
 import json
