@@ -11,4 +11,5 @@ waits for a backup that is under way.
 
 **Cost.** The folder has one more file, `backup.lock`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran three backups at once, eight times over, while rows were
+deleted. The folder restored the right count.

@@ -4,12 +4,13 @@
 
 **Cause.** A backup had no receipts.
 
-**Fix.** It has each table's, and a restore enters them just after the rows. A restore that fails in between says so. A restored
+**Fix.** It has each table's, and a restore enters them with the rows. A restored
 load cannot be undone by its old id.
 
 **Test.** `test_D05_` in tests/defects/test_durability.py.
 
 **Cost.** A backup grows by some 70 bytes a load, and the catalog has a new kind of entry. Backups that were made before have no
-receipts. A job that runs in the moment between a table's rows and its receipts is not known for a repeat.
+receipts.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, repeated plain, replacing and many-part loads after a restore,
+which counted once. A kill and an undo parted the ids from the rows (bug-receipts-after-the-rows.md).

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, restored 300 texts of 1.2 MB under one key among 300,000 short
+rows, which held, and tables with odd names, which did not (bug-names-that-a-url-changes.md).

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, backed up into a folder with the user's files under `segments`
+and `quarantine`. They stayed.

@@ -13,4 +13,5 @@ groups end by bytes, and exports beyond what fits wait their turn.
 **Cost.** An export decodes on one thread. A segment over a 128th of the coordinator's memory needs room on its disk. From 2 to 16
 exports run at once.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, held every turn with two slow readers, which stopped all other
+exports (bug-slow-exports-held-every-turn.md).

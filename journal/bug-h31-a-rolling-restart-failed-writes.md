@@ -11,4 +11,5 @@ was lost. An export moves on too.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, wrote from the terminal and Python through a rolling restart.
+None of 193 writes failed, and each was stored once.

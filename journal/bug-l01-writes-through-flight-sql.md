@@ -12,4 +12,5 @@ row of parameters. Its siblings: an export of `; DELETE` and `DECLARE ... FOR DE
 
 **Cost.** A change of protocol: the FlightInfo of a write has no endpoint.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran writes by ADBC's execute, executemany, prepare, schema and
+partition calls, and through a rolling restart and four kills of coordinators. Each that returned was stored once.

@@ -11,4 +11,5 @@ under them.
 
 **Cost.** Names that start with `_` or `.` are left out of a pattern, as in a load. Every copy is loaded once more.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, queried files by patterns with dots, links, hidden names and
+quotes. Nothing was stale or doubled. What a pattern leaves out is now said at every query.

@@ -11,4 +11,5 @@ bytes, is refused.
 
 **Cost.** The footer is walked twice.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, got past the check with a field of the wrong type, and outgrew
+a worker with one large page (bug-a-footer-read-two-ways.md, bug-a-page-larger-than-memory.md). JSON 200,000 deep did no harm.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, bound 31 kinds of value. Zones held. Nanoseconds and a period
+did not (bug-narrow-columns-changed-values.md).

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, queried a pattern that also matches a link to a folder, and
+one with a wildcard for its folder. Each file counted once.

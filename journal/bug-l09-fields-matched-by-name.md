@@ -11,4 +11,5 @@ dropped since its file was written.
 
 **Cost.** That refusal.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, swapped names two structs deep, promoted types, rolled back,
+and kept the struct whole. Each load was right or refused.

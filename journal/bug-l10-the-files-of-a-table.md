@@ -10,4 +10,5 @@
 
 **Cost.** Two more requests to a store for each folder above the files.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, reached a Delta table's files by a link, which loaded them
+(bug-links-across-sources.md).

@@ -11,4 +11,5 @@ for a double is refused too.
 
 **Cost.** A file with leading zeros or very many digits needs `--type` to go into a BIGINT or DOUBLE column that a user declared.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, synced 25 pairs of files of differing types. INTEGER, FLOAT
+and a time's tenth place still lost digits (bug-narrow-columns-changed-values.md).

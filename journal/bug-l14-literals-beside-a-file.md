@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put emoji, carriage returns, comments, escaped and
+dollar-quoted strings and quoted aliases beside a file's name. The rest of the query stayed as it was.

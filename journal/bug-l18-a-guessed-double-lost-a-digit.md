@@ -11,4 +11,5 @@ print count too.
 
 **Cost.** A number of over 15 digits is printed as well as parsed.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, loaded 20,000 doubles in eight formats. Python's own was
+refused where the last digit is a tie (bug-a-tie-in-the-last-digit.md).

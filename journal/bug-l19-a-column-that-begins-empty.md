@@ -11,4 +11,5 @@ refused with the flag to give.
 
 **Cost.** Such a load reads its files again.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, began columns with 70,000 empty fields, NAs or JSON nulls,
+before numbers and before text. Each got the type of its whole file.

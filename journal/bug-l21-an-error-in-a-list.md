@@ -10,4 +10,5 @@
 
 **Cost.** They are formatted twice.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put an infinite date in a map, and zoned times, durations and
+NULLs in lists. Each was right or refused.

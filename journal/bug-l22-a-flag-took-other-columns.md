@@ -11,4 +11,5 @@ alike.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried a file without the namesake, and one outside the sample.
+Both lost the column (bug-a-dotted-name-taken-for-a-field.md).

@@ -11,4 +11,5 @@ A column that the source lacks is no longer filled with NULL without `--merge-sc
 
 **Cost.** A version has a second part. One that was recorded without it is compared without it.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, swapped nested Iceberg fields, added, dropped and added a
+column again, and turned Delta's mapping on between syncs. Each change of rows was noticed, and no other.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, named a folder and its link as two sources, which doubled it
+(bug-links-across-sources.md).

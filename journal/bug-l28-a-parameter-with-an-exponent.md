@@ -12,4 +12,5 @@ FLOAT4 is a REAL in text as in binary.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent 13 extreme numbers as text, in binary and from Python.
+Each kept its digits or was refused, but for one with an exponent that no DECIMAL holds, which is a double.

@@ -11,4 +11,6 @@ effect.
 
 **Cost.** In Python, a query that begins with a nested comment does not move to another coordinator.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, hid writes behind WITH, parentheses, EXPLAIN and comments, and
+killed coordinators under the terminal and Python. Nothing was written twice, but Python's error invited a repeat
+(bug-a-lost-reply-called-transient.md).

@@ -10,4 +10,5 @@
 
 **Cost.** A view cannot name a file.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, named a file as the target of an INSERT and in the subquery of
+a DELETE. Both were refused.

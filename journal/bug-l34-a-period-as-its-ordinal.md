@@ -11,4 +11,5 @@ and was dropped, is refused if the two differ.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put a period in an index, in a list, and under `--type`. The
+last two were stored as 672 (bug-narrow-columns-changed-values.md).

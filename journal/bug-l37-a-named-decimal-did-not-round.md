@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried halves of both signs, exponents, and a value that rounds
+out of range. Each was right or refused.

@@ -12,4 +12,5 @@ a constant only for what is absent.
 
 **Cost.** `SELECT 1 + 1, version()` is refused.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, asked 39 other queries. Literals and arithmetic still
+differed, and sound ones were newly refused (bug-values-beside-the-catalog.md).

@@ -259,6 +259,9 @@ class Query:
                 )
                 # A coordinator's own refusal comes before any work.
                 never_began = isinstance(error.__cause__, ConnectionRefusedError) or error.code != "unreachable"
+                if not repeatable and error.code == "unreachable" and (has_begun or not never_began):
+                    advice = "it may have taken effect, so look before you run it again"
+                    raise Error(error.code, f"{advice}: {error}") from error
                 if hopeless or not (error.transient and (repeatable or never_began and not has_begun)):
                     raise
                 if failures % len(self._coordinators) == 0:

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import threading
 import time
+import urllib.parse
 from pathlib import Path
 
 import pytest
@@ -249,6 +250,58 @@ def test_D05_a_restored_id_refuses_other_rows_outlives_a_second_restore_and_undo
     assert "used before" in cluster.run("load", "t", other, "--load-id", "monday", check=False).stderr
     assert cluster.run("undo", "t", "monday", check=False).returncode == 1
     assert count(cluster) == 1000
+
+
+def test_D05_undoing_a_restore_leaves_no_id_without_its_rows(up):
+    cluster = up("--workers 2")
+    monday = parquet(cluster, "a.parquet", ids(0, 1000))
+    cluster.run("load", "t", monday, "--load-id", "monday")
+    cluster.run("backup", cluster.folder / "backup")
+    cluster.sql("DROP TABLE t")
+    paths = []
+    with held(cluster, "restore", cluster.folder / "backup", at=lambda _, path: paths.append(path) or "/t/load" in path) as (restore, release):
+        release()
+        assert restore.wait(60) == 0
+    [load_id] = urllib.parse.parse_qs(urllib.parse.urlsplit(paths[-1]).query)["load_id"]
+    cluster.run("undo", "t", load_id, check=False)
+    cluster.run("load", "t", monday, "--load-id", "monday")
+    assert count(cluster) == 1000
+
+
+def test_D05_a_restore_that_is_killed_once_a_table_is_back_has_left_it_with_its_ids(up):
+    cluster = up("--workers 2")
+    folder, monday = cluster.folder / "backup", parquet(cluster, "a.parquet", ids(0, 1000))
+    for table in "tu":
+        cluster.run("load", table, monday, "--load-id", "monday")
+    cluster.run("backup", folder)
+    for table in "tu":
+        cluster.sql(f"DROP TABLE {table}")
+    with held(cluster, "restore", folder, at=lambda *_: any(it["name"] == "t" for it in status(cluster)["tables"])) as (restore, _):
+        restore.kill()
+        cluster.run("load", "t", monday, "--load-id", "monday")
+        assert count(cluster) == 1000
+
+
+def test_a_backup_with_a_table_that_an_earlier_release_named_two_dots_can_be_restored(up):
+    cluster = up("--workers 2")
+    cluster.load("dots", ids(0, 10))
+    cluster.sql("REVOKE SELECT ON dots FROM PUBLIC")
+    cluster.run("backup", folder := cluster.folder / "backup")
+    (folder / "backup.json").write_text((folder / "backup.json").read_text().replace('"dots"', '".."'))
+    cluster.run("restore", folder)
+    assert cluster.sql(sql := 'SELECT COUNT(*) FROM ".. (restored)"') == [[10]]
+    assert cluster.run("query", sql, token=cluster.issue("anybody"), check=False).returncode == 1
+
+
+def test_a_table_with_a_tab_or_a_line_break_in_its_name_is_loaded_and_restored_under_that_name(up):
+    cluster, names = up("--workers 2"), ["a\tb", "c\nd", "e%2Ff", "g\\h"]
+    for name in names:
+        cluster.run("load", name, parquet(cluster, "a.parquet", ids(0, 10)))
+    cluster.run("backup", cluster.folder / "backup")
+    for name in names:
+        cluster.sql(f'DROP TABLE "{name}"')
+    cluster.run("restore", cluster.folder / "backup")
+    assert [cluster.sql(f'SELECT COUNT(*) FROM "{name}"') for name in names] == [[[10]]] * 4
 
 
 def test_D06_a_restore_adds_nothing_to_a_table_that_sync_has_made_meanwhile(up):

@@ -239,6 +239,30 @@ def test_L04_one_bad_file_in_a_bucket_does_not_kill_the_workers(up, store):
     assert [name for name in cluster.nodes if not cluster.alive(name)] == []
 
 
+@pytest.mark.parametrize("hidden", ["a deep schema", "many row groups"])
+def test_L04_a_footer_cannot_hide_anything_behind_a_field_of_the_wrong_type(up, tmp_path, hidden):
+    """Its version says that it is a text. Whoever takes it for a number reads the text as more fields."""
+    root, group, leaf = b"\x48\x01r\x15\x02\x00", b"\x35\x02\x18\x01s\x15\x02\x00", b"\x15\x04\x25\x02\x18\x01x\x00"
+    deep = b"\x19\xfc\xa2\x9c\x01" + root + group * 20_000 + leaf + b"\x16\x00\x19\x0c\x00"
+    many = b"\x19\x2c" + root + leaf + b"\x16\x00\x19\xfc\xff\xff\xff\xff\x07"
+    text = deep if hidden == "a deep schema" else many
+    footer = b"\x18" + bytes([len(text) & 127 | 128, len(text) >> 7 & 127 | 128, len(text) >> 14]) + text + b"\x00"
+    (tmp_path / "a.parquet").write_bytes(b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1")
+    assert not accepts(up(SMALL), "load", "t", tmp_path / "a.parquet")
+
+
+@pytest.mark.apart
+def test_L04_a_small_page_that_decompresses_to_more_than_a_worker_has_is_refused(up, store):
+    s3, variables = store
+    cluster = up(f"{SMALL} --worker-flag=--memory=512", BALLPARK_ALLOW_SOURCE="s3://lake", **variables)
+    options = {"compression": "zstd", "use_dictionary": False, "data_page_size": 1 << 30, "write_statistics": False}
+    pq.write_table(pa.table({"x": ["a" * (1 << 20)] * 600}), file := pa.BufferOutputStream(), **options)
+    s3.put_object(Bucket="lake", Key="in/a.parquet", Body=file.getvalue().to_pybytes())
+    done = cluster.run("load", "t", "s3://lake/in", env=variables, check=False)
+    assert max(peak_mib(cluster, f"worker-{n}") for n in range(2)) < 512
+    assert done.returncode == 0 or "smaller pages" in done.stderr
+
+
 @pytest.mark.apart
 def test_L05_a_small_frame_with_a_categorical_column_keeps_within_memory(up):
     """A DataFrame of 2 MB whose rows share three long texts keeps a coordinator within its memory."""
@@ -270,6 +294,14 @@ def test_L06_a_flight_parameter_with_a_zone_keeps_its_instant(up):
     with flight(cluster) as connection, connection.cursor() as cursor, contextlib.suppress(adbc_driver_manager.Error):
         cursor.execute("SELECT COUNT(*) FROM t WHERE ts >= $1", (noon,))
         assert cursor.fetchall() == [(3,)]
+
+
+@pytest.mark.parametrize("value", [pa.array([1_000_000_123], pa.timestamp("ns")), pa.array(pd.period_range("2026-01", periods=1, freq="M"))], ids=["nanoseconds", "period"])
+def test_L06_a_flight_parameter_is_not_taken_for_another_value(up, value):
+    with flight(up(SMALL)) as connection, connection.cursor() as cursor:
+        assert cursor.execute("SELECT $1", pa.record_batch([pa.array([1000], pa.timestamp("ns"))], ["v"])).fetchone()[0].microsecond == 1
+        with pytest.raises(adbc_driver_manager.Error):
+            cursor.execute("SELECT $1", pa.record_batch([value], ["v"])).fetchall()
 
 
 def test_L07_an_embedded_pattern_with_two_stars_counts_each_file_once(embedded, tmp_path):
@@ -343,6 +375,13 @@ def test_L10_the_files_of_a_table_are_refused_however_deep_they_lie(up, tmp_path
         assert column(cluster, "SELECT n FROM t") == [7]
 
 
+def test_L10_nor_are_those_that_a_link_leads_to(up, tmp_path):
+    for x in (1, 2):
+        deltalake.write_deltalake(tmp_path / "table", pa.table({"day": [1], "x": [x]}), partition_by=["day"], mode="overwrite")
+    (tmp_path / "today").symlink_to(tmp_path / "table/day=1")
+    assert not accepts(up(SMALL), "load", "t", tmp_path / "today")
+
+
 @pytest.mark.parametrize("first, later", [("10001", "01234"), ("1.5", "9007199254740993")])
 def test_L11_a_later_file_loses_no_more_than_the_first_would(up, tmp_path, first, later):
     """The postcode 01234 and a long id are kept or refused in the second `sync`, as in the first."""
@@ -355,6 +394,17 @@ def test_L11_a_later_file_loses_no_more_than_the_first_would(up, tmp_path, first
     done = cluster.run("sync", "t", folder, check=False)
     if done.returncode == 0 and later not in done.stdout + done.stderr:
         assert str(column(cluster, "SELECT x FROM t WHERE n = 2")[0]).startswith(later)
+
+
+def test_L11_nor_does_a_column_of_any_other_type_change_a_value_unasked(up, tmp_path):
+    cluster = up(SMALL)
+    changed = [("INTEGER", "01234"), ("SMALLINT", "+47"), ("DECIMAL(12,2)", "007"), ("FLOAT", "16777217"), ("FLOAT", "1e-60")]
+    for n, (kind, value) in enumerate([*changed, ("TIMESTAMP", "2026-01-01 10:00:00.0000000001")]):
+        cluster.sql(f"CREATE TABLE t{n} (k VARCHAR, x {kind})")
+        file = write(tmp_path / "a.csv", f"k,x\na,{value}\n")
+        assert not accepts(cluster, "load", f"t{n}", file), (kind, value)
+        cluster.run("load", f"t{n}", file, "--type", f"x={kind}")
+    cluster.run("load", "t3", write(tmp_path / "a.csv", "k,x\na,3.14159265358979\nb,0\nc,-0.0\nd,NaN\ne,16777216\nf,1e30\n"))
 
 
 def test_L12_a_long_load_that_is_run_again_after_an_interruption_counts_once(up, tmp_path):
@@ -451,6 +501,13 @@ def test_L18_a_guessed_double_loses_no_digit(up, tmp_path, value):
         assert decimal.Decimal(str(stored)) == decimal.Decimal(value)
 
 
+def test_L18_a_double_as_python_prints_it_is_still_a_double(up, tmp_path):
+    """Its last digit is a tie, which Python and Rust break differently."""
+    cluster, values = up(SMALL), [94936452793661.125, 1e-07]
+    cluster.run("load", "t", write(tmp_path / "a.csv", "x\n" + "".join(f"{value!r}\n" for value in values)))
+    assert column(cluster, "SELECT x FROM t ORDER BY x DESC") == values
+
+
 def test_L19_a_column_of_numbers_that_begins_empty_is_not_made_text(up, tmp_path):
     """A column whose first values come after row 65,536 gets their type."""
     cluster = up(SMALL)
@@ -495,6 +552,22 @@ def test_L22_skip_leaves_out_only_the_column_that_it_names(up, tmp_path):
     cluster, file = up(SMALL), write(tmp_path / "a.csv", "n,id,ID,price,price.1\n1,2,3,4,5\n")
     if accepts(cluster, "load", "t", file, "--skip", "price,ID"):
         assert cluster.sql("SELECT * FROM t") == [[1, 2, 5]]
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet"])
+def test_L22_a_dotted_name_is_no_field_in_a_file_that_lacks_the_other_column_or_was_not_looked_at(up, tmp_path, suffix):
+    cluster = up(SMALL)
+
+    def put(folder, n, names):
+        content = ",".join(names) + "\n" + ",".join("1" * len(names)) + "\n"
+        write(tmp_path / f"{folder}/{n:03}.{suffix}", content if suffix == "csv" else pa.table({name: [1] for name in names}))
+
+    put("lone", 0, ["k", "price.1"])
+    for n in range(130):
+        put("many", n, ["k", "price", "price.1"] if n == 1 else ["k", "price"])
+    for folder in ("lone", "many"):
+        if accepts(cluster, "load", folder, tmp_path / folder, "--skip", "price"):
+            assert cluster.sql(f'SELECT SUM("price.1") FROM {folder}') in ([[1]], [["1"]])
 
 
 def test_L23_sync_notices_that_a_tables_columns_have_changed(up, tmp_path):
@@ -566,6 +639,14 @@ def test_L26_sync_loads_a_file_once_though_a_link_leads_to_it_too(up, tmp_path):
         assert column(cluster, "SELECT n FROM t") == [1]
 
 
+def test_L26_nor_is_one_that_a_shell_names_by_itself_and_by_its_link(up, tmp_path):
+    cluster, day = up(SMALL), write(tmp_path / "in/monday/a.csv", "n\n1\n").parent
+    (latest := tmp_path / "in/latest").symlink_to(day)
+    for table, verb in enumerate(["load", "sync"]):
+        cluster.run(verb, f"t{table}", latest, day)
+        assert column(cluster, f"SELECT n FROM t{table}") == [1]
+
+
 def test_L27_sync_notices_a_changed_file_that_kept_its_size_and_time(up, tmp_path):
     """A file that is replaced by one of the same size and date, as from an archive, has changed."""
     cluster = up(SMALL)
@@ -623,6 +704,15 @@ def test_L30_a_comment_ends_in_one_place_whichever_grammar_reads_the_statement(u
         assert cursor.execute("/* /* */ DELETE */ SELECT n FROM t").fetchall() == [(7,)]
 
 
+def test_L30_nor_does_python_call_the_loss_of_its_reply_transient(up):
+    """A program that tries again whenever an error says that it may would write twice."""
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t (n INTEGER)")
+    with losing_one_reply(cluster, b"INSERT") as url, pytest.raises(ballpark.Error, match="may have taken effect") as raised:
+        ballpark.Client(url, cluster.token).query("INSERT INTO t VALUES (1)").exact()
+    assert not raised.value.transient
+
+
 @pytest.mark.parametrize("way", ["view", "delete"])
 def test_L31_an_embedded_query_of_a_file_answers_from_what_the_file_has(embedded, tmp_path, way):
     """Neither a view nor a DELETE makes a query of a file answer from other rows than the file has."""
@@ -671,6 +761,12 @@ def test_L34_a_pandas_period_is_not_stored_as_its_ordinal(up):
     with contextlib.suppress(ballpark.Error, TypeError, ValueError):
         ballpark.Client(cluster.urls, cluster.token).load("t", pd.DataFrame({"month": [pd.Period("2026-01", "M")]}))
         assert str(column(cluster, "SELECT month FROM t")[0]).startswith("2026-01")
+
+
+def test_L34_nor_is_a_period_in_a_list_or_as_text(up, tmp_path):
+    cluster, periods = up(SMALL), pa.array(pd.period_range("2026-01", periods=1, freq="M"))
+    assert not accepts(cluster, "load", "t", write(tmp_path / "a.parquet", pa.table({"p": pa.ListArray.from_arrays([0, 1], periods)})))
+    assert not accepts(cluster, "load", "t", write(tmp_path / "b.parquet", pa.table({"p": periods})), "--type", "p=VARCHAR")
 
 
 def test_L34_nor_from_a_file_and_an_index_is_not_dropped_for_a_column_of_its_name(up, tmp_path):
@@ -779,12 +875,30 @@ def test_L41_a_query_whose_answer_cannot_be_written_ends(up):
         "SELECT CAST(2.7 AS INTEGER), version()",
         "SELECT MAX(7 / 2) FROM pg_catalog.pg_namespace",
         "SELECT array_to_string(ARRAY[1, 2], ',') FROM pg_catalog.pg_namespace",
+        "SELECT MIN(array_to_string(ARRAY[nspname], ',')) <> '' FROM pg_catalog.pg_namespace",
+        "SELECT 12345678901234567890.123, current_schema",
+        "SELECT 'a''''b', current_schema",
+        "SELECT 0.1 + 0.2 FROM pg_catalog.pg_namespace",
+        "SELECT CAST(2.7 AS INTEGER) FROM pg_catalog.pg_namespace",
     ],
 )
 def test_L42_a_postgres_query_that_is_taken_for_one_of_the_catalog_is_right(up, sql):
     """A function of PostgreSQL's catalog does not change what the rest of a query means."""
     with postgres(up(SMALL)) as connection, contextlib.suppress(psycopg.Error):
         assert connection.execute(sql).fetchone()[0] == duckdb.sql(sql).fetchall()[0][0]
+
+
+def test_L42_what_is_computed_alike_beside_the_catalog_is_answered_and_nothing_wraps_round(up):
+    with postgres(up(SMALL)) as connection:
+        sql = "SELECT upper(current_schema()), current_schema() = 'public', - -1, 'x' || current_database()"
+        assert connection.execute(sql).fetchall() == [("PUBLIC", True, 1, "xballpark")]
+        for sql in ("SELECT 9223372036854775807 + 1 FROM pg_catalog.pg_namespace", "SELECT current_setting('ballpark.until')"):
+            with pytest.raises(psycopg.Error):
+                connection.execute(sql)
+
+
+def test_an_export_of_an_interval_says_what_is_wrong(up, tmp_path):
+    assert "interval" in up(SMALL).run("export", "SELECT INTERVAL '1 month' AS v", tmp_path / "a.parquet", check=False).stderr
 
 
 def test_L43_a_write_that_exits_0_has_happened(up):

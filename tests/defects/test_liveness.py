@@ -393,6 +393,25 @@ def test_H14_exports_and_a_backup_at_once_succeed_within_memory(start):
     assert cluster.peak["coordinator-0"] <= 256
 
 
+def test_H14_one_users_slow_exports_keep_nobody_else_from_exporting(start):
+    cluster = start("--workers 1 --coordinator-flag=--memory=512")
+    cluster.load("t", "SELECT i, md5(i::VARCHAR) AS s FROM range(2000000) t(i)")
+    token, is_over = cluster.issue("slow"), threading.Event()
+
+    def dawdle(reply):
+        with reply, contextlib.suppress(OSError, http.client.HTTPException):
+            while not is_over.is_set() and reply.read(65536):
+                time.sleep(0.2)
+
+    replies = [cluster.http("POST", "/v1/export", {"table": "t"}, token) for _ in range(2)]
+    for reply in replies:
+        threading.Thread(target=dawdle, args=(reply,), daemon=True).start()
+    try:
+        cluster.run("export", "SELECT 1", cluster.folder / "one.parquet", timeout=30)
+    finally:
+        is_over.set()
+
+
 # An uncancelled query does not reach exact
 
 

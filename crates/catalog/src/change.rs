@@ -112,9 +112,10 @@ pub enum Change {
         /// What it does to rows, so that an undo can do it again. It is empty if that cannot be done.
         rewrite: Option<Vec<u8>>,
     },
-    /// A restored table has the rows of these loads, so that one which is sent again still counts once.
+    /// The load with this id, which is yet to come, restores the rows of these loads. Its table gets their receipts in the
+    /// same step as their rows, so that one which is sent again still counts once.
     Receipts {
-        table: String,
+        load_id: String,
         receipts: Vec<RestoredReceipt>,
     },
 }

@@ -78,7 +78,22 @@ pub(crate) struct Lasting {
     receipts: OrdMap<(u64, u128), Receipt>,
 }
 
+/// No table's id is this large.
+const AWAITING: u64 = 1 << 63;
+
+/// What stands for a table's id in the receipts that await a load.
+fn awaiting(load_id: &str) -> u64 {
+    AWAITING | xxh3_128(load_id.as_bytes()) as u64
+}
+
 impl Lasting {
+    fn hand_over(&mut self, from: u64, to: u64) {
+        for (&(_, id), &receipt) in self.receipts.clone().range((from, 0)..=(from, u128::MAX)) {
+            self.receipts.remove(&(from, id));
+            self.receipts.entry((to, id)).or_insert(receipt);
+        }
+    }
+
     fn retain_receipts(&mut self, keep: impl Fn(u64, &Receipt) -> bool) {
         self.receipts =
             self.receipts.clone().into_iter().filter(|(key, receipt)| keep(key.0, receipt)).collect();
@@ -242,19 +257,21 @@ impl History {
             Change::Correct { correction, .. } if let Some(id) = &correction.undone_load => {
                 self.lasting.receipts.remove(&(correction.table_id, xxh3_128(id.as_bytes())));
             }
-            Change::Receipts { table, receipts } => {
+            Change::Receipts { load_id, receipts } => {
                 for &RestoredReceipt { id, rows, digest } in receipts {
                     let receipt = Receipt { rows, version: *version, digest };
-                    self.lasting.receipts.entry((tables[table].id, id)).or_insert(receipt);
+                    self.lasting.receipts.entry((awaiting(load_id), id)).or_insert(receipt);
                 }
             }
             _ => {}
         }
         if let Some((table, id, receipt)) = self.load_in(&entry.change) {
+            self.lasting.hand_over(awaiting(id), tables[table].id);
             self.lasting.receipts.insert((tables[table].id, xxh3_128(id.as_bytes())), receipt);
         }
         if matches!(entry.change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
-            self.lasting.retain_receipts(|id, _| tables.values().any(|table| table.id == id));
+            self.lasting
+                .retain_receipts(|id, _| id >= AWAITING || tables.values().any(|table| table.id == id));
         }
         let swap = Swap::in_change(&entry.change).map(Arc::new);
         self.departed.extend(swap.iter().flat_map(|swap| &swap.removed).map(|&id| (id, before.version)));

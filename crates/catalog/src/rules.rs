@@ -23,9 +23,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
             require_table_name(name)?;
             now.require_unused(name)
         }
-        Change::DropTable { name }
-        | Change::Retain { table: name, .. }
-        | Change::Receipts { table: name, .. } => now.table(name).map(drop),
+        Change::DropTable { name } | Change::Retain { table: name, .. } => now.table(name).map(drop),
         Change::DropView { name } if !now.views.contains_key(name) => {
             Err(Error::user("unknown_table", format!("there is no view {name}; SHOW VIEWS lists them")))
         }
@@ -61,6 +59,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         Change::Grow { partitions } => can_grow(now, *partitions),
         Change::Remove { worker } => can_remove(now, named(now, worker)?),
         Change::Found { .. }
+        | Change::Receipts { .. }
         | Change::DropView { .. }
         | Change::Sweep { .. }
         | Change::Join(_)

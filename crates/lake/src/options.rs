@@ -4,10 +4,13 @@ use std::collections::BTreeSet;
 
 use arrow::datatypes::DataType;
 use ballpark_error::{Error, Result};
-use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::UNFORESEEN;
 use crate::reading::find;
+
+/// The name of a file's column, and how much of that is the name of its outermost field.
+pub(crate) type Source<'a> = (&'a String, usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 pub enum Format {
@@ -64,23 +67,43 @@ pub struct Options {
 }
 
 impl Options {
-    /// A name that is exactly that of a file's column means no other column of that file: `price` does not mean `price.1`,
-    /// nor `ID` `id`. Each item has the columns of one file.
-    pub(crate) fn spare_namesakes<'a>(&mut self, files: impl Iterator<Item = Vec<&'a String>>) {
-        let renamed = self.rename.iter().map(|(old, _)| old);
-        let named =
-            self.columns.iter().chain(&self.skip).chain(renamed).chain(self.types.iter().map(|it| &it.0));
-        let mut spared = BTreeSet::new();
-        for (columns, named) in files.cartesian_product(named) {
-            if let Some(meant) = find(columns.iter().copied(), named) {
-                let others = columns.iter().filter(|it| **it != columns[meant] && covers(named, it));
-                spared.extend(others.map(|other| (named.clone(), other.to_string())));
-            }
-        }
+    /// Each item has the columns of one file.
+    pub(crate) fn spare_namesakes<'a>(&mut self, files: impl Iterator<Item = Vec<Source<'a>>>) {
+        let spared = BTreeSet::from_iter(files.flat_map(|columns| self.namesakes(&columns)));
         self.spared = spared.into_iter().collect();
     }
 
-    fn means(&self, named: &str, column: &str) -> bool {
+    /// For a file that may not have been looked at.
+    pub(crate) fn require_spared(&self, columns: &[Source]) -> Result<()> {
+        let Some((named, column)) = self.namesakes(columns).into_iter().find(|it| !self.spared.contains(it))
+        else {
+            return Ok(());
+        };
+        let advice = "load such files apart from the others";
+        Err(Error::user(
+            UNFORESEEN,
+            format!("it has a column {column:?}, which {named:?} does not mean; {advice}"),
+        ))
+    }
+
+    /// A name that is exactly that of a file's column means no other column of that file: `ID` does not mean `id`. And
+    /// `price` means `price.1` only if that is a field of a struct.
+    fn namesakes(&self, columns: &[Source]) -> Vec<(String, String)> {
+        let renamed = self.rename.iter().map(|(old, _)| old);
+        let mut namesakes = Vec::new();
+        for named in
+            self.columns.iter().chain(&self.skip).chain(renamed).chain(self.types.iter().map(|it| &it.0))
+        {
+            let meant = find(columns.iter().map(|(name, _)| *name), named).map(|at| columns[at].0);
+            let others = columns.iter().filter(|(name, outermost)| {
+                covers(named, name) && (named.len() < *outermost || meant.is_some_and(|meant| meant != *name))
+            });
+            namesakes.extend(others.map(|(other, _)| (named.clone(), other.to_string())));
+        }
+        namesakes
+    }
+
+    pub(crate) fn means(&self, named: &str, column: &str) -> bool {
         covers(named, column) && !self.spared.iter().any(|(flag, spared)| flag == named && spared == column)
     }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use arrow::array::{Array, RecordBatch};
 use arrow::buffer::Buffer;
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow::util::display::array_value_to_string;
 use arrow_flight::encode::FlightDataEncoderBuilder;
@@ -290,7 +290,11 @@ async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Vec<String>
     }
     // Columns may share a dictionary, so their values may be far longer than the upload.
     let (mut literals, mut all) = (Vec::new(), String::new());
-    for value in row.ok_or_else(not_one_row)?.columns() {
+    let row = row.ok_or_else(not_one_row)?;
+    for (field, value) in row.schema().fields().iter().zip(row.columns()) {
+        if let Some(kind) = ballpark_storage::disguise_of(field) {
+            return Err(Status::invalid_argument(format!("a parameter cannot be of the type {kind}")));
+        }
         let literal = literal(value).map_err(status)?;
         all += &literal;
         check_length(&all).map_err(status)?;
@@ -305,6 +309,11 @@ fn literal(value: &dyn Array) -> Result<String, Error> {
         // Times are kept in UTC, which is what is left once the zone is taken away.
         DataType::Timestamp(unit, Some(_)) => {
             return literal(&cast(value, &DataType::Timestamp(*unit, None))?);
+        }
+        // This refuses the nanoseconds that a cast of its text would cut off.
+        DataType::Timestamp(TimeUnit::Nanosecond, None) => {
+            let micros = DataType::Timestamp(TimeUnit::Microsecond, None);
+            return literal(&ballpark_storage::convert(&value.slice(0, 1), &micros)?);
         }
         kind if kind.is_primitive() || *kind == DataType::Boolean => Some(ballpark_plan::type_name(kind)),
         kind if kind.is_string() || kind.is_null() => None,

@@ -6,7 +6,7 @@
 //! before it whole.
 //!
 //! Restoring is loading: each table's rows are read from the folder and sent as one load. So a backup fits a
-//! cluster of any shape. The ids of the original loads follow, so that each still counts once.
+//! cluster of any shape. The ids of the original loads come with the rows, so that each still counts once.
 
 use std::collections::BTreeMap;
 use std::collections::HashSet;
@@ -26,6 +26,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressFinish};
 use reqwest::Method;
 use tokio::task::spawn_blocking;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::connection::{Client, send};
 use super::digits::thousands;
@@ -152,6 +153,15 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
     tables.retain(|table| names.is_empty() || names.contains(&table.definition.name));
+    // Earlier releases allowed these names, which no URL can carry.
+    let mut names = names.to_vec();
+    for table in tables.iter_mut().filter(|table| [".", ".."].contains(&table.definition.name.as_str())) {
+        let name = format!("{} (restored)", table.definition.name);
+        let old = std::mem::replace(&mut table.definition.name, name.clone());
+        names.iter_mut().filter(|it| **it == old).for_each(|it| it.clone_from(&name));
+        let readers = closed.remove(&old);
+        closed.extend(readers.map(|readers| (name, readers)));
+    }
     // A cluster makes this table for itself, within minutes of starting.
     if names.is_empty()
         && let Some(at) = tables.iter().position(|table| table.definition.name == QUERY_HISTORY)
@@ -181,13 +191,19 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         let (definition, ids) = (&table.definition, segment_ids(table)?);
         let name_of =
             |column: Option<usize>| column.map(|column| definition.schema.field(column).name().clone());
+        // Two restores that race load the table once. Receipts that wait for another backup's rows stay apart.
+        let identity = xxh3_64(format!("{:?}", (&definition.name, &table.receipts)).as_bytes());
+        let load_id = format!("{} {identity:016x}", Backup::LOAD_ID);
+        for receipts in table.receipts.chunks(RECEIPTS_AT_ONCE) {
+            let path = ["loads", &load_id, "receipts"];
+            client.ask_any_with(Method::PUT, &path, |request| request.json(receipts)).await?;
+        }
         let load = Load {
             table: definition.name.clone(),
             table_id: Some(NO_TABLE),
             shard_key: name_of(definition.shard_key),
             time_column: name_of(definition.time_column),
-            // Two restores that race then load the table once.
-            load_id: Some("restored from a backup".into()),
+            load_id: Some(load_id),
             ..Load::default()
         };
         let source = || {
@@ -203,16 +219,6 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             Ok(Source { schema: naming_files(&definition.schema, &table.files), batches: Box::new(batches) })
         };
         let loaded = client.load(&load, source).await.map_err(|error| error.during(&definition.name))?;
-        for receipts in table.receipts.chunks(RECEIPTS_AT_ONCE) {
-            let path = ["tables", &definition.name, "receipts"];
-            let sent = client.ask_any_with(Method::PUT, &path, |request| request.json(receipts)).await;
-            sent.map_err(|error| {
-                error.during(format_args!(
-                    "{} lacks the ids of its loads, so drop it and restore it again",
-                    definition.name
-                ))
-            })?;
-        }
         println!(
             "Restored {} rows into {}.",
             thousands(loaded.rows),

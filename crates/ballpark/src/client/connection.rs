@@ -13,6 +13,7 @@ use ballpark_transport::Backoff;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
@@ -298,7 +299,9 @@ impl Client {
 
     pub(super) fn request(&self, coordinator: &Coordinator, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = coordinator.url.clone();
-        url.path_segments_mut().expect("HTTP URLs have paths").pop_if_empty().push("v1").extend(path);
+        // The library's own way to add a segment drops its tabs and line breaks, and so names another table.
+        let path = path.iter().map(|it| format!("/{}", utf8_percent_encode(it, ESCAPED)));
+        url.set_path(&format!("{}/v1{}", url.path().trim_end_matches('/'), String::from_iter(path)));
         self.http.request(method, url).bearer_auth(&self.token)
     }
 
@@ -307,6 +310,9 @@ impl Client {
         self.http.get(url).timeout(patience).send().await.is_ok()
     }
 }
+
+/// In a segment of a path.
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
 /// For the pause after every coordinator has been tried.
 fn retry_backoff() -> Backoff {

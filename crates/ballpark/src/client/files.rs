@@ -173,6 +173,7 @@ impl Files {
         let listing = self.list().await?;
         let table = format!("{}{:012x}", self.family(), listing.version() >> 16);
         if client.schema(&table).await?.is_some() {
+            listing.notes.iter().for_each(|note| eprintln!("{}", super::printable_lines(note)));
             return Ok(table);
         }
         eprintln!("Loading {pattern}, which is kept until it changes.");

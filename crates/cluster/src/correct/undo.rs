@@ -14,14 +14,18 @@ use ballpark_error::{Error, Result};
 use ballpark_storage::SegmentId;
 
 use super::replay::{Replay, Without};
-use crate::Coordinator;
 use crate::load::Delivery;
+use crate::{Backup, Coordinator};
 
 pub(super) type Segments = HashMap<SegmentId, Arc<Stored>>;
 
 impl Coordinator {
     /// Returns how many rows the load had. If it replaced rows, those come back. Its id can then be used again.
     pub async fn undo_load(&self, table: &str, load_id: &str) -> Result<u64> {
+        // The ids of the loads that it brought would stay, and each would be acknowledged again with no rows.
+        if load_id.starts_with(Backup::LOAD_ID) {
+            return Err(Error::user("unsupported", "a restore cannot be undone; drop the table"));
+        }
         let (mut attempts, mut replay) = (1..super::ATTEMPTS, Replay::default());
         let table_id = self.catalog.latest().await?.table(table)?.id;
         loop {

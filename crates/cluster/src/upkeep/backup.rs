@@ -45,6 +45,8 @@ pub struct BackedUpTable {
 }
 
 impl Backup {
+    /// How the id begins of a load that restores a table.
+    pub const LOAD_ID: &str = "restored from a backup";
     pub const FORMAT: u32 = 9;
 }
 
@@ -122,8 +124,8 @@ impl Coordinator {
         self.define(Change::Access(AccessChange::RestoreReaders(closed))).await
     }
 
-    /// Takes some of the `receipts` of a backup's table.
-    pub async fn restore_receipts(&self, table: String, receipts: Vec<String>) -> Result<()> {
+    /// Takes some of the `receipts` of a backup's table, for the load that is to restore it.
+    pub async fn restore_receipts(&self, load_id: String, receipts: Vec<String>) -> Result<()> {
         let read = |text: &String| {
             let (id, rows, digest) =
                 text.split(' ').map(|it| u128::from_str_radix(it, 16).ok()).collect_tuple()?;
@@ -132,7 +134,7 @@ impl Coordinator {
         let receipts = receipts.iter().map(read).collect::<Option<_>>();
         let receipts =
             receipts.ok_or_else(|| Error::user("bad_backup", "the receipt of a load is damaged"))?;
-        self.define(Change::Receipts { table, receipts }).await
+        self.define(Change::Receipts { load_id, receipts }).await
     }
 
     /// The file of a segment that the snapshot has, or that the latest one still does.

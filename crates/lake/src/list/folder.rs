@@ -88,17 +88,21 @@ pub fn matching(folder: &str, pattern: Option<&str>, notes: &mut Vec<String>) ->
 }
 
 /// Links may lead to one file by several paths. The one with no link in it is kept, or else the first.
-fn once_each(folder: &str, files: Vec<File>, notes: &mut Vec<String>) -> Vec<File> {
+pub fn once_each(folder: &str, files: Vec<File>, notes: &mut Vec<String>) -> Vec<File> {
     let real = |place: &str| fs::canonicalize(place).unwrap_or_else(|_| place.into());
     let (root, targets) =
         (real(&format!("{folder}/")), Vec::from_iter(files.iter().map(|file| real(&file.place))));
     let mut kept = HashMap::new();
     for (at, (file, target)) in files.iter().zip(&targets).enumerate() {
-        if !kept.contains_key(target) || *target == root.join(&file.place[folder.len() + 1..]) {
+        if !kept.contains_key(target)
+            || *target == root.join(file.place[folder.len()..].trim_start_matches('/'))
+        {
             kept.insert(target, at);
         }
     }
-    let is_kept = |at: usize| kept[&targets[at]] == at;
+    let is_kept: Vec<_> =
+        files.iter().zip(&targets).map(|(file, it)| files[kept[it]].place == file.place).collect();
+    let is_kept = |at: usize| is_kept[at];
     if let Some(at) = (0..files.len()).find(|&at| !is_kept(at)) {
         notes.push(format!(
             "Links to files that are loaded anyway are left out, such as {}.",

@@ -126,6 +126,10 @@ pub fn list(sources: &[String], options: &Options) -> Result<Listing> {
             "load a Delta or Iceberg table by itself, with no other files",
         ));
     }
+    // A shell makes a source of each match, and one may be a link to another.
+    if sources.len() > 1 {
+        listing.files = folder::once_each("", std::mem::take(&mut listing.files), &mut listing.notes);
+    }
     if let Some(twice) = listing.files.iter().map(File::name).duplicates().next() {
         listing
             .notes
@@ -226,8 +230,14 @@ fn absolute(path: &str) -> Result<String> {
 /// A table's folder also holds the files that it has replaced, and rows that it has deleted. Only its log can tell.
 fn refuse_parts_of_tables(files: &[File]) -> Result<()> {
     let is_partition = |folder: &str| folder.rsplit('/').next().is_some_and(|name| name.contains('='));
-    let folders =
-        files.iter().flat_map(|file| std::iter::successors(parent(&file.place), |folder| parent(folder)));
+    // A link may lead into a table from outside.
+    let local = files.iter().filter(|file| !is_remote(&file.place));
+    let real =
+        local.filter_map(|file| std::fs::canonicalize(&file.place).ok()?.into_os_string().into_string().ok());
+    let real = real.collect_vec();
+    let places =
+        files.iter().map(|file| &file.place).filter(|it| is_remote(it) || !it.contains("/../")).chain(&real);
+    let folders = places.flat_map(|place| std::iter::successors(parent(place), |folder| parent(folder)));
     for root in folders.filter(|folder| !is_partition(folder)).unique() {
         let iceberg_root = root.strip_suffix("/data").map(|table| (table, iceberg::is_at(table)));
         let (kind, table) = match iceberg_root {

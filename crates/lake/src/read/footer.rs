@@ -3,10 +3,13 @@
 //! The library builds a schema by recursion, and reserves room for as many items as a list claims. Neither a stack that
 //! overflows nor an allocation that fails can be caught, so one small file would end the process.
 //!
-//! The footer is in Thrift's compact encoding, in which every field says its own type.
+//! The footer is in Thrift's compact encoding, in which every field says its own type. The library takes no notice of
+//! that for the fields that it knows. So each of those must have the type that the format gives it, or the library could
+//! read what is skipped here.
 
 use ballpark_error::Result;
 
+use self::Shape::*;
 use crate::bad_file;
 
 const MOST_DEPTH: usize = 64;
@@ -20,13 +23,59 @@ const STRUCT: u8 = 12;
 const SCHEMA: u64 = 2;
 const CHILDREN: u64 = 5;
 
+/// What the format puts in a place.
+#[derive(Clone, Copy)]
+enum Shape {
+    Flag,
+    Byte,
+    Integer,
+    Double,
+    Bytes,
+    List(&'static Shape),
+    /// Its fields have the ids from 1 up.
+    Struct(&'static [Shape]),
+    Unknown,
+}
+
+const EMPTY: Shape = Struct(&[]);
+const INTEGERS: Shape = List(&Integer);
+const PAIRS: Shape = List(&Struct(&[Bytes, Bytes]));
+const TIME: Shape = Struct(&[Flag, Struct(&[EMPTY; 3])]);
+const CIPHER: Shape = Struct(&[Bytes, Bytes, Flag]);
+#[rustfmt::skip]
+const LOGICAL_TYPE: Shape = Struct(&[
+    EMPTY, EMPTY, EMPTY, EMPTY, Struct(&[Integer; 2]), EMPTY, TIME, TIME, Unknown, Struct(&[Byte, Flag]),
+    EMPTY, EMPTY, EMPTY, EMPTY, EMPTY, Struct(&[Byte]), Struct(&[Bytes]), Struct(&[Bytes, Integer]),
+]);
+const ELEMENT: [Shape; 10] =
+    [Integer, Integer, Integer, Bytes, Integer, Integer, Integer, Integer, Integer, LOGICAL_TYPE];
+const STATISTICS: Shape = Struct(&[Bytes, Bytes, Integer, Integer, Bytes, Bytes, Flag, Flag, Integer]);
+#[rustfmt::skip]
+const COLUMN: Shape = Struct(&[
+    Integer, INTEGERS, List(&Bytes), Integer, Integer, Integer, Integer, PAIRS, Integer, Integer,
+    Integer, STATISTICS, List(&Struct(&[Integer; 3])), Integer, Integer, Struct(&[Integer, INTEGERS, INTEGERS]),
+    Struct(&[Struct(&[Double; 8]), INTEGERS]),
+]);
+const COLUMN_KEY: Shape = Struct(&[EMPTY, Struct(&[List(&Bytes), Bytes])]);
+const CHUNK: Shape = Struct(&[Bytes, Integer, COLUMN, Integer, Integer, Integer, Integer, COLUMN_KEY, Bytes]);
+const SORTING: Shape = List(&Struct(&[Integer, Flag, Flag]));
+const ROW_GROUP: Shape = Struct(&[List(&CHUNK), Integer, Integer, SORTING, Integer, Integer, Integer]);
+#[rustfmt::skip]
+const FOOTER: [Shape; 9] = [
+    Integer, List(&Struct(&ELEMENT)), Integer, List(&ROW_GROUP), PAIRS, Bytes, List(&Struct(&[EMPTY; 3])),
+    Struct(&[CIPHER; 2]), Bytes,
+];
+
+fn shape_of(id: u64, fields: &[Shape]) -> Shape {
+    id.checked_sub(1).and_then(|at| fields.get(at as usize).copied()).unwrap_or(Unknown)
+}
+
 pub fn check(footer: &[u8]) -> Result<()> {
     let mut is_too_deep = false;
     let walked = Thrift(footer).each_field(|thrift, id, kind| {
         if id != SCHEMA {
-            return thrift.skip(kind, 0);
+            return thrift.skip(kind, shape_of(id, &FOOTER), 0);
         }
-        // The library does not look at the types that fields say, so it could otherwise read what is skipped here.
         let (count, _) = thrift.list().filter(|&(_, of)| kind == LIST && of == STRUCT)?;
         let mut unlisted: Vec<u64> = Vec::new();
         for _ in 0..count {
@@ -45,6 +94,13 @@ pub fn check(footer: &[u8]) -> Result<()> {
     })
 }
 
+/// What a page will take once it is decompressed, from the start of its header. That is its second field.
+pub fn page_bytes(header: &[u8]) -> Option<u64> {
+    let mut thrift = Thrift(header);
+    let mut next = || (thrift.take(1)? == [1 << 4 | I32]).then(|| thrift.natural())?;
+    next().and_then(|_kind| next())
+}
+
 /// What is still to be read. Each method gives `None` for bytes that are malformed.
 struct Thrift<'a>(&'a [u8]);
 
@@ -54,8 +110,8 @@ impl Thrift<'_> {
         let mut children = 0;
         self.each_field(|thrift, id, kind| match (id, kind) {
             (CHILDREN, I32) => thrift.natural().map(|count| children = count),
-            (1..=3 | 6..=9, I32) | (4, BINARY) | (10, STRUCT) | (11.., _) => thrift.skip(kind, 0),
-            _ => None,
+            _ if id == CHILDREN => None,
+            _ => thrift.skip(kind, shape_of(id, &ELEMENT), 0),
         })?;
         Some(children)
     }
@@ -77,20 +133,25 @@ impl Thrift<'_> {
         }
     }
 
-    fn skip(&mut self, kind: u8, depth: usize) -> Option<()> {
-        match kind {
+    fn skip(&mut self, kind: u8, shape: Shape, depth: usize) -> Option<()> {
+        match (kind, shape) {
             _ if depth > MOST_DEPTH => None,
             // A field that is true or false says so by its type.
-            1 | 2 => Some(()),
-            3 => self.take(1).map(drop),
-            4..=6 => self.varint().map(drop),
-            7 => self.take(8).map(drop),
-            BINARY => self.varint().and_then(|length| self.take(length).map(drop)),
-            LIST | 10 => {
-                let (count, of) = self.list()?;
-                (0..count).try_for_each(|_| self.skip(of.max(3), depth + 1))
+            (1 | 2, Flag | Unknown) => Some(()),
+            (3, Byte | Unknown) => self.take(1).map(drop),
+            (4..=6, Integer | Unknown) => self.varint().map(drop),
+            (7, Double | Unknown) => self.take(8).map(drop),
+            (BINARY, Bytes | Unknown) => self.varint().and_then(|length| self.take(length).map(drop)),
+            (LIST | 10, List(_) | Unknown) => {
+                // Readers differ on how long a list of flags is, and a footer has none.
+                let (count, of) = self.list().filter(|&(count, of)| count == 0 || of > 2)?;
+                let item = if let List(item) = shape { *item } else { Unknown };
+                (0..count).try_for_each(|_| self.skip(of, item, depth + 1))
             }
-            STRUCT => self.each_field(|thrift, _, kind| thrift.skip(kind, depth + 1)),
+            (STRUCT, Struct(_) | Unknown) => {
+                let fields = if let Struct(fields) = shape { fields } else { &[] };
+                self.each_field(|thrift, id, kind| thrift.skip(kind, shape_of(id, fields), depth + 1))
+            }
             _ => None,
         }
     }

@@ -80,6 +80,8 @@ impl Reading {
                 Opened::Parquet(parquet) => Source::Parquet(Box::new(parquet.batches(file, assembly)?)),
                 _ if is_later_range => Source::Text(Box::new(std::iter::empty())),
                 Opened::Csv(mut reader) => {
+                    self.options
+                        .require_spared(&Vec::from_iter(reader.names.iter().map(|it| (it, it.len()))))?;
                     let bound = self.bind_all(&reader.names, file)?;
                     let parse = move |records| csv::parse(&records, &bound, &assembly);
                     Source::Text(Box::new(in_parallel(move || reader.next_batch(), parse)))

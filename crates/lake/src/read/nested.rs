@@ -18,6 +18,7 @@ use ballpark_plan::type_name;
 use ballpark_storage::{convert, disguise_of, stored_type, undictionary, widens};
 
 use super::values;
+use crate::options::Source;
 use crate::reading::{Column, Origin};
 
 const UUID: DataType = DataType::FixedSizeBinary(16);
@@ -31,6 +32,8 @@ pub struct Leaf {
     disguise: Option<String>,
     /// Which field of the struct, at each level.
     path: Vec<usize>,
+    /// As in [`Source`].
+    outermost: usize,
 }
 
 /// `name_now` says what a field inside is called, unless it has been dropped.
@@ -44,25 +47,48 @@ pub fn leaves(
             let of_field = |(at, inner): (usize, &FieldRef)| {
                 let named =
                     inner.as_ref().clone().with_name(format!("{}.{}", field.name(), name_now(inner)?));
-                let inside = move |leaf: Leaf| Leaf { path: [&[at], &leaf.path[..]].concat(), ..leaf };
+                let inside = move |leaf: Leaf| Leaf {
+                    path: [&[at], &leaf.path[..]].concat(),
+                    outermost: field.name().len(),
+                    ..leaf
+                };
                 Some(leaves(&named, keeps_whole, name_now).into_iter().map(inside))
             };
             fields.iter().enumerate().filter_map(of_field).flatten().collect()
         }
         other => {
-            let disguise = disguise_of(field).map(String::from);
-            vec![Leaf { name: field.name().clone(), data_type: other.clone(), disguise, path: Vec::new() }]
+            let (name, disguise) = (field.name().clone(), disguise_in(field).map(String::from));
+            vec![Leaf { outermost: name.len(), name, data_type: other.clone(), disguise, path: Vec::new() }]
         }
     }
 }
 
+/// Its own, or that of anything inside it.
+fn disguise_in(field: &Field) -> Option<&str> {
+    match field.data_type() {
+        DataType::Struct(fields) => fields.iter().find_map(|inner| disguise_in(inner)),
+        DataType::List(inner)
+        | DataType::LargeList(inner)
+        | DataType::FixedSizeList(inner, _)
+        | DataType::Map(inner, _) => disguise_in(inner),
+        _ => disguise_of(field),
+    }
+}
+
 impl Leaf {
+    pub(crate) fn source(&self) -> Source<'_> {
+        (&self.name, self.outermost)
+    }
+
     /// The type that would hold its values.
     pub fn stored_type(&self) -> Result<DataType> {
         let plain = plain(&new_empty_array(&self.data_type)).ok().filter(|_| self.disguise.is_none());
         plain.and_then(|plain| stored_type(plain.data_type())).ok_or_else(|| {
             let (name, data_type) = (&self.name, self.disguise.clone().unwrap_or(self.data_type.to_string()));
-            let advice = format!("leave it out with --skip {name}, or convert it with --type {name}=TYPE");
+            let advice = match self.disguise {
+                Some(_) => format!("convert it where it is written, or leave it out with --skip {name}"),
+                None => format!("leave it out with --skip {name}, or convert it with --type {name}=TYPE"),
+            };
             Error::user(
                 "bad_schema",
                 format!("column {name:?} is {data_type}, which is not stored; {advice}"),
@@ -73,7 +99,10 @@ impl Leaf {
     /// Whether its type is one that can go into the column. Some values still may not.
     pub fn require_fit(&self, column: &Column) -> Result<()> {
         let (name, to) = (&column.name, &column.data_type);
-        if column.origin == Origin::Named || self.data_type.is_null() || widens(&self.stored_type()?, to) {
+        // Whoever names a type of number for a disguised column has asked for the bare numbers.
+        let is_asked = column.origin == Origin::Named
+            && (self.disguise.is_none() || to.is_numeric() || *to == DataType::Boolean);
+        if is_asked || self.data_type.is_null() || widens(&self.stored_type()?, to) {
             return Ok(());
         }
         let (from, to) = (type_name(&self.stored_type()?), type_name(to));

@@ -1,7 +1,7 @@
 //! Parquet files. Pages are streamed, so memory does not depend on the size of a row group. Decoding is
 //! the slowest step of a load that comes through one client, so the columns are dealt to several threads.
 
-use std::io::{BufReader, Read};
+use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
@@ -35,6 +35,10 @@ use crate::reading::{Assembly, Origin};
 use crate::{File, Reading, bad_file};
 
 const MOST_READERS: usize = 8;
+/// Some writers make pages of nearly this size unasked.
+const USUAL_PAGE_BYTES: usize = 128 << 20;
+/// Bytes at the start of a page's header.
+const PAGE_SIZE_WITHIN: u64 = 12;
 
 pub struct ParquetFile {
     chunks: Chunks,
@@ -213,6 +217,7 @@ impl ParquetFile {
 
 /// Refuses columns that do not match, before any row is read.
 pub fn bind(leaves: Vec<(Leaf, usize)>, file: &File, reading: &Reading) -> Result<Vec<Bound>> {
+    reading.options.require_spared(&leaves.iter().map(|(leaf, _)| leaf.source()).collect_vec())?;
     let columns = reading.bind_all(&leaves.iter().map(|(leaf, _)| leaf.name.clone()).collect_vec(), file)?;
     let wanted = leaves.into_iter().zip(columns).filter_map(|((leaf, root), at)| Some((leaf, root, at?)));
     wanted.map(|bound| bound.0.require_fit(&reading.columns[bound.2]).map(|()| bound)).collect()
@@ -387,11 +392,32 @@ impl Length for Chunks {
     }
 }
 
-impl ChunkReader for Chunks {
-    type T = BufReader<ObjectReader>;
+/// The header of a page, or the size of one that is too large. A few kilobytes may decompress to gigabytes.
+struct Header(Result<BufReader<ObjectReader>, u64>);
 
-    fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        Ok(BufReader::new(self.0.reader(start)))
+impl Read for Header {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let too_large = |bytes: &mut u64| {
+            let advice = "write it with smaller pages";
+            io::Error::other(format!(
+                "a page of {} MiB does not fit its reader's memory; {advice}",
+                *bytes >> 20
+            ))
+        };
+        self.0.as_mut().map_err(too_large)?.read(buffer)
+    }
+}
+
+impl ChunkReader for Chunks {
+    type T = Header;
+
+    /// The library reads only headers this way. It also asks for places where there is none, and reads nothing there.
+    fn get_read(&self, start: u64) -> Result<Header, ParquetError> {
+        let mut first = Vec::new();
+        self.0.reader(start).take(PAGE_SIZE_WITHIN).read_to_end(&mut first)?;
+        let most = (ballpark_memory::total() / MOST_READERS).max(USUAL_PAGE_BYTES);
+        let too_large = footer::page_bytes(&first).filter(|&bytes| bytes > most as u64);
+        Ok(Header(too_large.map_or_else(|| Ok(BufReader::new(self.0.reader(start))), Err)))
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {

@@ -61,16 +61,23 @@ pub fn parse<'a>(values: impl Iterator<Item = Option<&'a str>>, column: &Column)
     let is_null = |value: &str| column.nulls.iter().any(|null| null == value.trim_ascii());
     let values = values.map(|value| value.filter(|value| !is_null(value)));
     let (data_type, may_round) = (&column.data_type, column.origin == Origin::Named);
-    // The other types of number are never guessed, so whoever chose one meant a number, and no finer than that.
+    let is_amount = |value: &str| may_round || !is_code(value);
     match *data_type {
-        DataType::Int8 => numbers::<Int8Type>(values, data_type, |value| value.parse().ok()),
-        DataType::Int16 => numbers::<Int16Type>(values, data_type, |value| value.parse().ok()),
-        DataType::Int32 => numbers::<Int32Type>(values, data_type, |value| value.parse().ok()),
-        DataType::Int64 => numbers::<Int64Type>(values, data_type, |value| {
-            value.parse().ok().filter(|_| may_round || !is_code(value))
-        }),
+        DataType::Int8 => {
+            numbers::<Int8Type>(values, data_type, |it| it.parse().ok().filter(|_| is_amount(it)))
+        }
+        DataType::Int16 => {
+            numbers::<Int16Type>(values, data_type, |it| it.parse().ok().filter(|_| is_amount(it)))
+        }
+        DataType::Int32 => {
+            numbers::<Int32Type>(values, data_type, |it| it.parse().ok().filter(|_| is_amount(it)))
+        }
+        DataType::Int64 => {
+            numbers::<Int64Type>(values, data_type, |it| it.parse().ok().filter(|_| is_amount(it)))
+        }
         DataType::Float32 => numbers::<Float32Type>(values, data_type, |value| {
-            Float32Type::parse(value).filter(|number| number.is_finite() || is_word(value))
+            let number = Float32Type::parse(value).filter(|number| number.is_finite() || is_word(value));
+            number.filter(|&number| may_round || !(is_code(value) || outgrows_float(value, number)))
         }),
         DataType::Float64 => numbers::<Float64Type>(values, data_type, |value| {
             double(value).filter(|_| may_round || !(is_code(value) || outgrows_double(value)))
@@ -78,10 +85,10 @@ pub fn parse<'a>(values: impl Iterator<Item = Option<&'a str>>, column: &Column)
         DataType::Date32 => numbers::<Date32Type>(values, data_type, date),
         DataType::Timestamp(..) => numbers::<TimestampMicrosecondType>(values, data_type, |value| {
             let (micros, rest) = nanoseconds(value)?;
-            (rest == 0 || may_round).then_some(micros)
+            (rest == 0 && !is_finer_than_nanoseconds(value) || may_round).then_some(micros)
         }),
         DataType::Decimal128(digits, scale) => numbers::<Decimal128Type>(values, data_type, |value| {
-            decimal(value, digits, scale, may_round).filter(|_| may_round || digits < 38 || !is_code(value))
+            decimal(value, digits, scale, may_round).filter(|_| is_amount(value))
         }),
         DataType::Boolean => Ok(Arc::new(parsed(values, boolean).collect::<Result<BooleanArray, _>>()?)),
         _ if column.origin == Origin::Unseen => {
@@ -123,6 +130,18 @@ pub fn is_code(number: &str) -> bool {
         && number.bytes().skip(1).all(|byte| byte.is_ascii_digit())
 }
 
+/// Whoever chose a FLOAT expects a fraction to be rounded, but not a whole number to change, nor any to vanish.
+fn outgrows_float(number: &str, nearest: f32) -> bool {
+    number.parse::<i128>().is_ok_and(|whole| whole != nearest as i128 && number != nearest.to_string())
+        || nearest == 0.0 && double(number) != Some(0.0)
+}
+
+/// Arrow drops a time's tenth place and those after it.
+fn is_finer_than_nanoseconds(time: &str) -> bool {
+    let places = time.split_once('.').map_or("", |(_, places)| places);
+    places.bytes().take_while(u8::is_ascii_digit).skip(9).any(|digit| digit != b'0')
+}
+
 /// Of a number: whether a double would lose any of its digits. One with an exponent was a float all along.
 pub fn outgrows_double(number: &str) -> bool {
     let nearest = || number.parse::<f64>().unwrap_or(f64::NAN);
@@ -140,11 +159,14 @@ pub fn outgrows_double(number: &str) -> bool {
     let digits = |text: &str| text.trim_matches(['-', '+', '0', '.']).replace('.', "");
     let (written, places) =
         (digits(number), number.split_once('.').map_or(0, |(_, it)| it.trim_end_matches('0').len()));
-    // Some programs print a double to 17 digits, though fewer would tell it from its neighbours.
+    let shortest = || digits(&nearest().to_string());
+    // Some programs print a double to 17 digits, though fewer would tell it from its neighbours. And where the last of
+    // the fewest digits is a tie, most programs make it even, and Rust does not.
     let is_printed = || {
-        places > AMOUNT_PLACES && written.len() <= 17 && written == digits(&format!("{:.places$}", nearest()))
+        (places > AMOUNT_PLACES && written.len() <= 17 || written.len() == shortest().len())
+            && written == digits(&format!("{:.places$}", nearest()))
     };
-    !(written.len() <= DOUBLE_DIGITS || written == digits(&nearest().to_string()) || is_printed())
+    !(written.len() <= DOUBLE_DIGITS || written == shortest() || is_printed())
 }
 
 /// One that is too large is refused, where it would become infinite.

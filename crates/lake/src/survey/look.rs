@@ -6,6 +6,7 @@ use indexmap::IndexMap;
 use super::Depth;
 use super::evidence::{Evidence, Kind};
 use crate::object::{GLANCING_BLOCK, Object, READING_BLOCK};
+use crate::options::Source;
 use crate::read::guarded;
 use crate::read::nested::Leaf;
 use crate::read::sniff::{self, Opened};
@@ -27,13 +28,13 @@ pub enum Shape {
 
 impl Look {
     /// Of the file's columns.
-    pub fn names(&self) -> Vec<&String> {
+    pub fn names(&self) -> Vec<Source<'_>> {
         match &self.shape {
-            Shape::Parquet(leaves) => leaves.iter().map(|(leaf, _)| &leaf.name).collect(),
-            Shape::Csv(names) => names.iter().collect(),
+            Shape::Parquet(leaves) => leaves.iter().map(|(leaf, _)| leaf.source()).collect(),
+            Shape::Csv(names) => names.iter().map(|name| (name, name.len())).collect(),
             // An object that is null in some rows is no column of its own.
             Shape::Json => {
-                self.evidence.iter().filter(|(_, seen)| !seen.is_empty()).map(|(name, _)| name).collect()
+                self.evidence.iter().filter(|(_, seen)| !seen.is_empty()).map(|(name, _)| (name, 0)).collect()
             }
         }
     }

@@ -214,8 +214,13 @@ fn gather(looks: &mut [Look], files: &[File], reading: &Reading) -> Result<Index
         require_known(
             options.columns.iter().chain(skipped).chain(options.rename.iter().map(|it| &it.0)),
             &sources,
+            options,
         )?;
-        require_known(options.types.iter().map(|(name, _)| name), &by_target.keys().cloned().collect_vec())?;
+        require_known(
+            options.types.iter().map(|(name, _)| name),
+            &by_target.keys().cloned().collect_vec(),
+            options,
+        )?;
     }
     Ok(by_target)
 }
@@ -231,8 +236,12 @@ fn is_twice_in_a_file(name: &str, looks: &[Look]) -> bool {
 }
 
 /// A flag with a slip in it would otherwise do nothing, and say nothing.
-fn require_known<'a>(mut named: impl Iterator<Item = &'a String>, names: &[String]) -> Result<()> {
-    match named.find(|named| !names.iter().any(|name| covers(named, name))) {
+fn require_known<'a>(
+    mut named: impl Iterator<Item = &'a String>,
+    names: &[String],
+    options: &Options,
+) -> Result<()> {
+    match named.find(|named| !names.iter().any(|name| options.means(named, name))) {
         None => Ok(()),
         Some(unknown) => {
             let message =

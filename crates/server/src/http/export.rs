@@ -3,10 +3,11 @@
 //! A table streams through, a few segments at a time, so it may be of any size. A failure on the way breaks off the reply,
 //! and a Parquet file without its footer can be mistaken for nothing.
 
-use std::sync::{Arc, LazyLock};
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, Weak};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, IntervalUnit, Schema, SchemaRef};
 use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
@@ -16,6 +17,7 @@ use ballpark_cluster::{Caller, Coordinator};
 use ballpark_error::{Error, Result};
 use ballpark_storage::Segment;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -36,8 +38,22 @@ const SEGMENTS_AT_ONCE: usize = 4;
 const MOST_ROW_GROUP_BYTES: usize = 128 << 20;
 
 /// An export holds a few segments, a batch and a row group. Those that might not fit beside the others wait.
-static TURNS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new((ballpark_memory::total() >> 28).clamp(2, 16)));
+static TURNS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(turns()));
+/// An export lasts as long as its reader likes. So each user has a share of the turns, and not all.
+static SHARES: LazyLock<Mutex<HashMap<String, Weak<Semaphore>>>> = LazyLock::new(Mutex::default);
+
+fn turns() -> usize {
+    (ballpark_memory::total() >> 28).clamp(2, 16)
+}
+
+fn share_of(caller: &Caller) -> Arc<Semaphore> {
+    let mut shares = SHARES.lock();
+    shares.retain(|_, share| share.strong_count() > 0);
+    let share = shares.get(&caller.name).and_then(Weak::upgrade);
+    let share = share.unwrap_or_else(|| Arc::new(Semaphore::new(turns() / 2)));
+    shares.insert(caller.name.clone(), Arc::downgrade(&share));
+    share
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -65,7 +81,7 @@ pub async fn export(
         }
         Export::Table(table) => {
             let rows = rows_of(&gateway.coordinator, &table, &caller);
-            return reply(gateway.audit(&caller, "export", &table).of(rows).await?);
+            return reply(gateway.audit(&caller, "export", &table).of(rows).await?, &caller);
         }
         Export::Sql(sql) if changes_tables(&sql) => {
             let refusal = Error::user("bad_sql", "export a SELECT");
@@ -76,7 +92,7 @@ pub async fn export(
     };
     let rows = gateway.whole(&sql, Precision::default(), &caller, earshot).await?.rows;
     let schema = widely_known_columns(rows.schema_ref());
-    reply((schema, Box::new(pieces(rows))))
+    reply((schema, Box::new(pieces(rows))), &caller)
 }
 
 async fn rows_of(
@@ -104,21 +120,34 @@ async fn rows_of(
     Ok((schema, Box::new(segments.flat_map(decode))))
 }
 
-fn reply((schema, batches): (SchemaRef, Batches)) -> Result<Response, Refusal> {
+fn reply((schema, batches): (SchemaRef, Batches), caller: &Caller) -> Result<Response, Refusal> {
     let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
     let schema = Arc::new(Schema::new(schema.fields().clone()));
     let unfit =
         |error| Error::user("unsupported", format!("Parquet cannot hold these columns; cast them ({error})"));
+    // The writer takes this for a type that it knows, and fails only at its first row.
+    let is_span = |it: &&FieldRef| *it.data_type() == DataType::Interval(IntervalUnit::MonthDayNano);
+    if let Some(field) = schema.fields().iter().find(is_span) {
+        let message =
+            format!("Parquet cannot hold the interval {:?}; select it as a number or as text", field.name());
+        return Err(Error::user("unsupported", message).into());
+    }
     let writer = ArrowWriter::try_new(Vec::new(), schema, Some(properties)).map_err(unfit)?;
-    let file = encode(writer, batches).inspect_err(|error| tracing::warn!(%error, "an export broke off"));
+    let file = encode(writer, batches, share_of(caller))
+        .inspect_err(|error| tracing::warn!(%error, "an export broke off"));
     Ok(([(header::CONTENT_TYPE, "application/vnd.apache.parquet")], Body::from_stream(file)).into_response())
 }
 
 /// One thread does all of it. Each of many would keep the memory that it had freed.
-fn encode(writer: ArrowWriter<Vec<u8>>, batches: Batches) -> impl Stream<Item = Result<Bytes>> {
+fn encode(
+    writer: ArrowWriter<Vec<u8>>,
+    batches: Batches,
+    share: Arc<Semaphore>,
+) -> impl Stream<Item = Result<Bytes>> {
     async_stream::try_stream! {
+        let own = share.acquire_owned().await.map_err(Error::bug)?;
         let (turn, (sender, mut chunks)) = (TURNS.acquire().await.map_err(Error::bug)?, mpsc::channel(1));
-        let writing = spawn_blocking(move || (write(writer, batches, &sender), turn).0);
+        let writing = spawn_blocking(move || (write(writer, batches, &sender), turn, own).0);
         while let Some(chunk) = chunks.recv().await {
             yield chunk.into();
         }

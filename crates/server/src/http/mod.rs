@@ -53,7 +53,7 @@ pub fn routes(gateway: &Arc<Gateway>) -> Router {
         .route("/v1/backup/{snapshot}/{segment}", get(segment_file))
         .route("/v1/access", put(restore_access))
         .route("/v1/access/readers", put(restore_readers))
-        .route("/v1/tables/{name}/receipts", put(restore_receipts))
+        .route("/v1/loads/{id}/receipts", put(restore_receipts))
         .route("/v1/status", get(status))
         .route("/metrics", get(metrics))
         .route_service("/arrow.flight.protocol.FlightService/{method}", Flight::service(gateway.clone()))
@@ -218,14 +218,14 @@ async fn restore_readers(
 async fn restore_receipts(
     State(gateway): State<Arc<Gateway>>,
     Authenticated(caller): Authenticated,
-    Path(table): Path<String>,
+    Path(load_id): Path<String>,
     body: Body,
 ) -> Result<Json<Value>, Refusal> {
     let restoring = async {
         caller.require(Role::Admin, "restore the ids of loads")?;
-        gateway.coordinator.restore_receipts(table.clone(), load::json_body(body).await?).await
+        gateway.coordinator.restore_receipts(load_id.clone(), load::json_body(body).await?).await
     };
-    gateway.audit(&caller, "restore", &table).of(restoring).await?;
+    gateway.audit(&caller, "restore", &load_id).of(restoring).await?;
     Ok(Json(json!({ "restored": "receipts" })))
 }
 

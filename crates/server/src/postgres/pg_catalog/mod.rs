@@ -108,7 +108,7 @@ async fn ask(sql: String, relations: Arc<[Relation]>) -> Result<RecordBatch> {
     }
     plain::require_no_computing(&query)?;
     let _ = VisitMut::visit(&mut query, &mut MakePlain::new(&relations));
-    let plain = query.to_string();
+    let plain = plain::printed(query);
     ballpark_plan::check_limits(&plain)?;
     if may_multiply(&plain) {
         return Err(too_large());
@@ -165,6 +165,7 @@ async fn context(tables: &[Relation]) -> Result<SessionContext> {
     let config = SessionConfig::new()
         .with_target_partitions(1)
         .with_batch_size(BATCH_ROWS)
+        .set_bool("datafusion.sql_parser.parse_float_as_decimal", true)
         .set_str("datafusion.sql_parser.dialect", "postgresql");
     let disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_limit(MAX_MEMORY, 1.0).with_disk_manager_builder(disk);

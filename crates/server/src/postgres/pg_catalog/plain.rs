@@ -34,27 +34,77 @@ pub fn constant(function: &str) -> Option<Value> {
 }
 
 /// DataFusion's arithmetic is not Ballpark's. A query that names no catalog came here only for a function such as
-/// `version()`, and whatever else it computes must not get another answer for that.
+/// `version()`, and whatever else it computes must not get another answer for that. In the others, no number may wrap
+/// round or be cut short.
 pub fn require_no_computing(query: &Query) -> Result<()> {
+    use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
+    let found = |is_found| if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    let has = |expr: &Expr, test: &dyn Fn(&Expr) -> bool| {
+        ast::visit_expressions(expr, |it| found(test(it))).is_break()
+    };
+    let number = |expr: &Expr| match expr {
+        Expr::Value(ast::ValueWithSpan { value: Value::Number(digits, _), .. }) => Some(digits.clone()),
+        _ => None,
+    };
+    let is_large = |expr: &Expr| {
+        number(expr).and_then(|it| it.parse::<u64>().ok()).is_some_and(|it| it > i32::MAX as u64)
+    };
+    let is_product = |expr: &Expr| matches!(expr, Expr::BinaryOp { op: Multiply, .. });
+    let is_fraction = |expr: &Expr| {
+        matches!(expr, Expr::BinaryOp { op: Divide, .. })
+            || number(expr).is_some_and(|it| it.parse::<u64>().is_err())
+    };
+    let may_differ = |expr: &Expr| match expr {
+        Expr::BinaryOp { left, op: op @ (Plus | Minus | Multiply), right } => {
+            let is_product = |it: &Expr| *op == Multiply && is_product(it);
+            [left, right].iter().any(|side| has(side, &|it| is_large(it) || is_product(it)))
+        }
+        Expr::Cast { expr, data_type, .. } => {
+            data_type.to_string().contains("INT") && has(expr, &is_fraction)
+        }
+        _ => false,
+    };
     let computes = |expr: &Expr| match expr {
-        Expr::Value(_) | Expr::Identifier(_) | Expr::Nested(_) => false,
+        Expr::BinaryOp { op, .. } => matches!(op, Plus | Minus | Multiply | Divide | Modulo),
         Expr::Cast { expr, .. } => matches!(**expr, Expr::Value(_)) && string(expr).is_none(),
         Expr::Function(call) => {
-            plain_name(&call.name) != "format_type" && constant(&plain_name(&call.name)).is_none()
+            let (name, sound) =
+                (plain_name(&call.name), ["format_type", "coalesce", "nullif", "lower", "upper"]);
+            !sound.contains(&name.as_str()) && constant(&name).is_none()
         }
-        _ => true,
+        Expr::Array(_) | Expr::Substring { .. } | Expr::Interval(_) => true,
+        _ => false,
     };
-    let found = |is_found| if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    if ast::visit_relations(query, |_| found(true)).is_continue()
-        && ast::visit_expressions(query, |expr| found(computes(expr))).is_break()
+    let is_alone = ast::visit_relations(query, |_| found(true)).is_continue();
+    if ast::visit_expressions(query, |expr| found(may_differ(expr) || is_alone && computes(expr))).is_break()
     {
         let advice = "select it in a query of its own";
         return Err(Error::user(
             "unsupported",
-            format!("nothing can be computed beside a function of PostgreSQL's catalog; {advice}"),
+            format!("this cannot be computed beside PostgreSQL's catalog or one of its functions; {advice}"),
         ));
     }
     Ok(())
+}
+
+/// The query as text that means the same. Left to itself, sqlparser prints two apostrophes as one, and `- -1` as a comment.
+pub fn printed(mut query: Query) -> String {
+    let _ = ast::visit_expressions_mut(&mut query, |expr| {
+        match expr {
+            Expr::Value(literal)
+                if let Value::SingleQuotedString(text) = &literal.value
+                    && text.contains('\'') =>
+            {
+                literal.value = Value::EscapedStringLiteral(text.clone())
+            }
+            Expr::UnaryOp { expr: inner, .. } if matches!(**inner, Expr::UnaryOp { .. }) => {
+                **inner = Expr::Nested(inner.clone())
+            }
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    query.to_string()
 }
 
 /// Whether it has any value of the query's own, or of a catalog that is there. The constant of a function that
@@ -63,6 +113,7 @@ fn has_values(argument: &Expr) -> bool {
     let own = |expr: &Expr| match expr {
         Expr::Value(literal) if literal.value != Value::Null => ControlFlow::Break(()),
         Expr::Function(call) if plain_name(&call.name) == "array_agg" => ControlFlow::Break(()),
+        Expr::Array(array) if !array.elem.iter().all(is_null) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
     let present = |name: &ObjectName| {
@@ -198,10 +249,12 @@ impl<'a> MakePlain<'a> {
                 None
             }
             // As in any other query, `/` does not round down.
-            Expr::BinaryOp { left, op: BinaryOperator::Divide, .. } => {
-                let (expr, data_type) = (left.clone(), ast::DataType::DoublePrecision);
-                **left =
-                    Expr::Cast { kind: ast::CastKind::Cast, expr, data_type, array: false, format: None };
+            Expr::BinaryOp { left, op: BinaryOperator::Divide, right } => {
+                for side in [left, right] {
+                    let (expr, data_type) = (side.clone(), ast::DataType::DoublePrecision);
+                    **side =
+                        Expr::Cast { kind: ast::CastKind::Cast, expr, data_type, array: false, format: None };
+                }
                 None
             }
             // A function is known here by its name. As an id, it is never 0.
@@ -245,6 +298,12 @@ impl<'a> MakePlain<'a> {
                     return constant(&name).map(Expr::value);
                 };
                 if ["array_to_string", "pg_size_pretty"].contains(&name.as_str()) && has_values(first) {
+                    return None;
+                }
+                // NULL would say that it is not set. `SHOW` gives it.
+                if name == "current_setting"
+                    && string(first).is_some_and(|it| it.to_lowercase().starts_with("ballpark."))
+                {
                     return None;
                 }
                 let setting =

@@ -1,0 +1,13 @@
+# `--skip price` still dropped `price.1`
+
+**How it showed.** It did in a file that had no `price`, and in one that was not among those looked at.
+
+**Cause.** L22 spared a dotted name only beside its namesake, and only in the sample.
+
+**Fix.** In CSV and Parquet a name means another only if that is a field of a struct. Each file is checked as it is read.
+
+**Test.** `test_L22_a_dotted_name_` in tests/defects/test_lake.py.
+
+**Cost.** `--skip address` no longer means a CSV's column `address.city`.
+
+**Who tried to break it.** Nobody yet.

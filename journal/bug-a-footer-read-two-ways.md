@@ -1,0 +1,15 @@
+# A Parquet footer could still abort its reader
+
+**How it showed.** With the footer's first field marked as a text, a deep schema or a list of two billion row groups got past the
+check of L04.
+
+**Cause.** The check skips a field by the type that it says, and the library reads it by the type that it ought to have.
+
+**Fix.** Every field that the format knows must have the type that the format gives it.
+
+**Test.** `test_L04_a_footer_cannot_hide_` in tests/defects/test_lake.py.
+
+**Cost.** A file whose footer has a field of the wrong type is refused. The table of fields must follow the library's when that
+learns a new one.
+
+**Who tried to break it.** Nobody yet.

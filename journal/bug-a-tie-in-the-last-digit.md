@@ -1,0 +1,13 @@
+# A CSV of doubles that Python wrote was refused
+
+**How it showed.** 94936452793661.12 was said to have too many digits for a DOUBLE, since the fix of L18.
+
+**Cause.** The double ends in .125, and Rust prints that tie as .13.
+
+**Fix.** A number fits if it is as short as the shortest, and is the double rounded to even.
+
+**Test.** `test_L18_a_double_as_python_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

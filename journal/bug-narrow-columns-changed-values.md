@@ -1,0 +1,14 @@
+# Other types still changed a value unasked
+
+**How it showed.** 01234 went into an INTEGER as 1234, 16777217 into a FLOAT as 16777216, and a time lost its tenth place. A
+pandas period became 672 in a list, as text, and as a Flight parameter, which also lost its nanoseconds.
+
+**Cause.** The guards of L11 held only for types that can be guessed, and those of L34 only for a plain column.
+
+**Fix.** They hold for every type. A FLOAT still rounds a fraction.
+
+**Test.** `test_L11_nor_`, `test_L34_nor_` and `test_L06_a_flight_parameter_is_not_` in tests/defects/test_lake.py.
+
+**Cost.** Leading zeros need `--type` to go into any column of numbers.
+
+**Who tried to break it.** Nobody yet.
