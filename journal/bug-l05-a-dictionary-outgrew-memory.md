@@ -11,4 +11,5 @@ become views.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent 1.2 GB of text as dictionaries of large texts and of
+views, and in runs. A coordinator with `--memory=512` stayed under 350 MiB, and refused the runs.

@@ -13,4 +13,5 @@ type.
 
 **Cost.** In Python, a column of an exact `until` answer is not a double where that would lose a digit.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, asked for long sums and maxima under `until`, in a wrapper,
+with bounds off, as CSV and from Python. Each kept its digits or said that it had not.

@@ -11,4 +11,5 @@
 **Cost.** A `chmod`, a new hard link or a move to another disk counts as a change, so `sync` stops, or reloads under
 `--follow-deletions`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, renamed another file of the same size and date into its place.
+`sync` stopped.

@@ -10,4 +10,5 @@
 
 **Cost.** A row of one NULL is an empty line.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, wrote NULL, the empty text, quotes, spaces and a carriage
+return in one row. Each was told apart.

@@ -12,4 +12,5 @@ names are refused, with the fields by which drivers know to prepare again.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, changed a view's types and scales under a statement, which was
+caught, and swapped names with parentheses, which was not (bug-names-with-parentheses.md).

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, closed the pipe under each format, a script, and `load`. Only
+`load` went wrong (bug-a-load-with-no-reader.md).

@@ -10,4 +10,5 @@
 
 **Cost.** A new kind of entry in the catalog, and the route `PUT /v1/access/readers`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, restored a closed table and a closed view of it. Only the
+granted reader could read the table, and another user neither.

@@ -914,3 +914,48 @@ def test_L43_a_write_that_exits_0_has_happened(up):
     os.close(writer)
     time.sleep(1)
     assert column(cluster, "SELECT COUNT(*) FROM t")[0] >= succeeded
+
+
+def test_L43_nor_does_a_load_whose_rows_went_in_fail_for_want_of_a_reader(up, tmp_path):
+    cluster, file = up(SMALL), write(tmp_path / "a.csv", "n\n1\n")
+    variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token}
+    cluster.sql("CREATE TABLE t (n BIGINT)")
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer) as unread:
+        assert subprocess.run([BINARY, "load", "t", file], env=variables, stdout=unread, timeout=60).returncode == 0
+    assert column(cluster, "SELECT n FROM t") == [1]
+
+
+def test_L40_columns_with_parentheses_in_their_names_cannot_change_places(up):
+    cluster = up(SMALL)
+    cluster.sql('CREATE VIEW v AS SELECT 1 AS "price (usd)", 2 AS "price (eur)"')
+    with postgres(cluster) as connection:
+        # As JDBC does after its fifth run, it asks for no description.
+        def kinds(messages):
+            link.sendall(b"".join(kind + struct.pack(">I", len(body) + 4) + body for kind, body in [*messages, (b"S", b"")]))
+            seen = b""
+            while not seen.endswith(b"Z"):
+                kind, length = struct.unpack(">cI", link.recv(5, socket.MSG_WAITALL))
+                link.recv(length - 4, socket.MSG_WAITALL)
+                seen += kind
+            return seen
+
+        with socket.socket(fileno=os.dup(connection.fileno())) as link:
+            link.setblocking(True)
+            run = [(b"B", b"\0s\0" + bytes(6)), (b"E", bytes(5))]
+            assert b"D" in kinds([(b"P", b"s\0SELECT * FROM v\0\0\0"), *run])
+            cluster.sql('CREATE OR REPLACE VIEW v AS SELECT 2 AS "price (eur)", 1 AS "price (usd)"')
+            assert b"D" not in kinds(run)
+
+
+def test_a_rollback_does_not_seem_to_bring_back_a_dropped_table(up):
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t (n BIGINT)")
+    with postgres(cluster) as connection:
+        for sql in ("BEGIN", "DROP TABLE t", "SAVEPOINT s", "ROLLBACK TO s"):
+            connection.execute(sql)
+        with pytest.raises(psycopg.Error, match="nothing was rolled back"):
+            connection.execute("ROLLBACK")
+        for sql in ("BEGIN", "SELECT 1", "ROLLBACK"):
+            connection.execute(sql)

@@ -1,5 +1,12 @@
 //! The client of the HTTP interface, and the commands that people run through it.
 
+/// In place of the usual one, which panics if nobody reads. A load would then fail after its rows had gone in.
+macro_rules! println {
+    ($($words:tt)*) => {{
+        _ = std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($words)*)));
+    }};
+}
+
 mod backup;
 mod completion;
 mod connection;

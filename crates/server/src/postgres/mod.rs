@@ -105,6 +105,7 @@ type Described = Arc<Mutex<Option<SchemaRef>>>;
 
 struct Portal {
     sql: String,
+    has_parameters: bool,
     formats: Vec<i16>,
     described: Described,
     /// Once it has run: the reply, less the rows that have been sent.
@@ -228,6 +229,7 @@ impl Conversation {
         });
         let portal = Portal {
             sql: text::bind(&prepared.sql, &literals.collect::<Result<Vec<_>>>()?)?,
+            has_parameters: !bind.parameters.is_empty(),
             formats: bind.result_column_format_codes,
             described: prepared.described.clone(),
             reply: None,
@@ -267,8 +269,8 @@ impl Conversation {
 
     async fn execute(&mut self, name: &str, max_rows: i32) -> Result<Out> {
         let portal = find(&mut self.portals, name)?;
-        let (sql, formats, described) =
-            (portal.sql.clone(), portal.formats.clone(), portal.described.clone());
+        let (sql, has_parameters, formats, described) =
+            (portal.sql.clone(), portal.has_parameters, portal.formats.clone(), portal.described.clone());
         if sql.is_empty() {
             return Ok(Out::EmptyQueryResponse(EmptyQueryResponse::new()));
         }
@@ -283,7 +285,11 @@ impl Conversation {
             self.copy_out(&rows, format).await?;
         }
         if let Some(rows) = &mut reply.rows {
-            if !values::reads_as(described.lock().get_or_insert_with(|| rows.schema()), &rows.schema()) {
+            if !values::reads_as(
+                described.lock().get_or_insert_with(|| rows.schema()),
+                &rows.schema(),
+                has_parameters,
+            ) {
                 return Err(Error::user(wire::STALE_STATEMENT, "cached plan must not change result type"));
             }
             let wanted = usize::try_from(max_rows).ok().filter(|&rows| rows > 0).unwrap_or(usize::MAX);
@@ -314,6 +320,7 @@ impl Conversation {
             Cursor::Declare { name, query } => {
                 let portal = Portal {
                     sql: query.into(),
+                    has_parameters: false,
                     formats: Vec::new(),
                     described: Described::default(),
                     reply: None,

@@ -62,6 +62,8 @@ pub struct Session {
     options: Settings,
     settings: Settings,
     pub in_transaction: bool,
+    /// Whether the transaction has changed something, and whether it has since its last savepoint.
+    has_changed: (bool, bool),
 }
 
 #[derive(Default)]
@@ -139,9 +141,26 @@ impl Command {
     }
 }
 
+/// Drivers begin transactions unasked, so tables may be made and dropped in one. But no ROLLBACK may seem to undo that.
+fn unless_undoing(tag: &str, has_changed: bool) -> Result<Reply> {
+    if tag == "ROLLBACK" && has_changed {
+        let why = "nothing was rolled back: what this transaction changed took effect at once, and stays";
+        return Err(Error::user("unsupported", why));
+    }
+    Ok(Reply::tag(tag))
+}
+
 impl Session {
     pub fn new(gateway: Arc<Gateway>, earshot: Earshot, token: String, options: Settings) -> Self {
-        Self { gateway, earshot, token, options, settings: Settings::new(), in_transaction: false }
+        Self {
+            gateway,
+            earshot,
+            token,
+            options,
+            settings: Settings::new(),
+            in_transaction: false,
+            has_changed: (false, false),
+        }
     }
 
     fn precision(&self, caller: &Caller) -> Result<Precision> {
@@ -178,9 +197,16 @@ impl Session {
             }
             Command::End(tag) => {
                 self.in_transaction = false;
-                Reply::tag(tag)
+                unless_undoing(tag, std::mem::take(&mut self.has_changed).0)?
             }
-            Command::Savepoint(tag) => Reply::tag(tag),
+            Command::Savepoint(tag) => {
+                match tag {
+                    "COMMIT" => self.has_changed = (false, false),
+                    "SAVEPOINT" => self.has_changed.1 = false,
+                    _ => {}
+                }
+                unless_undoing(tag, self.has_changed.1)?
+            }
             Command::Set(name, value) => {
                 Reply { notice: self.set(&name, value.as_deref())?, ..Reply::tag("SET") }
             }
@@ -210,8 +236,12 @@ impl Session {
                 return Err(Error::user("unsupported", why));
             }
             Command::Planned => {
-                match self.gateway.whole(sql, self.precision(&caller)?, &caller, self.earshot.clone()).await?
-                {
+                let whole =
+                    self.gateway.whole(sql, self.precision(&caller)?, &caller, self.earshot.clone()).await?;
+                if self.in_transaction && text::changes_tables(sql) {
+                    self.has_changed = (true, true);
+                }
+                match whole {
                     Whole { rows, notice, .. } if rows.num_columns() > 0 => {
                         Reply { notice, ..Reply::rows(rows) }
                     }

@@ -67,11 +67,12 @@ pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
 }
 
 /// Whether a client that was told of some columns would read these rightly.
-pub fn reads_as(told: &Schema, actual: &Schema) -> bool {
+pub fn reads_as(told: &Schema, actual: &Schema, has_parameters: bool) -> bool {
     // A column with no name of its own is called by its text, which has the value of each parameter in parentheses.
     let is_same = |told: &Field, actual: &Field| {
         pg_type(told.data_type()).0 == pg_type(actual.data_type()).0
-            && (told.name() == actual.name() || told.name().contains('(') && actual.name().contains('('))
+            && (told.name() == actual.name()
+                || has_parameters && told.name().contains('(') && actual.name().contains('('))
     };
     told.fields().len() == actual.fields().len()
         && told.fields().iter().zip(actual.fields()).all(|(told, actual)| is_same(told, actual))

@@ -1,0 +1,15 @@
+# ROLLBACK succeeded after a DROP
+
+**How it showed.** Over PostgreSQL, `BEGIN; DROP TABLE t; ROLLBACK` reported success, and the table was gone. Only a notice had
+warned of it.
+
+**Cause.** Drivers begin transactions unasked, so only changes of rows are refused in one.
+
+**Fix.** A ROLLBACK fails if there is a change that it would have had to undo. The table is still gone, since there are no
+transactions.
+
+**Test.** `test_a_rollback_does_not_seem_` in tests/defects/test_lake.py.
+
+**Cost.** A driver that rolls back after a CREATE that it never committed sees an error.
+
+**Who tried to break it.** Nobody yet.
