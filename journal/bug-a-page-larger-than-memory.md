@@ -7,7 +7,7 @@
 **Fix.** The start of each header is read first, and a page is refused if it is over 128 MiB and an eighth of the memory. That
 stops what writers make. A header that hides its size on purpose is not caught.
 
-**Test.** `test_L04_a_small_page_` in tests/defects/test_lake.py.
+**Test.** `test_L04_a_small_page_` in tests/defects/test_lake.py. Its disguised case is expected to fail.
 
 **Cost.** One more small read for each page, and that refusal.
 

@@ -252,12 +252,14 @@ def test_L04_a_footer_cannot_hide_anything_behind_a_field_of_the_wrong_type(up, 
 
 
 @pytest.mark.apart
-def test_L04_a_small_page_that_decompresses_to_more_than_a_worker_has_is_refused(up, store):
+@pytest.mark.parametrize("header", [b"\x15", pytest.param(b"\x16", marks=pytest.mark.xfail)], ids=["plain", "disguised"])
+def test_L04_a_small_page_that_decompresses_to_more_than_a_worker_has_is_refused(up, store, header):
+    """The first field of a disguised header says that it has another type, which the library overlooks."""
     s3, variables = store
     cluster = up(f"{SMALL} --worker-flag=--memory=512", BALLPARK_ALLOW_SOURCE="s3://lake", **variables)
     options = {"compression": "zstd", "use_dictionary": False, "data_page_size": 1 << 30, "write_statistics": False}
     pq.write_table(pa.table({"x": ["a" * (1 << 20)] * 600}), file := pa.BufferOutputStream(), **options)
-    s3.put_object(Bucket="lake", Key="in/a.parquet", Body=file.getvalue().to_pybytes())
+    s3.put_object(Bucket="lake", Key="in/a.parquet", Body=b"PAR1" + header + file.getvalue().to_pybytes()[5:])
     done = cluster.run("load", "t", "s3://lake/in", env=variables, check=False)
     assert max(peak_mib(cluster, f"worker-{n}") for n in range(2)) < 512
     assert done.returncode == 0 or "smaller pages" in done.stderr
@@ -959,3 +961,12 @@ def test_a_rollback_does_not_seem_to_bring_back_a_dropped_table(up):
             connection.execute("ROLLBACK")
         for sql in ("BEGIN", "SELECT 1", "ROLLBACK"):
             connection.execute(sql)
+
+
+@pytest.mark.xfail
+def test_psql_does_not_cut_a_text_at_a_zero_byte(up):
+    """PostgreSQL has no such texts, so libpq's own programs take the byte for the end. Drivers that go by the length are right."""
+    cluster = up(SMALL)
+    address = f"host=127.0.0.1 port={port(cluster)} user=u password={cluster.token}"
+    done = subprocess.run(["psql", address, "-XAtc", "SELECT 'a' || chr(0) || 'b'"], capture_output=True, text=True, timeout=60)
+    assert done.returncode != 0 or "b" in done.stdout
