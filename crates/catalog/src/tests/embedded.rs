@@ -8,9 +8,9 @@ use async_trait::async_trait;
 use ballpark_error::Result;
 
 use super::commits::{cluster, load, open, refusal, rows, segment};
-use crate::Catalog;
 use crate::log::embedded::Embedded;
 use crate::log::{Log, Tail};
+use crate::{Catalog, Change};
 
 #[tokio::test]
 async fn a_crash_in_the_middle_of_a_commit_or_a_checkpoint_leaves_nothing_that_counts() {
@@ -59,6 +59,41 @@ async fn a_record_that_is_torn_or_missing_is_never_taken_for_the_end_of_the_log(
             Some("corrupt_catalog"),
             "{file}"
         );
+    }
+}
+
+/// The release that wrote `format-13` did the same to two tables: a load, a DELETE, a replacement, a load that it undid, an
+/// ADD COLUMN, a view, a grant and a projection. What it did to `early` is in the checkpoint, and to `late` in the entries.
+#[tokio::test]
+async fn a_catalog_of_format_13_is_read_and_can_be_added_to() {
+    let dir = tempfile::tempdir().unwrap();
+    for folder in ["checkpoints", "entries"] {
+        let copy = dir.path().join("log").join(folder);
+        fs::create_dir_all(&copy).unwrap();
+        let records = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("src/tests/format-13").join(folder);
+        for record in fs::read_dir(records).unwrap().map(Result::unwrap) {
+            assert!(fs::read(record.path()).unwrap().starts_with(&13u32.to_le_bytes()));
+            fs::copy(record.path(), copy.join(record.file_name())).unwrap();
+        }
+    }
+    // As it was written, then with an entry of today's format, and then as a checkpoint of that.
+    for round in 0..3 {
+        let catalog = open(&dir).await.unwrap();
+        let now = catalog.latest().await.unwrap();
+        for name in ["early", "late"] {
+            let table = &now.tables[name];
+            assert_eq!((table.rows(), table.schema.fields().len(), table.provenance.files.len()), (13, 3, 2));
+            let receipts =
+                ["first", "replacing", "wrong"].map(|id| catalog.receipt(name, id).map(|it| it.rows));
+            assert_eq!(receipts, [Some(10), Some(5), None]);
+            assert_eq!(now.views[&format!("{name}_view")].sql, format!("SELECT id FROM {name}"));
+            assert_eq!(Vec::from_iter(now.access.readers_of(name)), ["ada"]);
+            assert_eq!(now.projections[&format!("{name}_joined")].stored.rows(), 13);
+        }
+        catalog.commit(Change::Sweep { horizon: 0 }).await.unwrap();
+        if round == 1 {
+            catalog.forget_older_than(Duration::ZERO).await.unwrap();
+        }
     }
 }
 
