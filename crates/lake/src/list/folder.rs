@@ -60,11 +60,6 @@ pub fn find(place: &str) -> Result<Found> {
 pub fn matching(folder: &str, pattern: Option<&str>, notes: &mut Vec<String>) -> Result<Vec<File>> {
     let bad_pattern = |error| bad_file(format!("this is no pattern ({error})"));
     let pattern = pattern.map(Pattern::new).transpose().map_err(bad_pattern)?;
-    let exactly = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
-    let matches = |path: &str| {
-        let mut starts = path.match_indices('/').map(|(at, _)| &path[..at]).chain([path]);
-        pattern.as_ref().is_none_or(|pattern| starts.any(|start| pattern.matches_with(start, exactly)))
-    };
     // So that `*.csv` does not go through every folder under this one.
     let may_lead_to_match = |path: &str| {
         let parts = pattern.iter().flat_map(|it| it.as_str().split('/')).take_while(|part| *part != "**");
@@ -72,11 +67,10 @@ pub fn matching(folder: &str, pattern: Option<&str>, notes: &mut Vec<String>) ->
             .zip(path[folder.len() + 1..].split('/'))
             .all(|(part, name)| Pattern::new(part).is_ok_and(|it| it.matches(name)))
     };
-    let is_hidden = |name: &str| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
     let below = |file: &File| file.place[folder.len() + 1..].to_owned();
     let (mut files, passed_over): (Vec<_>, Vec<_>) = (under(folder, &may_lead_to_match)?.into_iter())
-        .filter(|file| matches(&below(file)))
-        .partition(|file| file.bytes > 0 && !below(file).split('/').any(is_hidden));
+        .filter(|file| matches(pattern.as_ref(), &below(file)))
+        .partition(|file| file.bytes > 0 && !is_hidden(&below(file)));
     if let Some(first) = passed_over.iter().find(|file| file.bytes > 0) {
         notes.push(format!(
             "Files and folders whose names start with _ or . are left out, such as {}.",
@@ -85,6 +79,23 @@ pub fn matching(folder: &str, pattern: Option<&str>, notes: &mut Vec<String>) ->
     }
     files.sort_by(|a, b| a.place.cmp(&b.place));
     Ok(if is_remote(folder) { files } else { once_each(folder, files, notes) })
+}
+
+/// Whether [`matching`] would give a file of this name, if it were there.
+pub fn would_match(folder: &str, pattern: Option<&str>, name: &str) -> bool {
+    let Ok(pattern) = pattern.map(Pattern::new).transpose() else { return false };
+    let below = name.strip_prefix(folder).and_then(|rest| rest.strip_prefix('/'));
+    below.is_some_and(|below| matches(pattern.as_ref(), below) && !is_hidden(below))
+}
+
+fn matches(pattern: Option<&Pattern>, path: &str) -> bool {
+    let exactly = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
+    let mut starts = path.match_indices('/').map(|(at, _)| &path[..at]).chain([path]);
+    pattern.is_none_or(|pattern| starts.any(|start| pattern.matches_with(start, exactly)))
+}
+
+fn is_hidden(path: &str) -> bool {
+    path.split('/').any(|name| name.starts_with('.') || (name.starts_with('_') && !name.contains('=')))
 }
 
 /// Links may lead to one file by several paths. The one with no link in it is kept, or else the first.

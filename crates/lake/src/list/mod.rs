@@ -65,6 +65,8 @@ pub struct Listing {
     pub(crate) declared: Option<Vec<Declared>>,
     /// The name of each of a table's fields, by an id that it keeps for life.
     fields: BTreeMap<i32, String>,
+    /// The folders that were searched, each with its pattern.
+    searched: Vec<(String, Option<String>)>,
     /// Files without a name, which last for as long as they are open.
     copies: Vec<std::fs::File>,
 }
@@ -144,6 +146,11 @@ impl Listing {
         self.declared.is_some()
     }
 
+    /// Whether one of its folders or patterns would have a file of this name, if it were there.
+    pub fn would_have(&self, name: &str) -> bool {
+        self.searched.iter().any(|(folder, pattern)| folder::would_match(folder, pattern.as_deref(), name))
+    }
+
     /// Whether one of its files has the rows that it had at a `recorded` version.
     pub fn is_unchanged(&self, version: &str, recorded: &str) -> bool {
         match (version.split_once(VERSION_MARK), recorded.split_once(VERSION_MARK)) {
@@ -186,6 +193,12 @@ impl Listing {
         Ok(())
     }
 
+    fn search(&mut self, folder: String, pattern: Option<String>) -> Result<Vec<File>> {
+        let files = folder::matching(&folder, pattern.as_deref(), &mut self.notes)?;
+        self.searched.push((folder, pattern));
+        Ok(files)
+    }
+
     fn add(&mut self, source: &str, options: &Options) -> Result<()> {
         let place = match source.split_once("://") {
             _ if source == "-" => return self.add_copy("standard input", std::io::stdin().lock()),
@@ -207,8 +220,8 @@ impl Listing {
             Found::Folder if options.format.is_none() && iceberg::is_at(place)? => {
                 return iceberg::list(&iceberg::newest_metadata(place)?, self);
             }
-            Found::Folder => folder::matching(place, None, &mut self.notes)?,
-            Found::Pattern(base, pattern) => folder::matching(&base, Some(&pattern), &mut self.notes)?,
+            Found::Folder => self.search(place.into(), None)?,
+            Found::Pattern(base, pattern) => self.search(base, Some(pattern))?,
             Found::File(file) => vec![file],
         };
         if options.format.is_none() {

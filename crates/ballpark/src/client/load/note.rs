@@ -11,6 +11,8 @@ use ballpark_catalog::staging_name;
 use ballpark_cluster::Replacing;
 use ballpark_error::Result;
 use ballpark_plan::quoted;
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Job;
 use crate::client::upload::{Load, Source, naming_files};
@@ -24,8 +26,10 @@ impl Job<'_> {
         self.load_id.is_none() && !self.new_files_only && !matches!(self.replacing, Some(Replacing::All))
     }
 
+    /// A command that replaces other rows can use what this one has staged, but is no repeat of it.
     fn note_key(&self) -> String {
-        format!("{} end", self.staging_key())
+        let command = json!([self.staging_key(), self.replacing]);
+        format!("{:012x} end", xxh3_64(command.to_string().as_bytes()) >> 16)
     }
 
     pub(super) async fn noted_id(&self) -> Result<Option<String>> {

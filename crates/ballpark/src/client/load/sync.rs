@@ -4,12 +4,12 @@
 //! refuses a file that is on the list. So this command keeps no state, and may crash, or run twice at once.
 
 use std::collections::HashSet;
+use std::path::Path;
 use std::time::Duration;
 
 use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
 use ballpark_lake::{File, Listing, is_remote};
-use tokio::task::spawn_blocking;
 
 use super::{Job, Target};
 use crate::client::connection::Client;
@@ -75,13 +75,9 @@ async fn catch_up(
             "the source has no files at all; if that is right, DROP the table",
         ));
     }
-    let absent = stale.iter().filter(|(name, _)| !present.contains_key(*name));
-    let absent: Vec<_> = absent.map(|&(name, version)| (name.clone(), version.clone())).collect();
-    let (source, listed) = (target.clone(), listing.clone());
-    let foreign =
-        spawn_blocking(move || from_elsewhere(absent, &source, &listed)).await.map_err(Error::bug)?;
+    let absent = stale.iter().map(|(name, _)| *name).filter(|name| !present.contains_key(*name));
     // They cannot just be passed over, since this may be the same folder under another name.
-    if let Some(name) = foreign {
+    if let Some(name) = from_elsewhere(absent, target, &listing) {
         let advice = "name its source too, or replace the table's rows with `ballpark load --replace`";
         let message = format!(
             "{} has {name}, which is not of this source, so nothing was loaded or deleted; {advice}",
@@ -128,35 +124,36 @@ async fn catch_up(
     .map(|()| true)
 }
 
-/// Of the loaded files that the source does not list, with their versions, one that it cannot be said to have lost.
-fn from_elsewhere(absent: Vec<(String, String)>, target: &Target, listing: &Listing) -> Option<String> {
+/// Of the loaded files that the source does not list, one that it cannot be said to have lost.
+fn from_elsewhere<'a>(
+    mut absent: impl Iterator<Item = &'a String>,
+    target: &Target,
+    listing: &Listing,
+) -> Option<&'a String> {
+    if !listing.is_table() {
+        // A pattern that the shell has expanded no longer names a file that is gone.
+        let named = target.sources.iter().filter_map(|source| std::path::absolute(source).ok());
+        let folders: HashSet<_> =
+            named.filter(|it| it.is_file()).filter_map(|it| it.parent().map(Path::to_owned)).collect();
+        let is_gone = |file: &Path| file.parent().is_some_and(|it| folders.contains(it)) && !file.exists();
+        return absent.find(|name| !listing.would_have(name) && !is_gone(Path::new(name)));
+    }
     let place = |source: &String| match is_remote(source) {
         true => Some(source.clone()),
         false => std::path::absolute(source.trim_start_matches("file://")).ok()?.to_str().map(String::from),
     };
-    let places: Vec<_> = target.sources.iter().filter_map(place).collect();
     // A Delta table's files are named without any `..`.
-    let places: Vec<_> = places.into_iter().flat_map(|place| [without_dots(&place), place]).collect();
-    let folders: HashSet<_> = places.iter().map(|place| place.trim_end_matches('/')).collect();
-    // A pattern, a list of files or a table's metadata says less plainly what belongs to it.
-    let bases = places.iter().filter_map(|place| match place.find(['*', '?', '[', '{']) {
-        Some(at) => folders_of(&place[..at]).next(),
-        None if listing.is_table() => folders_of(place).next()?.strip_suffix("/metadata"),
-        None => None,
-    });
-    let beside = listing.files.iter().filter_map(|file| folders_of(file.name()).next());
-    let (bases, beside): (HashSet<_>, HashSet<_>) = (bases.collect(), beside.collect());
-    let is_intact = |name: &String, version: &String| {
-        let alone = ballpark_lake::list(std::slice::from_ref(name), &target.reading);
-        alone.is_ok_and(|alone| alone.files.iter().any(|file| alone.is_unchanged(&file.version, version)))
-    };
-    let is_own = |name: &String, version: &String| {
-        let is_near = folders_of(name).any(|folder| bases.contains(folder))
-            || folders_of(name).next().is_some_and(|folder| beside.contains(folder));
-        folders_of(name).any(|folder| folders.contains(folder))
-            || is_near && (listing.is_table() || !is_intact(name, version))
-    };
-    absent.into_iter().find(|(name, version)| !is_own(name, version)).map(|(name, _)| name)
+    let places = target.sources.iter().filter_map(place).flat_map(|place| [without_dots(&place), place]);
+    let places: Vec<_> = places.collect();
+    // An Iceberg table may be named by its metadata, and either kind may have files outside its folder.
+    let of_metadata = places.iter().filter_map(|place| folders_of(place).next()?.strip_suffix("/metadata"));
+    let roots: HashSet<_> =
+        places.iter().map(|place| place.trim_end_matches('/')).chain(of_metadata).collect();
+    let beside: HashSet<_> = listing.files.iter().filter_map(|file| folders_of(file.name()).next()).collect();
+    absent.find(|name| {
+        !folders_of(name).any(|folder| roots.contains(folder))
+            && !folders_of(name).next().is_some_and(|folder| beside.contains(folder))
+    })
 }
 
 fn without_dots(place: &str) -> String {

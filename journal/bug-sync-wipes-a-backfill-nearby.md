@@ -1,0 +1,13 @@
+# `sync --follow-deletions` deleted a backfill that lay near its source
+
+**How it showed.** The rows of an intact `source/_old/2025.parquet` were deleted by a sync of `source`. So were those of a file that had been loaded and removed, under the folder of a pattern that never matched it.
+
+**Cause.** [What belonged to a source](bug-l13-sync-wipes-other-rows.md) was guessed from how near its path was.
+
+**Fix.** A file is a folder's or a pattern's only if that would list it, by the rule that listing itself uses. Beside files that are named one by one, as when a shell has expanded a pattern, one that is gone still counts as deleted.
+
+**Test.** `test_L13_*` in `tests/defects/test_writes.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
