@@ -10,4 +10,4 @@
 
 **Cost.** The catalog's format is 14, with a new kind of entry for corrections. Records of format 13 are still read, but the release that wrote them cannot read the new ones.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, started a cluster that the release before had written, with corrections, an undo, a sync, views, grants and a projection. Its answers were DuckDB's, and `sync` loaded nothing twice. `a_catalog_of_format_13_is_read_and_can_be_added_to` now reads such a catalog.

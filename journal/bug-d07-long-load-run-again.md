@@ -10,4 +10,4 @@
 
 **Cost.** One more request for every load without an id, and two more catalog entries for one in parts. A command that is killed at that moment and never run again leaves the empty table.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, followed an interrupted replacement with one of other rows, and [it was taken for a repeat](bug-another-replacement-taken-for-a-repeat.md).

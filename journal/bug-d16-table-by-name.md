@@ -4,10 +4,10 @@
 
 **Cause.** The table was known only by its name until the rows arrived, and a publication knew it by nothing else.
 
-**Fix.** An INSERT, a load and a publication carry the id of the table that they began with, and are refused if the name is no longer that table's. A load that is sent again is found in its table under the new name: by the table's id or, if it created the table, by a load id that the client drew at random. One that creates its table under an id of the user's is not, since other tables may have had that id.
+**Fix.** An INSERT, a load and a publication carry the id of the table that they began with, and are refused if the name is no longer that table's. A load that is sent again is found in its table under the new name: by the table's id or, if it created the table, by a load id that the client drew at random.
 
 **Test.** `test_D16_*` in `tests/defects`.
 
 **Cost.** A load over HTTP takes an optional `table_id` and `id_is_random`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, lost the replies to loads from Python and under a user's id, and held an attempt back across a renaming and a drop. [Each went in twice](bug-a-resent-load-after-a-renaming.md).

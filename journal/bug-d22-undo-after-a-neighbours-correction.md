@@ -12,4 +12,4 @@ It still refuses where a correction in the way cannot be made again: an UPDATE t
 
 **Cost.** Such an undo costs what those corrections did, and the table's later compactions are made again. [The catalog's format](bug-d04-undo-forgets-files.md) changed.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, checked random loads, replacements, corrections and undos against DuckDB, with shard keys, time columns, projections, a growth and killed workers. That found [lost rows](bug-undoing-the-older-replacement-first.md) and [a missed correction](bug-undo-misses-a-correction-of-no-rows.md). With those mended, it found no difference.

@@ -10,4 +10,4 @@
 
 **Cost.** Long texts make more and smaller segments. An UPDATE that computes a text runs one build at a time on each worker. The nodes' protocol is 10.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, merged and copied long texts on workers of 512 MiB. A merge peaked at 315 MiB, but [copying failed](bug-copying-long-texts.md). A test of faults showed that the fix had let [a lost segment hold up loads](bug-a-lost-segment-held-up-loads.md).

@@ -10,4 +10,4 @@
 
 **Cost.** `--follow-deletions` no longer moves a table to another source. `load --replace` does.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put backfills in a hidden folder of the source, and beside and below a pattern. [They were deleted](bug-sync-wipes-a-backfill-nearby.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put a renaming and a drop in the undo's place, and [the slow attempt went in](bug-a-resent-load-after-a-renaming.md).

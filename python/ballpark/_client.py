@@ -139,15 +139,22 @@ class Client:
             "shard_key": shard_key,
             "time_column": time_column,
             "load_id": load_id or str(uuid.uuid4()),
+            "id_is_random": None if load_id else "true",
         }
-        path = f"/v1/tables/{quote(table, safe='')}/load?" + urlencode(
-            {k: v for k, v in options.items() if v}
-        )
+        routes = f"/v1/tables/{quote(table, safe='')}"
         failures = 0
         while True:
             try:
                 url = self._coordinators.choose()
-                with self._coordinators.post(
+                # Other tables may have had a given id. These find the load again if its own is renamed.
+                if load_id and "since" not in options:
+                    with self._coordinators.request(
+                        url, f"{routes}/sources", None, LOAD_SILENCE, slow=True
+                    ) as reply:
+                        sources = json.load(reply)
+                    options |= {"table_id": sources["table_id"], "since": sources["snapshot"]}
+                path = f"{routes}/load?" + urlencode({k: v for k, v in options.items() if v})
+                with self._coordinators.request(
                     url, path, _arrow_stream(rows), LOAD_SILENCE, slow=True
                 ) as reply:
                     return Loaded(**json.load(reply))
@@ -232,7 +239,7 @@ class Query:
             try:
                 body = json.dumps({**request, "resume": resume}).encode()
                 url = self._coordinators.choose_alive(GLANCE if repeatable else SILENCE)
-                with self._coordinators.post(url, "/v1/query", body, patience) as reply:
+                with self._coordinators.request(url, "/v1/query", body, patience) as reply:
                     has_begun = True
                     for line in reply:
                         fields = json.loads(line)

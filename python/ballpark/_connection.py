@@ -54,10 +54,13 @@ class Coordinators:
         return self.choose()
 
     @contextmanager
-    def post(
-        self, url: str, path: str, body: bytes | Iterable[bytes], patience: float, slow: bool = False
+    def request(
+        self, url: str, path: str, body: bytes | Iterable[bytes] | None, patience: float, slow: bool = False
     ) -> Iterator[HTTPResponse]:
-        """Fails after `patience` seconds of silence. A `slow` reply is awaited while its sender is alive."""
+        """A POST, or a GET if there is no body. Fails after `patience` seconds of silence.
+
+        A `slow` reply is awaited while its sender is alive.
+        """
         connection = self._connect(url, patience)
         try:
             # A refusal may come before the body has all been sent, and says more than a broken pipe does.
@@ -66,7 +69,8 @@ class Coordinators:
                     "Authorization": f"Bearer {self._token}",
                     "Accept": "application/vnd.ballpark.arrow",
                 }
-                connection.request("POST", urlsplit(url).path.rstrip("/") + path, body, headers)
+                method = "GET" if body is None else "POST"
+                connection.request(method, urlsplit(url).path.rstrip("/") + path, body, headers)
             with self._slow_reply(connection, url, patience) if slow else connection.getresponse() as reply:
                 if reply.status != 200:
                     raise Error(**json.load(reply)["error"])

@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 
+import ballpark
 import pyarrow as pa
 import pytest
 from harness import BINARY, Refused, eventually
@@ -79,6 +80,16 @@ def test_D07_only_the_run_after_an_interruption_is_taken_for_a_repeat(up, flags)
     assert tables(cluster) == {"t": 599_990 if flags else 600_000}
 
 
+def test_D07_a_command_that_replaces_other_rows_is_no_repeat_of_the_interrupted_one(up):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 100))
+    command = ("load", "t", parquet(cluster, "a.parquet", ids(0, 5)), "--replace-where")
+    with held(cluster, *command, "id < 10", at=publishing) as (_, release):
+        release(reply=False)
+    cluster.run(*command, "id < 50")
+    assert count(cluster) == 55
+
+
 def test_D07_a_file_that_has_come_since_the_interruption_is_all_that_is_loaded(up):
     cluster = up("--workers 2")
     command = ("load", "t", *two_parts(cluster))
@@ -103,17 +114,40 @@ def test_D16_a_load_does_not_make_its_table_again(up, flags, step):
     assert "t" not in tables(cluster) and tables(cluster)["u"] == 5
 
 
-@pytest.mark.parametrize("earlier", [0, 5])
-def test_D16_a_load_that_is_sent_again_is_found_in_its_renamed_table(up, earlier):
+@pytest.mark.parametrize("earlier, flags", [(0, []), (5, []), (0, ["--load-id", "mine"]), (0, ["--load-id", "mine", "--replace"])])
+def test_D16_a_load_that_is_sent_again_is_found_in_its_renamed_table(up, earlier, flags):
     cluster = up("--workers 2")
     if earlier:
         cluster.load("t", ids(0, earlier))
     file = parquet(cluster, "a.parquet", ids(earlier, 100))
-    with held(cluster, "load", "t", file, at=lambda _, path: "/load?" in path) as (load, release):
+    step = "/publish" if "--replace" in flags else "/load?"
+    with held(cluster, "load", "t", file, *flags, at=lambda _, path: step in path) as (load, release):
         release(reply=False)
         cluster.sql("ALTER TABLE t RENAME TO u")
         assert load.wait(60) == 0
     assert tables(cluster) == {"u": 100}
+
+
+@pytest.mark.parametrize("earlier", [0, 5])
+@pytest.mark.parametrize("load_id", [None, "mine"])
+def test_D16_a_load_from_python_is_found_in_its_renamed_table(up, monkeypatch, earlier, load_id):
+    cluster, lost = up("--workers 1"), []
+    client = ballpark.Client(cluster.urls, cluster.token)
+    if earlier:
+        client.load("t", pa.table({"id": range(earlier)}))
+
+    def lose_the_first_reply(loaded=ballpark._client.Loaded, **reply):
+        if not lost:
+            lost.append(cluster.sql("ALTER TABLE t RENAME TO u"))
+            raise ConnectionResetError
+        return loaded(**reply)
+
+    monkeypatch.setattr(ballpark._client, "Loaded", lose_the_first_reply)
+    assert client.load("t", pa.table({"id": range(earlier, 100)}), load_id=load_id).repeated
+    assert tables(cluster) == {"u": 100}
+    # The same id in a call that begins after the renaming is another table's load.
+    client.load("t", pa.table({"id": range(earlier, 100)}), load_id=load_id)
+    assert tables(cluster) == {"u": 100, "t": 100 - earlier}
 
 
 def merged(up):
@@ -165,6 +199,29 @@ def test_D22_two_replacements_are_undone_one_after_the_other(up):
     cluster.check("SELECT * FROM t")
 
 
+def test_two_replacements_of_the_same_rows_are_undone_oldest_first(up):
+    """The second found nothing to replace, until the first was undone."""
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 100))
+    for n in (1, 2):
+        cluster.run("load", "t", parquet(cluster, f"{n}.parquet", ids(n * 100, n * 100 + 5)), "--replace-where", "id < 50", "--load-id", n)
+    for n in (1, 2):
+        cluster.run("undo", "t", n)
+    cluster.check("SELECT * FROM t")
+
+
+@pytest.mark.parametrize(
+    "statement", ["DELETE FROM t WHERE id = 7", "UPDATE t SET noise = 0 WHERE id < 9", "UPDATE t SET noise = 0", "DELETE FROM t"]
+)
+def test_replaced_rows_come_back_as_a_correction_that_matched_nothing_would_have_left_them(up, statement):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 100))
+    cluster.run("load", "t", parquet(cluster, "empty.parquet", ids(0, 0)), "--replace", "--load-id", "wrong")
+    cluster.both(statement)
+    cluster.run("undo", "t", "wrong")
+    cluster.check("SELECT * FROM t")
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_D22_a_table_is_as_if_its_undone_loads_had_never_been(up, seed):
     """An undo is refused just when a correction has matched one of the load's rows."""
@@ -200,31 +257,51 @@ def test_D22_a_table_is_as_if_its_undone_loads_had_never_been(up, seed):
         assert cluster.sql("SELECT * FROM t ORDER BY id") == model(steps)[0], (step, kind)
 
 
-def test_L13_a_pattern_follows_only_its_own_files(up):
+@pytest.mark.parametrize("is_expanded", [False, True])
+def test_L13_a_pattern_follows_only_its_own_files(up, is_expanded):
     cluster = up("--workers 2")
     for name, first in (("new-1", 0), ("new-2", 10)):
         file = parquet(cluster, f"source/{name}.parquet", ids(first, first + 10))
-    sync = ("sync", "t", file.parent / "new-*.parquet", "--follow-deletions")
-    cluster.run(*sync)
+
+    def sync(**options):
+        sources = file.parent.glob("new-*.parquet") if is_expanded else [file.parent / "new-*.parquet"]
+        cluster.run("sync", "t", *sources, "--follow-deletions", **options)
+
+    sync()
     file.unlink()
-    cluster.run(*sync)
+    sync()
     assert count(cluster) == 10
     cluster.run("load", "t", parquet(cluster, "source/old.parquet", ids(20, 25)))
-    cluster.run(*sync, check=False)
+    sync(check=False)
     assert count(cluster) == 15
 
 
-def test_a_slow_attempt_does_not_bring_back_a_load_that_was_undone(up):
-    cluster = up("--workers 2")
-    cluster.load("t", ids(0, 5))
+@pytest.mark.parametrize(
+    "source, backfill, is_kept",
+    [("", "_old/2025.parquet", True), ("new-*.parquet", "2025.parquet", False), ("*.parquet", "old/2025.parquet", False), ("new-1.parquet", "2025.parquet", True)],
+)
+def test_L13_a_file_near_the_source_that_it_would_never_list_is_not_one_that_it_has_lost(up, source, backfill, is_kept):
+    cluster = up("--workers 1")
+    old = parquet(cluster, f"source/{backfill}", ids(0, 5))
+    cluster.run("load", "t", old)
+    if not is_kept:
+        old.unlink()
+    new = parquet(cluster, "source/new-1.parquet", ids(5, 15))
+    assert "not of this source" in cluster.run("sync", "t", new.parent / source, "--follow-deletions", check=False).stderr
+    assert count(cluster) == 5
+
+
+@contextlib.contextmanager
+def overtaken(cluster):
+    """A second attempt at a load of 95 rows has gone in. The first goes on once the block has ended."""
     rows = pa.table({"id": range(5, 100), "noise": pa.array(range(95), pa.uint64())})
     with pa.ipc.new_stream(str(cluster.folder / "rows"), rows.schema) as writer:
         writer.write_table(rows)
-    body, undone = (cluster.folder / "rows").read_bytes(), threading.Event()
+    body, resumed = (cluster.folder / "rows").read_bytes(), threading.Event()
 
     def slowly():
         yield body[:-8]
-        undone.wait(60)
+        resumed.wait(60)
         yield body[-8:]
 
     def attempt():
@@ -235,10 +312,25 @@ def test_a_slow_attempt_does_not_bring_back_a_load_that_was_undone(up):
     first.start()
     time.sleep(2)
     cluster.http("POST", "/v1/tables/t/load?load_id=once", body)
-    cluster.run("undo", "t", "once")
-    undone.set()
+    yield
+    resumed.set()
     first.join()
+
+
+def test_a_slow_attempt_does_not_bring_back_a_load_that_was_undone(up):
+    cluster = up("--workers 2")
+    cluster.load("t", ids(0, 5))
+    with overtaken(cluster):
+        cluster.run("undo", "t", "once")
     assert count(cluster) == 5
+
+
+@pytest.mark.parametrize("statement, left", [("ALTER TABLE t RENAME TO u", {"u": 95}), ("DROP TABLE t", {})])
+def test_D16_a_slow_attempt_does_not_create_its_table_a_second_time(up, statement, left):
+    cluster = up("--workers 2")
+    with overtaken(cluster):
+        cluster.sql(statement)
+    assert tables(cluster) == left
 
 
 def test_a_repeat_after_a_column_was_renamed_is_not_just_told_to_take_another_id(up):
@@ -297,6 +389,46 @@ def test_H13_every_build_of_long_texts_keeps_a_worker_within_its_memory(up):
         peaks[name] = peak_mib(cluster, "worker-0", lambda: done.append(step()))
         assert done, name
     assert max(peaks.values()) <= 512, peaks
+
+
+@pytest.mark.apart
+@pytest.mark.parametrize("workers", [1, 2])
+def test_small_workers_merge_and_copy_a_table_of_long_texts(up, workers):
+    """Alone, a worker is asked for rows by the coordinator. Two run the scan themselves."""
+    cluster = up(f"--workers {workers} --partitions {workers} --worker-flag=--memory=512")
+
+    def load():
+        for first in range(0, 500_000, 25_000):
+            rows = f"SELECT range AS id, repeat(md5(range::VARCHAR), 32) AS body FROM range({first}, {first + 25_000})"
+            cluster.run("load", "t", parquet(cluster, "a.parquet", rows))
+        eventually(lambda: status(cluster)["tables"][0]["segments"] < 20)
+
+    steps = {
+        "load and merge": load,
+        "create": lambda: cluster.sql("CREATE TABLE u AS SELECT * FROM t"),
+        "insert": lambda: cluster.sql("INSERT INTO u SELECT id, upper(body) FROM t"),
+    }
+    for name, step in steps.items():
+        done = []
+        assert peak_mib(cluster, "worker-0", lambda: done.append(step())) <= 512 and done, name
+    assert cluster.sql("SELECT COUNT(*), SUM(length(body)) FROM u") == [[1_000_000, 1_024_000_000]]
+
+
+@pytest.mark.apart
+def test_a_compaction_whose_segment_is_lost_holds_up_no_load(up):
+    """Each of the builds that are to split it asks for it, and each holder then waits for the others to get it."""
+    cluster = up("--workers 3 --copies 3 --partitions 1 --worker-flag=--threads=1")
+    cluster.load("t", ids(0, 300_000), "--shard-key id")
+    for file in cluster.dir.glob("data/*/segments/*.segment"):
+        with open(file, "r+b") as copy:
+            copy.seek(4096)
+            copy.write(bytes(file.stat().st_size * 3 // 4))
+    cluster.run("grow", 64)
+    cluster.sql("CREATE TABLE u (id INT)")
+    eventually(lambda: any("quarantining" in cluster.log(name) for name in cluster.nodes))
+    for n in range(10):
+        cluster.sql(f"INSERT INTO u VALUES ({n})", seconds=5)
+        time.sleep(0.5)
 
 
 def test_the_embedded_cluster_keeps_the_usual_history(tmp_path):

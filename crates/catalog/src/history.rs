@@ -192,13 +192,32 @@ impl History {
         (self.versions[0].snapshot.clone(), revisions.filter(|it| it.table_id == table_id).collect())
     }
 
-    /// An undo frees a load's id. A slow attempt at that very load, begun at version `since`, must not bring it back.
-    pub fn require_not_undone(&self, table: &str, load_id: &str, since: u64) -> Result<()> {
+    /// The newest first.
+    fn after(&self, since: u64) -> impl Iterator<Item = &Version> {
+        self.versions.iter().rev().take_while(move |version| version.snapshot.version > since)
+    }
+
+    /// The id of the table that has had this load after version `since`, and had this name at the time.
+    pub fn table_loaded(&self, table: &str, load_id: &str, since: u64) -> Option<u64> {
+        self.after(since).find_map(|version| {
+            let load = version.revision.as_ref().filter(|it| it.load_id.as_deref() == Some(load_id))?;
+            (version.snapshot.tables.get(table)?.id == load.table_id).then_some(load.table_id)
+        })
+    }
+
+    /// An undo frees a load's id, and a renaming or a drop takes it away from the table's name. A slow attempt at that very
+    /// load, begun at version `since`, must not put it in again.
+    pub fn require_not_overtaken(&self, table: &str, load_id: &str, since: u64) -> Result<()> {
         let table_id = self.latest().tables.get(table).map(|table| table.id);
-        let later = self.versions.iter().rev().take_while(|version| version.snapshot.version > since);
+        if self.table_loaded(table, load_id, since).is_some_and(|loaded| Some(loaded) != table_id) {
+            let message = format!(
+                "load {load_id} went into {table}, which has since been dropped or renamed; it was not loaded again"
+            );
+            return Err(Error::user("table_changed", message));
+        }
         let undoes =
             |it: &Revision| Some(it.table_id) == table_id && it.undone_load.as_deref() == Some(load_id);
-        if later.filter_map(|version| version.revision.as_deref()).any(undoes) {
+        if self.after(since).filter_map(|version| version.revision.as_deref()).any(undoes) {
             let message = format!("load {load_id} was undone while this attempt at it was under way");
             return Err(Error::user("load_undone", message));
         }

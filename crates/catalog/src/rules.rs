@@ -29,7 +29,7 @@ pub(crate) fn check(history: &History, change: &Change) -> Result<()> {
         }
         Change::Load { table, table_id, load_id, begun, segments, provenance, new_files_only, .. } => {
             new_load(history, table, *table_id, load_id.as_deref())?;
-            load_id.iter().try_for_each(|id| history.require_not_undone(&table.name, id, *begun))?;
+            load_id.iter().try_for_each(|id| history.require_not_overtaken(&table.name, id, *begun))?;
             provenance.must_be_new_to(now.tables.get(&table.name).filter(|_| *new_files_only))?;
             not_swept(now, *begun)?;
             durable(now, segments)

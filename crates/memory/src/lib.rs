@@ -13,6 +13,7 @@ mod overseer;
 mod system;
 
 use std::cell::RefCell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock, PoisonError};
 use std::thread::ThreadId;
 use std::time::{Duration, Instant};
@@ -45,6 +46,7 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 static PROMISED: Mutex<Vec<(ThreadId, Instant, usize)>> = Mutex::new(Vec::new());
 static TIDIED: Mutex<Option<Instant>> = Mutex::new(None);
 static LARGE_WORK: Mutex<Option<Instant>> = Mutex::new(None);
+static PASSING_WORK: AtomicUsize = AtomicUsize::new(0);
 static LIMIT: OnceLock<usize> = OnceLock::new();
 static TOTAL: OnceLock<usize> = OnceLock::new();
 
@@ -83,6 +85,30 @@ pub fn capacity() -> usize {
 /// Whether work that makes room for nobody has lately handled more than a trifle.
 pub fn had_large_work_within(time: Duration) -> bool {
     LARGE_WORK.lock().unwrap_or_else(PoisonError::into_inner).is_some_and(|when| when.elapsed() < time)
+}
+
+/// For as long as it is held, the node has work that takes much of its memory, is no query's, and will end by itself.
+pub struct PassingWork(());
+
+impl PassingWork {
+    /// `None` if so many bytes are not much of the node.
+    pub fn of(bytes: usize) -> Option<Self> {
+        (bytes >= total() / 8).then(|| {
+            PASSING_WORK.fetch_add(1, Relaxed);
+            Self(())
+        })
+    }
+
+    pub fn is_under_way() -> bool {
+        PASSING_WORK.load(Relaxed) > 0
+    }
+}
+
+impl Drop for PassingWork {
+    fn drop(&mut self) {
+        note_large_work();
+        PASSING_WORK.fetch_sub(1, Relaxed);
+    }
 }
 
 fn note_large_work() {

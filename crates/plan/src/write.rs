@@ -53,6 +53,12 @@ impl Rewrite {
         self.columns.is_empty()
     }
 
+    /// Whether it adds or drops any.
+    pub fn alters_columns(&self) -> bool {
+        let adds = self.columns.iter().any(Option::is_none);
+        adds || !self.deletes() && self.columns.len() != self.schema.fields().len()
+    }
+
     /// The same rows afterwards, in the columns of `table`. New values are computed only for the rows that match.
     pub fn apply(&self, rows: &RecordBatch, table: &SchemaRef) -> Result<Vec<RecordBatch>> {
         let evaluate = |scalar: &Scalar, rows: &RecordBatch| -> Result<ArrayRef> {

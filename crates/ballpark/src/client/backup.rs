@@ -201,6 +201,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
         let load = Load {
             table: definition.name.clone(),
             table_id: Some(NO_TABLE),
+            since: Some(client.sources(&definition.name, None).await?.snapshot),
             shard_key: name_of(definition.shard_key),
             time_column: name_of(definition.time_column),
             load_id: Some(load_id),

@@ -38,9 +38,10 @@ pub struct Load {
     pub time_column: Option<String>,
     /// A fresh one if `None`.
     pub load_id: Option<String>,
-    /// These four are as in [`ballpark_cluster::LoadRequest`].
+    /// These five are as in [`ballpark_cluster::LoadRequest`].
     pub table_id: Option<u64>,
     pub id_is_random: bool,
+    pub since: Option<u64>,
     pub new_files_only: bool,
     pub staging: Option<String>,
 }

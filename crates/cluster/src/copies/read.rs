@@ -53,7 +53,7 @@ impl WorkerNode {
     }
 
     /// Never blocks.
-    pub(super) fn opened(&self, id: SegmentId) -> Option<Arc<Segment>> {
+    pub(crate) fn opened(&self, id: SegmentId) -> Option<Arc<Segment>> {
         self.store.opened(id).or_else(|| self.cache.opened(id))
     }
 

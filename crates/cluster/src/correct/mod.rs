@@ -112,7 +112,12 @@ impl Coordinator {
             until(has_client).await;
         };
         let rows = removed.iter().map(|id| own.matches[id]).sum();
-        if rows == 0 && own.plan.becomes == table.definition() && besides.publication.is_none() {
+        let changes_nothing =
+            rows == 0 && own.plan.becomes == table.definition() && besides.publication.is_none();
+        // It is recorded all the same if it may be of rows that an undo brings back. A retention would find those later.
+        let is_for_later =
+            || own.plan.rewrite.is_some() && besides.expired.is_none() && self.may_get_rows_back(table);
+        if changes_nothing && !is_for_later() {
             // It may have found nothing only because of an earlier attempt, which is not safe yet.
             if besides.expired.is_none() {
                 self.witness_load(snapshot.version).await?;
@@ -283,7 +288,7 @@ impl WorkerNode {
     async fn count_matches(self: &Arc<Self>, CountMatches { segment, rewrite }: CountMatches) -> Result<u64> {
         let (id, segment) = (segment.id, self.segment(&segment).await?);
         let condition = rewrite.condition.ok_or_else(|| Error::bug("there is no condition to count by"))?;
-        let place = self.builds.place(Some(segment.info())).await;
+        let place = self.builds.place(segment.info()).await;
         let counting = blocking(move || {
             let _place = place;
             ballpark_memory::begin_work();

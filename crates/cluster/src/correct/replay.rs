@@ -29,11 +29,11 @@ pub(super) fn record(rewrite: &Rewrite) -> Vec<u8> {
 
 /// Fails if the revision cannot be made again without the load.
 fn recorded(revision: &Revision) -> Result<Option<Rewrite>> {
-    let rewrite = revision.rewrite.as_deref().map(postcard::from_bytes).transpose();
+    let rewrite = revision.rewrite.as_deref().map(postcard::from_bytes::<Rewrite>).transpose();
     match rewrite
         .map_err(|_| too_late("its rows, or others that lay with them, have been corrected since"))?
     {
-        Some(Rewrite { condition: None, .. }) => Err(too_late("its rows have been corrected since")),
+        Some(rewrite) if rewrite.alters_columns() => Err(too_late("its rows have been corrected since")),
         rewrite => Ok(rewrite),
     }
 }

@@ -60,9 +60,11 @@ impl Coordinator {
         let mut replaced = self.segments_at(table, load.version - 1).await?;
         let mut loaded = self.segments_at(table, load.version).await?;
         replaced.retain(|id, _| loaded.remove(id).is_none());
-        // The rows that come back must not miss a correction.
-        let corrects = |it: &Arc<Revision>| it.rewrite.is_some() || it.undone_load.is_some();
-        let are_stale = !replaced.is_empty() && standing(&revisions[at + 1..]).iter().any(corrects);
+        // The rows that come back must not miss a correction. And an undo since may have brought back more for the load to replace.
+        let is_in_the_way = |it: &Arc<Revision>| {
+            it.undone_load.is_some() && load.rewrite.is_some() || it.rewrite.is_some() && !replaced.is_empty()
+        };
+        let are_stale = standing(&revisions[at + 1..]).iter().any(is_in_the_way);
         let mut wanted = self.unwound(table, &loaded, load.version + 1..=now.version).await?;
         if !are_stale && loaded.keys().all(|id| wanted.remove(id).is_some()) {
             wanted.extend(replaced);
@@ -109,6 +111,12 @@ impl Coordinator {
         let change =
             Change::Correct { correction: correction.into(), begun, added, remembered_files, rewrite: None };
         self.witness_load(delivery.commit(change).await?).await.map(|()| receipt.rows)
+    }
+
+    /// Whether the table has had a load that replaces rows, and that may yet be undone.
+    pub(super) fn may_get_rows_back(&self, table: &Table) -> bool {
+        let (_, revisions) = self.catalog.referenced().revisions(table.id);
+        standing(&revisions).iter().any(|it| it.load_id.is_some() && it.rewrite.is_some())
     }
 
     /// The table's segments, with the merges that took these ones in unwound, as far as they can be.

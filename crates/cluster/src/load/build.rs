@@ -15,7 +15,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use ballpark_catalog::Holder;
 use ballpark_error::{Error, Result};
-use ballpark_memory::shown_bytes;
+use ballpark_memory::{PassingWork, shown_bytes};
 use ballpark_plan::{Rewrite, Scalar};
 use ballpark_storage::{Layout, Rows, Segment, SegmentInfo, build_segments};
 use ballpark_transport::{Request, Router};
@@ -33,6 +33,7 @@ pub(super) const MOST_BUDGET_MIB: u32 = 2048;
 /// Each holds a copy of one band of the rows.
 const MOST_THREADS: usize = 4;
 const OPENS_AT_ONCE: usize = 4;
+const BUDGET_FOR_A_FETCH_MIB: u32 = 256;
 /// What a value takes once decoded, at most, besides its text.
 const VALUE_BYTES: u64 = 16;
 const STRETCH_BYTES: u64 = 4 << 20;
@@ -181,18 +182,21 @@ pub(crate) struct Builds {
     budget_mib: u32,
     /// What even the smallest build is charged, so that no more run at once than there are threads.
     least_mib: u32,
+    /// Of their sources. Each is whole in memory for a moment.
+    fetches: Semaphore,
 }
 
 impl Builds {
     pub fn new(threads: usize) -> Self {
         let budget_mib = ((ballpark_memory::total() / 3) >> 20).clamp(64, MOST_BUDGET_MIB as usize) as u32;
         let least_mib = budget_mib / threads.clamp(1, 64) as u32;
-        Self { budget: Arc::new(Semaphore::new(budget_mib as usize)), budget_mib, least_mib }
+        let fetches = Semaphore::new((budget_mib / BUDGET_FOR_A_FETCH_MIB).max(1) as usize);
+        Self { budget: Arc::new(Semaphore::new(budget_mib as usize)), budget_mib, least_mib, fetches }
     }
 
-    /// A turn for work that reads one stretch at a time, of this segment if it is known.
-    pub async fn place(&self, segment: Option<&SegmentInfo>) -> Option<OwnedSemaphorePermit> {
-        let pages_mib = segment.map_or(0, |info| (4 * PAGE_ROWS * mean_row(info)) >> 20);
+    /// A turn for work that reads one stretch at a time of this segment.
+    pub async fn place(&self, segment: &SegmentInfo) -> Option<OwnedSemaphorePermit> {
+        let pages_mib = (4 * PAGE_ROWS * mean_row(segment)) >> 20;
         let charge = pages_mib.clamp(self.least_mib.into(), self.budget_mib.into());
         self.budget.clone().acquire_many_owned(charge as u32).await.ok()
     }
@@ -242,11 +246,8 @@ impl WorkerNode {
                 Ok(spooled.parts(parts as usize).map(Waiting::Spooled).collect())
             }
             Source::Segments(located) => {
-                let segments = {
-                    // What is fetched is whole in memory for a moment.
-                    let _place = self.builds.place(None).await;
-                    self.segments(located.iter().map(|it| (it.id, &it.holders[..])).collect()).await?
-                };
+                let sources = located.iter().map(|it| self.source(it)).collect::<Vec<_>>();
+                let segments: Vec<_> = stream::iter(sources).buffered(OPENS_AT_ONCE).try_collect().await?;
                 let (columns, positions) = (order.source_columns(), order.layout.positions());
                 let list = move || {
                     let mut all = Stretches::new();
@@ -261,6 +262,15 @@ impl WorkerNode {
         }
     }
 
+    /// A fetch takes none of the builds' budget. One of a segment that is lost takes seconds, and would hold up every load.
+    async fn source(self: &Arc<Self>, located: &Located) -> Result<Arc<Segment>> {
+        if let Some(segment) = self.opened(located.id) {
+            return Ok(segment);
+        }
+        let _place = self.builds.fetches.acquire().await;
+        self.segment(located).await
+    }
+
     /// Returns the stretches that it had no memory for.
     async fn build_part(
         self: &Arc<Self>,
@@ -268,12 +278,14 @@ impl WorkerNode {
         part: Waiting,
         segments: &mut Vec<SegmentInfo>,
     ) -> Result<Stretches> {
-        let charge =
-            order.most_mib(&part).clamp(self.builds.least_mib.into(), self.builds.budget_mib.into()) as u32;
+        let most_mib = order.most_mib(&part).min(self.builds.budget_mib.into());
+        let charge = most_mib.max(self.builds.least_mib.into()) as u32;
+        let (earlier, is_optional) = (self.reachable(order.earlier.clone()).await, order.is_optional);
         let memory = self.builds.budget.clone().acquire_many_owned(charge).await;
+        // An exact query that finds the node short meanwhile is not to blame, and tries again.
+        let memory = (memory, PassingWork::of((most_mib as usize) << 20));
         let threads = MOST_THREADS.min((charge / self.builds.least_mib) as usize);
 
-        let (earlier, is_optional) = (self.reachable(order.earlier.clone()).await, order.is_optional);
         let (mut rows, mut rest) = match part {
             Waiting::Spooled(rows) => (rows.read(&self.peers).await?, Stretches::new()),
             Waiting::Stored(stretches) => (Vec::new(), stretches),

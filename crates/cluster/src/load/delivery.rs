@@ -40,7 +40,7 @@ const PARCELS_AT_ONCE: usize = 32;
 const ATTEMPTS: u32 = 40;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(500);
 /// The errors that so short a wait does not help.
-const FULL: [&str; 3] = ["disk_full", "catalog_full", NO_ROOM];
+const FULL: [&str; 2] = ["disk_full", "catalog_full"];
 
 /// The segments that this coordinator's deliveries have written and not yet committed. The sweep spares
 /// them, or else a load longer than its grace could never finish.
@@ -239,7 +239,9 @@ impl<'a, F: Fleet> Delivery<'a, F> {
                     let is_short = parcel.holders.len() < snapshot.copies as usize;
                     return if is_short { self.spread(&snapshot, &parcel).await } else { Ok(parcel) };
                 }
-                Err(error) if error.is_transient() && error.code != NO_ROOM => failures.note(builder, error),
+                Err(error) if error.is_transient() && !self.gives_up_at(&error) => {
+                    failures.note(builder, error)
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -345,7 +347,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             if catalog.receipt(&self.table.name, load_id).is_some() {
                 return Ok(None);
             }
-            catalog.referenced().require_not_undone(&self.table.name, load_id, self.since)?;
+            catalog.referenced().require_not_overtaken(&self.table.name, load_id, self.since)?;
             match self.commit(change(snapshot).await?).await {
                 Err(error) if error.code == "repeated_load" => Ok(None),
                 outcome => outcome.map(Some),
@@ -428,10 +430,16 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         self.litter.lock().entry(worker.name.clone()).or_default().extend(ids);
     }
 
+    /// A compaction does not go on asking for a segment that nobody can send. Those who must have it would wait behind that.
+    fn gives_up_at(&self, error: &Error) -> bool {
+        error.code == NO_ROOM || self.is_optional && error.code == "no_copy"
+    }
+
     /// Repeats a step for as long as waiting may help.
     pub async fn patiently<T, A: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> A) -> Result<T> {
         for _ in 1..ATTEMPTS {
             match attempt().await {
+                Err(error) if self.gives_up_at(&error) => return Err(error),
                 Err(error) if error.is_transient() && !FULL.contains(&error.code.as_str()) => {
                     tracing::debug!(table = self.table.name, %error, "trying again");
                     self.fleet.sleep(BETWEEN_ATTEMPTS).await;

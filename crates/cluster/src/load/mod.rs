@@ -126,6 +126,7 @@ impl Coordinator {
 
         let snapshot = self.catalog.latest().await?;
         let id = request.load_id.take().unwrap_or_else(|| uuid::Uuid::new_v4().to_string());
+        request.table_id = self.table_loaded(&request.table, &id, request.since).or(request.table_id);
         request.table =
             self.name_now(&request.table, request.table_id, (&id, request.id_is_random), &snapshot);
         let table = request.definition(&snapshot)?;
@@ -170,6 +171,11 @@ impl Coordinator {
             return Err(Error::user("too_few_hosts", message));
         }
         Ok(())
+    }
+
+    /// The id of the table that an earlier attempt went into, if the client has said when it began.
+    fn table_loaded(&self, name: &str, load_id: &str, since: Option<u64>) -> Option<u64> {
+        self.catalog.referenced().table_loaded(name, load_id, since?)
     }
 
     /// A load that is sent again must be found in its table, even if that has been renamed since it went in.

@@ -20,10 +20,11 @@ pub struct Publish {
     pub staging: String,
     /// Its digest, when the client saw that it had every file.
     pub digest: u128,
-    /// These two are as in a [`LoadRequest`](super::LoadRequest).
+    /// These three are as in a [`LoadRequest`](super::LoadRequest).
     pub table_id: Option<u64>,
     #[serde(default)]
     pub id_is_random: bool,
+    pub since: Option<u64>,
     pub load_id: String,
     pub new_files_only: bool,
     pub replacing: Option<Replacing>,
@@ -40,13 +41,15 @@ impl Coordinator {
     /// Like a load, it counts once however often it is repeated.
     pub async fn publish(&self, table: &str, request: Publish) -> Result<Loaded> {
         let snapshot = self.catalog.latest().await?;
-        let Publish { staging, digest, table_id, id_is_random, load_id, new_files_only, replacing } = request;
+        let Publish { staging, digest, table_id, id_is_random, since, load_id, new_files_only, replacing } =
+            request;
         let identity = digest.wrapping_add(match &replacing {
             None => 0,
             Some(Replacing::All) => 1,
             Some(Replacing::Where(condition)) => xxh3_128(condition.as_bytes()),
         });
         let staging = staging_name(table, &staging);
+        let table_id = self.table_loaded(table, &load_id, since).or(table_id);
         let table = &self.name_now(table, table_id, (&load_id, id_is_random), &snapshot);
         let publishing = async {
             self.require_hosts(&snapshot)?;

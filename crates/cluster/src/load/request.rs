@@ -19,6 +19,8 @@ pub struct LoadRequest {
     pub load_id: Option<String>,
     /// No other load has this id, so whichever table has had it is this load's.
     pub id_is_random: bool,
+    /// The catalog's version before its first attempt. A table that has had its id since, under this name, is its own.
+    pub since: Option<u64>,
     pub schema: SchemaRef,
     /// The version of each file that the rows are from, by its name.
     pub files: BTreeMap<String, String>,
@@ -36,6 +38,7 @@ impl Default for LoadRequest {
             table,
             table_id: None,
             id_is_random: false,
+            since: None,
             shard_key,
             time_column,
             load_id,

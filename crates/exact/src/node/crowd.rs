@@ -12,7 +12,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use ballpark_error::{Error, Result};
-use ballpark_memory::Overseer;
+use ballpark_memory::{Overseer, PassingWork};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
@@ -84,6 +84,8 @@ impl Overseer for Condition {
                     |it: &&Self| is_full || !is_easing(BETWEEN_WAVES.0) && latest < it.opened + SETTLED;
                 younger.into_iter().filter(is_due).for_each(Self::make_way);
                 alone_since = Instant::now();
+            } else if PassingWork::is_under_way() {
+                self.end_with(crowded(CROWDED_OUT));
             } else {
                 let has_company = ballpark_memory::had_large_work_within(FREEING)
                     || neighbours.iter().any(|it| it.asker.query != self.asker.query);

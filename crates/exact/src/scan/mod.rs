@@ -64,7 +64,8 @@ impl Leaf for Arc<Scan> {
     ) -> Result<SendableRecordBatchStream> {
         let (reader, unit) = (extension::<Reader>(&context)?, extension::<Unit>(&context)?);
         let pieces = unit.pieces.iter().filter(|piece| piece.input == self.input);
-        let reads: Vec<_> = pieces.map(|piece| Read { piece: piece.clone(), scan: self.clone() }).collect();
+        let reads: Vec<_> =
+            pieces.flat_map(Piece::parts).map(|piece| Read { piece, scan: self.clone() }).collect();
         let batch_rows = context.session_config().batch_size();
         let batches = stream::iter(reads).then(move |read| {
             let reader = reader.clone();

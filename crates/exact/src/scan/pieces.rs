@@ -21,6 +21,8 @@ use crate::{Cluster, Progress};
 /// Fewer than the most only where a segment has long texts, and never less than one of its pages.
 const PIECE_ROWS: RangeInclusive<u64> = 256..=1 << 17;
 const PIECE_BYTES: u64 = 32 << 20;
+/// A piece is read in parts. A holder has several copies of one for each stream that asks, however little memory it has.
+const PART_BYTES: u64 = 8 << 20;
 /// Small pieces are taken together up to this many rows, since starting a fragment's steps has a price.
 const UNIT_ROWS: usize = 1 << 17;
 /// In an aligned fragment, every partition's unit reads its part of each piece that has no partition.
@@ -37,8 +39,18 @@ pub struct Piece {
     pub spares: Vec<String>,
     pub partition: Option<u32>,
     pub rows: Range<u32>,
+    /// How many of them are read at once.
+    pub part_rows: u32,
     /// Of those rows, just the ones at these positions.
     pub only: Option<RangeInclusive<Position>>,
+}
+
+impl Piece {
+    pub(super) fn parts(&self) -> impl Iterator<Item = Self> {
+        let part =
+            |start: u32| Self { rows: start..self.rows.end.min(start + self.part_rows), ..self.clone() };
+        self.rows.clone().step_by(self.part_rows as usize).map(part)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -53,14 +65,19 @@ impl Unit {
     }
 }
 
+/// As many of a segment's rows as can have no more than so many bytes of text.
+fn rows_within(bytes: u64, stored: &Stored) -> u32 {
+    let text_bytes: u64 = stored.info.columns.each().map(|stats| u64::from(stats.longest_text)).sum();
+    (bytes / text_bytes.max(1)).clamp(*PIECE_ROWS.start(), *PIECE_ROWS.end()) as u32
+}
+
 /// Every piece's input, segment and rows, in the order of their numbers.
 fn cut(plan: &ExactPlan) -> impl Iterator<Item = (usize, &Arc<Stored>, Range<u32>)> {
     let segments = plan.segments.iter().enumerate();
     segments.flat_map(|(input, segments)| segments.iter().map(move |stored| (input, stored))).flat_map(
         |(input, stored)| {
             let rows = stored.info.rows as u32;
-            let text_bytes: u64 = stored.info.columns.each().map(|stats| u64::from(stats.longest_text)).sum();
-            let most = (PIECE_BYTES / text_bytes.max(1)).clamp(*PIECE_ROWS.start(), *PIECE_ROWS.end()) as u32;
+            let most = rows_within(PIECE_BYTES, stored);
             let starts = (0..rows).step_by(most as usize);
             starts.map(move |start| (input, stored, start..rows.min(start.saturating_add(most))))
         },
@@ -101,6 +118,7 @@ impl Pieces {
                 spares,
                 partition,
                 rows,
+                part_rows: rows_within(PART_BYTES, &stored),
                 only: None,
             });
         }
@@ -256,6 +274,7 @@ mod tests {
                 spares,
                 partition,
                 rows: 0..1 << 17,
+                part_rows: 1 << 17,
                 only: None,
             }
         };

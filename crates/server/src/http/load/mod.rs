@@ -46,6 +46,7 @@ struct Options {
     table_id: Option<u64>,
     #[serde(default)]
     id_is_random: bool,
+    since: Option<u64>,
     shard_key: Option<String>,
     time_column: Option<String>,
     load_id: Option<String>,
@@ -57,12 +58,21 @@ struct Options {
 type Given = Result<Query<Options>, QueryRejection>;
 
 fn request(table: String, options: Given) -> Result<LoadRequest> {
-    let Query(Options { table_id, id_is_random, shard_key, time_column, load_id, staging, new_files_only }) =
-        options.map_err(|error| Error::user("bad_request", error.body_text()))?;
+    let Query(Options {
+        table_id,
+        id_is_random,
+        since,
+        shard_key,
+        time_column,
+        load_id,
+        staging,
+        new_files_only,
+    }) = options.map_err(|error| Error::user("bad_request", error.body_text()))?;
     Ok(LoadRequest {
         table,
         table_id,
         id_is_random,
+        since,
         shard_key,
         time_column,
         load_id,
@@ -162,6 +172,8 @@ async fn publish(
 pub struct Sources {
     /// What a load gives, so that it enters this table and no other of its name.
     pub table_id: Option<u64>,
+    /// What it gives as `since`, so that it is found again in a table that it has created.
+    pub snapshot: u64,
     /// What the table has so far. Empty if there is no such table.
     pub provenance: Arc<Provenance>,
     /// Whether it has had the load with the id that was asked about.
@@ -184,6 +196,7 @@ async fn sources(
     let snapshot = coordinator.catalog.latest().await?;
     Ok(Json(Sources {
         table_id: snapshot.tables.get(&table).map(|table| table.id),
+        snapshot: snapshot.version,
         provenance: snapshot.tables.get(&table).map(|table| table.provenance.clone()).unwrap_or_default(),
         has_load: options.get("load_id").is_some_and(|id| coordinator.catalog.receipt(&table, id).is_some()),
         allowed: coordinator.allowed_sources().clone(),

@@ -1,0 +1,13 @@
+# A load that was sent again after its table was renamed went in twice
+
+**How it showed.** The reply to a load was lost, the table was renamed, and the next attempt made a table under the old name. That was so for a load that created its table under an id of the user's, for a restore, and for every load from Python. A slow first attempt did the same, after a renaming or a drop.
+
+**Cause.** A load id counts within one table, and [these loads had no table's id](bug-d16-table-by-name.md) to carry.
+
+**Fix.** A client says at which version it began. A table that has had the id since then, under that name, is the load's own. The Python client now sends that, or says that its id is random. The catalog also refuses an attempt whose load has gone in since it began, to a table that no longer has the name.
+
+**Test.** `test_D16_*` in `tests/defects/test_writes.py`.
+
+**Cost.** A load over HTTP takes an optional `since`, and `/sources` gives `snapshot`. One more request for each table of a restore, and for a load from Python with an id.
+
+**Who tried to break it.** Nobody yet.
