@@ -16,4 +16,5 @@ longer counts as an answer.
 **Cost.** Each worker calls each coordinator twice a second if it has a mirror, and every 5 s if not. A few more workers keep a
 stale mirror. The node protocol is now version 10, so all nodes must be upgraded together.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, replaced all three workers, put the catalog back to before that, and paused
+the new ones. The coordinator waited for them by name, and then had every row.

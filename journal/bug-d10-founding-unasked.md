@@ -16,4 +16,5 @@ nothing can tell, and new workers do found a new cluster. The old ones then refu
 **Cost.** A new cluster on separate machines starts 3 s later. A coordinator is not ready until a worker has joined. Its folder
 has one more file, `cluster-id`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, started three coordinators on empty disks without the flag, on each kind of
+catalog, which served within 5 s. The case that nothing can tell is real, and has a test that is expected to fail.

@@ -11,6 +11,7 @@ EXISTS is held to the same rule.
 
 **Test.** `test_D12_*` in tests/defects.
 
-**Cost.** With one host up, or no room for the mirrors, no change of any kind is acknowledged.
+**Cost.** With one host up, or no room for the mirrors, no change is acknowledged, [but for one of layout](bug-layout-needs-no-witness.md).
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, repeated a REVOKE and changes to views with one host up. The REVOKE held, and
+[the views did not](bug-a-repeat-that-was-not-safe.md).

@@ -16,4 +16,5 @@ half second between announcements: a coordinator that reads the catalog, but is 
 **Cost.** Each acknowledgment waits for a read of the log on each other coordinator, side by side with the mirrors, and for 1.2 s
 once if one has just been paused or cut off. After a lapse, queries wait for one more call.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put all three etcd members back to before a REVOKE under a paused coordinator,
+which woke and refused the reader. Pausing or killing nodes one at a time under queries and DDL failed no request to a running coordinator.

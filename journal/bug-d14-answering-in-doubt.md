@@ -15,4 +15,5 @@ considered and left out: the embedded catalog is usually in that folder, so the 
 does not serve unless another is serving. One that lapses does not either, unless it is the only one, or another has not lapsed,
 or all the others answer. `--trust-catalog` chooses the other way.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, started clusters of four shapes with each worker missing in turn, and each
+answered. The rollback of a witness together with the catalog is not seen, and has a test that is expected to fail.

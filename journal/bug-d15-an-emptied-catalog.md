@@ -15,4 +15,5 @@ catch up when they start. In `operating.rs` it is founded again with `--new-clus
 
 **Cost.** A log that gives way begins at a checkpoint, so earlier queries cannot be resumed, nor earlier loads undone.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, emptied the catalog with two of three mirrors damaged, and with only stale
+ones running, and lost nothing. With `--trust-catalog` [it lost a load](bug-a-trusted-catalog-and-a-stale-mirror.md).

@@ -8,8 +8,7 @@ other sizes, and so cut one partition in two ways.
 **Fix.** The number is in the key. Two more keys lacked something. An index with a fold was kept by edition, though its rows depend on which lay together,
 and is now kept by its segments. A partition's design did not say whether each lookup that it probes is of outliers. Behind those stands [the guard](replies-say-what-they-rest-on.md).
 
-**Test.** `test_J08_*` in `tests/defects/test_joins.py`. It grows the partitions while one of two hosts is down, which is no longer acknowledged as safe. So it
-reads from the status that they have grown.
+**Test.** `test_J08_*` in `tests/defects/test_joins.py`.
 
 **Cost.** A cached lookup with a fold is built again after a compaction.
 

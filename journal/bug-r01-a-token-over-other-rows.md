@@ -12,4 +12,5 @@ with `snapshot_gone`. See also [K02](bug-k02-a-number-used-twice.md).
 
 **Cost.** Tokens are about 28 characters longer, and those of earlier builds are refused.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, resumed a token after a later load and the loss of the catalog. It read
+the rows of its own snapshot.

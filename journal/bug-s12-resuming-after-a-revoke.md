@@ -10,4 +10,5 @@
 
 **Cost.** One read of the catalog for each resume. Nothing can be resumed without a quorum.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, resumed through a coordinator that was paused during the REVOKE, at the
+instant of its waking. It was refused.

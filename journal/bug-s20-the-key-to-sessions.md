@@ -14,4 +14,5 @@ a certificate for each role, and signed entries.
 
 **Cost.** Sessions end at the upgrade. With sign-in, coordinators need the `catalog/` credentials even for the embedded catalog.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, started a coordinator on nothing but a worker's files and tokens of its own,
+and read a table through it. That has a test that is expected to fail.

@@ -3,11 +3,15 @@
 import contextlib
 import json
 import shutil
+import socket
+import subprocess
 import threading
 import time
+from urllib.parse import urlsplit
 
+import psycopg
 import pytest
-from harness import Refused, eventually
+from harness import BINARY, Refused, eventually
 from test_durability import count, count_or_none, data_dir, destroy, ids, keep_catalog, parquet, status
 
 WORKERS = ["worker-0", "worker-1", "worker-2"]
@@ -26,6 +30,12 @@ def mirror(cluster, name):
 def listens(cluster):
     with contextlib.suppress(OSError):
         return cluster.http("GET", "/healthz")
+
+
+def change_node(cluster, name, **fields):
+    described = json.loads((cluster.dir / "cluster.json").read_text())
+    next(node for node in described["nodes"] if node["name"] == name).update(fields)
+    (cluster.dir / "cluster.json").write_text(json.dumps(described))
 
 
 def test_D09_workers_that_were_displaced_as_witnesses_know_of_those_who_displaced_them(up):
@@ -106,6 +116,40 @@ def test_D12_a_repeated_drop_is_not_acknowledged_before_it_is_safe(up):
         cluster.http("PUT", "/v1/saved/mine", {"sql": "SELECT 1"})
     cluster.start("worker-1")
     assert eventually(lambda: cluster.run("query", "DROP TABLE IF EXISTS t", check=False).returncode == 0)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["DROP VIEW IF EXISTS v", "CREATE VIEW IF NOT EXISTS w AS SELECT 1", "CREATE TABLE IF NOT EXISTS u AS SELECT 1"],
+)
+def test_D12_no_statement_that_finds_nothing_to_do_acknowledges_what_is_not_safe(up, statement):
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    cluster.sql("CREATE VIEW v AS SELECT * FROM t")
+    for name in WORKERS[1:]:
+        cluster.kill(name)
+    with pytest.raises(Refused, match="outcome_unknown"):
+        cluster.sql("CREATE TABLE u (id BIGINT)")
+    for _ in range(2):
+        assert cluster.last(statement).get("error", {}).get("code") == "outcome_unknown"
+    cluster.start("worker-1")
+    eventually(lambda: cluster.last(statement)["state"] == "exact")
+
+
+def test_D12_a_change_of_layout_needs_no_witness_and_its_rollback_changes_no_answer(up):
+    cluster = up("--workers 3 --partitions 4")
+    cluster.load("t", ids(0, 1000), "--shard-key id")
+    put_back = keep_catalog(cluster)
+    for name in WORKERS[1:]:
+        cluster.kill(name)
+    cluster.run("grow", 16)
+    for _ in range(2):
+        cluster.sql("CREATE PROJECTION IF NOT EXISTS p WITH (shard_key = 'noise') AS SELECT id, noise FROM t")
+    cluster.kill("coordinator-0")
+    put_back()
+    cluster.manage("up")
+    cluster.load("t", ids(1000, 1005))
+    assert count(cluster) == 1005
 
 
 @pytest.mark.parametrize("sleeps", [True, False])
@@ -203,6 +247,19 @@ def test_D15_a_catalog_that_was_only_mislaid_gives_up_what_it_never_acknowledged
     assert count(cluster) == 1010
 
 
+def test_D15_a_trusted_catalog_that_is_empty_does_not_stop_at_the_first_mirror(up):
+    """The worker that speaks first has missed a load. Those that have it are running, but announce themselves elsewhere."""
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    cluster.kill("worker-0")
+    cluster.load("t", ids(1000, 1005))
+    cluster.kill("coordinator-0")
+    shutil.rmtree(cluster.dir / "catalog")
+    change_node(cluster, "coordinator-0", port=0, flags=["--trust-catalog"])
+    cluster.manage("up")
+    assert count(cluster) == 1005
+
+
 def test_R01_a_token_of_a_snapshot_that_no_mirror_had_is_refused_once_its_number_is_used_again(up):
     cluster, sql = up(), "SELECT COUNT(*) FROM t WHERE id % 7 <> 9"
     cluster.load("t", ids(0, 1000))
@@ -297,3 +354,93 @@ def test_S36_many_small_saves_are_held_back_too_and_only_for_their_user(up):
         for _ in range(400):
             cluster.http("PUT", "/v1/saved/mine", {"sql": "SELECT 1"}, reader)
     cluster.http("PUT", "/v1/saved/mine", {"sql": "SELECT 1"})
+
+
+@pytest.mark.xfail
+def test_a_workers_files_are_not_enough_to_be_a_coordinator(up):
+    """Its certificate is a coordinator's, and its mirror is a catalog. The tokens are the thief's own."""
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    stolen = cluster.folder / "stolen"
+    shutil.copytree(mirror(cluster, "worker-0"), stolen / "catalog")
+    for file in ("authority.pem", "node.pem", "node.key"):
+        shutil.copy(cluster.dir / "credentials" / file, stolen)
+    token = cluster.run("token", "thief", "--role", "admin", "--file", stolen / "tokens").stdout.strip()
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        clients = f"127.0.0.1:{free.getsockname()[1]}"
+    flags = f"--name=thief --data-dir={stolen} --credentials={stolen} --listen=127.0.0.1:0 --clients={clients}"
+    with subprocess.Popen([BINARY, "coordinator", *flags.split()], stdout=subprocess.PIPE) as thief:
+        try:
+            thief.stdout.read(1)
+            assert count_or_none(cluster, url=f"http://{clients}", token=token) is None
+        finally:
+            thief.kill()
+
+
+@pytest.mark.xfail
+def test_a_load_is_not_missed_when_one_witness_is_rolled_back_with_the_catalog_and_the_other_is_down(up):
+    """Every disk that is up is just as it would be had there been no load, and one host is down."""
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    cluster.manage("down")
+    folders = [cluster.dir / "catalog", data_dir(cluster, "coordinator-0"), data_dir(cluster, "worker-0")]
+    for folder in folders:
+        shutil.copytree(folder, cluster.folder / f"old-{folder.name}")
+    for name in ("coordinator-0", "worker-0", "worker-1"):
+        cluster.start(name)
+    cluster.load("t", ids(1000, 1005))
+    cluster.manage("down")
+    for folder in folders:
+        shutil.rmtree(folder)
+        (cluster.folder / f"old-{folder.name}").rename(folder)
+    for name in ("coordinator-0", "worker-0", "worker-2"):
+        cluster.start(name)
+    with contextlib.suppress(AssertionError):
+        eventually(lambda: count_or_none(cluster), 30)
+    assert count_or_none(cluster) in (1005, None)
+
+
+@pytest.mark.xfail
+def test_no_cluster_is_founded_unasked_while_every_disk_that_knows_of_the_old_one_is_down(up):
+    cluster = up()
+    cluster.load("t", ids(0, 1000))
+    for name in ("coordinator-0", "worker-0"):
+        destroy(cluster, name)
+    for name in WORKERS[1:]:
+        cluster.kill(name)
+    shutil.rmtree(cluster.dir / "catalog")
+    for name in ("coordinator-0", "worker-0"):
+        cluster.start(name)
+    with pytest.raises(AssertionError):
+        eventually(lambda: listens(cluster) and status(cluster)["catalog_answers"], 30)
+
+
+@pytest.mark.xfail
+def test_a_snapshot_that_was_shown_while_the_witnesses_were_down_keeps_its_number(up):
+    cluster, sql = up(), "SELECT COUNT(*) FROM t WHERE id % 7 <> 9"
+    cluster.load("t", ids(0, 1000))
+    for name in WORKERS:
+        cluster.kill(name)
+    for _ in range(8):
+        cluster.last("CREATE OR REPLACE VIEW v AS SELECT * FROM t")
+    shown = next(cluster.updates(sql))["snapshot"]
+    cluster.kill("coordinator-0")
+    shutil.rmtree(cluster.dir / "catalog")
+    cluster.manage("up")
+    cluster.load("t", ids(1000, 1005))
+    assert cluster.last(sql)["snapshot"] > shown
+
+
+@pytest.mark.xfail
+def test_a_postgres_client_hears_at_once_that_the_catalog_is_out_of_reach(up):
+    cluster = up("--workers 2 --catalog etcd")
+    cluster.load("t", ids(0, 1000))
+    port = urlsplit(cluster.urls[0]).port
+    with psycopg.connect(host="127.0.0.1", port=port, user="any", password=cluster.token, autocommit=True) as db:
+        for name in cluster.nodes:
+            if name.startswith("catalog"):
+                cluster.pause(name)
+        began = time.monotonic()
+        with pytest.raises(psycopg.Error):
+            db.execute("SELECT COUNT(*) FROM t")
+        assert time.monotonic() - began < 1.5

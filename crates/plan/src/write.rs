@@ -24,6 +24,8 @@ pub enum Write {
     Define { change: Change, outcome: String },
     /// IF EXISTS or IF NOT EXISTS has found nothing to do.
     Nothing { outcome: String },
+    /// The same for a projection.
+    SameLayout { outcome: String },
 }
 
 #[derive(Clone, Debug)]

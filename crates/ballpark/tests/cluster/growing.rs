@@ -53,8 +53,7 @@ fn two_workers_become_six_with_sixteen_times_the_partitions() -> Result<()> {
 
     // With one host down nothing can be split, so these read segments that span four partitions.
     cluster.kill("worker-1")?;
-    // It takes effect, but is not acknowledged while only one host can witness it.
-    ensure!(cluster.run(&["grow", "8"]).is_err_and(|error| error.to_string().contains("not safe yet")));
+    cluster.run(&["grow", "8"])?;
     question.must_be_exact(&harness.client().query(early)?.finish()?)?;
     check_all(&harness)?;
     let question = harness.question("unsplit", ALIGNED)?;

@@ -199,8 +199,7 @@ fn a_query_that_has_shown_nothing_turns_to_its_projection_once_that_is_built() -
     let harness = start("")?;
     let workers = ["worker-0", "worker-1", "worker-2"];
     workers.iter().try_for_each(|worker| harness.cluster.kill(worker))?;
-    // It is made, and cannot be built, but no worker is there to witness that.
-    assert!(run(&harness, CREATE).is_err_and(|error| format!("{error:#}").contains("not safe yet")));
+    run(&harness, CREATE)?;
     // It lists too many pairs ever to end.
     let sql = "SELECT COUNT(*) FROM orders o JOIN accounts a ON a.id = o.account JOIN orders p ON p.g = o.g \
                WHERE (o.v * p.id + a.w) % 7 = 0 HAVING COUNT(*) < 0";

@@ -53,7 +53,8 @@ impl Run {
         }
         let coordinator = self.coordinator.clone();
         match write {
-            Write::Nothing { outcome } => Ok(outcome.clone()),
+            Write::Nothing { outcome } => coordinator.witness_nothing().await.map(|()| outcome.clone()),
+            Write::SameLayout { outcome } => Ok(outcome.clone()),
             Write::Define { change, outcome } => {
                 coordinator.define(change.clone()).await.map(|()| outcome.clone())
             }

@@ -41,6 +41,8 @@ const ASK_LATECOMERS_EVERY: Duration = Duration::from_millis(500);
 const REFUSE_AFTER: Duration = Duration::from_secs(3);
 /// How long a catalog with no workers gives those of an earlier cluster to announce themselves.
 const FOUND_AFTER: Duration = Duration::from_secs(3);
+/// How long a trusted catalog waits for one more worker. Once written to, it overrules any that knows more.
+const TRUST_AFTER: Duration = Duration::from_secs(2);
 const MOST_NAMED: usize = 10;
 
 pub(crate) struct Doubts {
@@ -166,12 +168,13 @@ impl Coordinator {
             if hearing.len() > heard {
                 (heard, last_arrival) = (hearing.len(), Instant::now());
             }
+            let is_trusted = self.doubts.is_trusted && last_arrival.elapsed() >= TRUST_AFTER;
             let read = self.catalog.unconfirmed().await;
             let why = match read.map(|_| self.doubts.adding.try_write().map(|_| self.catalog.known())) {
                 Ok(Err(_)) => {
                     Error::transient("catalog_unavailable", "the catalog is catching up; try again")
                 }
-                Ok(Ok(snapshot)) if self.doubts.is_trusted && snapshot.version > 0 => return Ok(()),
+                Ok(Ok(snapshot)) if is_trusted && snapshot.version > 0 => return Ok(()),
                 Ok(Ok(snapshot)) if snapshot.workers.is_empty() => {
                     let has_lost_data = self.doubts.has_met_a_member.load(Relaxed)
                         || snapshot.version == 0 && self.cluster().is_some();

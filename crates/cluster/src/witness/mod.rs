@@ -1,9 +1,9 @@
 //! Keeping the catalog's log on the workers too, so that a catalog on an old disk catches up before it answers.
 //!
 //! The *witnesses* are the homes of the first partition, or whoever stands in for them. Each keeps a mirror of
-//! the log. No change is acknowledged, and no file swept, before the entry for it is synced on as many hosts as
-//! a segment must be. A catalog from before some workers joined would not know to ask those, so their joining is
-//! also mirrored on as many of the earlier ones.
+//! the log. No change but one of layout is acknowledged, and no file swept, before its entry is synced on as many
+//! hosts as a segment must be. A catalog from before some workers joined would not know to ask those, so their
+//! joining is also mirrored on as many of the earlier ones.
 //!
 //! - `doubt`: how a coordinator that has started, or lost sight of the log, makes sure of it before it answers.
 //! - `hearing`: when enough workers have answered for that.
@@ -157,14 +157,24 @@ impl Coordinator {
 
     /// Commits a change that brings no rows, and returns once it may be acknowledged.
     pub(crate) async fn define(&self, change: Change) -> Result<()> {
+        // A rollback of one of these loses no row and changes no answer or right, so it need not be witnessed.
+        let is_layout = matches!(change, Change::Grow { .. } | Change::Projection(_));
         match self.catalog.commit(change).await {
-            Ok(snapshot) => self.make_safe(snapshot.version, DEFINITION_WITHIN).await,
-            // It may be the repetition of a change that is not safe yet, which IF EXISTS would then acknowledge.
+            Ok(snapshot) => {
+                let safe = self.make_safe(snapshot.version, DEFINITION_WITHIN).await;
+                if is_layout { Ok(()) } else { safe }
+            }
             Err(error) if ["table_exists", "unknown_table"].contains(&error.code.as_str()) => {
-                self.make_safe(self.catalog.known().version, DEFINITION_WITHIN).await.and(Err(error))
+                self.witness_nothing().await.and(Err(error))
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns once a statement that found nothing to do may be acknowledged. It may be the repetition of one that
+    /// is not safe yet.
+    pub(crate) async fn witness_nothing(&self) -> Result<()> {
+        self.make_safe(self.catalog.known().version, DEFINITION_WITHIN).await
     }
 
     /// Returns once a load or a correction that has this version may be acknowledged.

@@ -33,7 +33,7 @@ fn as_for_table(sql: &str, snapshot: &Snapshot) -> Result<Write> {
     let (change, outcome) = match parse::parse(sql)? {
         ast::Statement::CreateTable(create) => match table_name(&create.name)? {
             name if create.if_not_exists && exists(&name) => {
-                return Ok(Write::Nothing { outcome: format!("{name} exists") });
+                return Ok(Write::SameLayout { outcome: format!("{name} exists") });
             }
             name => {
                 let outcome = format!("created {name}; SHOW PROJECTIONS says when it is built");
@@ -44,7 +44,7 @@ fn as_for_table(sql: &str, snapshot: &Snapshot) -> Result<Write> {
         ast::Statement::Drop { object_type: ObjectType::Table, if_exists, names, .. } if names.len() == 1 => {
             match table_name(&names[0])? {
                 name if if_exists && !exists(&name) => {
-                    return Ok(Write::Nothing { outcome: format!("there is no {name}") });
+                    return Ok(Write::SameLayout { outcome: format!("there is no {name}") });
                 }
                 name => (ProjectionChange::Drop { name: name.clone() }, format!("dropped {name}")),
             }

@@ -1,0 +1,14 @@
+# A repeated DROP VIEW was acknowledged before it was safe
+
+**How it showed.** With one host up, `DROP VIEW IF EXISTS` failed with `outcome_unknown`, and succeeded when it was repeated. A
+rollback of the catalog would have brought the view back. So it was with `CREATE VIEW IF NOT EXISTS` and `CREATE TABLE IF NOT EXISTS ... AS`.
+
+**Cause.** The planner finds that these have nothing to do, so they never came to [D12's rule](bug-d12-unwitnessed-changes.md).
+
+**Fix.** A statement that finds nothing to do waits until the catalog that it read is on two hosts.
+
+**Test.** `test_D12_no_statement_that_finds_nothing_to_do_acknowledges_what_is_not_safe` in tests/defects.
+
+**Cost.** With one host up, these fail even if there has long been nothing to do.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,14 @@
+# With `--trust-catalog`, an empty catalog gave up a load that running workers had
+
+**How it showed.** The catalog was lost, and its coordinator started with the flag. The first worker to announce itself had missed
+a load. With every worker up, the count was 1,000 for 1,005.
+
+**Cause.** A trusted catalog served as soon as it had any entry. Its next entry then overruled the longer mirrors.
+
+**Fix.** It waits for the workers as any other does, until none has come for 2 s.
+
+**Test.** `test_D15_a_trusted_catalog_that_is_empty_does_not_stop_at_the_first_mirror` in tests/defects.
+
+**Cost.** With the flag and two hosts down, a coordinator starts 2 s later. A worker that comes later than that is still overruled.
+
+**Who tried to break it.** Nobody yet.
