@@ -1,6 +1,7 @@
 """Catalogs that are old, empty or damaged, and the mirrors that they catch up from."""
 
 import contextlib
+import fcntl
 import json
 import shutil
 import socket
@@ -356,6 +357,20 @@ def test_S36_many_small_saves_are_held_back_too_and_only_for_their_user(up):
     cluster.http("PUT", "/v1/saved/mine", {"sql": "SELECT 1"})
 
 
+def test_up_starts_a_node_that_was_killed_and_has_yet_to_let_go_of_its_files(up):
+    """The test holds its lock for a second, as its last threads would on a busy machine."""
+    cluster = up("--workers 1")
+    cluster.load("t", ids(0, 1000))
+    cluster.kill("coordinator-0")
+    with open(cluster.dir / "run/coordinator-0.lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        letting_go = threading.Timer(1, fcntl.flock, (lock, fcntl.LOCK_UN))
+        letting_go.start()
+        cluster.manage("up")
+        letting_go.join()
+    assert count(cluster) == 1000
+
+
 @pytest.mark.xfail
 def test_a_workers_files_are_not_enough_to_be_a_coordinator(up):
     """Its certificate is a coordinator's, and its mirror is a catalog. The tokens are the thief's own."""
@@ -421,7 +436,7 @@ def test_a_snapshot_that_was_shown_while_the_witnesses_were_down_keeps_its_numbe
     cluster.load("t", ids(0, 1000))
     for name in WORKERS:
         cluster.kill(name)
-    for _ in range(8):
+    for _ in range(12):
         cluster.last("CREATE OR REPLACE VIEW v AS SELECT * FROM t")
     shown = next(cluster.updates(sql))["snapshot"]
     cluster.kill("coordinator-0")

@@ -165,6 +165,8 @@ impl Up {
             Err(error) if error.code == "no_cluster" => self.describe()?,
             found => found?,
         };
+        let dying: Vec<_> = cluster.nodes.iter().filter(|node| process::is_dying(node)).collect();
+        process::ended(&cluster, &dying, DEATH_TAKES).await;
         let is_stopped = |&node: &usize| !process::is_running(&cluster, &cluster.nodes[node]);
         let stopped: Vec<_> = (0..cluster.nodes.len()).filter(is_stopped).collect();
         if let Err(error) = launch(lock, &mut cluster, &stopped, UP_WITHIN).await {

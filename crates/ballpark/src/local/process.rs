@@ -39,6 +39,16 @@ pub fn is_running(cluster: &Manifest, node: &Node) -> bool {
     lock_file(cluster, node).is_ok_and(|file| file.try_lock_shared().is_err())
 }
 
+/// Whether the node has been killed or has ended. It keeps its lock until the last of its threads is gone.
+pub fn is_dying(node: &Node) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap_or_default();
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().trim();
+    let pending = u64::from_str_radix(field("ShdPnd:"), 16).unwrap_or_default();
+    pending & (1 << (Signal::SIGKILL as u32 - 1)) != 0
+        || field("State:").starts_with('Z')
+        || kill(Pid::from_raw(node.pid as i32), None).is_err()
+}
+
 pub fn spawn(cluster: &Manifest, node: &Node) -> Result<Child> {
     let lock = lock_file(cluster, node)?;
     lock.lock()?;
