@@ -12,4 +12,5 @@ checks its name and disk. And a worker that learns from its announcement that th
 
 **Cost.** One more call for each join. A worker that the coordinator cannot call cannot join.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, moved a worker twice while both coordinators were paused with its first
+join in their sockets, three times over. Both then had it at its last address.

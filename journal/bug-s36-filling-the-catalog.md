@@ -11,4 +11,5 @@ KiB at least.
 
 **Cost.** A script that saves more than 250 queries at once gets 429, and must wait.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, saved and deleted queries of 8 KB under ever new names. The 87th was
+held back, and a load went in.
