@@ -15,4 +15,5 @@ run plans, have stacks of 32 MiB.
 
 **Cost.** Address space for the stacks. A statement may have 200,000 values, and 2,500 columns, keys or arguments in one list.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent 286 long or deep statements to an optimised build, and 11 expressions through 18 kinds of
+statement over HTTP, PostgreSQL and Flight SQL. No node died.

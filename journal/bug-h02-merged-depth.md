@@ -12,4 +12,5 @@ Views are checked with the query that they are expanded into. Stacks have 32 MiB
 
 **Cost.** An expression may be 500 deep once its CTEs and views are written out.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, stacked CTEs and stored views up to the limit on an optimised build: sums, casts, tuples,
+windows and groupings. Each was answered or refused, and no node died.

@@ -14,4 +14,5 @@ rewrites or types, and between rules. It counts towards `statement_timeout`, and
 
 **Cost.** None. A sum of hundreds of integers is still slow to plan.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, watched the coordinator after a timeout of each of 286 statements. Several kinds were
+still being planned: see `bug-planning-without-end.md`.

@@ -15,4 +15,5 @@ UPDATE and DELETE, which only admins run, still print their expressions.
 
 **Cost.** None. A statement that only DuckDB's grammar found shallow enough is refused.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, named a closed table in a dozen ways as a loader (CTEs of its name, VALUES, LIKE, quotes, a default).
+All were refused.

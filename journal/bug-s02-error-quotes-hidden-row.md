@@ -15,4 +15,6 @@ tells of a row. But the view's own expressions can fail too, so such a query's e
 **Cost.** Speed, for such readers only: their conditions rule out no segments behind the view, and a join to it is never
 aligned. Their errors say less.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran 25 probes through 13 views after the optimiser was rewritten, and failing views by
+export, INSERT and CREATE TABLE AS. No error quoted a hidden row, but two other ways out were found and fixed: `bug-order-by-reached-hidden-columns.md`
+and `bug-masked-values-in-arrow.md`.

@@ -13,4 +13,5 @@ of one table hides no row, and keeps its estimates.
 
 **Cost.** A reader who may not read a view's tables waits for the exact answer.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, looked for hidden values in every update of 25 probes through 13 views, and asked
+PostgreSQL for `_low` and `_high`. There were no bounds.

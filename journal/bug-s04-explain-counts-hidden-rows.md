@@ -12,4 +12,5 @@ bear its name, their fractions go in twentieths, and only the history of queries
 
 **Cost.** Protocol: `rows_read` is 0 for such a query. How long it takes still depends on the hidden rows.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, read EXPLAIN, EXPLAIN ANALYZE, the updates, `/metrics` and `/v1/status` as the reader. No count
+of hidden rows was in them.

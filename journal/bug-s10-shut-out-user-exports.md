@@ -13,4 +13,5 @@ nobody might be left to undo it.
 
 **Cost.** None. The other routes go by what their coordinator knows, which may be half a second old.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried export, import, saving, `/metrics`, listings and CREATE VIEW on two coordinators, and
+PostgreSQL. All were refused.

@@ -1,12 +1,18 @@
 """More of the kinds in test_security.py: other ways round a grant, a view, a limit or the history."""
 
+import base64
 import contextlib
 import json
+import re
 import socket
 import struct
+import subprocess
 import time
+import urllib.request
+from pathlib import Path
 
 import psycopg
+import pyarrow as pa
 import pytest
 from harness import Refused, assert_same, eventually
 from test_security import ONE, SMALL, ask, connections, peak_mib, postgres, revoke, role, send, signing_in, with_payroll
@@ -67,6 +73,36 @@ def test_S02_a_views_own_error_quotes_nothing_but_to_an_admin(up):
         assert "person" in ask(cluster, sql)
         reply = ask(cluster, sql, cluster.tokens["reader"])
         assert "bad_value" in reply and "person" not in reply
+
+
+@pytest.mark.parametrize("rows", ["", "WHERE id < 100"])
+def test_no_order_by_reaches_a_column_that_a_view_leaves_out(up, rows):
+    """Each ORDER BY could lift the column by one level, and the last is dropped before anything finds it wrong."""
+    cluster = with_payroll(up)
+    cluster.sql(f"CREATE VIEW v AS SELECT id FROM payroll {rows}")
+    for key in ["payroll.pay DESC", "CAST(payroll.who AS INTEGER)"]:
+        sql = f"SELECT id FROM v payroll ORDER BY {key} LIMIT 1"
+        for _ in range(3):
+            sql = f"SELECT id FROM ({sql}) payroll ORDER BY {key}"
+            reply = ask(cluster, f"SELECT MAX(id) FROM ({sql}) z", cluster.tokens["reader"])
+            assert "bad_sql" in reply or "unknown_column" in reply, (sql, reply)
+    assert ask(cluster, "SELECT id + 1 FROM v ORDER BY v.id LIMIT 1", cluster.tokens["reader"]) == [[1]]
+
+
+def test_what_a_view_masks_is_not_in_the_buffers_of_an_arrow_reply(up):
+    cluster = with_payroll(up)
+    masked = "CASE WHEN dept <> 'board' THEN pay END AS a, NULLIF(pay, 7654321) AS b, NULLIF(who, 'person 17') AS who"
+    cluster.both(f"CREATE VIEW v AS SELECT id, {masked} FROM payroll WHERE id < 100")
+    cluster.sql("CREATE TABLE notes AS SELECT id, 'a long note on ' || dept AS note FROM payroll WHERE id < 100")
+    cluster.sql("REVOKE SELECT ON notes FROM PUBLIC")
+    cluster.sql("CREATE VIEW w AS SELECT id, CASE WHEN id <> 17 THEN note END AS note, (id, note || '') AS pair FROM notes")
+    headers = {"Authorization": f"Bearer {cluster.tokens['reader']}", "Accept": "application/vnd.ballpark.arrow"}
+    for sql in ["SELECT * FROM v", "SELECT (who, a) FROM v ORDER BY id", "SELECT (note, id) FROM w", "SELECT pair FROM w WHERE id < 9"]:
+        request = urllib.request.Request(f"{cluster.urls[0]}/v1/query", json.dumps({"sql": sql}).encode(), headers)
+        reply = urllib.request.urlopen(request, timeout=60).read()
+        assert pa.ipc.open_stream(reply[reply.index(b"\n", reply.index(b'"exact"')) + 1 :]).read_all().num_rows > 0
+        assert [it for it in [struct.pack("<q", 7654321), b"person 17", b"board"] if it in reply] == [], sql
+    cluster.check("SELECT * FROM v", token=cluster.tokens["reader"])
 
 
 def test_S03_a_view_that_hides_rows_keeps_its_order_and_one_of_whole_columns_its_estimates(up):
@@ -316,3 +352,63 @@ def test_S39_strangers_with_endless_tls_handshakes_cannot_take_a_coordinators_me
                 client.sendall(records)
         time.sleep(3)
     assert peak_mib(cluster) < 256
+
+
+@pytest.mark.xfail
+def test_an_address_that_the_provider_does_not_vouch_for_is_refused(up):
+    """With no `email_verified` at all, whoever chooses an admin's address is that admin."""
+    with signing_in(up, eve={"email": "ada@example.com"}) as (_, _, session):
+        assert session("eve") is None
+
+
+@pytest.mark.xfail
+def test_a_user_who_chooses_a_groups_name_does_not_get_its_grants(up):
+    """A bare word in a GRANT is both a user's name and a group's, which matters once names are not addresses."""
+
+    def by_subject(flags):
+        return up(flags.replace("ada@example.com=", "user:ada=") + " --coordinator-flag=--oidc-name-claim=sub")
+
+    with signing_in(by_subject, hr={"groups": ["pricing"]}, bo={"groups": ["pricing", "hr"]}) as (cluster, _, session):
+        for statement in ["CREATE TABLE t AS SELECT 1 AS x", "REVOKE SELECT ON t FROM PUBLIC", "GRANT SELECT ON t TO hr"]:
+            cluster.sql(statement)
+        readers = [person for person in ["hr", "bo"] if ask(cluster, "SELECT * FROM t", session(person)) == [[1]]]
+        assert len(readers) < 2
+
+
+@pytest.mark.xfail
+def test_a_loader_cannot_widen_a_view_by_loading_into_the_open_table_that_it_filters_by(up):
+    cluster = with_payroll(up)
+    loader = cluster.tokens["loader"]
+    cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")
+    cluster.sql("CREATE VIEW v AS SELECT * FROM payroll WHERE dept IN (SELECT dept FROM shared)")
+    ask(cluster, "INSERT INTO shared VALUES ('board')", loader)
+    assert ask(cluster, "SELECT MAX(pay) FROM v", loader) == [[1096]]
+
+
+@pytest.mark.xfail
+def test_a_view_of_whole_columns_does_not_tell_its_closed_tables_name(up):
+    cluster = with_payroll(up)
+    cluster.sql("CREATE VIEW ids AS SELECT id FROM payroll")
+    assert "payroll" not in str(ask(cluster, "EXPLAIN SELECT SUM(id) FROM ids", cluster.tokens["reader"]))
+
+
+@pytest.mark.xfail
+def test_a_workers_certificate_does_not_list_everybodys_queries(up):
+    """Coordinators have the same certificate, so they believe whatever caller its holder names."""
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS x")
+    keys, address = cluster.dir / "credentials", json.load(cluster.http("GET", "/v1/status"))["coordinators"][0]["address"]
+    version = re.search(r'PROTOCOL: .*"(\d+)"', (Path(__file__).parents[2] / "crates/transport/src/wire.rs").read_text())[1]
+    # OpenSSL reads only the first version of an Ed25519 key's format.
+    seed = base64.b64decode("".join((keys / "node.key").read_text().splitlines()[1:-1]))[16:48]
+    (key := cluster.folder / "key").write_bytes(bytes.fromhex("302e020100300506032b657004220420") + seed)
+    curl = ["curl", "--silent", "--http2", "--insecure", "--noproxy", "*", "--cert", keys / "node.pem", "--key", key, "--key-type", "DER"]
+    curl += ["--header", f"ballpark-protocol: {version}", "--header", "content-type: application/grpc", "--data-binary", "@-"]
+    an_admin = b"\x01x\x02\x00"
+    cluster.pause("worker-0")
+    with contextlib.closing(cluster.updates("SELECT SUM(x) AS private FROM t")) as updates:
+        next(updates)
+        framed = struct.pack(">BI", 0, len(an_admin)) + an_admin
+        told = subprocess.run([*curl, f"https://{address}/ballpark.Node/running"], input=framed, capture_output=True, timeout=60)
+        assert b"private" in cluster.http("GET", "/v1/status").read()
+    assert told.returncode == 0 and b"private" not in told.stdout

@@ -194,3 +194,48 @@ def test_planning_stops_at_the_users_time_limit(up):
 def test_Q19_a_union_with_a_sum_has_duckdbs_places(up):
     """DuckDB rounds a decimal to the places of a sum beside it, and here it keeps its own."""
     check_unless_refused(with_orders(up), "SELECT SUM(price) FROM orders UNION ALL SELECT 0.125")
+
+
+def chained(body, count):
+    ctes = ", ".join(f"c{at + 1} AS ({body.format(f'c{at}')})" for at in range(count))
+    return f"WITH c0 AS (SELECT x FROM t), {ctes} SELECT COUNT(*) FROM c{count}"
+
+
+def test_what_could_be_planned_for_ever_is_refused(up):
+    """Nothing can interrupt these steps of DataFusion's, so two such statements took every thread that plans."""
+    cluster = up("--workers 1 --copies 1")
+    cluster.load("t", "SELECT 1 AS x")
+    cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(500)))
+    keys = ", ".join(f"'{at}'" for at in range(50_000))
+    endless = [
+        chained("SELECT x FROM t WHERE x IN (SELECT x FROM {0})", 40),
+        chained("SELECT (SELECT MAX(x) FROM {0}) AS x", 40),
+        "SELECT * FROM " + ", ".join(f"wide w{at}" for at in range(60)),
+        f"SELECT SUM(x) OVER (ORDER BY {keys}) FROM t",
+        f"SELECT SUM(x) OVER w FROM t WINDOW w AS (PARTITION BY {keys})",
+        f"SELECT STRING_AGG('a', '' ORDER BY {keys}) FROM t",
+        f"SELECT COUNT(*) FROM t GROUP BY GROUPING SETS (({keys}))",
+    ]
+    try:
+        for sql in endless:
+            with pytest.raises(Refused, match="too_large"):
+                cluster.last(sql, seconds=60)
+        cluster.check(chained("SELECT x FROM t WHERE x IN (SELECT x FROM {0})", 10))
+    finally:
+        cluster.kill("coordinator-0")
+
+
+@pytest.mark.apart
+@pytest.mark.xfail(strict=False)
+def test_the_widest_select_stops_being_planned_at_its_timeout(up):
+    """DataFusion compares each column with all the others, and cannot be interrupted in that. A fast machine may be done in time."""
+    cluster = up("--workers 1 --copies 1")
+    cluster.load("wide", "SELECT " + ", ".join(f"1 AS x{at}" for at in range(500)))
+    cluster.sql("ALTER USER reader SET statement_timeout = '1s'")
+    try:
+        sql = "SELECT * FROM " + ", ".join(f"wide w{at}" for at in range(20))
+        assert code_of(cluster, sql, token=cluster.tokens["reader"]) == "timeout"
+        time.sleep(1)
+        assert cores_in_use(cluster) < 0.2
+    finally:
+        cluster.kill("coordinator-0")

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Float64Type, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Schema, SchemaRef};
 use ballpark_cluster::{Caller, QueryRequest, State, Update};
 use ballpark_error::{Error, Result};
 use ballpark_plan::{ExactPlan, Statement};
@@ -233,11 +233,17 @@ fn columns(schema: &Schema, estimated: &[bool], has_bounds: bool) -> SchemaRef {
 
 /// The newer Arrow types are unknown to many clients.
 pub fn widely_known(kind: &DataType) -> DataType {
+    let inner =
+        |field: &FieldRef| FieldRef::new(Field::clone(field).with_data_type(widely_known(field.data_type())));
     match kind {
         DataType::Utf8View => DataType::Utf8,
         DataType::Decimal32(digits, scale) | DataType::Decimal64(digits, scale) => {
             DataType::Decimal128(*digits, *scale)
         }
+        // Views would also take along all the texts that they were picked from, which may be closed to the client.
+        DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect()),
+        DataType::List(item) => DataType::List(inner(item)),
+        DataType::FixedSizeList(item, count) => DataType::FixedSizeList(inner(item), *count),
         other => other.clone(),
     }
 }

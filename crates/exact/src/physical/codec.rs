@@ -24,6 +24,7 @@ enum Step {
     Scan(Arc<Scan>),
     Batches(Bytes),
     Fragment { steps: Bytes, id: u128, units: Vec<Arc<Unit>>, replayed: Vec<usize>, streams: usize },
+    Barrier,
 }
 
 #[derive(Debug)]
@@ -39,6 +40,7 @@ impl PhysicalExtensionCodec for Codec {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         Ok(match (postcard::from_bytes(bytes).map_err(Error::bug)?, inputs) {
             (Step::Opaque, [input]) => OpaqueExec::over(input.clone()),
+            (Step::Barrier, [input]) => OpaqueExec::of(input.clone(), true),
             (Step::Sink(order), [input]) => SinkExec::over(input.clone(), order),
             (Step::Scan(scan), []) => ScanExec::of(scan)?,
             (Step::Batches(rows), []) => BatchesExec::of(Arc::new(Batches::decode(&rows)?)),
@@ -56,8 +58,8 @@ impl PhysicalExtensionCodec for Codec {
         bytes: &mut Vec<u8>,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
-        let step = if node.is::<OpaqueExec>() {
-            Step::Opaque
+        let step = if let Some(OpaqueExec { is_barrier, .. }) = node.downcast_ref() {
+            if *is_barrier { Step::Barrier } else { Step::Opaque }
         } else if let Some(SinkExec { order, .. }) = node.downcast_ref() {
             Step::Sink(order.clone())
         } else if let Some(ScanExec { leaf, .. }) = node.downcast_ref() {

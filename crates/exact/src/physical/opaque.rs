@@ -7,8 +7,10 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, ArrayRef, MutableArrayData, RecordBatch, RecordBatchOptions, make_array};
+use arrow::row::{RowConverter, SortField};
 use async_trait::async_trait;
+use ballpark_memory::{afford, rows_within};
 use ballpark_plan::Barrier;
 use datafusion::catalog::Session;
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -23,7 +25,7 @@ use datafusion::physical_plan::{
     ChildStats, DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties, StatisticsArgs,
 };
 use datafusion::physical_planner::{ExtensionPlanner, PhysicalPlanner};
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::batches::copied;
 
@@ -41,7 +43,7 @@ impl ExtensionPlanner for Barriers {
         _: &dyn Session,
         _: &PhysicalPlanningContext,
     ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
-        Ok(node.as_any().is::<Barrier>().then(|| OpaqueExec::over(inputs[0].clone())))
+        Ok(node.as_any().is::<Barrier>().then(|| OpaqueExec::of(inputs[0].clone(), true)))
     }
 }
 
@@ -50,13 +52,19 @@ impl ExtensionPlanner for Barriers {
 pub struct OpaqueExec {
     input: Arc<dyn ExecutionPlan>,
     properties: Arc<PlanProperties>,
+    /// Whether it stands for a [`Barrier`], and so lets nothing through but the values of its rows.
+    pub is_barrier: bool,
 }
 
 impl OpaqueExec {
     pub fn over(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+        Self::of(input, false)
+    }
+
+    pub fn of(input: Arc<dyn ExecutionPlan>, is_barrier: bool) -> Arc<dyn ExecutionPlan> {
         let nothing = EquivalenceProperties::new(input.schema());
         let properties = input.properties().as_ref().clone().with_eq_properties(nothing);
-        Arc::new(Self { input, properties: properties.into() })
+        Arc::new(Self { input, properties: properties.into(), is_barrier })
     }
 }
 
@@ -77,7 +85,7 @@ impl ExecutionPlan for OpaqueExec {
         self: Arc<Self>,
         mut children: Vec<Arc<dyn ExecutionPlan>>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(Self::over(children.swap_remove(0)))
+        Ok(Self::of(children.swap_remove(0), self.is_barrier))
     }
 
     fn apply_expressions(
@@ -118,8 +126,42 @@ impl ExecutionPlan for OpaqueExec {
             }))
         };
         let batches = self.input.execute(stream, context)?.map_ok(parts).try_flatten();
+        let is_barrier = self.is_barrier;
+        let batches = batches.map(move |batch| if is_barrier { only_values(&batch?) } else { batch });
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
+}
+
+/// Arrow makes a NULL by marking a value, and a client that asks for Arrow is sent both. So what a view has masked is wiped.
+/// The texts that no row points to are left, since texts are copied one by one as they are sent.
+fn only_values(batch: &RecordBatch) -> Result<RecordBatch> {
+    let afresh = |column: &ArrayRef| -> Result<ArrayRef> {
+        let of = column.data_type();
+        if of.is_nested() {
+            let column = std::slice::from_ref(column);
+            afford(2 * rows_within(column, usize::MAX).1)?;
+            let form = RowConverter::new(vec![SortField::new(of.clone())])?;
+            let rows = form.convert_columns(column)?;
+            return Ok(form.convert_rows(&rows)?.swap_remove(0));
+        }
+        let (data, mut done) = (column.to_data(), 0);
+        let mut copy = MutableArrayData::new(vec![&data], false, column.len());
+        let valid = match column.nulls() {
+            Some(nulls) => nulls.valid_slices().collect(),
+            None => vec![(0, column.len())],
+        };
+        for (first, end) in valid.into_iter().chain([(column.len(), column.len())]) {
+            if first > done {
+                copy.try_extend_nulls(first - done)?;
+            }
+            copy.try_extend(0, first, end)?;
+            done = end;
+        }
+        Ok(make_array(copy.freeze()))
+    };
+    let columns = batch.columns().iter().map(afresh).collect::<Result<_>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(batch.schema(), columns, &options)?)
 }
 
 impl DisplayAs for OpaqueExec {

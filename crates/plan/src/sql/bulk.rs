@@ -15,6 +15,10 @@ const MOST_OPERATORS: usize = 20_000;
 const MOST_DEPTH: usize = 500;
 /// All the conditions of a plan may end up in one chain of ANDs.
 const MOST_CONDITIONS: usize = 2_500;
+/// DataFusion checks each subquery twice for each time that it checks the query around it.
+const MOST_VISITS: usize = 1 << 23;
+/// Each `SELECT *` over a join may double them, and DataFusion compares each with all the others.
+const MOST_COLUMNS: usize = 10_000;
 
 pub fn check(plan: &LogicalPlan) -> Result<()> {
     let (mut steps, mut conditions) = (0, 0);
@@ -31,7 +35,31 @@ pub fn check(plan: &LogicalPlan) -> Result<()> {
             Ok(TreeNodeRecursion::Continue)
         }
     })?;
+    if visits(plan)? > MOST_VISITS {
+        return Err(too_large().into());
+    }
     sizes(plan).map(drop)
+}
+
+/// Those of all the items of a query's FROMs, while it is still being planned.
+pub fn check_columns(count: usize) -> Result<()> {
+    ballpark_memory::carry_on()?;
+    if count > MOST_COLUMNS { Err(too_large().into()) } else { Ok(()) }
+}
+
+/// How many steps and operators DataFusion looks at to check a plan.
+fn visits(plan: &LogicalPlan) -> Result<usize> {
+    let mut count = 0usize;
+    plan.apply(|step| {
+        let mut add = |more: usize| {
+            count = count.saturating_add(more);
+            Ok(TreeNodeRecursion::Continue)
+        };
+        step.apply_expressions(|expr| expr.apply(|_| add(1)))?;
+        step.apply_subqueries(|subquery| add(visits(subquery.inputs()[0])?.saturating_mul(2)))?;
+        add(1)
+    })?;
+    Ok(count)
 }
 
 fn too_large() -> Error {

@@ -106,7 +106,7 @@ impl<'a> Names<'a> {
     pub fn plan(&self, mut statement: ast::Statement) -> Planned<LogicalPlan> {
         self.snapshot.inspect(|snapshot| super::fields::name_as_columns(&mut statement, snapshot));
         let ctes = Ctes::of(&statement);
-        ctes.label(self.planner().sql_statement_to_plan(statement)?)
+        ctes.label(self.views.write_out(self.planner().sql_statement_to_plan(statement)?)?)
     }
 
     pub fn planner(&self) -> SqlToRel<'_, Self> {

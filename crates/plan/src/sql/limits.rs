@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArguments, GroupByExpr, OrderByKind, Query, Select, SetExpr, Statement, TableFactor, Visit,
-    Visitor,
+    Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, NamedWindowExpr, OrderByKind, Query,
+    Select, SetExpr, Statement, TableFactor, Visit, Visitor, WindowSpec, WindowType,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
@@ -33,6 +33,8 @@ pub const MOST_SELECTS: usize = 100;
 pub const MOST_NESTED_QUERIES: usize = 16;
 /// Of a list other than IN's or the rows of VALUES. DataFusion compares each with all the others.
 const MOST_ITEMS: usize = 2_500;
+/// Of the ORDER BYs in all of a statement's aggregates. Each key is kept for each row, and counted only a batch at a time.
+const MOST_AGGREGATE_KEYS: usize = 256;
 
 pub fn check_text(sql: &str) -> Result<()> {
     within(sql.len(), MOST_BYTES, "bytes").break_value().map_or(Ok(()), Err)
@@ -118,6 +120,7 @@ struct Measure {
     depth: usize,
     nested_queries: usize,
     selects: usize,
+    aggregate_keys: usize,
 }
 
 impl Measure {
@@ -138,6 +141,10 @@ impl Visitor for Measure {
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
         match expr {
             Expr::Tuple(fields) => list_of(fields.len())?,
+            // Keys that are not values are bounded as words.
+            Expr::GroupingSets(sets) | Expr::Cube(sets) | Expr::Rollup(sets) => {
+                list_of(sets.iter().flatten().filter(|key| matches!(key, Expr::Value(_))).count())?
+            }
             Expr::Function(call) => {
                 // Rewrites use it, but a query could name a type of any size with it.
                 if let Some(name) = call.name.0.last().and_then(|part| part.as_ident())
@@ -148,6 +155,16 @@ impl Visitor for Measure {
                 }
                 if let FunctionArguments::List(list) = &call.args {
                     list_of(list.args.len())?;
+                    for clause in &list.clauses {
+                        if let FunctionArgumentClause::OrderBy(keys) = clause {
+                            self.aggregate_keys += keys.len();
+                        }
+                    }
+                }
+                self.aggregate_keys += call.within_group.len();
+                within(self.aggregate_keys, MOST_AGGREGATE_KEYS, "keys in the ORDER BYs of aggregates")?;
+                if let Some(WindowType::WindowSpec(window)) = &call.over {
+                    keys_of(window)?;
                 }
             }
             _ => {}
@@ -170,6 +187,11 @@ impl Visitor for Measure {
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
         if let GroupByExpr::Expressions(keys, _) = &select.group_by {
             list_of(keys.len())?;
+        }
+        for named in &select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = &named.1 {
+                keys_of(window)?;
+            }
         }
         list_of(select.projection.len())
     }
@@ -200,6 +222,10 @@ impl Visitor for Measure {
         self.nested_queries -= 1;
         ControlFlow::Continue(())
     }
+}
+
+fn keys_of(window: &WindowSpec) -> ControlFlow<Error> {
+    list_of(window.partition_by.len() + window.order_by.len())
 }
 
 fn list_of(items: usize) -> ControlFlow<Error> {

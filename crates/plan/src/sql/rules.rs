@@ -5,7 +5,7 @@
 //! was needed and had been wrong, a plainer one of our own stands in its place.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{FunctionalDependencies, Result};
@@ -28,7 +28,7 @@ use datafusion::sql::sqlparser::ast::TableFactor;
 use itertools::Itertools;
 
 use super::null_keys::NullKeys;
-use super::{filters, simplify};
+use super::{bulk, filters, simplify};
 
 const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::step);
 
@@ -160,6 +160,8 @@ fn drop_unused_columns(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Resul
 pub struct KeylessTables {
     /// Asking DataFusion to plan the item leads back here first.
     is_asking: AtomicBool,
+    /// Of all the items so far.
+    columns: AtomicUsize,
 }
 
 impl RelationPlanner for KeylessTables {
@@ -171,14 +173,17 @@ impl RelationPlanner for KeylessTables {
         if self.is_asking.fetch_not(Relaxed) {
             return Ok(RelationPlanning::Original(table.into()));
         }
-        let plan = without_keys(context.plan(table)?)?.data;
+        let plan = context.plan(table)?;
+        let width = plan.schema().fields().len();
+        bulk::check_columns(self.columns.fetch_add(width, Relaxed) + width)?;
+        let plan = without_keys(plan)?.data;
         Ok(RelationPlanning::Planned(PlannedRelation::new(plan, None).into()))
     }
 }
 
 /// DataFusion tracks which columns determine the others, and drops keys of a grouping that seem needless. But it takes a
 /// subquery's key for a key of any grouping that includes it, even after a join has repeated it.
-fn without_keys(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+pub fn without_keys(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if plan.schema().functional_dependencies().is_empty() {
         return Ok(Transformed::no(plan));
     }

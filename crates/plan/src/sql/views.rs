@@ -1,7 +1,7 @@
 //! A view is its SELECT, planned in the place of its name. Everything after that sees a subquery, so a view is estimated
 //! just like the SQL that it stands for, unless its reader must be kept from the rest of its tables by a [`barrier`].
 
-use std::borrow::Cow;
+use std::any::Any;
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -11,13 +11,14 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Snapshot, View};
 use ballpark_error::{Error, Result};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result as Planned;
-use datafusion::logical_expr::{LogicalPlan, TableSource};
+use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource};
 use datafusion::sql::sqlparser::ast;
 
 use super::definitions::normalize;
 use super::library::Names;
-use super::{barrier, parse};
+use super::{barrier, bulk, parse, rules};
 
 const MOST_DEPTH: usize = 8;
 const MOST_USES: usize = 32;
@@ -83,6 +84,24 @@ impl Expansions {
         snapshot.require_unchanged_view(name)?;
         Ok(Arc::new(Expanded(barrier::around(name, plan)?)))
     }
+
+    /// Puts each view's plan in the place of its name, once the query around it is planned. DataFusion would do so at
+    /// once, and then reach into it for any column that an ORDER BY names, even one that the view leaves out.
+    pub fn write_out(&self, plan: LogicalPlan) -> Planned<LogicalPlan> {
+        if self.uses.get() == 0 {
+            return Ok(plan);
+        }
+        bulk::check(&plan)?;
+        plan.transform_up_with_subqueries(|node| {
+            let LogicalPlan::TableScan(scan) = &node else { return Ok(Transformed::no(node)) };
+            let Some(Expanded(view)) = (scan.source.as_ref() as &dyn Any).downcast_ref() else {
+                return Ok(Transformed::no(node));
+            };
+            let named = LogicalPlanBuilder::from(view.clone()).alias(scan.table_name.clone())?.build()?;
+            Ok(Transformed::yes(rules::without_keys(named)?.data))
+        })
+        .data()
+    }
 }
 
 /// All the tables and views that a query may name, and its WITH tables too.
@@ -123,9 +142,5 @@ struct Expanded(LogicalPlan);
 impl TableSource for Expanded {
     fn schema(&self) -> SchemaRef {
         self.0.schema().inner().clone()
-    }
-
-    fn get_logical_plan(&self) -> Option<Cow<'_, LogicalPlan>> {
-        Some(Cow::Borrowed(&self.0))
     }
 }

@@ -1,0 +1,17 @@
+# Some statements were still planned for ever (H06, S31)
+
+**How it showed.** Each of these kept a thread that plans busy after its user's `statement_timeout`: 24 CTEs, each with the one before
+in a subquery; 24 CTEs that each join the one before to itself under `SELECT *`; and 90,000 constants as the keys of a window or a grouping set.
+As many in an aggregate's ORDER BY took a coordinator of 1 GiB past 2.
+
+**Cause.** DataFusion's check of a plan doubles with each level of subqueries, and the limit on those counted only what was written one
+inside another. Nothing counted the columns that a `*` stands for, or those three lists. None of these steps can be interrupted.
+
+**Fix.** `bulk` reckons what the check will cost, and counts the columns of FROM items as they are planned. `limits` counts the lists.
+
+**Test.** `test_what_could_be_planned_for_ever_is_refused` in `tests/defects/test_types.py`.
+
+**Cost.** New limits, in docs/sql.md. A `SELECT *` of 10,000 columns is just within them, and still holds a thread for 18 s, whatever its timeout.
+That is open: `test_the_widest_select_stops_being_planned_at_its_timeout` is expected to fail.
+
+**Who tried to break it.** Nobody yet.
