@@ -8,6 +8,7 @@ the firewall knows who opened a connection.
 import base64
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -249,4 +250,5 @@ def _runs(pid: int) -> bool:
         status = Path(f"/proc/{pid}/status").read_text()
     except OSError:
         return False
-    return "State:\tZ" not in status or "Threads:\t1\n" not in status
+    # While it is being reaped, its state is X and it has no threads.
+    return not (re.search(r"State:\t[ZX]", status) and re.search(r"Threads:\t[01]\n", status))
