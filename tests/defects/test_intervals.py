@@ -486,3 +486,65 @@ def test_a_quotient_whose_divisor_is_only_just_known_covers(up):
     error = 100 / math.sqrt(12) * math.sqrt(15 / 2000000)  # The standard error, with a sixteenth read.
     cluster.load("shipments", f"SELECT x - AVG(x) OVER () + {6 * error} AS margin FROM (SELECT 100 * {uniform(1)} AS x {ROWS})")
     assert_honest(cluster, "SELECT 1 / AVG(margin) FROM shipments", 600)
+
+
+def test_the_fewest_distinct_values_cover(up):
+    """The upper end of a count of groups is a statistical bound, and the lowest of 200 such is too low."""
+    cluster = up(SMALL)
+    cluster.load("orders", f"SELECT i AS customer, (i % 200)::INT AS store, hash(i) % 10 = 0 AS is_new {ROWS}")
+    counts = "SELECT store, COUNT(DISTINCT customer) AS n FROM orders WHERE is_new GROUP BY store"
+    assert_honest(cluster, f"{counts} ORDER BY n LIMIT 1", 15, counts)
+    assert_honest(cluster, f"SELECT MIN(n) FROM ({counts})", 15)
+    (least,) = cluster.duckdb.execute(f"SELECT MIN(n) FROM ({counts})").fetchone()
+    assert_honest(cluster, f"SELECT COUNT(*) FILTER (WHERE n < {least}) FROM ({counts})", 15)
+    cell = first_estimate(cluster, f"{counts} ORDER BY n LIMIT 1", seed=1)["rows"][0][1]
+    assert 0 < cell["low"] < cell["high"], "what has been counted is still certain"
+    assert_stops(cluster, "SELECT COUNT(*) FILTER (WHERE n > 3) FROM (SELECT is_new, COUNT(DISTINCT store) AS n FROM orders GROUP BY 1)")
+
+
+def test_a_nullif_that_is_only_just_sure_covers(up):
+    """With NULL as its other branch, a choice has an interval only once it is sure, and may be so because it has strayed."""
+    cluster = up(SMALL)
+    error = 100 / math.sqrt(12) * math.sqrt(15 / 100000)  # A lane's standard error, with a sixteenth read.
+    margins = f"SELECT (i % 20)::INT AS lane, 100 * {uniform(1)} AS x {ROWS}"
+    cluster.load("shipments", f"SELECT lane, x - AVG(x) OVER (PARTITION BY lane) + {3.7 * error} AS margin FROM ({margins})")
+    for value in ("NULLIF(AVG(margin), 0)", "CASE WHEN AVG(margin) > 0 THEN AVG(margin) END"):
+        assert_honest(cluster, f"SELECT lane, {value} FROM shipments GROUP BY lane", 100)
+
+
+def test_I12_a_loose_target_covers_at_a_low_confidence(up):
+    """The narrower the interval, the less far an estimate need stray to meet the same target."""
+    cluster = up(SMALL)
+    cluster.load("shipments", f"SELECT x - AVG(x) OVER () + 0.001 AS margin FROM (SELECT 100 * {uniform(1)} AS x {ROWS})")
+    sql = "SELECT AVG(margin) FROM shipments"
+    held = [held for _, held in verdicts(cluster, ask(cluster, sql, 200, moment=stop, until=0.25, confidence=0.3), sql)]
+    if held:
+        assert_covers(sum(held), len(held), confidence=0.3)
+
+
+def test_I13_other_filters_keep_a_divisor_from_zero(up):
+    cluster = up(SMALL)
+    miles = "CASE WHEN i = 777777 THEN 0 ELSE 100 + i % 900 END::INT"
+    columns = f"(i % 8)::INT AS lane, 400 + 200 * {uniform(1)} AS revenue, {miles} AS miles, 200 * {uniform(2)} - 50 AS margin"
+    cluster.load("shipments", f"SELECT {columns}, CASE WHEN i <> 777777 THEN 50 END AS toll {ROWS}")
+    cluster.load("lanes", "SELECT range::INT AS lane, (50.5 + range)::DECIMAL(6, 1) AS least, (range % 2)::INT AS zone FROM range(8)")
+
+    def is_bounded(value, test="true", is_filter=False):
+        rows = "shipments s JOIN lanes l ON l.lane = s.lane"
+        sql = f"SELECT AVG({value}) FILTER (WHERE {test}) FROM {rows}" if is_filter else f"SELECT AVG({value}) FROM {rows} WHERE {test}"
+        return first_estimate(cluster, sql, seed=1)["rows"][0][0]["high"] is not None
+
+    guards = ["miles NOT IN (0, 1, 2, 3, 4)", "miles IN (101, 202, 303, 404, 505)", "miles IS DISTINCT FROM 0", "miles > revenue"]
+    guards += ["miles * 2 > 10", "miles / 10 >= 1", "miles > least", "miles > toll", "miles > 0 AND zone = 0 OR miles > 9 AND zone = 1"]
+    others = ["miles NOT IN (1, 2, 3, 4, 5)", "miles IN (0, 202, 303, 404, 505)", "miles IS DISTINCT FROM 1", "miles > margin"]
+    others += ["miles * 0 < 10", "miles >= zone - 1", "miles > 0 OR zone = 1", "miles IS DISTINCT FROM toll"]
+    for is_filter in (False, True):
+        assert [test for test in guards if not is_bounded("revenue / miles", test, is_filter)] == []
+        assert [test for test in others if is_bounded("revenue / miles", test, is_filter)] == []
+        assert is_bounded("revenue / (miles - zone)", "miles <> zone", is_filter)
+        assert is_bounded("revenue / (miles + zone)", "miles > 0", is_filter)
+        assert is_bounded("POWER(margin, 0.5)", "margin > 0", is_filter)
+        assert not is_bounded("POWER(margin, 0.5)", "margin > -1", is_filter)
+    # A NULL toll sends the shipment of no miles to the ELSE.
+    assert not is_bounded("CASE WHEN miles < toll THEN 0 ELSE revenue / miles END")
+    assert not is_bounded("CASE WHEN miles NOT IN (toll, 1, 2, 3, 4) THEN 0 ELSE revenue / miles END")

@@ -105,6 +105,14 @@ pub fn for_few_pairs(confidence: f64, pairs: u32) -> f64 {
     if share < 1.0 { 1.0 - (1.0 - confidence) * share } else { confidence }
 }
 
+/// A target is relative to the estimate. So near zero, a loose one would be met only by the estimates that have strayed
+/// from zero, whose intervals miss. This one takes nearly eight standard errors, however low the confidence is.
+pub fn loosest_target(confidence: f64) -> f64 {
+    const AT_95: f64 = 0.25;
+    let z = |confidence: f64| Normal::standard().inverse_cdf(0.5 + confidence / 2.0);
+    if 0.0 < confidence && confidence < 0.95 { AT_95 * z(confidence) / z(0.95) } else { AT_95 }
+}
+
 /// The two-sided quantile of Student's t, given the normal one. This runs for every cell of every update, and inverting
 /// the distribution costs a hundred times as much as its closed forms and, from 3 degrees on, Prescott's approximation.
 fn student(z: f64, confidence: f64, freedom: f64) -> f64 {

@@ -91,11 +91,10 @@ impl QueryRequest {
         Avoided { sources, estimates: !self.uses(Technique::Estimates) }
     }
 
-    /// A target is relative to the estimate. So near zero, a loose one would be met only by the estimates that have
-    /// strayed from zero, whose intervals miss.
+    /// With no target so loose that luck would meet it.
     pub(super) fn tightened(self) -> Self {
-        const LOOSEST: f64 = 0.25;
-        Self { until: self.until.map(|until| until.min(LOOSEST)), ..self }
+        let loosest = ballpark_estimate::loosest_target(self.confidence);
+        Self { until: self.until.map(|until| until.min(loosest)), ..self }
     }
 
     pub(super) fn check(&self) -> Result<()> {

@@ -24,7 +24,7 @@ const FOR_NO_LEAD: f64 = 2.0;
 const ROUNDING: f64 = 1e-6;
 /// A sign is sure so many half-widths from zero. One would not do: near zero only luck gets that far, either way, and
 /// an analyst stops just when it has.
-const SURE: f64 = 2.5;
+pub const SURE: f64 = 2.5;
 /// Those half-widths are of at least this confidence.
 const SURE_CONFIDENCE: f64 = 0.95;
 
@@ -107,8 +107,8 @@ pub struct Operand {
     pub value: Option<f64>,
     pub slack: f64,
     pub ends: Ends,
-    /// Whether those are no more certain than an interval is.
-    pub has_soft_ends: bool,
+    /// Further out than those, where they are no more certain than an interval is.
+    pub sure_ends: Ends,
 }
 
 impl<'a> Evidence<'a> {
@@ -128,6 +128,11 @@ impl<'a> Evidence<'a> {
     pub fn point(&self, node: &Node, row: usize, confidence: f64) -> Option<(Point, Ends)> {
         let site = self.site(row, confidence);
         Some((site.point(node).filter(|point| point.value.is_finite())?, site.ends(node)))
+    }
+
+    /// Further out than the ends of [`Self::point`], where they rest on an operand's statistical bounds.
+    pub fn sure_ends(&self, node: &Node, row: usize, confidence: f64) -> Ends {
+        self.site(row, confidence).ends_from(node, |operand| operand.sure_ends)
     }
 
     pub fn presence(&self, node: &Node, row: usize, confidence: f64) -> Presence {
@@ -219,9 +224,13 @@ impl Site<'_> {
     }
 
     fn ends(&self, node: &Node) -> Ends {
+        self.ends_from(node, |operand| operand.ends)
+    }
+
+    fn ends_from(&self, node: &Node, ends: fn(&Operand) -> Ends) -> Ends {
         let Evidence { counted, operands, .. } = self.evidence;
         let counted = |measure: usize| counted[measure].value(self.group);
-        certain::ends(node, &counted, &|at| self.given(at), &|at| operands[at].ends)
+        certain::ends(node, &counted, &|at| self.given(at), &|at| ends(&operands[at]))
     }
 
     fn half_width(&self, point: &Point) -> Option<Width> {
@@ -253,10 +262,15 @@ impl Site<'_> {
     }
 
     fn has_sure_sign(&self, point: &Point) -> bool {
+        self.for_sign(point).is_finite()
+    }
+
+    /// How many times as wide an interval must be, that is stated only while this has a sure sign.
+    fn for_sign(&self, point: &Point) -> f64 {
         let Confidence { of_means, of_totals } = self.confidence;
         let confidence =
             Confidence { of_means: of_means.max(SURE_CONFIDENCE), of_totals: of_totals.max(SURE_CONFIDENCE) };
-        Site { confidence, ..*self }.is_within(point, SURE.recip())
+        Site { confidence, ..*self }.for_nearness_to_zero(point, SURE.recip())
     }
 
     /// Makes its interval so many times as wide.
@@ -377,13 +391,17 @@ impl Site<'_> {
                 Point { value, slack: point.slack + step, ..point }
             }
             Node::Choice { test, then, otherwise } => {
-                let (passes, is_sure) = self.decide(test);
+                let (passes, times) = self.decide(test);
                 let [taken, other] = branches(passes, then, otherwise);
                 let taken = self.point(taken?)?;
-                if is_sure {
+                if times <= 1.0 {
                     return Some(taken);
                 }
                 let other = other.and_then(|other| self.point(other)).filter(|it| it.value.is_finite());
+                if times.is_finite() {
+                    // With nothing to span there was no interval until the test was sure, which may be by luck.
+                    return Some(if other.is_some() { taken } else { self.widened(taken, times) });
+                }
                 let reach = |branch: &Point| (branch.value - taken.value).abs() + self.error(branch);
                 let slack = other.map_or(f64::INFINITY, |other| reach(&other).max(reach(&taken)));
                 Point { slack, ..self.constant(taken.value) }
@@ -397,17 +415,20 @@ impl Site<'_> {
         self.curved(base, value, |x| exponent * x.powf(exponent - 1.0), times)
     }
 
-    /// What the test says now, and whether more data is all but sure not to change that.
-    fn decide(&self, test: &Test) -> (bool, bool) {
+    /// What the test says now, and the [allowance](Self::for_sign) for that. It is infinite unless more data is all but
+    /// sure not to change the outcome.
+    fn decide(&self, test: &Test) -> (bool, f64) {
+        let sure_if = |is_sure| if is_sure { 1.0 } else { f64::INFINITY };
         let (Test::IsNotNull(node) | Test::Sign(_, node)) = test;
         match (test, self.point(node)) {
-            (_, None) => (false, self.presence(node) == Presence::Never),
-            (Test::IsNotNull(_), Some(_)) => (true, self.presence(node) == Presence::Surely),
+            (_, None) => (false, sure_if(self.presence(node) == Presence::Never)),
+            (Test::IsNotNull(_), Some(_)) => (true, sure_if(self.presence(node) == Presence::Surely)),
             (&Test::Sign(op, _), Some(point)) => {
-                let (outcome, (low, high)) = (holds(op, point.value), self.ends(node));
-                let is_certain = !self.evidence.operands.iter().any(|it| it.has_soft_ends)
-                    && [low, high, low.max(0.0).min(high)].iter().all(|&it| holds(op, it) == outcome);
-                (outcome == Some(true), is_certain || self.has_sure_sign(&point))
+                let (outcome, (low, high)) =
+                    (holds(op, point.value), self.ends_from(node, |it| it.sure_ends));
+                let is_certain =
+                    [low, high, low.max(0.0).min(high)].iter().all(|&it| holds(op, it) == outcome);
+                (outcome == Some(true), if is_certain { 1.0 } else { self.for_sign(&point) })
             }
         }
     }
@@ -430,10 +451,12 @@ impl Site<'_> {
             }
             Node::Power(value, _) | Node::Curve(_, value) | Node::Round { value, .. } => self.presence(value),
             Node::Choice { test, then, otherwise } => {
-                let (passes, is_sure) = self.decide(test);
+                let (passes, times) = self.decide(test);
                 let [taken, other] = branches(passes, then, otherwise);
                 let of = |branch: Option<&Node>| branch.map_or(Presence::Never, |it| self.presence(it));
-                Some(of(taken)).filter(|&taken| is_sure || taken == of(other)).unwrap_or(Presence::Unsure)
+                Some(of(taken))
+                    .filter(|&taken| times.is_finite() || taken == of(other))
+                    .unwrap_or(Presence::Unsure)
             }
         }
     }

@@ -15,7 +15,7 @@ use datafusion::logical_expr::{Case, Cast, Expr, Operator, TryCast, lit};
 
 use super::monotone::stored_integer;
 use super::scope::{Scope, branches, scale_of};
-use super::zeros::outcome_at_zero;
+use super::zeros::{is_a_floor, outcome_at_zero};
 use crate::dialect::{Kernel, arithmetic};
 
 const UNBOUNDED: Ends = (f64::NEG_INFINITY, f64::INFINITY);
@@ -243,11 +243,14 @@ impl Reckoner<'_> {
                 // A root of a negative number is NaN.
                 let is_whole = c == d && c.fract() == 0.0
                     || matches!(exponent, Expr::Cast(cast) if self.scope.type_of(&cast.expr).is_integer());
-                if !is_whole && first().0 < 0.0 {
+                let (low, high) = first();
+                let has_floor = |&(test, holds): &(&Expr, bool)| holds && is_a_floor(test, base, self.scope);
+                let low = if self.tests_of(base).iter().any(has_floor) { low.max(0.0) } else { low };
+                if !is_whole && low < 0.0 {
                     return UNBOUNDED;
                 }
                 let ((a, b), (c, d)) =
-                    if d < 0.0 { (self.reciprocal(base), (-d, -c)) } else { (first(), (c, d)) };
+                    if d < 0.0 { (self.reciprocal(base), (-d, -c)) } else { ((low, high.max(low)), (c, d)) };
                 let sizes = hull([a.abs().powf(c), a.abs().powf(d), b.abs().powf(c), b.abs().powf(d)]);
                 if a < 0.0 { (-sizes.1.max(0f64.powf(c)), sizes.1.max(0f64.powf(c))) } else { sizes }
             }
@@ -359,12 +362,20 @@ impl Reckoner<'_> {
         low <= 0.0 && 0.0 <= high && !self.shuns_zero(value)
     }
 
+    /// The tests that may bear on a value, each with whether it holds.
+    fn tests_of(&self, value: &Expr) -> Vec<(&Expr, bool)> {
+        let own = self.scope.facts_of(self.scope.inputs_of(value)).flat_map(|facts| &facts.predicates);
+        let stated = own.chain(&self.scope.joint_predicates).map(|test| (test, true));
+        stated.chain(self.known.iter().map(|(test, holds)| (test, *holds))).collect()
+    }
+
     /// Whether the query, or a stored range, keeps it from being zero.
     fn shuns_zero(self, value: &Expr) -> bool {
-        let stated = self.scope.facts_of(self.scope.inputs_of(value)).flat_map(|facts| &facts.predicates);
-        let mut known =
-            stated.map(|test| (test, true)).chain(self.known.iter().map(|(test, holds)| (test, *holds)));
-        if known.any(|(test, holds)| outcome_at_zero(test, value, self.scope) == Some(!holds))
+        let is_never_negative = |part| self.scope.span(part).is_some_and(|(low, _)| low >= 0.0);
+        if self
+            .tests_of(value)
+            .iter()
+            .any(|&(test, holds)| outcome_at_zero(test, value, self.scope) == Some(!holds))
             || self.scope.span(value).is_some_and(|(low, high)| low > 0.0 || high < 0.0)
         {
             return true;
@@ -374,6 +385,9 @@ impl Reckoner<'_> {
             (Expr::Negative(value), _) => self.shuns_zero(value),
             (Expr::Case(case), _) => {
                 !self.of_branches(case, |it, value| it.shuns_zero(value)).contains(&false)
+            }
+            (_, Some((a, Operator::Plus, b))) if is_never_negative(a) && is_never_negative(b) => {
+                self.shuns_zero(a) || self.shuns_zero(b)
             }
             (_, Some((a, Operator::Multiply, b))) => self.shuns_zero(a) && self.shuns_zero(b),
             (_, Some((a, Operator::Divide, _))) if self.scope.type_of(value).is_floating() => {

@@ -166,6 +166,7 @@ fn laid_out(
 ) -> Planned<(OnlinePlan, f64)> {
     substitutions.iter().for_each(|it| it.apply(&mut query.block, &mut inputs, &mut scope));
     ranges::narrow(&mut query.block, &mut scope);
+    scope.joint_predicates.clone_from(&query.block.predicates);
     let joined_rows = sizes::joined_rows(&query.block, &scope);
     let pilot = Pilot::of(&query.block, &scope)?;
     let mut chain = Chain::of(query.block, &mut scope)?;

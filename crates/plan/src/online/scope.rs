@@ -31,6 +31,8 @@ pub struct Scope {
     pub copied_bytes: u64,
     /// What its pilots have found.
     pub measured: Vec<Measured>,
+    /// Tests of several tables, which every joined row passes.
+    pub joint_predicates: Vec<Expr>,
     /// How many workers can share a table.
     pub readers: u64,
     /// Of the cluster.

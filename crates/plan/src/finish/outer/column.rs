@@ -13,7 +13,7 @@ use itertools::Itertools;
 use super::Context;
 use crate::Scalar;
 use crate::finish::certain::ANYTHING;
-use crate::finish::delta::{Cell, Evidence, Operand, Presence, rounded};
+use crate::finish::delta::{Cell, Evidence, Operand, Presence, SURE, rounded};
 use crate::finish::formula::{Curve, Formula, Node, Test};
 use crate::online::{Outline, Planned, Scope};
 
@@ -70,8 +70,8 @@ pub struct Quantity {
     /// How far it may be off besides. Infinite where the deviation is not to be trusted.
     pub slack: f64,
     pub ends: Ends,
-    /// Whether its ends are those of other intervals, and so no more certain than its slack.
-    pub has_soft_ends: bool,
+    /// Whether its low end and its high one are statistical bounds, and so no more certain than its slack.
+    pub is_soft: [bool; 2],
     /// Left to the last, so that an interval is rounded outward and no further.
     pub rounding: Option<Rounding>,
 }
@@ -87,7 +87,7 @@ impl Kind {
 
 impl Quantity {
     pub fn new(value: f64, deviation: Deviation, slack: f64, ends: Ends) -> Self {
-        Self { value, deviation, slack, ends, has_soft_ends: false, rounding: None }
+        Self { value, deviation, slack, ends, is_soft: [false; 2], rounding: None }
     }
 
     pub fn within(value: f64, ends: Ends) -> Self {
@@ -97,14 +97,21 @@ impl Quantity {
     /// Its slack was worked out for the confidence that was `asked`. Nothing in it grows faster than `ln(1 / α)`.
     pub fn cell(&self, confidence: f64, asked: f64) -> Cell {
         let growth = ((1.0 - confidence).ln() / (1.0 - asked).ln()).max(1.0);
-        let is_stretched = self.has_soft_ends && growth > 1.0;
-        let end = |end: f64| if is_stretched { self.value + growth * (end - self.value) } else { end };
-        let (slack, ends) = (self.slack * growth, (end(self.ends.0), end(self.ends.1)));
+        let (slack, ends) = (self.slack * growth, self.stretched(growth));
         let rounding = if self.deviation.terms() > 0 { 1e-12 * self.value.abs() } else { 0.0 };
         let half =
             self.deviation.half_width(confidence).map(|width| width.map(|half| half + slack + rounding));
         let cell = Cell::around(self.value, half.filter(|half| half.stated.is_finite()), ends);
         self.rounding.map_or(cell, |(step, round)| cell.rounded(step, round))
+    }
+
+    /// Its ends, with the soft ones so many times as far from its value.
+    fn stretched(&self, times: f64) -> Ends {
+        let end = |end: f64, is_soft: bool| match is_soft && times > 1.0 {
+            true => self.value + times * (end - self.value),
+            false => end,
+        };
+        (end(self.ends.0, self.is_soft[0]), end(self.ends.1, self.is_soft[1]))
     }
 
     /// For a step that goes on from it.
@@ -310,9 +317,10 @@ fn apply(
     }
     with_evidence(operands, given, (name, row), |evidence, deviations| {
         let (point, ends) = evidence.point(node, row, confidence)?;
-        let has_soft_ends = evidence.operands.iter().any(|it| it.has_soft_ends);
+        let sure = evidence.sure_ends(node, row, confidence);
+        let is_soft = [sure.0 < ends.0, sure.1 > ends.1];
         let deviation = deviations.combined(&point.gradient);
-        Some(Quantity { has_soft_ends, ..Quantity::new(point.value, deviation, point.slack, ends) })
+        Some(Quantity { is_soft, ..Quantity::new(point.value, deviation, point.slack, ends) })
     })
 }
 
@@ -324,11 +332,13 @@ fn with_evidence<T>(
     ask: impl FnOnce(&Evidence, &Deviations) -> T,
 ) -> T {
     let presence = &|at: usize| (operands[at].presence)(row);
-    let null = |slack| Operand { value: None, slack, ends: ANYTHING, has_soft_ends: false };
+    let null = |slack| Operand { value: None, slack, ends: ANYTHING, sure_ends: ANYTHING };
     let operand = |(at, of): (usize, &Estimated)| match ((of.quantity)(row).map(Quantity::rounded), &of.total)
     {
-        (Some(Quantity { value, deviation, slack, ends, has_soft_ends, .. }), _) => {
-            (Operand { value: Some(value), slack, ends, has_soft_ends }, deviation)
+        (Some(quantity), _) => {
+            let sure_ends = quantity.stretched(SURE);
+            let Quantity { value, deviation, slack, ends, .. } = quantity;
+            (Operand { value: Some(value), slack, ends, sure_ends }, deviation)
         }
         // The NULL may stand for a whole row that is missing.
         (None, Some(total)) if total.null_is_empty && total.can_be_summed => {

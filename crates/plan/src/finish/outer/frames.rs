@@ -69,6 +69,8 @@ impl Frame {
 pub struct Missing {
     likely: f64,
     pub most: f64,
+    /// Whether `most` is a statistical bound, and not all that its keys leave room for.
+    is_soft: bool,
 }
 
 impl Missing {
@@ -85,7 +87,7 @@ impl Missing {
                 (likely, most_unseen(weights.sum(), *bound, input.context.confidence))
             }
         };
-        Self { likely: likely.min(room), most: most.min(room) }
+        Self { likely: likely.min(room), most: most.min(room), is_soft: 0.0 < most && most < room }
     }
 }
 
@@ -131,7 +133,8 @@ impl Frames<'_> {
                     (sure, unsure) = (count(Presence::Surely), count(Presence::Unsure));
                 }
                 let likely = (rows.len() - nulls) as f64 + missing.likely;
-                Some(Quantity::within(likely, (sure, sure + unsure + missing.most)))
+                let count = Quantity::within(likely, (sure, sure + unsure + missing.most));
+                Some(Quantity { is_soft: [false, missing.is_soft], ..count })
             }),
             ("min" | "max", total) if values.data_type().is_numeric() => {
                 let sign = if function == "max" { 1.0 } else { -1.0 };
@@ -198,7 +201,7 @@ fn extreme(of: &Estimated, frame: &Frame, sign: f64, unseen: f64, asked: f64) ->
     let high = if frame.missing.most > 0.0 { high.max(unseen) } else { high };
     let values = frame.rows.clone().filter_map(|row| Some(sign * (of.quantity)(row)?.rounded().value));
     let ends = if sign > 0.0 { (low, high) } else { (-high, -low) };
-    Some(Quantity { has_soft_ends: true, ..Quantity::within(sign * values.reduce(f64::max)?, ends) })
+    Some(Quantity { is_soft: [true; 2], ..Quantity::within(sign * values.reduce(f64::max)?, ends) })
 }
 
 fn sum_of_all(of: &Estimated, frame: &Frame, is_estimated: bool) -> Option<Quantity> {
@@ -213,7 +216,7 @@ fn sum_of_all(of: &Estimated, frame: &Frame, is_estimated: bool) -> Option<Quant
         sum.deviation.add(&member.deviation, 1.0);
         (sum.deviation.terms() <= MOST_CURVED).then_some(())?;
         (sum.value, sum.slack) = (sum.value + member.value, sum.slack + member.slack);
-        sum.has_soft_ends |= member.has_soft_ends;
+        sum.is_soft = [0, 1].map(|end| sum.is_soft[end] || member.is_soft[end]);
         sum.ends = (sum.ends.0 + member.ends.0, sum.ends.1 + member.ends.1);
     }
     sum
