@@ -12,4 +12,5 @@ Nor do they settle the test of a `CASE`.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried the other quantities whose ends are statistical, and found [a
+count of groups](bug-the-fewest-distinct-values.md).

@@ -13,4 +13,6 @@ may count.
 
 **Cost.** A conditional count is usable only once its groups are clear of the threshold.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran some 3,000 random nested queries that pick, count conditionally
+and outer-join, on tables with 30 large lanes and a tail of small ones, against DuckDB. Their conditional counts held. The upper end of
+a count did not when it was picked: [the fewest distinct values](bug-the-fewest-distinct-values.md).

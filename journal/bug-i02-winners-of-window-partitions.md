@@ -13,4 +13,6 @@ second allowance.
 **Cost.** A row that only just made a cut has intervals 1.7 to 2.5 times as wide, and needs that many rows squared to be usable.
 Clear winners are as they were.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran some 3,000 random nested queries that pick, count conditionally
+and outer-join, on tables with 30 large lanes and a tail of small ones, against DuckDB. Winners of partitions, by ranks and by `= MIN()
+OVER`, held.

@@ -11,4 +11,5 @@ through joins, unions and aggregates.
 
 **Cost.** Those queries run to the exact answer, unless all the deciding groups are hot keys or the analyst names a focus.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, grouped by a shard key with two hot values: as text, plus one,
+through a joined name, under HAVING and in a ROLLUP. Each ran on to the exact answer.

@@ -11,4 +11,5 @@ slacks is added too.
 
 **Cost.** Such intervals are up to a third wider.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran some 3,000 random nested queries that pick, count conditionally
+and outer-join, on tables with 30 large lanes and a tail of small ones, against DuckDB. Means over groups held.

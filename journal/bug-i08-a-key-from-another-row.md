@@ -14,4 +14,6 @@ Nor is a rank excused any more if it has no interval at all, as over the rows th
 **Cost.** A query that shows such a key, or such a rank, runs to the exact answer. An outer join waits until its largest rows have their partners,
 or cannot get any.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran some 3,000 random nested queries that pick, count conditionally
+and outer-join, on tables with 30 large lanes and a tail of small ones, against DuckDB. Every cell that was sent as plain, in a stop or
+with no notice, was right.

@@ -12,4 +12,5 @@ bounds.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran some 3,000 random nested queries that pick, count conditionally
+and outer-join, on tables with 30 large lanes and a tail of small ones, against DuckDB. Tests for NULL of a picked partner held.

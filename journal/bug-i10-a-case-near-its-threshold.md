@@ -16,4 +16,6 @@ interval there, the same interval as before at 2.6, and one that spans both bran
 **Cost.** A CASE whose test is between 1 and 2.5 half-widths clear is usable later. A quotient is wider while its
 divisor is not known to an eighth. Ending that allowance at about 18% covered only 94% of the runs that stated an interval.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran some 3,000 random nested queries that pick, count conditionally
+and outer-join, on tables with 30 large lanes and a tail of small ones, against DuckDB. A CASE with two values held. One whose other
+branch is NULL did not: [a NULLIF that is only just sure](bug-a-nullif-that-is-only-just-sure.md).

@@ -11,4 +11,5 @@ within what was asked.
 
 **Cost.** A query with such a target reads more than it did.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, asked at other confidences, and broke it at low ones: [a loose
+target at a low confidence](bug-a-loose-target-at-a-low-confidence.md).

@@ -14,4 +14,5 @@ A fractional power of what may be negative is unbounded too.
 **Cost.** Segments do not record whether a column of both signs has a zero. So an unguarded quotient by one has lost its interval
 even if it has none. `NULLIF(x, 0)` brings it back.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried nine guards that let a zero through, and none stopped on a
+finite answer. Some sound guards had lost their interval: [those are mended](bug-filters-that-keep-a-divisor-from-zero.md).

@@ -14,4 +14,5 @@ relied on a scan's taking a zone at a time for an update in mid-course. It now a
 **Cost.** Where data does not fit in memory, each query reads its own sample from the disks, in smaller requests, and runs to exact no longer share a scan.
 This was not measured again. [The target there was missed](../docs/disks.md) with the sharing too. Where data fits, nothing changes.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, asked a plain and a nested query 100 times each with no seed, three
+at a time, with reads shared. All samples differed, 96% of intervals held, and no group missed over 12 times.

@@ -11,4 +11,5 @@ read more of it before it turned there.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, followed the fractions of a left join, an IN, a chain of three
+tables and a nested query. Halfway, each partner's was the driver's, and none fell or passed 1.

@@ -13,4 +13,6 @@ The same holds for the `HAVING` of a plain query.
 
 **Cost.** Such rows have intervals about twice as wide, even if they won clearly.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran some 3,000 random nested queries that pick, count conditionally
+and outer-join, on tables with 30 large lanes and a tail of small ones, against DuckDB. Picks by way of IN, NOT EXISTS, a join to a
+minimum and a left join held.

@@ -13,4 +13,5 @@ an aggregate orders it, descending.
 
 **Cost.** Those queries run to the exact answer.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put a range in the ON of a left join and counted and summed its
+groups, which ran on to the right answer. With no LIMIT, a stop still lacks the groups that have no partner, as docs/sql.md says.
