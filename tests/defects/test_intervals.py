@@ -548,3 +548,13 @@ def test_I13_other_filters_keep_a_divisor_from_zero(up):
     # A NULL toll sends the shipment of no miles to the ELSE.
     assert not is_bounded("CASE WHEN miles < toll THEN 0 ELSE revenue / miles END")
     assert not is_bounded("CASE WHEN miles NOT IN (toll, 1, 2, 3, 4) THEN 0 ELSE revenue / miles END")
+
+
+@pytest.mark.xfail
+def test_a_left_join_of_few_groups_does_not_stop_without_those_that_have_no_partner(up):
+    """With under 20 groups all of them decide when the answer is usable, and no estimate has the idle lanes."""
+    cluster = up(SMALL)
+    load_shipments(cluster)
+    cluster.load("lanes", "SELECT range::INT AS lane FROM range(11)")
+    sql = "SELECT l.lane, COUNT(s.revenue) FROM lanes l LEFT JOIN shipments s ON s.lane = l.lane GROUP BY l.lane"
+    assert len(cluster.last(sql, until=0.1, seed=1)["rows"]) == 11
