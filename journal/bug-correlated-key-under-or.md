@@ -11,4 +11,5 @@ simplifier had been replaced.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried computed keys and casts under the OR, and found [a wrong answer and a refusal](bug-a-correlated-key-that-was-simplified.md).

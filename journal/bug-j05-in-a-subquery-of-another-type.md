@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried IN, ANY and ALL between floats, doubles, decimals, long integers, dates and timestamps. All were DuckDB's.

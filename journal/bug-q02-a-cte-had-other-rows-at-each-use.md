@@ -10,4 +10,5 @@
 
 **Cost.** Such a part is computed whole, with no filter or column of its uses pushed in. If it outgrows a materialized result, the steps that read it run on the coordinator alone. An aggregate that is filtered by a subquery over such a part has no estimates.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+used CTEs with `random()`, LIMIT and ROW_NUMBER twice, under IN, OR, NOT EXISTS and renamed columns. All held. [A random operand was drawn twice](bug-a-random-operand-was-drawn-twice.md), though.

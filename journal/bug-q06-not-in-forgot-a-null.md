@@ -10,4 +10,5 @@
 
 **Cost.** See [the rules that are trusted](the-rules-that-are-trusted.md).
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried NOT IN under NOT, OR and CASE, with NULLs and lists, by hand and in random queries. None differed from DuckDB.

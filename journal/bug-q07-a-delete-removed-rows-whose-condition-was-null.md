@@ -10,4 +10,5 @@
 
 **Cost.** See [the rules that are trusted](the-rules-that-are-trusted.md).
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried about forty rewrites of NULLs, lists, casts and years by hand, and random conditions, in SELECTs. No NULL was lost, but some [correlated keys](bug-a-correlated-key-that-was-simplified.md) were no longer found.

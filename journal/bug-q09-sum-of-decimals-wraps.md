@@ -13,4 +13,5 @@ not fit is an error (`dialect/sums.rs`).
 **Cost.** On the exact-only path such sums, which include most products of decimals, hold and send twice the bytes. The time was
 not measured.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+summed long decimals under DISTINCT, FILTER, ROLLUP and sliding frames, short of an overflow. All were DuckDB's.

@@ -10,4 +10,5 @@
 
 **Cost.** It is refused also where every key has a partner.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried correlated totals with many spellings of their key, and found [a wrong answer](bug-a-correlated-key-that-was-simplified.md).

@@ -10,4 +10,5 @@
 
 **Cost.** CORR over very many groups keeps an accumulator for each, as COVAR did, and so takes more time and memory.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried five of these functions over a sliding frame, and AVG, SUM and STDDEV after a huge row. All were DuckDB's.

@@ -10,4 +10,5 @@
 
 **Cost.** One more pass over a key that is a float.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried both NaNs and zeros in DISTINCT, INTERSECT, EXCEPT, IN, NOT IN, ROLLUP and a recursive UNION. All were DuckDB's.

@@ -10,4 +10,5 @@
 
 **Cost.** None: no scan has exact statistics.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried filtered totals over grouped counts. They were DuckDB's.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried an empty set beside others, and a ROLLUP of no rows, on a small table. Both were right.

@@ -12,4 +12,5 @@ taken off them, and each column is then typed like the branches of a CASE.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+mixed doubles with decimals in VALUES, tuples, CASE, UNION and USING. All were DuckDB's.

@@ -13,4 +13,5 @@ TIMESTAMP (`dialect/infinity.rs`).
 
 **Cost.** In such a query, a function or a cast of a time rules out no segments.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried the filter of a load, which [was not guarded](bug-a-load-filtered-by-an-infinite-date.md).

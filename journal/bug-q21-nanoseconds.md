@@ -11,4 +11,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried the year 9999 in lists, BETWEEN, EXCEPT and differences, which held, and [sums of dates and days](bug-a-date-moved-by-centuries.md), which did not.

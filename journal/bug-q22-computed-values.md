@@ -11,4 +11,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+put subqueries, functions and divisions in the VALUES of a SELECT. All were DuckDB's.

@@ -12,4 +12,5 @@ FLOOR get a digit more. Such a subquery's column gets a name and a table of its 
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried texts beside dates in four functions, and CEIL, FLOOR and ROUND with a carry. All were DuckDB's.

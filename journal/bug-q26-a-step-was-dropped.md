@@ -10,4 +10,5 @@
 
 **Cost.** None that can be measured.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+tried three doublings with filters between, swapped names, and random subqueries that all reuse their names. No step was dropped.

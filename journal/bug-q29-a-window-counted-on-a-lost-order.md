@@ -10,4 +10,5 @@
 
 **Cost.** See [the rules that are trusted](the-rules-that-are-trusted.md).
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it,
+ran about 8,000 random queries of unions, outer joins, subqueries, windows and filters against DuckDB, and found no wrong answer, but that [a computed sort key failed](bug-a-computed-sort-key-failed.md).

@@ -1,6 +1,7 @@
 """No rewrite of a plan changes its answer. These are the siblings of the optimiser's bugs in test_sql.py."""
 
 import pytest
+from harness import Refused
 from test_sql import FLAGS, ORDERS, SALES, rows_or_refusal, with_orders
 
 EXACT = {"without": ["estimates"]}
@@ -164,3 +165,66 @@ def test_a_part_that_is_run_once_may_be_all_of_a_subquery(up):
     heaviest = "SELECT kind FROM orders GROUP BY kind ORDER BY SUM(weight) DESC, kind LIMIT 2"
     on_both_paths(cluster, f"SELECT id FROM orders WHERE id = 5 OR kind NOT IN ({heaviest})")
     on_both_paths(cluster, f"SELECT b.id FROM orders a JOIN orders b ON a.id = b.id AND b.kind IN ({heaviest}) WHERE a.kind IN ({heaviest})")
+
+
+def test_rows_are_sorted_by_any_computed_key(up):
+    cluster = with_sales(up)
+    cluster.load("orders", ORDERS)
+    for table, value in [("orders", "weight"), ("sales", "amount")]:
+        for key in [f"{value} < 5", f"CASE WHEN {value} > 5 THEN day END", "abs(id - 70) < 9", f"abs({value} - 3) + 1"]:
+            cluster.check(f"SELECT id FROM {table} ORDER BY {key}, id DESC LIMIT 50", ordered=True)
+            ranks = f"SELECT id, RANK() OVER (PARTITION BY {key} ORDER BY id % 9 < 4, id) AS r FROM {table}"
+            cluster.check(f"SELECT SUM(id * r) FROM ({ranks})")
+            cluster.check(f"SELECT id % 3, STRING_AGG(id::VARCHAR, ',' ORDER BY {key}, id) FROM {table} WHERE id < 90 GROUP BY 1")
+        on_both_paths(cluster, f"SELECT day FROM {table} GROUP BY day ORDER BY SUM({value}) > 99, day", ordered=True)
+        cluster.check(f"SELECT COUNT(*) FROM (SELECT id FROM {table} ORDER BY random() LIMIT 5)")
+
+
+def test_a_random_operand_is_drawn_once(up):
+    """Of 360,000 rows. Each margin is over ten standard errors."""
+    cluster = with_orders(up)
+    for condition, share in [
+        ("random() BETWEEN 0.2 AND 0.3", 0.1),
+        ("COALESCE(CASE WHEN random() < 0.5 THEN a.id END, -1) IS NULL", 0),
+        ("floor(random() * 2) NOT IN (0, a.id * 0 + 1)", 0),
+        ("a.id < 0 OR NULLIF(floor(random() * 2), 0) NOT IN (SELECT 1e0 FROM orders)", 0),
+    ]:
+        [[count]] = cluster.sql(f"SELECT COUNT(*) FROM orders a, orders b WHERE {condition}")
+        assert count / 360000 == pytest.approx(share, rel=0.06), condition
+    between = "SELECT COUNT(*) FILTER (WHERE random() BETWEEN 0.2 AND 0.3) FROM orders a, orders b"
+    assert cluster.sql(between) == [[pytest.approx(36000, rel=0.06)]]
+    cluster.sql("UPDATE orders SET weight = COALESCE(weight, random())")
+    assert cluster.sql("SELECT COUNT(weight) FROM orders") == [[600]]
+    with pytest.raises(Refused, match="drawn twice"):
+        cluster.sql("UPDATE orders SET kind = (random() BETWEEN 0.2 AND 0.3)::INTEGER")
+
+
+def test_a_correlated_key_is_grouped_by_however_it_is_written(up):
+    cluster = with_orders(up)
+    cluster.load("calls", "SELECT i AS n, TIMESTAMP '2026-01-01' + INTERVAL (i * 5) HOUR AS began FROM range(100) t(i)")
+    day = "CAST(began AS DATE)"
+    for key in [
+        f"{day} IN (o.day)",
+        f"NOT {day} <> o.day",
+        f"1 = 0 OR {day} = o.day",
+        f"({day} = o.day) = true",
+        f"{day} = o.day AND n < 30 OR {day} = o.day AND n > 50",
+        "n = o.id + 1 AND n < 30 OR n = o.id + 1 AND n > 50",
+    ]:
+        cluster.check(f"SELECT id, (SELECT COUNT(*) FROM calls WHERE {key}) FROM orders o")
+        groups = f"SELECT 1 FROM calls WHERE {key} GROUP BY n % 2 HAVING COUNT(*) > 2"
+        on_both_paths(cluster, f"SELECT COUNT(*) FROM orders o WHERE EXISTS ({groups})")
+
+
+def test_a_correlated_value_may_be_sought_in_a_subquery(up):
+    cluster = with_orders(up)
+    value = "(SELECT MAX(price) FROM orders m WHERE m.kind = o.kind AND m.id < 40)"
+    for among in ["IN", "NOT IN"]:
+        cluster.check(f"SELECT id FROM orders o WHERE {value} {among} (SELECT price FROM orders WHERE id < 37)")
+
+
+@pytest.mark.xfail
+def test_a_random_operand_in_an_on_is_drawn_once(up):
+    """It is drawn for each end of the BETWEEN, as in PostgreSQL, so 24% of the pairs are kept."""
+    sql = "SELECT COUNT(b.id) FROM orders a LEFT JOIN orders b ON random() + 0 * (a.id + b.id) BETWEEN 0.2 AND 0.3"
+    assert with_orders(up).sql(sql) == [[pytest.approx(36000, rel=0.06)]]

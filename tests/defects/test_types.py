@@ -239,3 +239,27 @@ def test_the_widest_select_stops_being_planned_at_its_timeout(up):
         assert cores_in_use(cluster) < 0.2
     finally:
         cluster.kill("coordinator-0")
+
+
+def test_a_date_may_be_moved_by_centuries(up):
+    check_both_paths(
+        with_orders(up),
+        "SELECT id, day + 2000000, 200000 + day, day - kind * 100000, DATE '0001-01-01' + 739000 + kind FROM orders",
+        "SELECT day + kind, COUNT(*) FROM orders WHERE day - kind > DATE '2026-01-05' + (1 + 1) GROUP BY 1",
+        "SELECT DATE '9999-12-31' + TIME '10:30:00.5', TIME '23:59:59' + day, day + TIME '01:00:00' FROM orders",
+    )
+
+
+def test_the_filter_of_a_load_does_not_compute_with_an_infinite_date(up):
+    cluster = up(FLAGS)
+    file = cluster.load("days", "FROM (VALUES (1, DATE '2026-01-01'), (2, DATE 'infinity'), (3, DATE '-infinity')) t(id, day)")
+    for condition in ["year(day) > 2000", "epoch(day) > 0"]:
+        assert "infinite" in cluster.run("load", "later", file, "--where", condition, check=False).stderr
+    cluster.run("load", "later", file, "--where", "day > TIMESTAMP '2020-01-01 10:00:00'")
+    assert cluster.sql("SELECT id FROM later ORDER BY id") == [[1], [2]]
+
+
+@pytest.mark.xfail
+def test_a_bare_text_in_values_takes_the_type_of_a_date_beside_it(up):
+    """It is refused, and needs a cast."""
+    with_orders(up).check("SELECT * FROM (VALUES (DATE '2026-01-01'), ('2026-01-02')) t")

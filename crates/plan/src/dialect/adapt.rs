@@ -1,6 +1,6 @@
 //! Writes out DuckDB's coercions before DataFusion can apply its own. Every cast seen here is the user's.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, ExprSchema, Result, ScalarValue};
 use datafusion::functions::core::coalesce;
@@ -162,6 +162,10 @@ impl Adapter {
                 {
                     return Ok(checked);
                 }
+                if matches!(binary.op, Operator::Plus | Operator::Minus) {
+                    self.move_date(&mut binary.left, &mut binary.right);
+                    self.move_date(&mut binary.right, &mut binary.left);
+                }
                 self.unify(vec![&mut binary.left, &mut binary.right]);
             }
             Expr::Negative(value) if !matches!(**value, Expr::Literal(..)) => {
@@ -313,6 +317,27 @@ impl Adapter {
             _ => {}
         }
         Ok(expr)
+    }
+
+    /// DataFusion would add days, or a time of day, as nanoseconds, of which it has only 292 years.
+    fn move_date(&self, date: &mut Expr, by: &mut Expr) {
+        let is_near = matches!(by, Expr::Literal(ScalarValue::Int64(Some(-100_000..=100_000)), _));
+        if is_near || self.type_of(date) != DataType::Date32 {
+            return;
+        }
+        match self.type_of(by) {
+            days if days.is_integer() => {
+                *by =
+                    Kernel::Stretch.of(vec![lit(ScalarValue::new_interval_mdn(0, 1, 0)), std::mem::take(by)])
+            }
+            DataType::Time64(_) => {
+                convert(date, &TIMESTAMP);
+                let micros = TimeUnit::Microsecond;
+                let types = [DataType::Time64(micros), DataType::Int64, DataType::Duration(micros)];
+                *by = types.into_iter().fold(std::mem::take(by), cast);
+            }
+            _ => {}
+        }
     }
 
     /// Between two sums of integers there are fractions, as between any two integers.

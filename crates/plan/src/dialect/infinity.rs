@@ -61,9 +61,13 @@ fn reads_any(plan: &LogicalPlan) -> Result<bool> {
         if let LogicalPlan::TableScan(scan) = node
             && let Some(Reference { table, .. }) = Reference::of(scan)
         {
+            // The filter of a load is planned over a table that is not in the catalog, and whose rows may be any.
+            let is_unknown = table.id == 0 && table.segments.is_empty();
             for (at, field) in table.schema.fields().iter().enumerate() {
                 if let Some(infinity) = infinity_of(field.data_type())
-                    && stored_range(table, at).is_some_and(|(low, high)| low <= -infinity || high >= infinity)
+                    && (is_unknown
+                        || stored_range(table, at)
+                            .is_some_and(|(low, high)| low <= -infinity || high >= infinity))
                 {
                     return Ok(TreeNodeRecursion::Stop);
                 }

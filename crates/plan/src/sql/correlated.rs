@@ -16,6 +16,9 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
+/// What the names of [`name_keys`] begin with.
+const KEY: &str = "#key ";
+
 #[derive(Clone, Copy, PartialEq)]
 enum Use {
     Exists,
@@ -145,7 +148,7 @@ fn drops_empty(having: &Expr, total: &Aggregate) -> bool {
 pub fn name_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| match node {
         LogicalPlan::Subquery(it) if needs_names(&it.subquery)? => {
-            let mut count = 0;
+            let mut count = keys_named(&it.subquery)?;
             let named = Arc::unwrap_or_clone(it.subquery).transform_up(|step| match step {
                 LogicalPlan::Filter(filter) if filter.predicate.contains_outer() => {
                     with_named_keys(filter, &mut count).map(Transformed::yes)
@@ -157,6 +160,17 @@ pub fn name_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
         other => Ok(Transformed::no(other)),
     })
     .data()
+}
+
+fn keys_named(subquery: &LogicalPlan) -> Result<usize> {
+    let mut count = 0;
+    subquery.apply(|step| {
+        let numbers =
+            step.schema().fields().iter().filter_map(|it| it.name().strip_prefix(KEY)?.parse().ok());
+        count = numbers.map(|number: usize| number.saturating_add(1)).fold(count, usize::max);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(count)
 }
 
 fn needs_names(subquery: &LogicalPlan) -> Result<bool> {
@@ -198,7 +212,7 @@ fn keys_of(predicate: &Expr) -> Vec<Expr> {
 fn with_named_keys(filter: Filter, count: &mut usize) -> Result<LogicalPlan> {
     let (keys, first) = (keys_of(&filter.predicate), *count);
     *count += keys.len();
-    let name = |at: usize| format!("#key {}", first + at);
+    let name = |at: usize| format!("{KEY}{}", first + at);
     let named = |part: Expr| match keys.iter().position(|key| *key == part) {
         Some(at) => Ok(Transformed::yes(Expr::Column(Column::new_unqualified(name(at))))),
         None => Ok(Transformed::no(part)),

@@ -3,6 +3,7 @@
 //! Statements are let in by name, never kept out by name, and DataFusion is given no table functions, file
 //! formats or catalog. So no SQL can reach a server's files, whatever a later DataFusion learns to do.
 
+mod ahead;
 pub(crate) mod barrier;
 mod bulk;
 mod clauses;

@@ -20,7 +20,7 @@ use datafusion::optimizer::{Optimizer, OptimizerContext};
 use datafusion::sql::sqlparser::ast;
 
 use super::library::{LIBRARY, Names};
-use super::{barrier, bulk, correlated, duplicates, errors, grouping, once, order, unknowns};
+use super::{ahead, barrier, bulk, correlated, duplicates, errors, grouping, once, order, unknowns};
 use crate::{ExactPlan, Input, OnlinePlan, Source, Statement, dialect, nested, online};
 
 /// One use of a table in a query.
@@ -96,6 +96,7 @@ impl<'a> Typed<'a> {
         let segments = online::prune(&logical, self.inputs.len())?;
         let logical = duplicates::drop_in_subqueries(logical)
             .and_then(dialect::mend_floats_in)
+            .and_then(ahead::sort_keys)
             .map_err(|error| errors::of_planner(error, self.sql))?;
         Ok(ExactPlan {
             row_bytes: dialect::row_bytes(&logical)?,
@@ -155,7 +156,8 @@ fn analyze(query: Box<ast::Query>, snapshot: &Snapshot) -> Planned<LogicalPlan> 
     }
     bulk::check(&plan)?;
     let plan = once::tell_draws_apart(plan)?;
-    let plan = correlated::admit(order::settle(grouping::compute_keys_first(plan)?)?)?;
+    let plan = order::settle(grouping::compute_keys_first(plan)?)?;
+    let plan = correlated::admit(ahead::operands(plan)?)?;
     let plan = unknowns::spell_out(plan)?;
     // That has copied subqueries.
     bulk::check(&plan)?;

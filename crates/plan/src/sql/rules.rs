@@ -28,15 +28,18 @@ use datafusion::sql::sqlparser::ast::TableFactor;
 use itertools::Itertools;
 
 use super::null_keys::NullKeys;
-use super::{bulk, filters, simplify};
+use super::{bulk, correlated, filters, simplify};
 
 const SIMPLIFY: Rule = Rule("simplify", Some(ApplyOrder::BottomUp), simplify::step);
+/// Again, since a condition may only now have become an equality.
+const NAME_KEYS: Rule = Rule("name_keys", None, |plan, _| correlated::name_keys(plan));
 
 /// The few that the online path needs.
 pub fn online() -> Optimizer {
     Optimizer::with_rules(vec![
         Arc::new(RewriteSetComparison::new()),
         Arc::new(SIMPLIFY),
+        Arc::new(NAME_KEYS),
         Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(EliminateOuterJoin::new()),
     ])
@@ -47,6 +50,7 @@ pub fn all() -> Optimizer {
         Arc::new(RewriteSetComparison::new()),
         Arc::new(Rule("flatten_unions", Some(ApplyOrder::BottomUp), |plan, _| Ok(flatten_unions(plan)))),
         Arc::new(SIMPLIFY),
+        Arc::new(NAME_KEYS),
         Arc::new(Rule("plain_groups", Some(ApplyOrder::BottomUp), |plan, _| plain_groups(plan))),
         Arc::new(DecorrelatePredicateSubquery::new()),
         Arc::new(ScalarSubqueryToJoin::new()),

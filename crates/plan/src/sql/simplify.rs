@@ -89,6 +89,10 @@ impl Simplifier {
                     Some(swapped) if left.as_literal().is_some() => (*right, swapped, *left),
                     _ => (*left, op, *right),
                 };
+                // Some clients write `(a = b) = true`, which would hide the key of a join.
+                if op == Operator::Eq && truth(&right) == Some(true) && matches!(left, Expr::BinaryExpr(_)) {
+                    return Ok(left);
+                }
                 self.uncast(&mut left, std::slice::from_mut(&mut right));
                 self.as_range(&left, op, &right)?.unwrap_or_else(|| binary_expr(left, op, right))
             }
@@ -278,10 +282,7 @@ fn as_list(expr: &Expr) -> Option<(&Expr, &[Expr])> {
 }
 
 fn is_key(condition: &Expr) -> bool {
-    let is_column = |side: &Expr| {
-        let uncast = if let Expr::Cast(cast) = side { &cast.expr } else { side };
-        matches!(uncast, Expr::Column(_) | Expr::OuterReferenceColumn(..))
-    };
+    let varies = |side: &Expr| side.any_column_refs() || side.contains_outer();
     matches!(condition, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
-        if is_column(left) && is_column(right))
+        if varies(left) && varies(right) && !condition.is_volatile())
 }

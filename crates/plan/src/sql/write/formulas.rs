@@ -65,6 +65,11 @@ pub(super) fn expressions(texts: &[String], from: &str, snapshot: &Snapshot) -> 
         };
         expr.exists(is_one).unwrap_or(true)
     };
+    if matches!(scan, LogicalPlan::Projection(ahead) if ahead.expr.iter().any(Expr::is_volatile)) {
+        let message =
+            "here a random value under BETWEEN, IN or COALESCE would be drawn twice; store it first";
+        return Err(Error::user("unsupported", message));
+    }
     if !matches!(scan, LogicalPlan::TableScan(_))
         || projection.expr.len() != texts.len()
         || projection.expr.iter().any(has_subquery)

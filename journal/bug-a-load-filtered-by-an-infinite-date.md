@@ -1,0 +1,13 @@
+# The filter of a load computed with an infinite date
+
+**How it showed.** `load --where "year(day) > 2000"` kept a row whose day was infinite, which DuckDB leaves out.
+
+**Cause.** The guard of [Q20](bug-q20-infinite-dates.md) is put in only where a stored range reaches infinity, and a file has none.
+
+**Fix.** The filter of a load is always guarded. It compares infinite dates, and fails if it would compute with one.
+
+**Test.** `test_the_filter_of_a_load_does_not_compute_with_an_infinite_date` in `tests/defects/test_types.py`.
+
+**Cost.** One more look at each date that such a filter computes with.
+
+**Who tried to break it.** Nobody yet.

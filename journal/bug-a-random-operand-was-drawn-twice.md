@@ -1,0 +1,15 @@
+# A random operand was drawn twice
+
+**How it showed.** `WHERE random() BETWEEN 0.2 AND 0.3` kept 24% of the rows. A COALESCE whose last argument was a constant gave NULL.
+
+**Cause.** BETWEEN, COALESCE and some INs are written out as comparisons or a CASE, each with a copy of the operand.
+
+**Fix.** A `random()` in such an operand is drawn in a step ahead (`sql/ahead.rs`). So is a correlated value that is sought with
+`IN (SELECT ..)`, which used to be refused. The SET of an UPDATE has no step ahead, and refuses such an operand.
+
+**Test.** `test_a_random_operand_is_drawn_once` and `test_a_correlated_value_may_be_sought_in_a_subquery` in `tests/defects/test_plans.py`.
+The ON of a join still draws twice: `test_a_random_operand_in_an_on_is_drawn_once` is expected to fail.
+
+**Cost.** That refusal.
+
+**Who tried to break it.** Nobody yet.
