@@ -2,14 +2,14 @@
 
 **How it showed.** On the exact-only path, an ORDER BY, a window or an ordered STRING_AGG failed with "does not satisfy order
 requirements" if a key compared a float or the value of a function. That was new with [our own sorts](the-rules-that-are-trusted.md).
-`COUNT(*)` over `ORDER BY random() LIMIT 5` had always failed.
+So was the failure of `ROW_NUMBER() OVER (ORDER BY 1)` with no column beside it. `COUNT(*)` over `ORDER BY random() LIMIT 5` had always failed.
 
 **Cause.** To see whether rows are in a key's order, DataFusion works out the key's range. It cannot for such keys, and then takes even
-rows that have just been sorted for unsorted. And a sort by `random()` alone was left with no column.
+rows that have just been sorted for unsorted. And a sort by a constant or by `random()` alone was left with no column.
 
 **Fix.** Each computed key is a column, made in a step ahead of the one that sorts by it (`sql/ahead.rs`).
 
-**Test.** `test_rows_are_sorted_by_any_computed_key` in `tests/defects/test_plans.py`.
+**Test.** `test_rows_are_sorted_by_any_computed_key` and `test_rows_with_no_column_are_sorted_by_a_constant` in `tests/defects/test_plans.py`.
 
 **Cost.** A sort holds each computed key beside its row. Not measured.
 

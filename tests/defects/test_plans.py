@@ -228,3 +228,29 @@ def test_a_random_operand_in_an_on_is_drawn_once(up):
     """It is drawn for each end of the BETWEEN, as in PostgreSQL, so 24% of the pairs are kept."""
     sql = "SELECT COUNT(b.id) FROM orders a LEFT JOIN orders b ON random() + 0 * (a.id + b.id) BETWEEN 0.2 AND 0.3"
     assert with_orders(up).sql(sql) == [[pytest.approx(36000, rel=0.06)]]
+
+
+def test_not_in_minds_a_null_when_what_it_seeks_turns_out_constant(up):
+    cluster = with_orders(up)
+    for sought in ["id > 9 AND false", "NOT (id > 9 OR 1 = 1)", "5 BETWEEN 7 AND id", "1 NOT IN (1, id)"]:
+        for rows in ["SELECT kind >= 0 FROM orders", "SELECT id >= 0 FROM orders"]:
+            on_both_paths(cluster, f"SELECT COUNT(*) FROM orders WHERE ({sought}) NOT IN ({rows})")
+
+
+def test_rows_with_no_column_are_sorted_by_a_constant(up):
+    cluster = with_sales(up)
+    for window in ["ORDER BY 1", "PARTITION BY 'a'", "PARTITION BY 1 ORDER BY NULL", "ORDER BY (SELECT NULL)"]:
+        calls = f"ROW_NUMBER() OVER ({window}) AS a, COUNT(*) OVER ({window}) AS b"
+        cluster.check(f"SELECT SUM(a), SUM(b) FROM (SELECT {calls} FROM sales WHERE id < 60000)")
+
+
+def test_whether_a_subquery_has_rows_is_asked_once(up):
+    """Asked for every pair of rows, each of these would take many minutes."""
+    cluster = with_sales(up)
+    for condition in [
+        "id < 0 OR id NOT IN (SELECT id + 1 FROM sales)",
+        "EXISTS (SELECT 1 FROM sales)",
+        "id < 9 OR NOT EXISTS (SELECT * FROM sales WHERE region > 0)",
+        "NOT EXISTS (SELECT 1 FROM sales WHERE amount < 0)",
+    ]:
+        cluster.check(f"SELECT COUNT(*), MAX(product) FROM sales WHERE {condition}", seconds=60)

@@ -48,6 +48,7 @@ fn copied(expr: &mut Expr) -> Vec<&mut Expr> {
 
 /// Whatever rows are sorted by. DataFusion works out the range of a computed key to see whether rows are in its order.
 /// It cannot for the likes of `abs(x) < 1`, and then takes even those that it has just sorted for unsorted.
+/// Nor can it sort rows that have no column, as for `ROW_NUMBER() OVER (ORDER BY 1)`.
 pub fn sort_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
     compute(plan, |is_sort, mut expr, ahead| {
         if is_sort {
@@ -95,7 +96,7 @@ impl Ahead {
         let mut bare = key.clone().unalias();
         let is_plain = match Kernel::called_by(&bare) {
             Some((Kernel::Comparable, [float])) => float.try_as_col().is_some(),
-            _ => matches!(bare, Expr::Column(_) | Expr::Literal(..)),
+            _ => bare.try_as_col().is_some(),
         };
         match self.0.iter().position(|it| *it == bare) {
             _ if is_plain => return,

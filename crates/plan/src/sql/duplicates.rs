@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::logical_expr::{Aggregate, Expr, JoinType, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, JoinType, Limit, LogicalPlan, lit};
 
 pub fn drop_in_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up_with_subqueries(|node| {
@@ -18,6 +18,11 @@ pub fn drop_in_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         if asks_only_whether && !join.on.is_empty() && join.filter.is_none() && !columns.is_empty() {
             let keys = columns.into_iter().map(Expr::Column).collect();
             join.right = Arc::new(LogicalPlan::Aggregate(Aggregate::try_new(join.right, keys, Vec::new())?));
+        }
+        // With nothing to match, one row says all. Every NOT IN under an OR asks so whether its subquery has any.
+        if asks_only_whether && join.on.is_empty() && join.filter.as_ref().is_none_or(|it| *it == lit(true)) {
+            let first = Limit { skip: None, fetch: Some(lit(1i64).into()), input: join.right };
+            join.right = Arc::new(LogicalPlan::Limit(first));
         }
         Ok(Transformed::yes(LogicalPlan::Join(join)))
     })

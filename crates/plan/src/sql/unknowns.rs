@@ -70,7 +70,9 @@ fn is_plain_in(expr: &Expr) -> bool {
             Expr::ScalarFunction(call) => {
                 call.name() == "coalesce" && !call.args.iter().take(1).any(Expr::any_column_refs)
             }
-            other => matches!(other, Expr::Case(_) | Expr::Literal(ScalarValue::Null, _)),
+            Expr::BinaryExpr(binary) => binary.op.is_logic_operator(),
+            Expr::Case(_) | Expr::Between(_) | Expr::InList(_) => true,
+            other => matches!(other, Expr::Literal(ScalarValue::Null, _)),
         })
     };
     among.subquery.outer_ref_columns.is_empty()

@@ -1,0 +1,14 @@
+# NOT IN forgot a NULL when it sought a condition
+
+**How it showed.** `(id > 9 AND false) NOT IN (SELECT flag ..)` kept every row, though a flag was NULL.
+
+**Cause.** DataFusion minds the NULL only while what is sought has a column. A CASE was known to lose its columns as it is simplified,
+but an AND, an OR, a BETWEEN and a list were not.
+
+**Fix.** For those too the NULL is spelled out (`sql/unknowns.rs`).
+
+**Test.** `test_not_in_minds_a_null_when_what_it_seeks_turns_out_constant` in `tests/defects/test_plans.py`.
+
+**Cost.** Such a NOT IN reads its subquery three times.
+
+**Who tried to break it.** Nobody yet.
