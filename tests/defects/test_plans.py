@@ -254,3 +254,17 @@ def test_whether_a_subquery_has_rows_is_asked_once(up):
         "NOT EXISTS (SELECT 1 FROM sales WHERE amount < 0)",
     ]:
         cluster.check(f"SELECT COUNT(*), MAX(product) FROM sales WHERE {condition}", seconds=60)
+
+
+@pytest.mark.xfail
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT COUNT(*) FROM orders o JOIN orders b ON b.id = (SELECT MAX(id) FROM orders m WHERE m.kind = o.kind)",
+        "SELECT id FROM orders o ORDER BY (SELECT MAX(id) FROM orders m WHERE m.kind = o.kind), id LIMIT 5",
+        "SELECT id, (SELECT COUNT(*) FROM orders m WHERE m.kind = o.kind AND o.price > 1) FROM orders o",
+    ],
+)
+def test_a_correlated_value_may_stand_anywhere(up, sql):
+    """These are refused: in an ON, in an ORDER BY, and with a condition on the outer row alone."""
+    with_orders(up).check(sql)
