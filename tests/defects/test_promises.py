@@ -246,3 +246,24 @@ def test_P09_a_query_whose_files_no_worker_has_does_not_wait_for_ever(up, withou
     for update in updates:
         cluster.sql("CREATE OR REPLACE VIEW moving AS SELECT * FROM other")
     assert update["error"]["code"] == "snapshot_gone", update
+
+
+@pytest.mark.xfail(raises=Refused)
+def test_a_query_older_than_the_history_can_be_resumed_when_its_coordinator_is_lost(up):
+    """It is refused with `snapshot_gone`, though it was running a moment before and the workers have all its files. Only the
+    coordinator that ran it still knew which segments its snapshot has: the log is not held back for running queries."""
+    cluster = up("--workers 2 --coordinators 2 --copies 1 --layout fixed --coordinator-flag=--history-seconds=2")
+    cluster.load("events", "SELECT i AS id, i % 7 AS amount FROM range(600000) t(i)", "--shard-key id")
+    cluster.load("other", "SELECT 1 AS id")
+    sql = "SELECT SUM(amount) FROM events"
+    cluster.kill("worker-1")  # So the query lasts for as long as it takes.
+    updates = cluster.updates(sql)
+    resume = next(update for update in updates if update["state"] == "waiting")["resume"]
+    with suppress(Refused):
+        for _ in range(60):
+            cluster.last("CREATE OR REPLACE VIEW moving AS SELECT * FROM other")
+            time.sleep(0.5)
+            next(cluster.updates(sql, resume=resume, url=cluster.urls[1]))
+    cluster.kill("coordinator-0")
+    cluster.start("worker-1")
+    cluster.check(sql, resume=resume, url=cluster.urls[1])

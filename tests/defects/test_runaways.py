@@ -1,5 +1,7 @@
 """Other cases of the causes in test_liveness.py: work that would not stop, and queries that fail or wait because of others."""
 
+import os
+import signal
 import subprocess
 import time
 
@@ -146,3 +148,37 @@ def test_one_users_long_tasks_keep_nobody_from_exact(start):
     dear = [Query(cluster, "SELECT SUM(sin(t.h + u.id)) FROM t, u", reader) for _ in range(20)]
     dear[-1].outcome(2)
     assert Query(cluster, "SELECT SUM(x) FROM t").outcome(40) == "exact"
+
+
+@pytest.mark.xfail
+def test_a_hot_key_is_not_listed_before_a_third_table_drops_it_unforeseen(start):
+    """As H24, but no statistic shows that the third table drops the hot key's 2 x 10^10 pairs, so it is joined last."""
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("a", "SELECT i AS id, if(i % 10 = 0, 0, i) AS k FROM range(1000000) r(i)", "--shard-key k")
+    cluster.load("b", "SELECT i AS id, if(i % 2 = 0, 0, i) AS k FROM range(400000) r(i)", "--shard-key k")
+    cluster.load("c", "SELECT i % 200000 * 2 + 1 AS b, i % 3 AS z FROM range(800000) r(i)", "--shard-key z")
+    sql = "SELECT SUM(sqrt(a.id + b.id)) FROM a JOIN b ON a.k = b.k JOIN c ON c.b = b.id"
+    assert Query(cluster, sql).outcome(20) == "exact"
+
+
+@pytest.mark.xfail
+def test_a_cancel_stops_one_regular_expression_over_one_huge_text(start):
+    """A match is not taken in steps, so its thread works on until the text ends."""
+    cluster = start("--workers 1")
+    cluster.load("pages", "SELECT repeat(md5('a'), 100000) AS page")
+    query = Query(cluster, r"SELECT length(regexp_replace(page, '.*[^0-9a-f]|[0-9a-f]', '', 'g')) FROM pages")
+    assert query.outcome(2) == "running"
+    query.disconnect()
+    assert not busy_nodes(cluster)
+
+
+@pytest.mark.xfail
+def test_an_idle_cursor_does_not_keep_a_coordinator_from_stopping(start):
+    """A coordinator that is told to stop waits, with no limit, for a session to fetch the rest of its cursor."""
+    cluster = start("--workers 1")
+    cluster.load("t", ROWS.format(100_000))
+    with postgres(cluster) as session:
+        for statement in ["BEGIN", "DECLARE held CURSOR FOR SELECT * FROM t", "FETCH 1 FROM held"]:
+            session.execute(statement)
+        os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
+        eventually(lambda: not cluster.alive("coordinator-0"), 20)
