@@ -12,4 +12,4 @@ as the oldest, or beside old queries that hold little. Counting each sandbox's a
 
 **Cost.** An attempt that makes way repeats its work since its last checkpoint. A greedy query is refused later in company, and waits for as long as an older one holds much memory.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran 18 window queries at a time on small workers, with a kill and a pause, and none failed. The check of the promises found [a sort that could not begin](bug-a-sort-that-could-not-begin.md).

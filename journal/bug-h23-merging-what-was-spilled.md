@@ -11,4 +11,4 @@ that an operator was sure of. A sort under a LIMIT keeps all of its first rows i
 
 **Cost.** An attempt may hold up to 96 MiB more for each aggregate. The node's own limit still holds.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried the OFFSET on smaller workers, and [it still failed](bug-a-large-offset-on-workers.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried endless queries under CREATE TABLE AS, in the VALUES of an INSERT and under EXPLAIN ANALYZE. Each timed out and left the nodes idle.

@@ -11,4 +11,4 @@ no two can wait for each other.
 
 **Cost.** An attempt may hold a place on one worker while it waits for another.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, ran 36 window queries of six users through two coordinators, with a kill, a pause and disconnects, and all that stayed were right. 18 users with a long query each still hold up the next, which has a marked test.

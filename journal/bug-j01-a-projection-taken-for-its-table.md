@@ -13,4 +13,4 @@ projection that it spares the same mark, and they have as many rows.
 
 **Cost.** Eight bytes for each input in a task. The node protocol goes from 9 to 10, for this and the other fixes of its kind. Nothing stored changes.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, checked joins of five shapes against DuckDB across renames, swapped columns, a table made anew, corrections and two growths, resuming each on another coordinator with a worker killed. All 135 answers were right.

@@ -12,4 +12,4 @@ that of a gathered side. It now names the segments that are read unless they are
 
 **Cost.** Every index is built again once after a growth.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, checked joins of five shapes against DuckDB across renames, swapped columns, a table made anew, corrections and two growths, resuming each on another coordinator with a worker killed. All 135 answers were right.

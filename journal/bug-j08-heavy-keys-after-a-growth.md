@@ -12,4 +12,4 @@ and is now kept by its segments. A partition's design did not say whether each l
 
 **Cost.** A cached lookup with a fold is built again after a compaction.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, checked joins of five shapes against DuckDB across renames, swapped columns, a table made anew, corrections and two growths, resuming each on another coordinator with a worker killed. All 135 answers were right.

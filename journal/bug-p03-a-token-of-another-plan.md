@@ -11,4 +11,4 @@ it is as far as it was. A nested query has no grain. And no query ends as exact 
 
 **Cost.** The token's format changes. One from an earlier release is refused as `bad_resume`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, checked joins of five shapes against DuckDB across renames, swapped columns, a table made anew, corrections and two growths, resuming each on another coordinator, often with other techniques, and with a worker killed. All 135 answers were right.

@@ -11,4 +11,4 @@ the last holders in the history would not have done, since a query may outlast i
 
 **Cost.** Such a query says `waiting` for a moment. While a replaced segment cannot be found, a coordinator asks every worker for it each 2 s.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, resumed a join in six manners after two holders were lost, both tables rewritten and two more workers paused. Each was right.

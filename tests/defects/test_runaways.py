@@ -133,10 +133,22 @@ def test_estimates_go_on_without_a_worker_that_is_short_of_memory(start):
     assert (last["state"], last.get("notice")) == ("exact", None)
 
 
-def test_a_sort_with_a_large_offset_spills(start):
-    cluster = start("--workers 2 --layout fixed --coordinator-flag=--memory=1024 --worker-flag=--memory=1024")
+@pytest.mark.parametrize("memory", [1024, 640])
+def test_a_sort_with_a_large_offset_spills(start, memory):
+    cluster = start(f"--workers 2 --layout fixed --coordinator-flag=--memory=1024 --worker-flag=--memory={memory}")
     cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
     cluster.check("SELECT * FROM t ORDER BY s LIMIT 5 OFFSET 1900000", ordered=True)
+
+
+@pytest.mark.parametrize("rows", [2**32, 2**32 + 1, 2**63 - 1])
+def test_a_limit_or_an_offset_beyond_32_bits_is_kept_whole(start, rows):
+    """The last is how some drivers ask for an OFFSET with no limit."""
+    cluster = start("--workers 2 --layout fixed")
+    cluster.load("t", ROWS.format(600_000), "--shard-key id")
+    cluster.check(f"SELECT id FROM t WHERE h < 20 LIMIT {rows}")
+    cluster.check(f"SELECT COUNT(*) FROM (SELECT id FROM t LIMIT {rows} OFFSET 1)")
+    cluster.check(f"SELECT COUNT(*), SUM(id) FROM (SELECT id FROM t ORDER BY h, id LIMIT {rows} OFFSET 1)")
+    cluster.check(f"SELECT COUNT(*) FROM (SELECT h FROM t OFFSET {min(rows, 2**40)}) u JOIN t ON t.h = u.h")
 
 
 def test_one_users_long_tasks_keep_nobody_from_exact(start):
@@ -182,3 +194,15 @@ def test_an_idle_cursor_does_not_keep_a_coordinator_from_stopping(start):
             session.execute(statement)
         os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)
         eventually(lambda: not cluster.alive("coordinator-0"), 20)
+
+
+@pytest.mark.xfail
+def test_many_users_with_a_long_query_each_keep_nobody_from_exact(start):
+    """Only a few times the usual number of exact-only queries ever run, and none is set aside once it has begun."""
+    cluster = start("--workers 1 --layout fixed")
+    cluster.load("t", ROWS.format(1_000_000))
+    cluster.load("u", "SELECT i AS id FROM range(300000) r(i)")
+    tokens = [cluster.issue(f"user{n}") for n in range(18)]
+    long = [Query(cluster, "SELECT MAX((t.x + u.id)::TEXT) FROM t, u", token) for token in tokens]
+    long[0].outcome(3)
+    assert Query(cluster, "SELECT MAX(n) FROM (SELECT RANK() OVER (ORDER BY id) AS n FROM t)").outcome(15) == "exact"

@@ -54,7 +54,13 @@ fn arranged(step: Plan, streams: usize, most_kept: usize) -> Result<Plan> {
     if let Some(sort) = step.downcast_ref::<SortExec>() {
         let (input, kept) =
             (OpaqueExec::over(sort.input().clone()), sort.fetch().filter(|&rows| rows <= most_kept));
-        return Ok(merged(sorted(input, sort.expr().clone(), kept), sort.expr().clone(), sort.fetch()));
+        let rows = merged(sorted(input, sort.expr().clone(), kept), sort.expr().clone(), kept);
+        // The limit is a step of its own, since datafusion-distributed would hand the merge's down to the sort.
+        let is_limited = kept == sort.fetch();
+        return Ok(if is_limited { rows } else { Arc::new(GlobalLimitExec::new(rows, 0, sort.fetch())) });
+    }
+    if let Some(limit) = step.downcast_ref::<LocalLimitExec>().filter(|it| !can_be_sent(it.fetch())) {
+        return Ok(limit.input().clone());
     }
     let needs = |step: &Plan| {
         step.input_distribution_requirements()
@@ -91,6 +97,11 @@ fn arranged(step: Plan, streams: usize, most_kept: usize) -> Result<Plan> {
     .data()
 }
 
+/// A plan that goes to a worker keeps only 32 bits of an OFFSET, and of the limit of each stream.
+pub fn can_be_sent(rows: usize) -> bool {
+    u32::try_from(rows).is_ok()
+}
+
 /// Each stream by itself.
 fn sorted(input: Plan, order: LexOrdering, fetch: Option<usize>) -> Plan {
     Arc::new(SortExec::new(order, input).with_preserve_partitioning(true).with_fetch(fetch))
@@ -101,7 +112,7 @@ fn merged(sorted: Plan, order: LexOrdering, fetch: Option<usize>) -> Plan {
 }
 
 fn gathered(input: Plan, most_rows: Option<usize>) -> Plan {
-    match most_rows {
+    match most_rows.filter(|&most| can_be_sent(most)) {
         _ if is_gathered(&input) => input,
         Some(most) => Arc::new(CoalescePartitionsExec::new(Arc::new(LocalLimitExec::new(input, most)))),
         None => Arc::new(CoalescePartitionsExec::new(input)),

@@ -21,6 +21,7 @@ use datafusion::logical_expr::{AggregateUDF, LogicalPlan, ScalarUDF};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_optimizer::sanity_checker::SanityCheckPlan;
+use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::{ExecutionPlan, Partitioning, displayable, execute_stream};
@@ -35,7 +36,7 @@ use datafusion_proto::bytes::physical_plan_to_bytes_with_extension_codec;
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use super::arrange::{Arrange, require_kept};
+use super::arrange::{Arrange, can_be_sent, require_kept};
 use super::codec::Codec;
 use super::distinct::{CountTexts, with_small_sets};
 use super::fragment::{Fragment, FragmentExec};
@@ -245,7 +246,11 @@ impl Planner {
 
 /// A stage can be read only once, and a recursive query reads its inputs again and again.
 fn can_travel(plan: &Arc<dyn ExecutionPlan>) -> bool {
-    plan.exists(|node| Ok(node.is::<RecursiveQueryExec>())).is_ok_and(|recursive| !recursive)
+    let must_stay = |step: &Arc<dyn ExecutionPlan>| {
+        let limit = step.downcast_ref::<GlobalLimitExec>();
+        Ok(step.is::<RecursiveQueryExec>() || limit.is_some_and(|it| !can_be_sent(it.skip())))
+    };
+    plan.exists(must_stay).is_ok_and(|stays| !stays)
         && physical_plan_to_bytes_with_extension_codec(plan.clone(), &Codec).is_ok()
 }
 

@@ -1,0 +1,14 @@
+# A sort under a large OFFSET still could not spill on workers
+
+**How it showed.** After [H23](bug-h23-merging-what-was-spilled.md), `ORDER BY s LIMIT 5 OFFSET 1900000` failed with `out_of_memory` on workers of 768 MiB, and
+now and then on those of its test, which also passed without that fix.
+
+**Cause.** The second attempt took the limit off the sort, but left it on the merge above. datafusion-distributed handed it down again.
+
+**Fix.** There the limit is a step of its own, above the merge.
+
+**Test.** `test_a_sort_with_a_large_offset_spills` in `tests/defects/test_runaways.py`, now with smaller workers too.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
