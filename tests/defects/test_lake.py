@@ -951,6 +951,18 @@ def test_L40_columns_with_parentheses_in_their_names_cannot_change_places(up):
             assert b"D" not in kinds(run)
 
 
+@pytest.mark.parametrize("sql", ["DROP TABLE t", "ALTER TABLE t DROP COLUMN m", "ALTER TABLE t SET (retention = '1 day')"])
+def test_nothing_that_loses_rows_runs_in_a_transaction(up, sql):
+    cluster = up(SMALL)
+    cluster.load("t", "SELECT DATE '2026-01-01' AS day, 2 AS m", "--time-column day")
+    with postgres(cluster) as connection:
+        connection.execute("BEGIN")
+        with pytest.raises(psycopg.Error, match="outside a transaction"):
+            connection.execute(sql)
+        connection.execute("ROLLBACK")
+    assert cluster.sql("SELECT * FROM t") == [["2026-01-01", 2]]
+
+
 def test_a_rollback_does_not_seem_to_bring_back_a_dropped_table(up):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t (n BIGINT)")

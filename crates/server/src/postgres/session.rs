@@ -11,6 +11,7 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use ballpark_cluster::Caller;
 use ballpark_error::{Error, Result};
+use ballpark_plan::Statement;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::wire::SERVER_VERSION;
@@ -229,9 +230,7 @@ impl Session {
                 audit.entry.client = self.earshot.address();
                 Reply::rows(audit.of(self.ask_catalog(sql, &caller)).await?)
             }
-            Command::Planned
-                if self.in_transaction && ["INSERT", "UPDATE", "DELETE"].contains(&&*text::verb(sql)) =>
-            {
+            Command::Planned if self.in_transaction && self.changes_rows(sql, &caller).await? => {
                 let why = "rows change at once, and ROLLBACK could not undo that; run this outside a transaction, in autocommit";
                 return Err(Error::user("unsupported", why));
             }
@@ -258,6 +257,18 @@ impl Session {
                     },
                 }
             }
+        })
+    }
+
+    /// Drivers make and drop their own empty tables in the transactions that they open unasked, and that loses nothing.
+    async fn changes_rows(&self, sql: &str, caller: &Caller) -> Result<bool> {
+        let coordinator = &self.gateway.coordinator;
+        Ok(match tag(sql).as_str() {
+            "INSERT" | "UPDATE" | "DELETE" | "ALTER TABLE" => true,
+            "DROP TABLE" if let Statement::DropTable { name, .. } = coordinator.plan(sql, caller).await? => {
+                coordinator.catalog.latest().await?.tables.get(&name).is_some_and(|table| table.rows() > 0)
+            }
+            _ => false,
         })
     }
 
