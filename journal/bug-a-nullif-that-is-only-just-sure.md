@@ -12,4 +12,6 @@ its estimate has strayed, so just those intervals were stated. I10 had moved tha
 
 **Cost.** Those intervals are wider. A test that is certain, such as that of a positive sum against zero, costs nothing.
 
+The change to `answers.rs` was read by an engineer who did not write it, and is as strict: it asks for a wider interval at the gate, and for the old one further out.
+
 **Who tried to break it.** Nobody yet.

@@ -11,4 +11,6 @@ seen dead could be seen running, and was then not started. The fault suite had t
 
 **Cost.** None.
 
+The change was read by an engineer who did not write it, and is as strict: a process that is being reaped has ended.
+
 **Who tried to break it.** Nobody yet.
