@@ -69,11 +69,13 @@ const ROWS_IN_MEMORY: usize = 64;
 
 /// An operator that merges what it has spilled must hold several batches, and may be left little room by the others.
 const FRUGAL_BATCHES: usize = 4;
+/// Each stream holds batches that nobody counts, and its operators are granted some memory whatever the others hold.
+const FRUGAL_STREAMS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Manner {
     Quick,
-    /// Slower, but every join and sort can spill, and batches are smaller.
+    /// Slower, but every join and sort can spill, batches are smaller, and streams are fewer.
     Frugal,
 }
 
@@ -207,7 +209,11 @@ impl Planner {
         let is_small = batches(estimate.below.scanned.max(estimate.below.shuffled).max(estimate.rows))
             < BATCHES_A_STREAM;
         // Only with several streams does DataFusion choose a join that can spill.
-        let streams = if is_small && self.setting.manner == Manner::Quick { 1 } else { STREAMS };
+        let streams = match self.setting.manner {
+            Manner::Quick if is_small => 1,
+            Manner::Quick => STREAMS,
+            Manner::Frugal => FRUGAL_STREAMS,
+        };
         let config = self.setting.config.clone().with_target_partitions(streams);
         let mut session =
             self.setting.builder(config.clone()).with_physical_optimizer_rules(self.rules()).build();

@@ -88,7 +88,9 @@ pub fn parse<'a>(values: impl Iterator<Item = Option<&'a str>>, column: &Column)
             (rest == 0 && !is_finer_than_nanoseconds(value) || may_round).then_some(micros)
         }),
         DataType::Decimal128(digits, scale) => numbers::<Decimal128Type>(values, data_type, |value| {
-            decimal(value, digits, scale, may_round).filter(|_| is_amount(value))
+            // Only the longest is ever guessed. In one that somebody chose for amounts, a plus is a sign.
+            let unsigned = if digits < 38 { value.trim_start_matches('+') } else { value };
+            decimal(value, digits, scale, may_round).filter(|_| is_amount(unsigned))
         }),
         DataType::Boolean => Ok(Arc::new(parsed(values, boolean).collect::<Result<BooleanArray, _>>()?)),
         _ if column.origin == Origin::Unseen => {
