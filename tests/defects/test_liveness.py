@@ -630,6 +630,22 @@ def test_H30_a_long_export_outlives_a_correction(start):
         pytest.fail(next(line for line in cluster.log("coordinator-0").splitlines() if "broke off" in line))
 
 
+def test_H30_so_does_one_of_files_that_were_seen_before_their_load_had_committed(start):
+    """The load waits for a paused worker while the other's disk is listed, and only that one is left to read from."""
+    cluster = start("--workers 2 --layout fixed --coordinator-flag=--history-seconds=2")
+    cluster.load("u", "SELECT 1 AS id")
+    cluster.pause("worker-1")
+    threading.Timer(9, cluster.resume, ["worker-1"]).start()
+    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    export = cluster.http("POST", "/v1/export", {"table": "t"})
+    cluster.sql("DROP TABLE t")
+    for _ in range(24):
+        cluster.sql("INSERT INTO u VALUES (1)")
+        time.sleep(0.5)
+    cluster.kill("worker-1")
+    assert export.read().endswith(b"PAR1")
+
+
 def test_H31_a_rolling_restart_fails_no_statement(start):
     """While one of two coordinators drains, the statements that it refuses go to the other."""
     cluster = start("--workers 2 --coordinators 2")

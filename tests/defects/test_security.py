@@ -566,7 +566,9 @@ def test_S31_planning_stops_when_the_client_leaves(up, shape):
     cluster = up(ONE)
     cluster.load("t", "SELECT i AS x FROM range(1000) r(i)")
     with killed_afterwards(cluster):
-        ask(cluster, SLOW_TO_PLAN[shape], cluster.tokens["reader"], seconds=1)
+        # The client leaves after a second, whether it has heard nothing, or hears a line just too late.
+        with contextlib.suppress(AssertionError):
+            ask(cluster, SLOW_TO_PLAN[shape], cluster.tokens["reader"], seconds=1)
         time.sleep(3)
         assert cores_in_use(cluster) < 0.3
 

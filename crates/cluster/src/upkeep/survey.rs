@@ -63,7 +63,9 @@ pub(super) struct Sighting {
 #[derive(Clone, Copy)]
 pub(super) struct FirstSeen {
     pub at: Instant,
-    pub version: u64,
+    /// The version at which a sweep first found that neither the history nor a load under way has the file. No later
+    /// snapshot lists it. One after the version at which it was first seen may, since a load's files are seen before it commits.
+    pub orphaned: Option<u64>,
 }
 
 impl Sighting {
@@ -113,8 +115,7 @@ impl<F: Fleet> Steward<'_, F> {
                     .and_modify(|listed| listed.extend(alike.iter().map(|stored| stored.info.id)));
             }
         }
-        let asked: Vec<_> =
-            due.iter().map(|worker| self.sight(worker, &listed[&worker.name], &snapshot)).collect();
+        let asked: Vec<_> = due.iter().map(|worker| self.sight(worker, &listed[&worker.name])).collect();
         stream::iter(asked).buffer_unordered(INVENTORIES_AT_ONCE).collect().await
     }
 
@@ -135,7 +136,7 @@ impl<F: Fleet> Steward<'_, F> {
         due
     }
 
-    async fn sight(&self, worker: &Worker, listed: &[SegmentId], snapshot: &Snapshot) {
+    async fn sight(&self, worker: &Worker, listed: &[SegmentId]) {
         let reply = self.fleet.call(worker, &TakeInventory).await;
         let now = self.fleet.now();
         let mut survey = self.survey.lock();
@@ -144,7 +145,7 @@ impl<F: Fleet> Steward<'_, F> {
         match reply.ok().filter(|inventory| inventory.holder == worker.holder()) {
             Some(inventory) => {
                 (sighting.answered, sighting.silent_since) = (Some((now, worker.joined)), None);
-                sighting.compare(inventory, listed, FirstSeen { at: now, version: snapshot.version });
+                sighting.compare(inventory, listed, FirstSeen { at: now, orphaned: None });
             }
             None => _ = sighting.silent_since.get_or_insert(now),
         }

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Steward;
 use super::repair::View;
-use super::survey::{FirstSeen, Sighting};
+use super::survey::Sighting;
 use crate::copies::{Evict, Fleet, Remove, Stamp};
 
 const REMOVALS_AT_ONCE: usize = 16;
@@ -52,7 +52,7 @@ impl InUse {
 struct Suspects {
     worker: String,
     taken: Stamp,
-    files: Vec<(SegmentId, FirstSeen)>,
+    files: Vec<SegmentId>,
 }
 
 impl<F: Fleet> Steward<'_, F> {
@@ -67,6 +67,7 @@ impl<F: Fleet> Steward<'_, F> {
         let in_use = in_use.await;
         let latest = self.fleet.latest().await?;
         self.acquit(&mut suspects, &latest, &in_use);
+        self.spare_for_readers(&mut suspects, &latest, in_use.oldest_snapshot);
         if suspects.is_empty() {
             return Ok(());
         }
@@ -103,7 +104,7 @@ impl<F: Fleet> Steward<'_, F> {
         let answering = survey.workers.iter().filter(|(_, seen)| !seen.is_silent());
         let suspects = answering.filter_map(|(worker, seen)| {
             let old = seen.unlisted.iter().filter(|(_, first)| now - first.at >= grace);
-            let files: Vec<_> = old.map(|(id, first)| (*id, *first)).collect();
+            let files: Vec<_> = old.map(|(id, _)| *id).collect();
             let taken = seen.taken.filter(|_| !files.is_empty())?;
             Some(Suspects { worker: worker.clone(), taken, files })
         });
@@ -120,12 +121,25 @@ impl<F: Fleet> Steward<'_, F> {
         let survey = self.survey.lock();
         let view = View::new(snapshot, &survey, self.fleet.now(), self.options.away_after);
         for Suspects { worker, files, .. } in suspects.iter_mut() {
-            files.retain(|(id, first)| match snapshot.segment(*id) {
+            files.retain(|id| match snapshot.segment(*id) {
                 // A spare copy is worth keeping until the listed ones are all there.
                 Some(stored) => !stored.holders.contains(worker) && view.is_sound(stored),
-                None => {
-                    let may_be_read = in_use.oldest_snapshot.is_some_and(|oldest| oldest < first.version);
-                    !(referenced.contains(id) || uncommitted.contains(id) || may_be_read)
+                None => !(referenced.contains(id) || uncommitted.contains(id)),
+            });
+        }
+        suspects.retain(|suspects| !suspects.files.is_empty());
+    }
+
+    /// Of files that have been through [`Self::acquit`], leaves those that no running query or export can be reading.
+    fn spare_for_readers(&self, suspects: &mut Vec<Suspects>, latest: &Snapshot, oldest_read: Option<u64>) {
+        let mut survey = self.survey.lock();
+        for Suspects { worker, files, .. } in suspects.iter_mut() {
+            let mut unlisted = survey.workers.get_mut(worker).map(|seen| &mut seen.unlisted);
+            files.retain(|id| {
+                let Some(first) = unlisted.as_mut().and_then(|all| all.get_mut(id)) else { return false };
+                latest.segment(*id).is_some() || {
+                    let orphaned = *first.orphaned.get_or_insert(latest.version);
+                    oldest_read.is_none_or(|oldest| oldest >= orphaned)
                 }
             });
         }
@@ -134,14 +148,14 @@ impl<F: Fleet> Steward<'_, F> {
 
     async fn remove(&self, Suspects { worker, taken, files }: Suspects, snapshot: &Snapshot) {
         let Some(worker) = snapshot.workers.get(&worker) else { return };
-        let segments = files.iter().map(|(id, _)| *id).collect();
+        let segments = files.clone();
         match self.fleet.call(worker, &Remove { segments, unless_kept_since: Some(taken) }).await {
             Ok(()) => tracing::info!(worker = worker.name, files = files.len(), "swept"),
             Err(error) => tracing::warn!(worker = worker.name, %error, "could not sweep"),
         }
         // Whatever is still there starts its grace again at the next inventory.
         if let Some(seen) = self.survey.lock().workers.get_mut(&worker.name) {
-            files.iter().for_each(|(id, _)| _ = seen.unlisted.remove(id));
+            files.iter().for_each(|id| _ = seen.unlisted.remove(id));
         }
     }
 }

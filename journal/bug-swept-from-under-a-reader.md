@@ -1,0 +1,15 @@
+# Files were swept from under a reader that was older than the history
+
+**How it showed.** H30's test failed once in the whole suite: its export broke off, since no worker had a segment.
+
+**Cause.** The sweep spared a file for readers of snapshots before the version at which the file was first seen unlisted. But a
+load's files are seen before it commits. If they were replaced before the next inventory, that early version stood, and the
+readers of the load's own snapshot were not counted.
+
+**Fix.** The version is the one at which a sweep first finds the file in neither the history nor any load under way.
+
+**Test.** `test_H30_so_does_one_of_files_` in tests/defects/test_liveness.py.
+
+**Cost.** A replaced file also waits for the queries that began while the history still had it.
+
+**Who tried to break it.** Nobody yet.
