@@ -8,7 +8,8 @@ readers of the load's own snapshot were not counted.
 
 **Fix.** The version is the one at which a sweep first finds the file in neither the history nor any load under way.
 
-**Test.** `test_H30_so_does_one_of_files_` in tests/defects/test_liveness.py.
+**Test.** `test_H30_so_does_one_of_files_` in tests/defects/test_liveness.py. It depends on when the disks are listed: without the
+fix it failed in 3 runs of 7.
 
 **Cost.** A replaced file also waits for the queries that began while the history still had it.
 

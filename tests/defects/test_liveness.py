@@ -631,15 +631,22 @@ def test_H30_a_long_export_outlives_a_correction(start):
 
 
 def test_H30_so_does_one_of_files_that_were_seen_before_their_load_had_committed(start):
-    """The load waits for a paused worker while the other's disk is listed, and only that one is left to read from."""
-    cluster = start("--workers 2 --layout fixed --coordinator-flag=--history-seconds=2")
+    """Each disk is listed every 5 s. A paused worker holds the load up for longer, once it has begun to build, and is then lost."""
+    cluster = start("--workers 2 --layout fixed --coordinator-flag=--history-seconds=2 --coordinator-flag=--memory=512")
     cluster.load("u", "SELECT 1 AS id")
-    cluster.pause("worker-1")
-    threading.Timer(9, cluster.resume, ["worker-1"]).start()
-    cluster.load("t", ROWS.format(2_000_000), "--shard-key id")
+    files = Path(cluster.nodes["worker-0"]["data_dir"]) / "segments"
+    cluster.duckdb.execute(f"COPY ({ROWS.format(4_000_000)}) TO '{cluster.folder}/t.parquet'")
+    with ThreadPoolExecutor() as pool:
+        loading = pool.submit(cluster.run, "load", "t", cluster.folder / "t.parquet", "--shard-key", "id")
+        while len(list(files.iterdir())) < 20 and not loading.done():
+            time.sleep(0.005)
+        cluster.pause("worker-1")
+        time.sleep(5.5)
+        cluster.resume("worker-1")
+        loading.result()
     export = cluster.http("POST", "/v1/export", {"table": "t"})
     cluster.sql("DROP TABLE t")
-    for _ in range(24):
+    for _ in range(20):
         cluster.sql("INSERT INTO u VALUES (1)")
         time.sleep(0.5)
     cluster.kill("worker-1")
