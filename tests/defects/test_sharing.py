@@ -392,6 +392,14 @@ def test_a_view_of_whole_columns_does_not_tell_its_closed_tables_name(up):
     assert "payroll" not in str(ask(cluster, "EXPLAIN SELECT SUM(id) FROM ids", cluster.tokens["reader"]))
 
 
+@pytest.mark.xfail(raises=AssertionError)
+def test_a_reader_is_not_told_that_they_may_read_a_closed_table(up):
+    cluster = with_payroll(up)
+    with postgres(cluster, cluster.tokens["reader"]) as connection:
+        asked = "SELECT has_table_privilege('payroll', 'SELECT') FROM pg_catalog.pg_namespace LIMIT 1"
+        assert connection.execute(asked).fetchall() == [(False,)]
+
+
 @pytest.mark.xfail
 def test_a_workers_certificate_does_not_list_everybodys_queries(up):
     """Coordinators have the same certificate, so they believe whatever caller its holder names."""
