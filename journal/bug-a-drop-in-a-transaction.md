@@ -11,4 +11,7 @@ unasked, and [a ROLLBACK then fails](bug-a-rollback-that-undid-nothing.md).
 
 **Cost.** Such statements need autocommit.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, at `b4997f4`, sent 35 forms by both protocols: comments, quoted names, leading semicolons, CTEs, EXPLAIN ANALYZE,
+COPY, OR REPLACE, savepoints and chained commits. **One got through:** a name in backticks with a quote in it. ``BEGIN; DROP TABLE `it's` `` drops the table,
+and ``ALTER TABLE t DROP COLUMN `it's` `` the column. The ROLLBACK then fails. `text::tokens` cannot read such a statement though the planner can, so `tag` gives a bare `DROP` or `ALTER`.
+Also, with no BEGIN, `DROP TABLE t; SELECT nope` in one message leaves the table dropped, where PostgreSQL would roll it back.

@@ -12,4 +12,8 @@ likeliest is the memory that each stream's aggregate is now granted (H23).
 
 **Cost.** Such an attempt is slower: about 5 s for that query, against 3.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, at `b4997f4`, on nodes of 1 GiB. Four DISTINCTs of 1.2 to 2.4 GB and a full join of two of 0.8 GB were right,
+and so were two of them at once. No node passed 845 MiB.
+**One query failed, alone, with `out_of_memory`:** `ROW_NUMBER() OVER (ORDER BY rpad(name, 1000, 'x'))` over 400,000 rows. `255d56e` answers it, and `7bdef31` does even
+at a width of 3,000. A build from just before this fix fails too, so this fix is not the cause. The likeliest is `dff3f26`, which computes sort keys ahead, but that is not proved.
+It is answered at a width of 600, or if a subquery computes the key.

@@ -16,3 +16,8 @@ rewrites or types, and between rules. It counts towards `statement_timeout`, and
 
 **Who tried to break it.** A second engineer, who did not write it, watched the coordinator after a timeout of each of 286 statements. Several kinds were
 still being planned: see `bug-planning-without-end.md`.
+
+**A test that was changed.** `b4997f4` changed `test_S31`, and an engineer who did not write the change checked it. The old test was wrong: it accepted an answer
+within a second, or silence, but failed on an exact answer at 1.018 s, which breaks no promise. The new one ignores only the harness's assertion of that deadline.
+The connection is still closed, and the statements, the waits and the limit of 0.3 cores are the same. It is as strict: all three cases fail on `255d56e`,
+at 2 cores, and pass on `b4997f4`. The list is now planned in about a second, so that case no longer shows that planning is interrupted, in either form of the test.
