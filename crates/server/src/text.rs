@@ -36,10 +36,15 @@ pub fn only_reads(sql: &str) -> bool {
 /// A statement's first word, in capitals. Both of the planner's grammars end a comment where PostgreSQL does, and what
 /// follows the word is not looked at, since only one of them may be able to read it.
 pub fn verb(sql: &str) -> String {
+    first_words(sql).next().unwrap_or_default()
+}
+
+/// In capitals, and as far as they can be read: the planner takes some statements that PostgreSQL's grammar does not.
+pub fn first_words(sql: &str) -> impl Iterator<Item = String> {
     let mut tokens = Vec::new();
     _ = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location_into_buf(&mut tokens);
-    let first = tokens.iter().find(|it| !matches!(it.token, Token::Whitespace(_) | Token::SemiColon));
-    first.map(|it| it.token.to_string().to_uppercase()).unwrap_or_default()
+    let words = tokens.into_iter().filter(|it| !matches!(it.token, Token::Whitespace(_) | Token::SemiColon));
+    words.map(|it| it.token.to_string().to_uppercase())
 }
 
 /// How many parameters, `$1` and so on, a statement takes.

@@ -309,8 +309,7 @@ impl Session {
 /// PostgreSQL's name for a statement that has no rows, such as `DROP TABLE` or `GRANT`.
 fn tag(sql: &str) -> String {
     let verb = text::verb(sql);
-    let words =
-        text::tokens(sql).into_iter().flatten().take(4).map(|(token, _)| token.to_string().to_uppercase());
+    let words = text::first_words(sql).take(4);
     let mut kinds = words.filter(|word| ["TABLE", "VIEW", "USER", "ROLE"].contains(&word.as_str()));
     match kinds.next().filter(|_| ["CREATE", "DROP", "ALTER"].contains(&verb.as_str())) {
         Some(kind) => format!("{verb} {kind}"),
