@@ -15,3 +15,6 @@ unasked, and [a ROLLBACK then fails](bug-a-rollback-that-undid-nothing.md).
 COPY, OR REPLACE, savepoints and chained commits. **One got through:** a name in backticks with a quote in it. ``BEGIN; DROP TABLE `it's` `` drops the table,
 and ``ALTER TABLE t DROP COLUMN `it's` `` the column. The ROLLBACK then fails. `text::tokens` cannot read such a statement though the planner can, so `tag` gives a bare `DROP` or `ALTER`.
 Also, with no BEGIN, `DROP TABLE t; SELECT nope` in one message leaves the table dropped, where PostgreSQL would roll it back.
+
+**The second fix.** `tag` now reads a statement's first words as `verb` does, as far as they can be read, in `text::first_words`. It costs nothing.
+`test_nor_does_what_postgresql_could_not_read` shows it. Nobody yet has tried to break that. The message of two statements is still open.

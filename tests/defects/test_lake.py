@@ -963,6 +963,27 @@ def test_nothing_that_loses_rows_runs_in_a_transaction(up, sql):
     assert cluster.sql("SELECT * FROM t") == [["2026-01-01", 2]]
 
 
+@pytest.mark.parametrize("sql", ["DROP TABLE `it's`", "ALTER TABLE `it's` DROP COLUMN m", """ALTER TABLE "it's" DROP COLUMN `m's`"""])
+def test_nor_does_what_postgresql_could_not_read(up, sql):
+    cluster = up(SMALL)
+    cluster.sql("""CREATE TABLE "it's" AS SELECT 1 AS k, 2 AS m, 3 AS "m's" """)
+    with postgres(cluster) as connection:
+        connection.execute("BEGIN")
+        with pytest.raises(psycopg.Error, match="outside a transaction"):
+            connection.execute(sql)
+    assert cluster.sql("""SELECT * FROM "it's" """) == [[1, 2, 3]]
+
+
+@pytest.mark.xfail
+def test_a_message_that_fails_does_not_drop_a_table(up):
+    """In PostgreSQL the statements of one message are a transaction."""
+    cluster = up(SMALL)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
+    with postgres(cluster) as connection, pytest.raises(psycopg.Error):
+        connection.execute("DROP TABLE t; SELECT nope")
+    assert cluster.sql("SELECT * FROM t") == [[1]]
+
+
 def test_a_rollback_does_not_seem_to_bring_back_a_dropped_table(up):
     cluster = up(SMALL)
     cluster.sql("CREATE TABLE t (n BIGINT)")

@@ -1,11 +1,13 @@
 """Other cases of the causes in test_liveness.py: work that would not stop, and queries that fail or wait because of others."""
 
+import io
 import os
 import signal
 import subprocess
 import time
 
 import psycopg
+import pyarrow.parquet as pq
 import pytest
 from harness import eventually
 from test_liveness import ENDLESS, ROWS, SLOW_BOUNDS, Query, busy_nodes, cut, postgres, restart, start  # noqa: F401
@@ -206,3 +208,28 @@ def test_many_users_with_a_long_query_each_keep_nobody_from_exact(start):
     long = [Query(cluster, "SELECT MAX((t.x + u.id)::TEXT) FROM t, u", token) for token in tokens]
     long[0].outcome(3)
     assert Query(cluster, "SELECT MAX(n) FROM (SELECT RANK() OVER (ORDER BY id) AS n FROM t)").outcome(15) == "exact"
+
+
+@pytest.mark.xfail(strict=False)
+def test_a_window_ordered_by_a_long_text_spills(start):
+    cluster = start("--workers 2 --worker-flag=--memory=1024 --coordinator-flag=--memory=1024")
+    cluster.load("t", "SELECT i AS id, 'a name and a half ' || i AS name FROM range(400000) r(i)", "--shard-key id")
+    sql = "SELECT MAX(n) FROM (SELECT ROW_NUMBER() OVER (ORDER BY rpad(name, 1000, 'x')) AS n FROM t) s"
+    assert cluster.sql(sql) == [[400_000]]
+
+
+@pytest.mark.xfail(strict=False)
+def test_an_export_of_a_dropped_table_outlives_a_pause_of_its_coordinator(start):
+    cluster = start("--workers 2 --coordinators 2 --layout fixed --coordinator-flag=--history-seconds=2 --coordinator-flag=--memory=512")
+    cluster.load("u", "SELECT 1 AS id")
+    cluster.load("t", "SELECT i AS id, md5(i::TEXT) AS s FROM range(3000000) r(i)", "--shard-key id")
+    export = cluster.http("POST", "/v1/export", {"table": "t"}, url=cluster.urls[1])
+    cluster.sql("DROP TABLE t")
+    for turn in range(30):
+        if turn == 14:
+            cluster.pause("coordinator-1")
+        if turn == 26:
+            cluster.resume("coordinator-1")
+        cluster.sql("INSERT INTO u VALUES (1)")
+        time.sleep(0.5)
+    assert pq.read_table(io.BytesIO(export.read())).num_rows == 3_000_000
