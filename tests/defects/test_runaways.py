@@ -213,8 +213,8 @@ def test_many_users_with_a_long_query_each_keep_nobody_from_exact(start):
 @pytest.mark.xfail(strict=False)
 def test_a_window_ordered_by_a_long_text_spills(start):
     cluster = start("--workers 2 --worker-flag=--memory=1024 --coordinator-flag=--memory=1024")
-    cluster.load("t", "SELECT i AS id, 'a name and a half ' || i AS name FROM range(400000) r(i)", "--shard-key id")
-    sql = "SELECT MAX(n) FROM (SELECT ROW_NUMBER() OVER (ORDER BY rpad(name, 1000, 'x')) AS n FROM t) s"
+    cluster.load("t", "SELECT i AS id, i % 5 AS k, 'a name and a half ' || i AS name FROM range(400000) r(i)", "--shard-key id")
+    sql = "SELECT MAX(n) FROM (SELECT ROW_NUMBER() OVER (ORDER BY rpad(name, 3000, 'x')) AS n FROM t) s"
     assert cluster.sql(sql) == [[400_000]]
 
 
