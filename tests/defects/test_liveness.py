@@ -68,8 +68,7 @@ def cut():
     """Moves the test into a network namespace of its own, which takes root. `cut(cluster, some, others)` then drops every packet
     between two sets of nodes, which it tells apart by giving each a group of its own, as tests/faults/cluster.py does."""
     libc, outside = ctypes.CDLL(None, use_errno=True), os.open("/proc/thread-self/ns/net", os.O_RDONLY)
-    if libc.unshare(0x40000000) != 0:
-        pytest.skip("no network namespace can be made")
+    assert libc.unshare(0x40000000) == 0, f"this test needs root: {os.strerror(ctypes.get_errno())}"
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
     def nft(rule):

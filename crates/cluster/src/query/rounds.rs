@@ -89,6 +89,8 @@ pub(super) struct Rounds {
     /// The ends of the rounds that have been named and are not yet in the totals, and how many of those have been read.
     named: VecDeque<Extent>,
     at_hand: usize,
+    /// How many of them the stage that is out will bring.
+    being_read: usize,
     is_estimated: bool,
     /// Short of this, an estimate would be worse than one from before it began again.
     floor: Extent,
@@ -117,6 +119,7 @@ impl Rounds {
         let mut rounds = Self {
             costs: Costs::new(question.driver_rows, question.sampled_rows),
             at_hand: 0,
+            being_read: 0,
             is_estimated: true,
             floor,
             question,
@@ -164,6 +167,7 @@ impl Rounds {
 
     /// The stage of the last [`Step::Read`] is whole.
     pub fn read(&mut self, spent: Spent) {
+        self.at_hand = std::mem::take(&mut self.being_read);
         self.costs.learn(self.sampling, (&self.done, &self.named[self.at_hand - 1]), spent);
         self.commit();
     }
@@ -215,8 +219,8 @@ impl Rounds {
             self.costs.affordable(self.sampling, self.named[0].pairs == self.done.pairs, capacity);
         let fits = |to: &&Extent| self.is_to_be_read(to) && self.done.span(to).len() <= affordable as usize;
         let worth = self.costs.waited.div_duration_f64(WAIT_FOR_A_ROUND) as usize;
-        self.at_hand = 1 + self.named.iter().skip(1).take(worth).take_while(fits).count();
-        [&self.done].into_iter().chain(self.named.range(..self.at_hand)).cloned().collect()
+        self.being_read = 1 + self.named.iter().skip(1).take(worth).take_while(fits).count();
+        [&self.done].into_iter().chain(self.named.range(..self.being_read)).cloned().collect()
     }
 
     fn commit(&mut self) {
@@ -298,6 +302,7 @@ mod tests {
                 };
                 match step {
                     Step::Read(path) => {
+                        assert!(!self.rounds.has_rounds_at_hand(), "the stage would be sent as urgent");
                         steps.push(Vec::from_iter(path[1..].iter().map(name)).join(" "));
                         let pairs = path[0].span(&path[path.len() - 1]).len() as u32;
                         let seconds = share(pairs) * self.rounds.question.sampled_rows as f64 * 10e-9;
