@@ -17,4 +17,5 @@ and ``ALTER TABLE t DROP COLUMN `it's` `` the column. The ROLLBACK then fails. `
 Also, with no BEGIN, `DROP TABLE t; SELECT nope` in one message leaves the table dropped, where PostgreSQL would roll it back.
 
 **The second fix.** `tag` now reads a statement's first words as `verb` does, as far as they can be read, in `text::first_words`. It costs nothing.
-`test_nor_does_what_postgresql_could_not_read` shows it. Nobody yet has tried to break that. The message of two statements is still open.
+`test_nor_does_what_postgresql_could_not_read` shows it. A third engineer sent ten kinds of change in a transaction, in one message and before one Sync. None that loses rows ran after BEGIN,
+but views and grants did, and everything did in a batch. [The rule was replaced](bug-a-batch-that-failed-half-way.md).

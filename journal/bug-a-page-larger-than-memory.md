@@ -5,9 +5,9 @@
 **Cause.** The library reserves what a page's header claims.
 
 **Fix.** The start of each header is read first, and a page is refused if it is over 128 MiB and an eighth of the memory. That
-stops what writers make. A header that hides its size on purpose is not caught.
+stops what writers make.
 
-**Test.** `test_L04_a_small_page_` in tests/defects/test_lake.py. Its disguised case is expected to fail.
+**Test.** `test_L04_a_small_page_` in tests/defects/test_lake.py.
 
 **Cost.** One more small read for each page, and that refusal.
 

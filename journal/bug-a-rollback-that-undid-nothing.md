@@ -8,7 +8,7 @@ warned of it.
 **Fix.** A ROLLBACK fails if there is a change that it would have had to undo. The table is still gone, since there are no
 transactions.
 
-**Test.** `test_a_rollback_does_not_seem_` in tests/defects/test_lake.py.
+**Test.** `test_a_rollback_drops_no_table_` in tests/defects/test_lake.py.
 
 **Cost.** A driver that rolls back after a CREATE that it never committed sees an error.
 

@@ -4,7 +4,7 @@
 
 **Cause.** [What belonged to a source](bug-l13-sync-wipes-other-rows.md) was guessed from how near its path was.
 
-**Fix.** A file is a folder's or a pattern's only if that would list it, by the rule that listing itself uses. Beside files that are named one by one, as when a shell has expanded a pattern, one that is gone still counts as deleted.
+**Fix.** A file is a folder's or a pattern's only if that would list it, by the rule that listing itself uses.
 
 **Test.** `test_L13_*` in `tests/defects/test_writes.py`.
 

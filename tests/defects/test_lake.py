@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import decimal
+import gzip
 import json
 import os
 import socket
@@ -252,7 +253,7 @@ def test_L04_a_footer_cannot_hide_anything_behind_a_field_of_the_wrong_type(up, 
 
 
 @pytest.mark.apart
-@pytest.mark.parametrize("header", [b"\x15", pytest.param(b"\x16", marks=pytest.mark.xfail)], ids=["plain", "disguised"])
+@pytest.mark.parametrize("header", [b"\x15", b"\x16"], ids=["plain", "disguised"])
 def test_L04_a_small_page_that_decompresses_to_more_than_a_worker_has_is_refused(up, store, header):
     """The first field of a disguised header says that it has another type, which the library overlooks."""
     s3, variables = store
@@ -263,6 +264,80 @@ def test_L04_a_small_page_that_decompresses_to_more_than_a_worker_has_is_refused
     done = cluster.run("load", "t", "s3://lake/in", env=variables, check=False)
     assert max(peak_mib(cluster, f"worker-{n}") for n in range(2)) < 512
     assert done.returncode == 0 or "smaller pages" in done.stderr
+
+
+@pytest.mark.apart
+@pytest.mark.parametrize("codec, lie", [("gzip", "less"), ("brotli", "less"), ("zstd", "twice")])
+def test_L04_a_page_whose_header_understates_its_size_is_refused(up, store, codec, lie):
+    """Some codecs decompress to the end whatever the header says, and of two sizes in a header the second counts."""
+    s3, variables = store
+    cluster = up(f"{SMALL} --worker-flag=--memory=512", BALLPARK_ALLOW_SOURCE="s3://lake", **variables)
+    options = {"compression": codec, "compression_level": 1, "use_dictionary": False, "data_page_size": 1 << 30, "write_statistics": False}
+    pq.write_table(pa.table({"x": ["a" * (1 << 20)] * 600}), file := pa.BufferOutputStream(), **options)
+    sound = file.getvalue().to_pybytes()
+    size, rest = sound[7:12], sound[12:]
+    # The second way adds three bytes to the header, which are taken off the end of the page.
+    end = 4 + pq.read_metadata(pa.BufferReader(sound)).row_group(0).column(0).total_compressed_size
+    body = b"\x80\x80\x81\x80\x00" + rest if lie == "less" else b"\x02\x05\x04" + size + sound[12 : end - 3] + sound[end:]
+    if lie == "twice":
+        assert body[9] >= 0x80 + 6
+        body = body[:9] + bytes([body[9] - 6]) + body[10:]
+    s3.put_object(Bucket="lake", Key="in/a.parquet", Body=sound[:7] + body)
+    done = cluster.run("load", "t", "s3://lake/in", env=variables, check=False)
+    assert max(peak_mib(cluster, f"worker-{n}") for n in range(2)) < 512
+    assert "smaller pages" in done.stderr or "larger than its header" in done.stderr
+
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+def test_sound_pages_of_every_codec_are_loaded(up, tmp_path, version):
+    cluster, rows = up(SMALL), pa.table({"n": [None, *range(9999)], "x": [None, *(str(n % 7) * 600 for n in range(9999))]})
+    codecs = ["none", "snappy", "gzip", "brotli", "lz4", "zstd"]
+    (tmp_path / "in").mkdir()
+    for codec in codecs:
+        pq.write_table(rows, tmp_path / f"in/{codec}.parquet", compression=codec, data_page_version=version, data_page_size=4096)
+    cluster.run("load", "t", tmp_path / "in")
+    assert cluster.sql("SELECT COUNT(n), MAX(length(x)) FROM t") == [[9999 * len(codecs), 600]]
+
+
+@pytest.mark.parametrize("deaths", [1, 4])
+def test_a_file_that_ends_its_readers_ends_no_more_than_two(up, store, deaths):
+    """The store kills the worker that asks for the file, as the kernel would one that ran out of memory."""
+    s3, variables = store
+    s3.put_object(Bucket="lake", Key="in/a.csv", Body=b"n\n1\n")
+    killed = []
+
+    def asker(client):
+        local = f":{client.getpeername()[1]:04X}"
+        inodes = {f"socket:[{line.split()[9]}]" for line in Path("/proc/net/tcp").read_text().splitlines() if line.split()[1].endswith(local)}
+        for name, node in cluster.nodes.items():
+            for file in Path(f"/proc/{node['pid']}/fd").glob("*"):
+                with contextlib.suppress(OSError):
+                    if os.readlink(file) in inodes:
+                        return name
+
+    def carry(source, sink):
+        with contextlib.suppress(OSError), source:
+            while chunk := source.recv(1 << 16):
+                sink.sendall(chunk)
+
+    def serve(listener):
+        with contextlib.suppress(OSError):
+            while client := listener.accept()[0]:
+                if len(killed) < deaths and (name := asker(client)):
+                    killed.append(name), cluster.kill(name)
+                    continue
+                server = socket.create_connection(("127.0.0.1", int(variables["AWS_ENDPOINT_URL"].rsplit(":", 1)[1])))
+                for ends in [(client, server), (server, client)]:
+                    threading.Thread(target=carry, args=ends, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        deadly = variables | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{listener.getsockname()[1]}"}
+        cluster = up("--workers 4", BALLPARK_ALLOW_SOURCE="s3://lake", **deadly)
+        threading.Thread(target=serve, args=(listener,), daemon=True).start()
+        done = cluster.run("load", "t", "s3://lake/in", env=variables, check=False)
+        listener.shutdown(socket.SHUT_RDWR)
+    assert len(killed) == min(deaths, 2)
+    assert done.returncode == 0 if deaths == 1 else "a.csv" in done.stderr
 
 
 @pytest.mark.apart
@@ -335,6 +410,20 @@ def test_L08_an_iceberg_folder_loads_its_current_table(up, tmp_path, history):
         assert column(cluster, "SELECT n FROM t") == [7]
 
 
+@pytest.mark.parametrize("oddity", ["old/v99.metadata.json", "v99.backup.metadata.json", ".metadata.json.gz", ".gz.metadata.json"])
+def test_L08_a_copy_of_iceberg_metadata_is_not_current_and_a_compressed_one_is(up, tmp_path, oddity):
+    cluster, table = up(SMALL), iceberg(tmp_path).create_table("n.t", pa.schema({"n": pa.int64()}))
+    table.append(pa.table({"n": [1]})), table.append(pa.table({"n": [2]}))
+    *_, older, newest = sorted((tmp_path / "n/t/metadata").glob("*.metadata.json"))
+    if oddity.startswith("."):
+        newest.with_name(newest.name.replace(".metadata.json", oddity)).write_bytes(gzip.compress(newest.read_bytes()))
+        newest.unlink()
+    else:
+        write(older.parent / oddity, older.read_text())
+    cluster.run("load", "t", tmp_path / "n/t")
+    assert sorted(column(cluster, "SELECT n FROM t")) == [1, 2]
+
+
 def test_L09_the_fields_of_an_iceberg_struct_are_matched_by_id(up, tmp_path):
     """A field of a struct that was dropped and added again does not come back with its old values."""
     cluster, rows = up(SMALL), pa.table({"n": [1], "address": [{"city": "Oslo", "zip": "0150"}]})
@@ -400,7 +489,7 @@ def test_L11_a_later_file_loses_no_more_than_the_first_would(up, tmp_path, first
 
 def test_L11_nor_does_a_column_of_any_other_type_change_a_value_unasked(up, tmp_path):
     cluster = up(SMALL)
-    changed = [("INTEGER", "01234"), ("SMALLINT", "+47"), ("DECIMAL(12,2)", "007"), ("FLOAT", "16777217"), ("FLOAT", "1e-60")]
+    changed = [("INTEGER", "01234"), ("SMALLINT", "+47"), ("DECIMAL(12,2)", "007"), ("FLOAT", "16777217"), ("FLOAT", "1e-60"), ("FLOAT", "16777217.0")]
     for n, (kind, value) in enumerate([*changed, ("TIMESTAMP", "2026-01-01 10:00:00.0000000001")]):
         cluster.sql(f"CREATE TABLE t{n} (k VARCHAR, x {kind})")
         file = write(tmp_path / "a.csv", f"k,x\na,{value}\n")
@@ -630,6 +719,19 @@ def test_L25_a_delta_table_that_maps_columns_by_name_is_read_by_name(up, tmp_pat
     deltalake.DeltaTable(folder).alter.set_table_properties({"delta.columnMapping.mode": "name"})
     if accepts(cluster, "load", "t", folder):
         assert cluster.sql("SELECT * FROM t") == [[1, 2, 3]]
+
+
+def test_a_delta_partition_of_nulls_takes_no_value_from_its_files(up, tmp_path):
+    cluster, rows = up(SMALL), pa.table({"n": [1], "p": pa.array([None], pa.int64())})
+    deltalake.write_deltalake(tmp_path / "d", rows, partition_by=["p"])
+    cluster.run("load", "sound", tmp_path / "d")
+    assert cluster.sql("SELECT n, p FROM sound") == [[1, None]]
+    [file], [log] = (tmp_path / "d").glob("p=*/*.parquet"), (tmp_path / "d/_delta_log").glob("*.json")
+    size = file.stat().st_size
+    write(file, pa.table({"n": [1], "p": [9]}))
+    write(log, log.read_text().replace(f'"size":{size}', f'"size":{file.stat().st_size}'))
+    if accepts(cluster, "load", "t", tmp_path / "d"):
+        assert column(cluster, "SELECT p FROM t") == [None]
 
 
 def test_L26_sync_loads_a_file_once_though_a_link_leads_to_it_too(up, tmp_path):
@@ -899,8 +1001,37 @@ def test_L42_what_is_computed_alike_beside_the_catalog_is_answered_and_nothing_w
                 connection.execute(sql)
 
 
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT n + n FROM (SELECT 9223372036854775807 AS n FROM pg_catalog.pg_database) t",
+        "SELECT n * n FROM (SELECT n * n AS n FROM (SELECT oid * 2000000 AS n FROM pg_catalog.pg_database) t) t",
+        "SELECT -n FROM (SELECT -9223372036854775808 AS n FROM pg_catalog.pg_database) t",
+        "SELECT pg_size_pretty(oid) FROM pg_catalog.pg_database",
+    ],
+)
+def test_L42_a_value_that_cannot_be_had_beside_the_catalog_is_an_error(up, sql):
+    with postgres(up(SMALL)) as connection, pytest.raises(psycopg.Error):
+        connection.execute(sql)
+
+
+def test_L42_sums_and_casts_beside_the_catalog_are_those_of_any_query(up):
+    sql = "SELECT SUM(n), MAX(CAST(f AS INTEGER)) FROM (SELECT 9223372036854775807 AS n, 2.7 AS f FROM pg_catalog.pg_namespace) t"
+    with postgres(up(SMALL)) as connection:
+        assert connection.execute(sql).fetchall() == [(2 * 9223372036854775807, 3)]
+
+
 def test_an_export_of_an_interval_says_what_is_wrong(up, tmp_path):
     assert "interval" in up(SMALL).run("export", "SELECT INTERVAL '1 month' AS v", tmp_path / "a.parquet", check=False).stderr
+
+
+def test_L43_a_change_whose_output_cannot_be_written_does_not_seem_to_fail(up):
+    cluster = up(SMALL)
+    variables = {**os.environ, "BALLPARK_URL": cluster.urls[0], "BALLPARK_TOKEN": cluster.token}
+    with open("/dev/full", "w") as full:
+        for sql, code in [("CREATE TABLE t (n INTEGER)", 0), ("INSERT INTO t VALUES (1)", 0), ("SELECT * FROM t", 1)]:
+            assert subprocess.run([BINARY, "query", sql], env=variables, stdout=full, timeout=60).returncode == code
+    assert column(cluster, "SELECT n FROM t") == [1]
 
 
 def test_L43_a_write_that_exits_0_has_happened(up):
@@ -929,7 +1060,9 @@ def test_L43_nor_does_a_load_whose_rows_went_in_fail_for_want_of_a_reader(up, tm
     assert column(cluster, "SELECT n FROM t") == [1]
 
 
-def test_L40_columns_with_parentheses_in_their_names_cannot_change_places(up):
+@pytest.mark.parametrize("has_parameter", [False, True])
+def test_L40_columns_with_parentheses_in_their_names_cannot_change_places(up, has_parameter):
+    """A column that is named after a parameter's value may still change its name."""
     cluster = up(SMALL)
     cluster.sql('CREATE VIEW v AS SELECT 1 AS "price (usd)", 2 AS "price (eur)"')
     with postgres(cluster) as connection:
@@ -945,10 +1078,16 @@ def test_L40_columns_with_parentheses_in_their_names_cannot_change_places(up):
 
         with socket.socket(fileno=os.dup(connection.fileno())) as link:
             link.setblocking(True)
-            run = [(b"B", b"\0s\0" + bytes(6)), (b"E", bytes(5))]
-            assert b"D" in kinds([(b"P", b"s\0SELECT * FROM v\0\0\0"), *run])
+
+            def run(value):
+                values = struct.pack(">HI", 1, len(value)) + value if has_parameter else bytes(2)
+                return [(b"B", b"\0s\0" + bytes(2) + values + bytes(2)), (b"E", bytes(5))]
+
+            sql = b"SELECT *, upper($1) FROM v" if has_parameter else b"SELECT * FROM v"
+            assert b"D" in kinds([(b"P", b"s\0" + sql + b"\0\0\0"), *run(b"a")])
+            assert b"D" in kinds(run(b"b"))
             cluster.sql('CREATE OR REPLACE VIEW v AS SELECT 2 AS "price (eur)", 1 AS "price (usd)"')
-            assert b"D" not in kinds(run)
+            assert b"D" not in kinds(run(b"c"))
 
 
 @pytest.mark.parametrize("sql", ["DROP TABLE t", "ALTER TABLE t DROP COLUMN m", "ALTER TABLE t SET (retention = '1 day')"])
@@ -974,7 +1113,6 @@ def test_nor_does_what_postgresql_could_not_read(up, sql):
     assert cluster.sql("""SELECT * FROM "it's" """) == [[1, 2, 3]]
 
 
-@pytest.mark.xfail
 def test_a_message_that_fails_does_not_drop_a_table(up):
     """In PostgreSQL the statements of one message are a transaction."""
     cluster = up(SMALL)
@@ -984,22 +1122,95 @@ def test_a_message_that_fails_does_not_drop_a_table(up):
     assert cluster.sql("SELECT * FROM t") == [[1]]
 
 
-def test_a_rollback_does_not_seem_to_bring_back_a_dropped_table(up):
+LASTING = [
+    "DROP TABLE t",
+    "DROP TABLE empty",
+    "DELETE FROM t",
+    "UPDATE t SET k = 2",
+    "ALTER TABLE t RENAME TO u",
+    "ALTER TABLE t ADD COLUMN m INT",
+    "DROP VIEW v",
+    "CREATE OR REPLACE VIEW v AS SELECT 2 AS k",
+    "REVOKE SELECT ON t FROM PUBLIC",
+    "ALTER USER ada SET until = '1%'",
+]
+ADDING = ["CREATE TABLE u (k INT)", "CREATE TABLE u AS SELECT * FROM t", "CREATE VIEW w AS SELECT 1", "CREATE TABLE IF NOT EXISTS empty (k INT)"]
+
+
+def furnished(up):
+    """A cluster, and a function that gives all that is in it."""
     cluster = up(SMALL)
-    cluster.sql("CREATE TABLE t (n BIGINT)")
+    for sql in ("CREATE TABLE t AS SELECT 1 AS k", "CREATE TABLE empty (k INT)", "CREATE VIEW v AS SELECT 1 AS k"):
+        cluster.sql(sql)
+    asked = ["SHOW VIEWS", "SHOW GRANTS", "SHOW USER SETTINGS", "SELECT * FROM t"]
+    return cluster, lambda: [column(cluster, "SHOW TABLES"), *map(cluster.sql, asked)]
+
+
+def test_a_batch_that_fails_changes_nothing(up):
+    """Whether it is one message, or all that comes before a Sync."""
+    cluster, everything = furnished(up)
+    before = everything()
+    made = "CREATE TABLE u (k INT); INSERT INTO u VALUES (1); UPDATE u SET k = 2; INSERT INTO t SELECT k FROM u"
     with postgres(cluster) as connection:
-        for sql in ("BEGIN", "DROP TABLE t", "SAVEPOINT s", "ROLLBACK TO s"):
-            connection.execute(sql)
-        with pytest.raises(psycopg.Error, match="nothing was rolled back"):
+        for changes in [*LASTING, *ADDING, "INSERT INTO t VALUES (2); INSERT INTO t VALUES (3)", made]:
+            for last in ("SELECT CAST(k || 'x' AS INT) FROM t", "UPDATE t SET k = CAST(k || 'x' AS INT)"):
+                with pytest.raises(psycopg.Error):
+                    connection.execute(f"{changes}; {last}")
+                assert everything() == before, changes
+                with pytest.raises(psycopg.Error), connection.pipeline():
+                    for sql in [*changes.split(";"), last]:
+                        connection.execute(sql, prepare=False)
+                assert everything() == before, changes
+
+
+def test_a_batch_that_succeeds_changes_everything(up):
+    cluster, _ = furnished(up)
+    with postgres(cluster) as connection:
+        connection.execute("DROP TABLE IF EXISTS u; CREATE TABLE u (k INT); INSERT INTO u VALUES (1); SELECT * FROM u")
+        connection.cursor().executemany("INSERT INTO u VALUES (%s)", [(k,) for k in range(2, 10)])
+        connection.execute("INSERT INTO u VALUES (10); DELETE FROM t")
+        with pytest.raises(psycopg.Error):
+            connection.execute("DROP VIEW v; COMMIT; SELECT nope")
+        with pytest.raises(psycopg.Error):
+            connection.cursor().executemany("INSERT INTO u VALUES (%s)", [("11",), ("x",)])
+    assert cluster.sql("SELECT COUNT(*), MAX(k), (SELECT COUNT(*) FROM t) FROM u") == [[10, 10, 0]]
+    assert cluster.sql("SHOW VIEWS") == []
+
+
+def test_a_transaction_that_is_rolled_back_changes_nothing(up):
+    cluster, everything = furnished(up)
+    before = everything()
+    with postgres(cluster) as connection:
+        for sql in LASTING + ADDING:
+            connection.execute("BEGIN")
+            with pytest.raises(psycopg.Error, match="outside a transaction") if sql in LASTING else contextlib.nullcontext():
+                connection.execute(sql)
+            connection.execute("SAVEPOINT s")
+            with pytest.raises(psycopg.Error, match="outside a transaction"):
+                connection.execute("CREATE TABLE later (k INT)")
+            connection.execute("ROLLBACK TO s")
             connection.execute("ROLLBACK")
-        for sql in ("BEGIN", "SELECT 1", "ROLLBACK"):
-            connection.execute(sql)
+            assert everything() == before, sql
 
 
-@pytest.mark.xfail
+def test_a_rollback_drops_no_table_that_somebody_else_has_loaded(up):
+    cluster = up(SMALL)
+    with postgres(cluster) as connection:
+        connection.execute("BEGIN; CREATE TABLE t (n BIGINT)")
+        cluster.sql("INSERT INTO t VALUES (1)")
+        with pytest.raises(psycopg.Error, match="outside a transaction"):
+            connection.execute("DROP TABLE t")
+        with pytest.raises(psycopg.Error, match="not rolled back"):
+            connection.execute("ROLLBACK")
+        connection.execute("BEGIN; SELECT 1; ROLLBACK")
+    assert cluster.sql("SELECT * FROM t") == [[1]]
+
+
 def test_psql_does_not_cut_a_text_at_a_zero_byte(up):
-    """PostgreSQL has no such texts, so libpq's own programs take the byte for the end. Drivers that go by the length are right."""
+    """PostgreSQL has no such texts, so libpq's own programs take the byte for the end. In binary it has a length."""
     cluster = up(SMALL)
     address = f"host=127.0.0.1 port={port(cluster)} user=u password={cluster.token}"
     done = subprocess.run(["psql", address, "-XAtc", "SELECT 'a' || chr(0) || 'b'"], capture_output=True, text=True, timeout=60)
     assert done.returncode != 0 or "b" in done.stdout
+    with postgres(cluster) as connection:
+        assert connection.execute("SELECT 'a' || chr(0) || 'b'", binary=True).fetchall() == [("a\0b",)]

@@ -1,5 +1,6 @@
 """Other cases of the causes in test_liveness.py: work that would not stop, and queries that fail or wait because of others."""
 
+import contextlib
 import io
 import os
 import signal
@@ -186,12 +187,10 @@ def test_a_cancel_stops_one_regular_expression_over_one_huge_text(start):
     assert not busy_nodes(cluster)
 
 
-@pytest.mark.xfail
 def test_an_idle_cursor_does_not_keep_a_coordinator_from_stopping(start):
-    """A coordinator that is told to stop waits, with no limit, for a session to fetch the rest of its cursor."""
     cluster = start("--workers 1")
     cluster.load("t", ROWS.format(100_000))
-    with postgres(cluster) as session:
+    with contextlib.closing(postgres(cluster)) as session:
         for statement in ["BEGIN", "DECLARE held CURSOR FOR SELECT * FROM t", "FETCH 1 FROM held"]:
             session.execute(statement)
         os.kill(cluster.nodes["coordinator-0"]["pid"], signal.SIGTERM)

@@ -181,12 +181,22 @@ def test_D22_an_undo_never_draws_random_values_again(up):
     assert cluster.sql("SELECT * FROM t WHERE id < 50 ORDER BY id") == drawn
 
 
-@pytest.mark.xfail
 def test_a_load_can_be_undone_after_another_loads_rows_were_given_random_values(up):
-    """Compaction has merged the two loads, and the UPDATE cannot be made again, so the undo is refused and changes nothing."""
     cluster = merged(up)
     cluster.sql("UPDATE t SET noise = random() * 1e9 WHERE id < 50")
-    cluster.run("undo", "t", "load-3")
+    cluster.sql("UPDATE t SET noise = random() * 1e9 WHERE id BETWEEN 40 AND 120")
+    rows = cluster.sql("SELECT * FROM t ORDER BY id")
+    assert cluster.run("undo", "t", "load-1", check=False).returncode == 1
+    for n in (3, 2):
+        cluster.run("undo", "t", f"load-{n}")
+        assert cluster.sql("SELECT * FROM t ORDER BY id") == rows[: n * 100]
+
+
+def test_no_undo_brings_back_rows_that_have_missed_random_values(up):
+    cluster = merged(up)
+    cluster.load("t", ids(500, 510), "--replace-where id<10 --load-id wrong")
+    cluster.sql("UPDATE t SET noise = random() * 1e9 WHERE id < 50")
+    assert "random()" in cluster.run("undo", "t", "wrong", check=False).stderr
 
 
 def test_D22_two_replacements_are_undone_one_after_the_other(up):
@@ -269,7 +279,10 @@ def test_L13_a_pattern_follows_only_its_own_files(up, is_expanded):
 
     sync()
     file.unlink()
-    sync()
+    # Once the shell has expanded the pattern, nothing tells its lost file from a backfill that was removed.
+    sync(check=not is_expanded)
+    assert count(cluster) == (20 if is_expanded else 10)
+    cluster.run("sync", "t", file.parent / "new-*.parquet", "--follow-deletions")
     assert count(cluster) == 10
     cluster.run("load", "t", parquet(cluster, "source/old.parquet", ids(20, 25)))
     sync(check=False)
@@ -278,7 +291,7 @@ def test_L13_a_pattern_follows_only_its_own_files(up, is_expanded):
 
 @pytest.mark.parametrize(
     "source, backfill, is_kept",
-    [("", "_old/2025.parquet", True), ("new-*.parquet", "2025.parquet", False), ("*.parquet", "old/2025.parquet", False), ("new-1.parquet", "2025.parquet", True)],
+    [("", "_old/2025.parquet", True), ("new-*.parquet", "2025.parquet", False), ("*.parquet", "old/2025.parquet", False), ("new-1.parquet", "2025.parquet", True), ("new-1.parquet", "2025.parquet", False)],
 )
 def test_L13_a_file_near_the_source_that_it_would_never_list_is_not_one_that_it_has_lost(up, source, backfill, is_kept):
     cluster = up("--workers 1")
@@ -341,13 +354,42 @@ def test_a_repeat_after_a_column_was_renamed_is_not_just_told_to_take_another_id
     assert count(cluster) == 5 and (repeat.returncode == 0 or "renamed" in repeat.stderr)
 
 
-@pytest.mark.xfail
-def test_a_repeat_after_a_column_was_renamed_is_acknowledged(up):
-    """A digest is seeded by the columns' names, so the repeat is refused as a different load. It loads nothing."""
+@pytest.mark.parametrize(
+    "alteration, adaptation",
+    [("RENAME COLUMN noise TO other", ["--rename", "noise=other"]), ("DROP COLUMN noise", ["--skip", "noise"]), ("ADD COLUMN more INT", ["--merge-schema"])],
+)
+@pytest.mark.parametrize("flags", [[], ["--replace"]])
+def test_a_repeat_after_a_column_was_renamed_is_acknowledged(up, alteration, adaptation, flags):
+    """Whether the job is just as it was or has been adapted."""
     cluster = up("--workers 1")
-    file = cluster.load("t", ids(0, 5), "--load-id once")
-    cluster.sql("ALTER TABLE t RENAME COLUMN noise TO other")
-    cluster.run("load", "t", file, "--load-id", "once", "--rename", "noise=other")
+    cluster.load("t", ids(0, 0))
+    file, other = cluster.load("t", ids(0, 5), " ".join(["--load-id once", *flags])), parquet(cluster, "other.parquet", ids(1, 6))
+    cluster.sql(f"ALTER TABLE t {alteration}")
+    for words in ([], adaptation):
+        assert "already in" in cluster.run("load", "t", file, "--load-id", "once", *flags, *words).stdout
+        assert "different load" in cluster.run("load", "t", other, "--load-id", "once", *flags, *words, check=False).stderr
+    assert tables(cluster) == {"t": 5}
+
+
+def test_an_undo_whose_reply_is_lost_says_that_it_may_have_happened(up):
+    cluster = up("--workers 1")
+    cluster.load("t", ids(0, 5), "--load-id once")
+    with held(cluster, "undo", "t", "once", at=lambda method, _: method == "DELETE") as (undo, release):
+        release(reply=False)
+        assert undo.wait(30) == 1 and "may have taken effect" in undo.stdout.read()
+    assert count(cluster) == 0
+
+
+def test_a_load_that_says_nothing_of_its_table_is_not_loaded_again_after_a_renaming(up):
+    cluster = up("--workers 1")
+    with pa.ipc.new_stream(str(cluster.folder / "rows"), pa.schema({"id": pa.int64()})) as writer:
+        writer.write_table(pa.table({"id": range(5)}))
+    body = (cluster.folder / "rows").read_bytes()
+    cluster.http("POST", "/v1/tables/t/load?load_id=once", body)
+    cluster.sql("ALTER TABLE t RENAME TO u")
+    with pytest.raises(Refused, match="is now u"):
+        cluster.http("POST", "/v1/tables/t/load?load_id=once", body)
+    assert tables(cluster) == {"u": 5}
 
 
 @pytest.mark.parametrize("name", ["x (loading y)", ".."])

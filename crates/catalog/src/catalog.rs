@@ -261,7 +261,25 @@ impl Catalog {
         self.append(change, true).await
     }
 
+    /// As [`Self::commit`], with one more rule.
+    pub async fn commit_if(
+        &self,
+        change: Change,
+        rule: impl Fn(&History) -> Result<()>,
+    ) -> Result<Arc<Snapshot>> {
+        self.append_if(change, true, rule).await
+    }
+
     async fn append(&self, change: Change, must_be_confirmed: bool) -> Result<Arc<Snapshot>> {
+        self.append_if(change, must_be_confirmed, |_| Ok(())).await
+    }
+
+    async fn append_if(
+        &self,
+        change: Change,
+        must_be_confirmed: bool,
+        rule: impl Fn(&History) -> Result<()>,
+    ) -> Result<Arc<Snapshot>> {
         // Without a quorum everyone fails here, together, instead of one after another in the queue.
         let entry = self.follower.latest().await?.next_entry(change);
         let record = encode(&entry)?;
@@ -271,6 +289,7 @@ impl Catalog {
                 self.standing().until_confirmed().await?;
             }
             let history = self.follower.known();
+            rule(&history)?;
             rules::check(&history, &entry.change)?;
             let version = history.latest().version + 1;
             if self.contend(version, entry.nonce, &record).await? {

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::log::Tail;
 use crate::mirror::Lineage;
-use crate::{Change, Projection, ProjectionChange, Revision, Snapshot, Stored, Swap};
+use crate::{Change, Definition, Projection, ProjectionChange, Revision, Snapshot, Stored, Swap};
 
 /// Raise this with any change to how entries and checkpoints are encoded, or to what they mean.
 const FORMAT: u32 = 14;
@@ -76,6 +76,16 @@ pub(crate) struct Lasting {
     pub lineage: Lineage,
     /// By table id and the hash of the load's id.
     receipts: OrdMap<(u64, u128), Receipt>,
+    /// What a table was until its columns were changed, by its id and the version that changed them. A digest depends on that.
+    /// Checkpoints of earlier releases end before this, and those releases read no further.
+    #[serde(deserialize_with = "if_present")]
+    former: OrdMap<(u64, u64), Definition>,
+}
+
+fn if_present<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// No table's id is this large.
@@ -92,6 +102,18 @@ impl Lasting {
             self.receipts.remove(&(from, id));
             self.receipts.entry((to, id)).or_insert(receipt);
         }
+    }
+
+    /// Only if a load went in while the table was so.
+    fn remember(&mut self, id: u64, until: u64, table: Definition) {
+        let since = self.former.range((id, 0)..(id, until)).next_back().map_or(0, |(key, _)| key.1);
+        if self.receipts.range((id, 0)..=(id, u128::MAX)).any(|(_, receipt)| receipt.version > since) {
+            self.former.insert((id, until), table);
+        }
+    }
+
+    fn retain_former(&mut self, keep: impl Fn(u64, u64) -> bool) {
+        self.former = self.former.clone().into_iter().filter(|(key, _)| keep(key.0, key.1)).collect();
     }
 
     fn retain_receipts(&mut self, keep: impl Fn(u64, &Receipt) -> bool) {
@@ -149,7 +171,7 @@ impl History {
         self.versions.back().expect("a history is never empty")
     }
 
-    pub(crate) fn latest(&self) -> &Arc<Snapshot> {
+    pub fn latest(&self) -> &Arc<Snapshot> {
         &self.last().snapshot
     }
 
@@ -205,6 +227,21 @@ impl History {
         })
     }
 
+    /// For a load that does not say when it began. It may be a repeat, or meant for a new table in the renamed one's place.
+    pub fn require_not_renamed(&self, table: &str, load_id: &str) -> Result<()> {
+        let Some(id) = self.table_loaded(table, load_id, 0) else { return Ok(()) };
+        let mut tables = self.latest().tables.values();
+        let Some(now) = tables.find(|it| it.id == id && self.receipt(&it.name, load_id).is_some()) else {
+            return Ok(());
+        };
+        let advice = "to load its rows a second time, give them another load id";
+        let message = format!(
+            "load {load_id} went into {table}, which is now {}; it was not loaded again; {advice}",
+            now.name
+        );
+        Err(Error::user("table_changed", message))
+    }
+
     /// An undo frees a load's id, and a renaming or a drop takes it away from the table's name. A slow attempt at that very
     /// load, begun at version `since`, must not put it in again.
     pub fn require_not_overtaken(&self, table: &str, load_id: &str, since: u64) -> Result<()> {
@@ -229,9 +266,23 @@ impl History {
         Entry { nonce: rand::random(), after, change }
     }
 
-    pub(crate) fn receipt(&self, table: &str, load_id: &str) -> Option<Receipt> {
+    pub fn receipt(&self, table: &str, load_id: &str) -> Option<Receipt> {
         let key = (self.latest().tables.get(table)?.id, xxh3_128(load_id.as_bytes()));
         self.lasting.receipts.get(&key).copied()
+    }
+
+    /// What the table was when it had this load, if its columns have been changed since.
+    pub fn as_loaded(&self, table: &str, load_id: &str) -> Option<Definition> {
+        let (id, loaded) = (self.latest().tables.get(table)?.id, self.receipt(table, load_id)?.version);
+        let (_, former) = self.lasting.former.range((id, loaded + 1)..=(id, u64::MAX)).next()?;
+        Some(Definition { name: table.into(), ..former.clone() })
+    }
+
+    /// Whether the table with this id has this name, and no load but these.
+    pub fn has_only(&self, table: &str, id: u64, loads: &[String]) -> bool {
+        let own = || loads.iter().filter(|load| self.receipt(table, load).is_some()).count();
+        self.latest().tables.get(table).is_some_and(|table| table.id == id)
+            && self.receipts_of(id, u64::MAX).count() == own()
     }
 
     /// Of the loads that a table had by some version.
@@ -288,7 +339,14 @@ impl History {
             self.lasting.hand_over(awaiting(id), tables[table].id);
             self.lasting.receipts.insert((tables[table].id, xxh3_128(id.as_bytes())), receipt);
         }
+        if let Change::Correct { correction, .. } = &entry.change
+            && let Some(table) = before.tables.values().find(|table| table.id == correction.table_id)
+            && table.schema != correction.table.schema
+        {
+            self.lasting.remember(table.id, *version, table.definition());
+        }
         if matches!(entry.change, Change::DropTable { .. } | Change::Publish(_) | Change::Correct { .. }) {
+            self.lasting.retain_former(|id, _| tables.values().any(|table| table.id == id));
             self.lasting
                 .retain_receipts(|id, _| id >= AWAITING || tables.values().any(|table| table.id == id));
         }
@@ -356,6 +414,7 @@ impl History {
         }
         let mut lasting = self.lasting.clone();
         lasting.retain_receipts(|_, receipt| receipt.version <= snapshot.version);
+        lasting.retain_former(|_, until| until <= snapshot.version);
         lasting.lineage.0.retain(|(version, _)| *version <= snapshot.version);
         Some((snapshot, lasting))
     }

@@ -21,7 +21,7 @@ mod sql;
 mod statement;
 mod write;
 
-pub use dialect::{Extreme, aggregate_functions, in_steps, scalar_functions};
+pub use dialect::{Dialect, Extreme, adapt, aggregate_functions, in_steps, scalar_functions};
 pub use finish::{Answer, Asked, Bounds, Finish, GROUPS_IN_A_STEP, Groups, Interest, Largest, Sampled, Stop};
 pub use nested::{Block, Found, NestedPlan};
 pub use online::{Observation, Pilot, PilotScan};

@@ -55,13 +55,23 @@ impl Rewrite {
         self.columns.is_empty()
     }
 
+    /// Whether it would give the same values another time.
+    pub fn is_repeatable(&self) -> bool {
+        !self.columns.iter().flatten().any(Scalar::is_volatile)
+    }
+
+    /// A deletion of the rows that it applies to.
+    pub fn deletion(&self) -> Self {
+        Self { columns: Vec::new(), ..self.clone() }
+    }
+
     /// Whether it adds or drops any.
     pub fn alters_columns(&self) -> bool {
         let adds = self.columns.iter().any(Option::is_none);
         adds || !self.deletes() && self.columns.len() != self.schema.fields().len()
     }
 
-    /// The same rows afterwards, in the columns of `table`. New values are computed only for the rows that match.
+    /// The same rows afterwards, in the columns of `table`: those that do not match, if there is a condition, and then those that do. New values are computed only for the rows that match.
     pub fn apply(&self, rows: &RecordBatch, table: &SchemaRef) -> Result<Vec<RecordBatch>> {
         let evaluate = |scalar: &Scalar, rows: &RecordBatch| -> Result<ArrayRef> {
             scalar.evaluate(

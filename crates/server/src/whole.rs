@@ -68,6 +68,12 @@ impl Gateway {
         })
     }
 
+    /// As [`Self::whole`], for a change. Any rows that it adds are a load with this id.
+    pub async fn change(&self, sql: &str, load_id: &str, caller: &Caller, earshot: Earshot) -> Result<Whole> {
+        let request = QueryRequest { load_id: Some(load_id.into()), ..QueryRequest::new(sql) };
+        Ok(of_a_change(&self.last_of(request, caller, earshot).await?))
+    }
+
     pub async fn whole(
         &self,
         sql: &str,
@@ -128,11 +134,12 @@ impl Gateway {
     ) -> Result<Update> {
         // A table that silently lacked groups would mislead, and estimates on the way are shown to nobody.
         let max_rows = if until.is_some() { usize::MAX } else { 1 };
-        let updates = self.query(
-            QueryRequest { until, largest, confidence, max_rows, ..QueryRequest::new(sql) },
-            caller,
-            earshot,
-        );
+        let request = QueryRequest { until, largest, confidence, max_rows, ..QueryRequest::new(sql) };
+        self.last_of(request, caller, earshot).await
+    }
+
+    async fn last_of(&self, request: QueryRequest, caller: &Caller, earshot: Earshot) -> Result<Update> {
+        let updates = self.query(request, caller, earshot);
         let last = updates.await?.fold(None, async |_, update| Some(update)).await;
         let last = last.ok_or_else(|| Error::bug("a query gave no update"))?;
         match last.state {

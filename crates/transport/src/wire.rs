@@ -25,7 +25,7 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
 }
 
 /// Postcard does not describe itself, so this must rise whenever any message changes shape.
-pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("10");
+pub(crate) const PROTOCOL: HeaderValue = HeaderValue::from_static("11");
 pub(crate) const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("ballpark-protocol");
 
 /// Marks a request as a task, and names its lease.

@@ -163,10 +163,7 @@ impl Client {
                 }
                 let least_pause = if error.code == "overloaded" { RETRY_AFTER } else { Duration::ZERO };
                 if !repeatable && may_have_begun {
-                    Err(match error.code.as_str() {
-                        "unreachable" => error.during("it may have taken effect, so look before you run it again"),
-                        _ => error,
-                    })?;
+                    Err(may_have_happened(error))?;
                 } else if !error.is_transient() || hopeless {
                     Err(error)?;
                 }
@@ -317,6 +314,14 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'
 /// For the pause after every coordinator has been tried.
 fn retry_backoff() -> Backoff {
     Backoff::new(RETRY_PAUSE, LONGEST_RETRY_PAUSE)
+}
+
+/// For the failure of a change that has been sent.
+pub(super) fn may_have_happened(error: Error) -> Error {
+    match error.code.as_str() {
+        "unreachable" => error.during("it may have taken effect, so look before you run it again"),
+        _ => error,
+    }
 }
 
 /// Sends a request, and turns a refusal into the error that it carries.

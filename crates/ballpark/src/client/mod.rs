@@ -1,9 +1,15 @@
 //! The client of the HTTP interface, and the commands that people run through it.
 
-/// In place of the usual one, which panics if nobody reads. A load would then fail after its rows had gone in.
+/// In place of the usual two, which panic if nobody reads. A load would then fail after its rows had gone in.
 macro_rules! println {
     ($($words:tt)*) => {{
         _ = std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($words)*)));
+    }};
+}
+
+macro_rules! eprintln {
+    ($($words:tt)*) => {{
+        _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($words)*)));
     }};
 }
 

@@ -58,6 +58,10 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
     let format = options.format.unwrap_or(if on_terminal { Format::Table } else { Format::Ndjson });
     let mut screen = (on_terminal && format == Format::Table).then(Screen::new);
     let only_reads = ballpark_server::only_reads(&sql);
+    // That nobody reads the output is no failure of a query. Nor may a change that has happened seem to have failed.
+    let unless_unread = |written: io::Result<()>| {
+        written.or_else(|error| (is_unread(&error) || !only_reads).then_some(()).ok_or(error))
+    };
     let Options { until, largest, confidence, seed, max_rows, max_step, .. } = *options;
     let query = Query { until, largest, confidence, seed, max_step, ..Query::new(sql) };
     let query = Query { max_rows: max_rows.unwrap_or(query.max_rows.max(largest.count())), ..query };
@@ -115,11 +119,6 @@ pub async fn show(client: &Client, sql: &str, options: &Options) -> Result<()> {
 
 fn is_unread(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::BrokenPipe
-}
-
-/// That nobody reads the output is no failure of the statement.
-fn unless_unread(written: io::Result<()>) -> io::Result<()> {
-    if written.as_ref().is_err_and(is_unread) { Ok(()) } else { written }
 }
 
 /// An estimated column is followed by its bounds. What a file cannot say goes to the standard error.

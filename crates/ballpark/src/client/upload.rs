@@ -22,7 +22,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_stream::wrappers::ReceiverStream;
 
-use super::connection::{Client, Coordinator, OUTAGE, RETRY_PAUSE, send};
+use super::connection::{Client, Coordinator, OUTAGE, RETRY_PAUSE, may_have_happened, send};
 use super::update::Query;
 
 const BATCHES_AHEAD: usize = 4;
@@ -38,12 +38,13 @@ pub struct Load {
     pub time_column: Option<String>,
     /// A fresh one if `None`.
     pub load_id: Option<String>,
-    /// These five are as in [`ballpark_cluster::LoadRequest`].
+    /// These six are as in [`ballpark_cluster::LoadRequest`].
     pub table_id: Option<u64>,
     pub id_is_random: bool,
     pub since: Option<u64>,
     pub new_files_only: bool,
     pub staging: Option<String>,
+    pub part_of: Option<String>,
 }
 
 /// The rows of a load. The iterator runs on a thread of its own, and may block.
@@ -102,7 +103,8 @@ impl Client {
     pub(super) async fn undo(&self, table: &str, load_id: &str) -> Result<u64> {
         let coordinator = self.choose_alive(SILENCE).await;
         let request = self.request(coordinator, Method::DELETE, &["tables", table, "loads", load_id]);
-        let reply: serde_json::Value = self.while_alive(coordinator, reply_to(coordinator, request)).await?;
+        let reply = self.while_alive(coordinator, reply_to(coordinator, request)).await;
+        let reply: serde_json::Value = reply.map_err(may_have_happened)?;
         Ok(reply["rows"].as_u64().unwrap_or_default())
     }
 

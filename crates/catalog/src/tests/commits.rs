@@ -18,8 +18,8 @@ use super::worker;
 use crate::log::embedded::Embedded;
 use crate::log::{Log, Tail};
 use crate::{
-    Backend, Catalog, Change, Definition, HolderChange, Placed, ProjectionChange, ProjectionDefinition,
-    Publication, Settings, Worker, staging_name,
+    Backend, Catalog, Change, Correction, Definition, HolderChange, Placed, ProjectionChange,
+    ProjectionDefinition, Publication, Settings, Worker, staging_name,
 };
 
 /// Workers 0 and 1 share a host. Workers 2 and 3 have their own.
@@ -154,6 +154,30 @@ async fn every_reader_of_the_embedded_log_sees_the_same_winners() {
         })
     });
     join_all(writers).await.into_iter().for_each(|writer| writer.unwrap());
+}
+
+#[tokio::test]
+async fn the_columns_that_a_load_had_outlast_a_checkpoint() {
+    let (dir, catalog) = cluster().await;
+    for (id, name) in [("first", "a"), ("second", "b")] {
+        let mut change = load(&catalog, Some(id), &segment(5, &[0, 2]));
+        if let (Change::Load { table, .. }, Some(now)) = (&mut change, catalog.known().tables.get("t")) {
+            *table = now.definition();
+        }
+        let now = catalog.commit(change).await.unwrap().tables["t"].clone();
+        let schema = Arc::new(Schema::new(vec![Field::new(name, DataType::Int64, true)]));
+        let correction =
+            Correction { table: Definition { schema, ..now.definition() }, ..Correction::of(&now) }.into();
+        let (begun, added, remembered_files) = (catalog.known().version, Vec::new(), Default::default());
+        catalog
+            .commit(Change::Correct { correction, begun, added, remembered_files, rewrite: None })
+            .await
+            .unwrap();
+    }
+    catalog.forget_older_than(Duration::ZERO).await.unwrap();
+    let catalog = open(&dir).await.unwrap();
+    let name = |id| catalog.referenced().as_loaded("t", id).unwrap().schema.field(0).name().clone();
+    assert_eq!([name("first"), name("second")], ["k", "a"]);
 }
 
 /// Loses, in turn, a request and a reply.

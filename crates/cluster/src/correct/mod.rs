@@ -10,6 +10,7 @@
 
 mod replay;
 mod retention;
+mod take_back;
 mod undo;
 
 use std::collections::{HashMap, HashSet};
@@ -153,7 +154,8 @@ impl Coordinator {
             ..Correction::of(table)
         };
         let (begun, added) = own.delivery.confirm_patiently().await?;
-        let (correction, rewrite) = (correction.into(), own.plan.rewrite.as_ref().map(replay::record));
+        let record = |rewrite| replay::record(rewrite, own.delivery.apart_among(&added));
+        let (correction, rewrite) = (correction.into(), own.plan.rewrite.as_ref().map(record));
         let change =
             Change::Correct { correction, begun, added, remembered_files: Default::default(), rewrite };
         self.witness_load(own.delivery.commit(change).await?).await.map(|()| rows)
@@ -256,7 +258,11 @@ fn builds(
         builds.extend(segments.split_inclusive(fills_build).map(|together| {
             let segments = together.iter().map(|stored| Located::of(stored, snapshot)).collect();
             let source = Source::Segments(segments);
-            Build { rewrite: Some(rewrite.clone()), ..delivery.order(partition, source, &replaced) }
+            Build {
+                rewrite: Some(rewrite.clone()),
+                keeps_apart: !rewrite.is_repeatable() && rewrite.condition.is_some(),
+                ..delivery.order(partition, source, &replaced)
+            }
         }));
     }
     builds

@@ -3,13 +3,16 @@
 //! That is so once a correction has rewritten a merged segment, if only for another load's row. Nor can replaced rows just be put
 //! back after a correction. So this begins with the
 //! table as it was before the load, adds the later loads' own segments, and makes each later correction again.
+//!
+//! An UPDATE to `random()` cannot be made again. So it puts the rows that it changes in segments of their own, and counts as
+//! a deletion of those rows and a load of these segments.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use ballpark_catalog::{History, Placed, Revision, Snapshot, Stored, Table};
 use ballpark_error::Result;
-use ballpark_plan::{Rewrite, Scalar};
+use ballpark_plan::Rewrite;
 use ballpark_storage::SegmentId;
 
 use super::builds;
@@ -20,21 +23,40 @@ use crate::load::{Build, Delivery};
 /// Each coordinator has it in memory for as long as history is kept.
 const MOST_RECORDED_BYTES: usize = 1 << 20;
 
-/// What the catalog keeps of a rewrite. One that would give other values the next time is of no use.
-pub(super) fn record(rewrite: &Rewrite) -> Vec<u8> {
-    let is_repeatable = !rewrite.columns.iter().flatten().any(Scalar::is_volatile);
-    let record = postcard::to_stdvec(rewrite).ok();
-    record.filter(|record| is_repeatable && record.len() <= MOST_RECORDED_BYTES).unwrap_or_default()
+/// Begins the record of a deletion and the segments that take its rows' place. No `Rewrite` begins so, and an earlier
+/// release therefore takes it for one that cannot be made again.
+const WITH_SEGMENTS: [u8; 10] = [0xff; 10];
+
+/// What the catalog keeps of a rewrite. `apart` has the rows that it changed, if it would give other values the next time.
+pub(super) fn record(rewrite: &Rewrite, apart: Vec<SegmentId>) -> Vec<u8> {
+    let record = match rewrite.condition {
+        _ if rewrite.is_repeatable() => postcard::to_stdvec(rewrite).ok(),
+        Some(_) => postcard::to_stdvec(&(WITH_SEGMENTS, rewrite.deletion(), apart)).ok(),
+        None => None,
+    };
+    record.filter(|record| record.len() <= MOST_RECORDED_BYTES).unwrap_or_default()
+}
+
+struct Recorded {
+    rewrite: Rewrite,
+    /// What the rows that it deletes became.
+    apart: Option<Vec<SegmentId>>,
 }
 
 /// Fails if the revision cannot be made again without the load.
-fn recorded(revision: &Revision) -> Result<Option<Rewrite>> {
-    let rewrite = revision.rewrite.as_deref().map(postcard::from_bytes::<Rewrite>).transpose();
-    match rewrite
+fn recorded(revision: &Revision) -> Result<Option<Recorded>> {
+    let read = |record: &[u8]| match record.strip_prefix(&WITH_SEGMENTS) {
+        Some(rest) => {
+            postcard::from_bytes(rest).map(|(rewrite, apart)| Recorded { rewrite, apart: Some(apart) })
+        }
+        None => postcard::from_bytes(record).map(|rewrite| Recorded { rewrite, apart: None }),
+    };
+    let recorded = revision.rewrite.as_deref().map(read).transpose();
+    match recorded
         .map_err(|_| too_late("its rows, or others that lay with them, have been corrected since"))?
     {
-        Some(rewrite) if rewrite.alters_columns() => Err(too_late("its rows have been corrected since")),
-        rewrite => Ok(rewrite),
+        Some(it) if it.rewrite.alters_columns() => Err(too_late("its rows have been corrected since")),
+        recorded => Ok(recorded),
     }
 }
 
@@ -77,7 +99,7 @@ impl Coordinator {
         let waiting = &others[replay.done.len() - 1..];
         let rewrites: Vec<_> = waiting.iter().map(|revision| recorded(revision)).collect::<Result<_>>()?;
         for (revision, rewrite) in waiting.iter().zip(rewrites) {
-            if let Some(rewrite) = rewrite {
+            if let Some(Recorded { rewrite, apart }) = rewrite {
                 // Columns may have been renamed since.
                 let rewrite = Rewrite { schema: table.schema.clone(), ..rewrite };
                 let (mut matches, delivery) =
@@ -89,12 +111,19 @@ impl Coordinator {
                 }
                 let rest = with(&replay.segments);
                 let hit = self.examine(&rest, &rewrite, &mut matches, now, &delivery).await?;
+                let changed = last_seen(apart.iter().flatten(), history)?;
+                let matched: u64 = hit.iter().map(|stored| matches[&stored.info.id]).sum();
+                if apart.is_some() && matched != changed.values().map(|stored| stored.info.rows).sum::<u64>()
+                {
+                    return Err(too_late("rows that it would bring back have missed an UPDATE to random()"));
+                }
                 // The table's own segments have these very rows, and would make every key look twice as hot.
                 let alone = |build| Build { earlier: Vec::new(), ..build };
                 let builds = builds(&hit, &matches, &rest, &rewrite, now, &delivery);
                 delivery.build_all(builds.into_iter().map(alone).collect()).await?;
                 hit.iter().for_each(|stored| _ = replay.segments.remove(&stored.info.id));
                 replay.segments.extend(delivery.placed().into_iter().map(stored));
+                replay.segments.extend(changed);
                 replay.deliveries.push(delivery);
             }
             replay.segments.extend(last_seen(&revision.loaded, history)?);

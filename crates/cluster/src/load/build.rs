@@ -17,7 +17,7 @@ use ballpark_catalog::Holder;
 use ballpark_error::{Error, Result};
 use ballpark_memory::{PassingWork, shown_bytes};
 use ballpark_plan::{Rewrite, Scalar};
-use ballpark_storage::{Layout, Rows, Segment, SegmentInfo, build_segments};
+use ballpark_storage::{Layout, Rows, Segment, SegmentId, SegmentInfo, build_segments};
 use ballpark_transport::{Request, Router};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,8 @@ pub(crate) struct Build {
     pub is_optional: bool,
     /// What becomes of the source's rows, which have its columns.
     pub rewrite: Option<Rewrite>,
+    /// The rows that the rewrite gives new values go into segments of their own.
+    pub keeps_apart: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -149,7 +151,7 @@ impl Build {
             stored.push(&segment, stretch);
             let read = stored.batch(self.source_schema(), &columns)?;
             let made = match &self.rewrite {
-                Some(rewrite) => rewrite.apply(&read, &self.schema)?,
+                Some(rewrite) => rewrite.apply(&read, &self.schema)?.split_off(self.keeps_apart.into()),
                 None => vec![read.clone()],
             };
             // The rows that are left hold on to the text of those that are not.
@@ -164,6 +166,8 @@ impl Build {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Built {
     pub segments: Vec<SegmentInfo>,
+    /// Those of them that were kept apart.
+    pub apart: Vec<SegmentId>,
     pub holder: Holder,
 }
 
@@ -212,7 +216,17 @@ pub(crate) fn routes(router: Router, node: &Arc<WorkerNode>) -> Router {
 impl WorkerNode {
     async fn build(self: &Arc<Self>, order: Build) -> Result<Built> {
         let mut segments: Vec<SegmentInfo> = Vec::new();
-        if let Err(error) = self.build_parts(&order, &mut segments).await {
+        let mut others = 0;
+        let building = async {
+            if order.keeps_apart {
+                let rewrite = order.rewrite.as_ref().map(Rewrite::deletion);
+                self.build_parts(&Build { rewrite, keeps_apart: false, ..order.clone() }, &mut segments)
+                    .await?;
+                others = segments.len();
+            }
+            self.build_parts(&order, &mut segments).await
+        };
+        if let Err(error) = building.await {
             if error.code == "corrupt" {
                 let read = if let Source::Segments(read) = &order.source { &read[..] } else { &[] };
                 self.distrust(&Vec::from_iter(read.iter().chain(&order.earlier).map(|it| it.id))).await;
@@ -221,7 +235,8 @@ impl WorkerNode {
             self.remove(Remove { segments, unless_kept_since: None }).await?;
             return Err(error);
         }
-        Ok(Built { segments, holder: self.holder() })
+        let apart = segments[others..].iter().filter(|_| order.keeps_apart).map(|info| info.id).collect();
+        Ok(Built { segments, apart, holder: self.holder() })
     }
 
     /// Adds to `segments` all that it may have written, even if it fails.

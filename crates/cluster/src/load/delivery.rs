@@ -76,6 +76,8 @@ pub(crate) struct Delivery<'a, F> {
     builds: Mutex<BTreeMap<String, usize>>,
     /// Every segment built, those of abandoned parcels too.
     built: Mutex<Vec<SegmentId>>,
+    /// Those of them that a build has kept apart.
+    apart: Mutex<HashSet<SegmentId>>,
     /// By worker, those that it may have.
     litter: Mutex<BTreeMap<String, BTreeSet<SegmentId>>>,
     /// Those that the catalog has taken, or may yet.
@@ -84,7 +86,7 @@ pub(crate) struct Delivery<'a, F> {
 
 impl<'a, F: Fleet> Delivery<'a, F> {
     pub fn new(fleet: &'a F, uncommitted: &'a Uncommitted, table: Definition) -> Self {
-        let (is_in_doubt, parcels, builds, built, litter, offered) = Default::default();
+        let (is_in_doubt, parcels, builds, built, apart, litter, offered) = Default::default();
         let since = fleet.catalog().known().version;
         Self {
             fleet,
@@ -96,6 +98,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             parcels,
             builds,
             built,
+            apart,
             litter,
             offered,
         }
@@ -136,6 +139,7 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             earlier,
             is_optional: self.is_optional,
             rewrite: None,
+            keeps_apart: false,
         }
     }
 
@@ -201,6 +205,12 @@ impl<'a, F: Fleet> Delivery<'a, F> {
         self.parcels.lock().push(Parcel { partition: info.partition, segments, holders, inputs: Vec::new() });
     }
 
+    /// Which of these a build has kept apart.
+    pub fn apart_among(&self, placed: &[Placed]) -> Vec<SegmentId> {
+        let apart = self.apart.lock();
+        placed.iter().map(|placed| placed.info.id).filter(|id| apart.contains(id)).collect()
+    }
+
     /// How many segments have been built and spread.
     pub fn segments(&self) -> usize {
         self.parcels.lock().iter().map(|parcel| parcel.segments.len()).sum()
@@ -223,7 +233,8 @@ impl<'a, F: Fleet> Delivery<'a, F> {
             let built = self.fleet.call(builder, build).await;
             self.builds.lock().entry(builder.name.clone()).and_modify(|builds| *builds -= 1);
             match built {
-                Ok(Built { segments, holder }) => {
+                Ok(Built { segments, apart, holder }) => {
+                    self.apart.lock().extend(apart);
                     let ids = segments.iter().map(|info| info.id);
                     self.uncommitted.0.lock().extend(ids.clone());
                     self.built.lock().extend(ids);

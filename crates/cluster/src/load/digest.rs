@@ -2,17 +2,20 @@
 //!
 //! A digest is the sum of a hash of each row, taken in the table's own types. So it is the same however the rows are
 //! ordered, batched or filed, and that of a load in parts is the sum of its parts'. A NULL adds nothing to its row, so a
-//! column that was added in between changes nothing. It guards against mistakes, not against an adversary.
+//! column that was added in between changes nothing. Names do count, so a repeat is read as its table then was. It guards against mistakes, not against an adversary.
 
 use arrow::array::{AsArray, RecordBatch, downcast_primitive_array};
 use arrow::datatypes::{DataType, ToByteSlice};
 use ballpark_error::{Error, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+/// In the metadata of a column whose values are to count as if it had this name.
+pub(super) const FORMER_NAME: &str = "ballpark.former_name";
+
 pub(super) fn digest(batch: &RecordBatch) -> Result<u128> {
     let mut rows = vec![1; batch.num_rows()];
     for (field, values) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-        let seed = xxh3_64(field.name().as_bytes());
+        let seed = xxh3_64(field.metadata().get(FORMER_NAME).unwrap_or(field.name()).as_bytes());
         let hash = |bytes: &[u8]| xxh3_64_with_seed(bytes, seed);
         let values = values.as_ref();
         downcast_primitive_array!(

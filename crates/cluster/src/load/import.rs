@@ -3,9 +3,10 @@
 //! The files are cut into chunks, large Parquet files by their row groups, which workers take from one queue. A worker routes a chunk's rows into a spool on its
 //! own disk, and each partition's builder then reads its share from all the spools. The rest is as for any load.
 //!
-//! A chunk whose worker fails goes to another. The spools are kept on [`leases`](super::leases).
+//! A chunk whose worker fails goes to another. If that one too is lost while it reads, the chunk may be what ends them, so the
+//! load fails for good. The spools are kept on [`leases`](super::leases).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -114,12 +115,20 @@ impl Coordinator {
             orders.into_iter().enumerate().sorted_by_key(|(_, order)| bytes(&order.files)).collect_vec();
         let mut failure = Error::transient("too_few_copies", "no worker answers; see `ballpark status`");
         let (mut waiting, mut workers, done) = (orders, workers.to_vec(), Mutex::new(BTreeMap::new()));
+        let suspects = Mutex::new(HashSet::new());
         for _ in 0..ATTEMPTS {
             let (queue, failed) = (Mutex::new(waiting), Mutex::new(Vec::new()));
             let next = || queue.lock().pop();
             let work = async |worker: &Worker| {
                 while let Some((at, order)) = next() {
-                    match self.call(worker, &order).await {
+                    let reading = async {
+                        self.renew(order.import, worker).await?;
+                        self.call(worker, &order).await.map_err(|error| {
+                            let is_again = error.code == "unreachable" && !suspects.lock().insert(at);
+                            if is_again { ends_its_readers(&order.files) } else { error }
+                        })
+                    };
+                    match reading.await {
                         Ok(spooled) => _ = done.lock().insert(at, spooled),
                         Err(error) if error.is_transient() => {
                             failed.lock().push((worker.name.clone(), (at, order), error));
@@ -142,6 +151,18 @@ impl Coordinator {
         }
         if waiting.is_empty() { Ok(done.into_inner().into_values().collect()) } else { Err(failure) }
     }
+}
+
+fn ends_its_readers(files: &[File]) -> Error {
+    let first = files.first().map_or("", File::name);
+    let others = if files.len() > 1 { format!(" and {} more files", files.len() - 1) } else { String::new() };
+    let advice = "see their logs, and run the load again only if they were lost for another reason";
+    Error::user(
+        "readers_lost",
+        format!(
+            "two workers in turn were lost while they read {first}{others}, so nothing was loaded; {advice}"
+        ),
+    )
 }
 
 fn chunks(files: &[File], workers: usize) -> Vec<Vec<File>> {

@@ -119,6 +119,11 @@ impl Coordinator {
         outcome
     }
 
+    /// Tells one worker of a lease, and so finds out whether it is running.
+    pub(super) async fn renew(&self, lease: u128, worker: &Worker) -> Result<()> {
+        self.call(worker, &HoldSpools { lease, is_over: false }).await
+    }
+
     /// Builds the rows that were spooled under a lease.
     pub(super) async fn build_shares(
         &self,

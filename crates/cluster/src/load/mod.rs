@@ -129,8 +129,11 @@ impl Coordinator {
         request.table_id = self.table_loaded(&request.table, &id, request.since).or(request.table_id);
         request.table =
             self.name_now(&request.table, request.table_id, (&id, request.id_is_random), &snapshot);
-        let table = request.definition(&snapshot)?;
-        if self.catalog.receipt(&table.name, &id).is_some() {
+        let history = self.catalog.referenced();
+        let former = history.as_loaded(&request.table, request.part_of.as_ref().unwrap_or(&id));
+        let table = request.definition(&snapshot, former)?;
+        if history.receipt(&table.name, &id).is_some() {
+            drop(history);
             let digest = match rows {
                 Rows::Sent(batches) => self.digest(batches, &table).await?,
                 Rows::Imported(import) => self.import(&import, &table, None).await?,
@@ -139,6 +142,10 @@ impl Coordinator {
             return self.witness_load(loaded.snapshot).await.map(|()| loaded);
         }
         snapshot.expect_table(&request.table, request.table_id)?;
+        if request.table_id.is_none() && request.since.is_none() {
+            history.require_not_renamed(&request.table, &id)?;
+        }
+        drop(history);
         self.require_hosts(&snapshot)?;
 
         let delivery = Delivery::new(self, &self.loads.uncommitted, table.clone());
@@ -180,7 +187,7 @@ impl Coordinator {
 
     /// A load that is sent again must be found in its table, even if that has been renamed since it went in.
     /// One that created its table knew no `table_id`.
-    fn name_now(
+    pub(crate) fn name_now(
         &self,
         name: &str,
         table_id: Option<u64>,
@@ -226,8 +233,8 @@ impl Loaded {
         let receipt = catalog.receipt(table, load_id).ok_or_else(dropped)?;
         if receipt.digest != digest {
             let rows = receipt.rows;
-            let advice = "to add these too, give them another load id. But the same rows also look different once a \
-                          column has been renamed or dropped, and those are in already";
+            let advice = "to add these too, give them another load id. But the same rows look different if they lack a \
+                          column that has since been dropped, and those are in already";
             let message = format!(
                 "the load id {load_id:?} was used before, for a different load of {rows} rows into {table}, so nothing was loaded; {advice}"
             );

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
-use ballpark_catalog::{Definition, Snapshot, Table, require_table_name, staging_name};
+use ballpark_catalog::{Definition, Snapshot, require_table_name, staging_name};
 use ballpark_error::{Error, Result};
 use ballpark_storage::{conform, find_column, stored_schema};
+
+use super::digest::FORMER_NAME;
 
 #[derive(Clone)]
 pub struct LoadRequest {
@@ -28,6 +30,8 @@ pub struct LoadRequest {
     pub new_files_only: bool,
     /// The rows are one part of a load, and go into the staging table with this key.
     pub staging: Option<String>,
+    /// The id of that load.
+    pub part_of: Option<String>,
 }
 
 impl Default for LoadRequest {
@@ -46,15 +50,21 @@ impl Default for LoadRequest {
             files,
             new_files_only,
             staging,
+            part_of: None,
         }
     }
 }
 
 impl LoadRequest {
-    /// Of the table that the rows go into.
-    pub(super) fn definition(&self, snapshot: &Snapshot) -> Result<Definition> {
-        let table =
-            snapshot.tables.get(&self.table).map_or_else(|| self.defining(), |it| self.matching(it))?;
+    /// Of the table that the rows go into. `former` is what that was when it had this very load, if it has other columns now.
+    pub(super) fn definition(&self, snapshot: &Snapshot, former: Option<Definition>) -> Result<Definition> {
+        let table = match (snapshot.tables.get(&self.table), former) {
+            (None, _) => self.defining()?,
+            (Some(table), None) => self.matching(table.definition())?,
+            (Some(table), Some(former)) => self
+                .matching(former.clone())
+                .or_else(|_| self.matching(table.definition()).map(|now| renamed_from(&former, now)))?,
+        };
         let name = self.staging.as_ref().map_or(table.name.clone(), |key| staging_name(&table.name, key));
         Ok(Definition { name, ..table })
     }
@@ -76,7 +86,7 @@ impl LoadRequest {
     }
 
     /// The table's definition, if this load says nothing against it.
-    fn matching(&self, table: &Table) -> Result<Definition> {
+    fn matching(&self, table: Definition) -> Result<Definition> {
         conform(&RecordBatch::new_empty(self.schema.clone()), &table.schema)
             .map_err(|error| error.during(format_args!("loading into {}", table.name)))?;
         let roles = [
@@ -95,8 +105,22 @@ impl LoadRequest {
                 return Err(Error::user("schema_mismatch", message));
             }
         }
-        Ok(table.definition())
+        Ok(table)
     }
+}
+
+/// For a repeat that has the columns' new names. Each that is new takes the next of those that are gone, since columns keep their order.
+fn renamed_from(former: &Definition, now: Definition) -> Definition {
+    let lacks = |table: &Definition, name: &str| table.schema.column_with_name(name).is_none();
+    let mut gone = former.schema.fields().iter().filter(|field| lacks(&now, field.name()));
+    let fields = now.schema.fields().iter().map(|field| {
+        let old = lacks(former, field.name()).then(|| gone.next()).flatten();
+        field
+            .as_ref()
+            .clone()
+            .with_metadata(old.map(|old| (FORMER_NAME.into(), old.name().clone())).into_iter().collect())
+    });
+    Definition { schema: Schema::new(fields.collect::<Vec<_>>()).into(), ..now }
 }
 
 fn column(schema: &SchemaRef, role: &str, name: &Option<String>) -> Result<Option<usize>> {

@@ -33,6 +33,9 @@ pub struct QueryRequest {
     /// Its client goes elsewhere after a silence, and so would rather have a first line that a later one may correct.
     #[serde(skip)]
     pub may_leave: bool,
+    /// For the rows that it adds, if it does.
+    #[serde(skip)]
+    pub load_id: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +68,7 @@ impl Default for QueryRequest {
             max_step: None,
             without: Vec::new(),
             may_leave: false,
+            load_id: None,
         }
     }
 }

@@ -102,6 +102,7 @@ impl Run {
             shard_key: name_of(table.shard_key),
             time_column: name_of(table.time_column),
             table_id: Some(if creates { NO_TABLE } else { self.snapshot.table(&table.name)?.id }),
+            load_id: self.request.load_id.clone(),
             schema: rows.schema(),
             ..LoadRequest::default()
         };

@@ -66,9 +66,11 @@ pub fn list(place: &str, listing: &mut Listing) -> Result<()> {
         deleted.sort_unstable();
         let marks: Vec<u8> = deleted.iter().flat_map(|row| row.to_le_bytes()).collect();
         // The log writes a NULL partition as empty, or leaves it out.
-        let constants = declared.iter().filter_map(|column| {
-            let value = partition_values.get(&column.name_in_files).filter(|value| !value.is_empty())?;
-            Some((column.name.clone(), Some(value.clone())))
+        let partitioning =
+            declared.iter().filter(|it| scan.physical_schema().field(&it.name_in_files).is_none());
+        let constants = partitioning.map(|column| {
+            let value = partition_values.get(&column.name_in_files).filter(|value| !value.is_empty());
+            (column.name.clone(), value.cloned())
         });
         files.push(File {
             place: place_of(&root.join(&path).map_err(unreadable)?)?,

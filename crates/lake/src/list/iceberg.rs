@@ -3,11 +3,12 @@
 //! The `iceberg` crate is built on another release of Arrow, and would double the build. So only Avro is left to a library,
 //! and whatever is not understood here is refused: files of deletes, default values, and data that is not Parquet.
 
-use std::io::Read;
+use std::io::{BufReader, Read};
 
 use apache_avro::types::Value as Avro;
 use arrow::datatypes::{DataType, Field, TimeUnit};
 use ballpark_error::{Error, Result};
+use flate2::read::MultiGzDecoder;
 use itertools::Itertools;
 use serde_json::Value;
 
@@ -16,7 +17,10 @@ use super::{Declared, File, Listing, parent, require_same_store};
 use crate::bad_file;
 use crate::object::{Object, READING_BLOCK};
 
-pub const METADATA: &str = ".metadata.json";
+/// How the name of a metadata file ends. The first two are compressed.
+const METADATA: [&str; 3] = [".gz.metadata.json", ".metadata.json.gz", ".metadata.json"];
+/// Of one that has been decompressed.
+const MOST_METADATA_BYTES: u64 = 256 << 20;
 /// The status of a manifest's entry for a file that has left the table.
 const REMOVED: i64 = 2;
 
@@ -24,17 +28,23 @@ pub fn is_at(place: &str) -> Result<bool> {
     Ok(!metadata_files(place)?.is_empty())
 }
 
+/// What comes before the ending, if this is the name of a metadata file.
+pub fn metadata_stem(place: &str) -> Option<&str> {
+    METADATA.iter().find_map(|ending| place.strip_suffix(ending))
+}
+
 fn metadata_files(place: &str) -> Result<Vec<String>> {
     let folder = format!("{place}/metadata");
     let files = if folder::has_files(&folder)? { folder::all_under(&folder)? } else { Vec::new() };
-    Ok(files.into_iter().map(|file| file.place).filter(|place| place.ends_with(METADATA)).collect())
+    Ok(files.into_iter().map(|file| file.place).filter(|place| metadata_stem(place).is_some()).collect())
 }
 
-/// They are named `v3.metadata.json` or `00003-UUID.metadata.json`. One with any other name is a commit that never took place.
+/// They are named `v3.metadata.json` or `00003-UUID.metadata.json`. One with any other name or folder is a copy, or a commit that never took place.
 /// A commit that lost a race leaves two of one number, and so does a table that was dropped and made again.
 pub fn newest_metadata(place: &str) -> Result<String> {
     let number = |file: &str| -> Option<u64> {
-        let name = file.rsplit('/').next()?.split('.').next()?;
+        let (folder, name) = metadata_stem(file)?.rsplit_once('/')?;
+        folder.ends_with("/metadata").then_some(())?;
         let of_a_catalog = || name.split_once('-').filter(|(_, id)| uuid::Uuid::try_parse(id).is_ok());
         name.strip_prefix('v').or_else(|| Some(of_a_catalog()?.0))?.parse().ok()
     };
@@ -55,7 +65,13 @@ pub fn newest_metadata(place: &str) -> Result<String> {
 }
 
 fn read_metadata(file: &str) -> Result<Value> {
-    serde_json::from_slice(&read(file)?).map_err(unreadable)
+    match &read(file)?[..] {
+        gzip @ [0x1f, 0x8b, ..] => {
+            serde_json::from_reader(BufReader::new(MultiGzDecoder::new(gzip).take(MOST_METADATA_BYTES)))
+        }
+        plain => serde_json::from_slice(plain),
+    }
+    .map_err(unreadable)
 }
 
 pub fn list(metadata_file: &str, listing: &mut Listing) -> Result<()> {

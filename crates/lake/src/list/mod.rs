@@ -209,7 +209,7 @@ impl Listing {
             None => absolute(source)?,
         };
         let place = place.trim_end_matches('/');
-        if place.ends_with(iceberg::METADATA) && options.format.is_none() {
+        if iceberg::metadata_stem(place).is_some() && options.format.is_none() {
             return iceberg::list(place, self);
         }
         let mut files = match folder::find(place)? {

@@ -1,4 +1,4 @@
-//! A look at a Parquet footer before the library decodes it.
+//! A look at a Parquet footer, and at the header of each page, before the library decodes it.
 //!
 //! The library builds a schema by recursion, and reserves room for as many items as a list claims. Neither a stack that
 //! overflows nor an allocation that fails can be caught, so one small file would end the process.
@@ -66,6 +66,14 @@ const FOOTER: [Shape; 9] = [
     Struct(&[CIPHER; 2]), Bytes,
 ];
 
+#[rustfmt::skip]
+const PAGE: [Shape; 8] = [
+    Integer, Integer, Integer, Integer, Struct(&[Integer, Integer, Integer, Integer, STATISTICS]), EMPTY,
+    Struct(&DICTIONARY_PAGE), Struct(&SECOND_DATA_PAGE),
+];
+const DICTIONARY_PAGE: [Shape; 3] = [Integer, Integer, Flag];
+const SECOND_DATA_PAGE: [Shape; 8] = [Integer, Integer, Integer, Integer, Integer, Integer, Flag, STATISTICS];
+
 fn shape_of(id: u64, fields: &[Shape]) -> Shape {
     id.checked_sub(1).and_then(|at| fields.get(at as usize).copied()).unwrap_or(Unknown)
 }
@@ -94,11 +102,32 @@ pub fn check(footer: &[u8]) -> Result<()> {
     })
 }
 
-/// What a page will take once it is decompressed, from the start of its header. That is its second field.
-pub fn page_bytes(header: &[u8]) -> Option<u64> {
-    let mut thrift = Thrift(header);
-    let mut next = || (thrift.take(1)? == [1 << 4 | I32]).then(|| thrift.natural())?;
-    next().and_then(|_kind| next())
+/// What the header of a page claims. Where it says a thing twice, the library takes the last.
+#[derive(Default)]
+pub struct Page {
+    pub header_bytes: u64,
+    pub stored_bytes: u64,
+    pub decompressed_bytes: u64,
+    /// So many of its first bytes are not compressed.
+    pub level_bytes: u64,
+    /// If it is a dictionary.
+    pub entries: u64,
+}
+
+impl Page {
+    /// `None` if the header is malformed, or longer than these bytes.
+    pub fn read(start: &[u8]) -> Option<Self> {
+        let (mut thrift, mut page) = (Thrift(start), Self::default());
+        thrift.each_field(|thrift, id, kind| match (id, kind) {
+            (2, I32) => thrift.size().map(|bytes| page.decompressed_bytes = bytes),
+            (3, I32) => thrift.size().map(|bytes| page.stored_bytes = bytes),
+            (7, STRUCT) => thrift.sizes([1], &DICTIONARY_PAGE).map(|[count]| page.entries = count),
+            (8, STRUCT) => thrift.sizes([5, 6], &SECOND_DATA_PAGE).map(|[a, b]| page.level_bytes = a + b),
+            (2 | 3, _) => None,
+            _ => thrift.skip(kind, shape_of(id, &PAGE), 0),
+        })?;
+        Some(Self { header_bytes: (start.len() - thrift.0.len()) as u64, ..page })
+    }
 }
 
 /// What is still to be read. Each method gives `None` for bytes that are malformed.
@@ -114,6 +143,21 @@ impl Thrift<'_> {
             _ => thrift.skip(kind, shape_of(id, &ELEMENT), 0),
         })?;
         Some(children)
+    }
+
+    /// The fields of a struct that have these ids.
+    fn sizes<const N: usize>(&mut self, ids: [u64; N], fields: &[Shape]) -> Option<[u64; N]> {
+        let mut sizes = [0; N];
+        self.each_field(|thrift, id, kind| match ids.iter().position(|&wanted| wanted == id) {
+            Some(at) => thrift.size().filter(|_| kind == I32).map(|size| sizes[at] = size),
+            None => thrift.skip(kind, shape_of(id, fields), 1),
+        })?;
+        Some(sizes)
+    }
+
+    /// The library would cut a larger number down to another.
+    fn size(&mut self) -> Option<u64> {
+        self.natural().filter(|&size| size <= i32::MAX as u64)
     }
 
     /// `read` is given the id and the type of each field of a struct.

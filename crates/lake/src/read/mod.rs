@@ -4,6 +4,7 @@ pub(crate) mod csv;
 mod footer;
 pub(crate) mod json;
 pub(crate) mod nested;
+mod pages;
 pub(crate) mod parquet;
 pub(crate) mod sniff;
 pub(crate) mod values;

@@ -1,7 +1,6 @@
 //! Parquet files. Pages are streamed, so memory does not depend on the size of a row group. Decoding is
 //! the slowest step of a load that comes through one client, so the columns are dealt to several threads.
 
-use std::io::{self, BufReader, Read};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
@@ -12,7 +11,6 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema, TimeUnit};
 use arrow::error::ArrowError;
 use ballpark_error::{Error, Result};
 use ballpark_memory::{compact, rows_within};
-use bytes::Bytes;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
@@ -28,17 +26,14 @@ use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::nested::{Leaf, leaves};
+use super::pages::Chunks;
 use super::{BATCH_BYTES, BATCH_ROWS, BATCHES_AHEAD, footer};
 use crate::list::Declared;
-use crate::object::{Object, ObjectReader};
+use crate::object::Object;
 use crate::reading::{Assembly, Origin};
 use crate::{File, Reading, bad_file};
 
-const MOST_READERS: usize = 8;
-/// Some writers make pages of nearly this size unasked.
-const USUAL_PAGE_BYTES: usize = 128 << 20;
-/// Bytes at the start of a page's header.
-const PAGE_SIZE_WITHIN: u64 = 12;
+pub(super) const MOST_READERS: usize = 8;
 
 pub struct ParquetFile {
     chunks: Chunks,
@@ -50,14 +45,13 @@ pub type Bound = (Leaf, usize, usize);
 
 impl ParquetFile {
     pub fn open(object: &Arc<Object>) -> Result<Self> {
-        let chunks = Chunks(object.clone());
-        let footer = read_footer(&chunks)?;
+        let footer = read_footer(&Chunks::new(object, &[]))?;
         let groups = footer.metadata().row_groups();
         let rows = footer.metadata().file_metadata().num_rows();
         if groups.iter().map(|group| i128::from(group.num_rows())).sum::<i128>() != rows.into() {
             return Err(bad_file("its footer contradicts itself on the number of rows; write it again"));
         }
-        Ok(Self { footer: in_safer_types(footer)?, chunks })
+        Ok(Self { chunks: Chunks::new(object, groups), footer: in_safer_types(footer)? })
     }
 
     /// Files that were adopted by a table, and not written by it, have no field ids. A column that has since been renamed, or
@@ -181,7 +175,7 @@ impl ParquetFile {
                 }
             }
         }
-        self.chunks.0.expect_readers(self.footer.parquet_schema().num_columns());
+        self.chunks.object.expect_readers(self.footer.parquet_schema().num_columns());
         let mut decoded = Vec::new();
         for share in roots.chunks(roots.len().div_ceil(MOST_READERS)) {
             let mut reader =
@@ -380,52 +374,5 @@ impl Batches {
             Some(error.during(format_args!("row {}", in_file + 1)))
         });
         refused.unwrap_or(of_batch)
-    }
-}
-
-#[derive(Clone)]
-struct Chunks(Arc<Object>);
-
-impl Length for Chunks {
-    fn len(&self) -> u64 {
-        self.0.bytes
-    }
-}
-
-/// The header of a page, or the size of one that is too large. A few kilobytes may decompress to gigabytes.
-struct Header(Result<BufReader<ObjectReader>, u64>);
-
-impl Read for Header {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let too_large = |bytes: &mut u64| {
-            let advice = "write it with smaller pages";
-            io::Error::other(format!(
-                "a page of {} MiB does not fit its reader's memory; {advice}",
-                *bytes >> 20
-            ))
-        };
-        self.0.as_mut().map_err(too_large)?.read(buffer)
-    }
-}
-
-impl ChunkReader for Chunks {
-    type T = Header;
-
-    /// The library reads only headers this way. It also asks for places where there is none, and reads nothing there.
-    fn get_read(&self, start: u64) -> Result<Header, ParquetError> {
-        let mut first = Vec::new();
-        self.0.reader(start).take(PAGE_SIZE_WITHIN).read_to_end(&mut first)?;
-        let most = (ballpark_memory::total() / MOST_READERS).max(USUAL_PAGE_BYTES);
-        let too_large = footer::page_bytes(&first).filter(|&bytes| bytes > most as u64);
-        Ok(Header(too_large.map_or_else(|| Ok(BufReader::new(self.0.reader(start))), Err)))
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
-        if start.saturating_add(length as u64) > self.0.bytes {
-            return Err(ParquetError::EOF("a page lies beyond the end".into()));
-        }
-        let mut bytes = vec![0; length];
-        self.0.reader(start).read_exact(&mut bytes)?;
-        Ok(bytes.into())
     }
 }

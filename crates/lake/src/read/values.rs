@@ -134,8 +134,11 @@ pub fn is_code(number: &str) -> bool {
 
 /// Whoever chose a FLOAT expects a fraction to be rounded, but not a whole number to change, nor any to vanish.
 fn outgrows_float(number: &str, nearest: f32) -> bool {
+    let is_zero = |fraction: &str| fraction.bytes().all(|digit| digit == b'0');
+    let number =
+        number.split_once('.').filter(|(_, fraction)| is_zero(fraction)).map_or(number, |(whole, _)| whole);
     number.parse::<i128>().is_ok_and(|whole| whole != nearest as i128 && number != nearest.to_string())
-        || nearest == 0.0 && double(number) != Some(0.0)
+        || nearest == 0.0 && double(number).is_some_and(|number| number != 0.0)
 }
 
 /// Arrow drops a time's tenth place and those after it.

@@ -8,6 +8,7 @@ mod copy;
 mod cursor;
 mod pg_catalog;
 mod session;
+mod transaction;
 mod values;
 mod wire;
 
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use ballpark_error::{Error, Result};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -51,6 +52,12 @@ const MAX_NAME_BYTES: usize = 256;
 const MAX_STATEMENT_BYTES: usize = 8 << 20;
 /// Drivers open transactions unasked, and raise an error if they cannot end one, though the rows have all come.
 const TIME_TO_COMMIT: Duration = Duration::from_secs(1);
+/// How long a coordinator that is stopping waits for the next message of a client that it owes rows.
+const TIME_TO_FETCH: Duration = Duration::from_secs(10);
+/// How long a change waits to see what comes after it.
+const TIME_TO_SYNC: Duration = Duration::from_secs(10);
+/// Of the values in a statement that is kept with its description.
+const MAX_KEPT_VALUE_BYTES: usize = 16 << 10;
 
 pub struct Postgres {
     gateway: Arc<Gateway>,
@@ -74,14 +81,16 @@ impl Postgres {
             timeout(GREETING, weighing(wire::greet(socket, tls, self, visitor), &earshot, visitor));
         let Some(Greeted { wire, token, key, options }) = greeting.await?? else { return Ok(()) };
         let (cancels, _registered) = self.connections.register(key.pid, key.secret_key);
-        let conversation = Conversation {
+        let mut conversation = Conversation {
             wire,
             session: Session::new(self.gateway.clone(), earshot, token, options),
             cancels,
             statements: HashMap::new(),
             portals: HashMap::new(),
         };
-        conversation.hold(visitor).await
+        let ended = conversation.hold(visitor).await;
+        _ = conversation.session.abandon_batch().await;
+        ended
     }
 }
 
@@ -100,12 +109,33 @@ struct Prepared {
     described: Described,
 }
 
+type Described = Arc<Mutex<Option<Told>>>;
+
 /// The columns that the client was last told of, and will read rows by.
-type Described = Arc<Mutex<Option<SchemaRef>>>;
+#[derive(Clone)]
+struct Told {
+    columns: SchemaRef,
+    /// The statement with the values that it had then, if the columns may be named after those.
+    sql: Option<Arc<str>>,
+}
+
+impl Told {
+    /// A column with no name of its own is called by its text, which has the value of each parameter in parentheses.
+    fn new(columns: SchemaRef, sql: &str, value_bytes: Option<usize>) -> Self {
+        let may_vary = columns.fields().iter().any(|field| field.name().contains('('))
+            && value_bytes.is_some_and(|bytes| bytes <= MAX_KEPT_VALUE_BYTES);
+        Self { sql: may_vary.then(|| sql.into()), columns }
+    }
+}
+
+/// How much longer a statement is with its parameters' values, if it has any.
+fn value_bytes(prepared: &Prepared, bound: &str) -> Option<usize> {
+    (!prepared.parameter_types.is_empty()).then(|| bound.len().saturating_sub(prepared.sql.len()))
+}
 
 struct Portal {
     sql: String,
-    has_parameters: bool,
+    value_bytes: Option<usize>,
     formats: Vec<i16>,
     described: Described,
     /// Once it has run: the reply, less the rows that have been sent.
@@ -114,29 +144,35 @@ struct Portal {
 
 impl Conversation {
     /// Answers until the client leaves, or until a coordinator that is stopping can send it away.
-    async fn hold(mut self, visitor: &Visitor) -> io::Result<()> {
+    async fn hold(&mut self, visitor: &Visitor) -> io::Result<()> {
         // The time runs from the first moment at which the client could have sent its COMMIT.
         let mut overdue = pin!(visitor.asked_to_leave().then(|()| sleep(TIME_TO_COMMIT)));
         // After an error in the extended protocol, everything up to the next Sync is skipped.
         let (mut skipping, mut ends_exchange) = (false, true);
         loop {
             let (may_leave, in_transaction) =
-                (ends_exchange && !self.owes_rows(), self.session.in_transaction);
+                (ends_exchange && !self.owes_rows(), self.session.in_transaction());
             let message = tokio::select! {
                 biased;
                 () = visitor.asked_to_leave(), if may_leave && !in_transaction => break,
                 () = &mut overdue, if may_leave && in_transaction => break,
+                () = visitor.asked_to_leave().then(|()| sleep(TIME_TO_FETCH)) => break,
                 message = self.wire.receive() => message,
             };
             let Some(message) = message else { return Ok(()) };
             ends_exchange = matches!(message, In::Sync(_) | In::Query(_));
             if !skipping && let Err(error) = self.answer(message).await {
+                let error = match self.session.abandon_batch().await {
+                    Ok(()) => error,
+                    Err(stays) => Error { message: format!("{error}; {stays}"), ..stays },
+                };
                 self.wire.send(wire::error("ERROR", &error)).await?;
                 self.wire.flush().await?;
                 skipping = true;
             }
             if ends_exchange {
                 skipping = false;
+                self.session.end_batch();
                 self.ready().await?;
             }
         }
@@ -174,7 +210,7 @@ impl Conversation {
     }
 
     async fn ready(&mut self) -> io::Result<()> {
-        let status = if self.session.in_transaction {
+        let status = if self.session.in_transaction() {
             TransactionStatus::Transaction
         } else {
             self.portals.clear();
@@ -189,8 +225,9 @@ impl Conversation {
         if statements.is_empty() {
             self.wire.send(Out::EmptyQueryResponse(EmptyQueryResponse::new())).await?;
         }
-        for sql in statements {
-            let reply = self.run(sql).await?;
+        for (at, sql) in statements.iter().enumerate() {
+            let reply =
+                self.run(sql, statements.get(at + 1).is_none_or(|next| session::commits(next))).await?;
             if let (Some(rows), Some(format)) = (&reply.rows, reply.copy) {
                 self.copy_out(rows, format).await?;
             } else if let Some(rows) = &reply.rows {
@@ -227,9 +264,10 @@ impl Conversation {
         let literals = values.map(|(at, (value, &oid))| {
             values::literal(value.as_deref(), oid, values::is_binary(&bind.parameter_format_codes, at))
         });
+        let sql = text::bind(&prepared.sql, &literals.collect::<Result<Vec<_>>>()?)?;
         let portal = Portal {
-            sql: text::bind(&prepared.sql, &literals.collect::<Result<Vec<_>>>()?)?,
-            has_parameters: !bind.parameters.is_empty(),
+            value_bytes: value_bytes(prepared, &sql),
+            sql,
             formats: bind.result_column_format_codes,
             described: prepared.described.clone(),
             reply: None,
@@ -245,7 +283,9 @@ impl Conversation {
         let types = prepared.parameter_types.iter().map(|&oid| values::or_text(oid)).collect();
         let described = self.describe(&sql).await?;
         self.wire.send(Out::ParameterDescription(ParameterDescription::new(types))).await?;
-        find(&mut self.statements, name)?.described.lock().clone_from(&described);
+        let prepared = find(&mut self.statements, name)?;
+        *prepared.described.lock() =
+            described.clone().map(|it| Told::new(it, &sql, value_bytes(prepared, &sql)));
         Ok(description(described.as_ref(), &[]))
     }
 
@@ -253,7 +293,7 @@ impl Conversation {
         let sql = find(&mut self.portals, name)?.sql.clone();
         let described = self.describe(&sql).await?;
         let portal = find(&mut self.portals, name)?;
-        portal.described.lock().clone_from(&described);
+        *portal.described.lock() = described.clone().map(|it| Told::new(it, &sql, portal.value_bytes));
         Ok(description(described.as_ref(), &portal.formats))
     }
 
@@ -269,14 +309,18 @@ impl Conversation {
 
     async fn execute(&mut self, name: &str, max_rows: i32) -> Result<Out> {
         let portal = find(&mut self.portals, name)?;
-        let (sql, has_parameters, formats, described) =
-            (portal.sql.clone(), portal.has_parameters, portal.formats.clone(), portal.described.clone());
+        let (sql, value_bytes, formats, described) =
+            (portal.sql.clone(), portal.value_bytes, portal.formats.clone(), portal.described.clone());
         if sql.is_empty() {
             return Ok(Out::EmptyQueryResponse(EmptyQueryResponse::new()));
         }
         let mut reply = match portal.reply.take() {
             Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
-            None => self.run(&sql).await?,
+            None => {
+                let ends_batch = text::changes_tables(&sql)
+                    && timeout(TIME_TO_SYNC, self.wire.ends_batch()).await.unwrap_or(Ok(false))?;
+                self.run(&sql, ends_batch).await?
+            }
         };
         let mut outcome = Out::CommandComplete(CommandComplete::new(reply.tag.clone()));
         if let Some(format) = reply.copy
@@ -285,11 +329,9 @@ impl Conversation {
             self.copy_out(&rows, format).await?;
         }
         if let Some(rows) = &mut reply.rows {
-            if !values::reads_as(
-                described.lock().get_or_insert_with(|| rows.schema()),
-                &rows.schema(),
-                has_parameters,
-            ) {
+            let told =
+                described.lock().get_or_insert_with(|| Told::new(rows.schema(), &sql, value_bytes)).clone();
+            if !self.reads_as(&told, &rows.schema()).await {
                 return Err(Error::user(wire::STALE_STATEMENT, "cached plan must not change result type"));
             }
             let wanted = usize::try_from(max_rows).ok().filter(|&rows| rows > 0).unwrap_or(usize::MAX);
@@ -304,10 +346,27 @@ impl Conversation {
         Ok(outcome)
     }
 
-    async fn run(&mut self, sql: &str) -> Result<Reply> {
+    /// Whether a client that was told of some columns would read these rightly. Names may differ for the values of
+    /// parameters alone, which is so if the values that it had then still give the names that it was told.
+    async fn reads_as(&mut self, told: &Told, actual: &Schema) -> bool {
+        let names =
+            |columns: &Schema| columns.fields().iter().map(|it| it.name().clone()).collect::<Vec<_>>();
+        let types = |columns: &Schema| {
+            columns.fields().iter().map(|it| values::pg_type(it.data_type()).0).collect::<Vec<_>>()
+        };
+        let is_as_told = |columns: &Schema| names(columns) == names(&told.columns);
+        types(actual) == types(&told.columns)
+            && match &told.sql {
+                _ if is_as_told(actual) => true,
+                Some(sql) => matches!(self.session.describe(sql).await, Ok(Some(now)) if is_as_told(&now)),
+                None => false,
+            }
+    }
+
+    async fn run(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
         match Cursor::of(sql)? {
             Some(cursor) => self.obey(cursor).await,
-            None => self.run_in_session(sql).await,
+            None => self.run_in_session(sql, ends_batch).await,
         }
     }
 
@@ -320,7 +379,7 @@ impl Conversation {
             Cursor::Declare { name, query } => {
                 let portal = Portal {
                     sql: query.into(),
-                    has_parameters: false,
+                    value_bytes: None,
                     formats: Vec::new(),
                     described: Described::default(),
                     reply: None,
@@ -333,7 +392,7 @@ impl Conversation {
                 let (sql, begun) = (portal.sql.clone(), portal.reply.take());
                 let mut reply = match begun {
                     Some(reply) => self.session.require_still_welcome().map(|()| reply)?,
-                    None => self.run_in_session(&sql).await?,
+                    None => self.run_in_session(&sql, false).await?,
                 };
                 let rows =
                     reply.rows.take().ok_or_else(|| Error::user("bad_sql", "a cursor takes a query"))?;
@@ -350,10 +409,10 @@ impl Conversation {
     }
 
     /// Runs a statement until it ends, or is cancelled, or the client goes away.
-    async fn run_in_session(&mut self, sql: &str) -> Result<Reply> {
+    async fn run_in_session(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
         let cancelled = self.cancels.start_query().await;
         let mut reply = tokio::select! {
-            reply = self.session.run(sql) => reply?,
+            reply = self.session.run(sql, ends_batch) => reply?,
             _ = cancelled => return Err(Error::user("cancelled", "the query was cancelled")),
             () = self.wire.closed() => return Err(Error::user("cancelled", "the client disconnected")),
         };
@@ -370,6 +429,7 @@ impl Conversation {
 
     async fn send_rows(&mut self, rows: &RecordBatch, formats: &[i16]) -> Result<()> {
         for piece in pieces(rows) {
+            values::require_no_zero_bytes(&piece, formats)?;
             for row in values::rows(&piece, formats)? {
                 self.wire.send(Out::DataRow(row)).await?;
             }

@@ -1,8 +1,5 @@
 //! What a PostgreSQL client's statements mean. Besides queries, drivers send settings, transactions and
 //! questions about `pg_catalog`, none of which the planner knows.
-//!
-//! Transactions are accepted because drivers open them unasked, but they hold nothing: each query reads the
-//! latest snapshot, and CREATE and DROP take effect at once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,13 +8,13 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use ballpark_cluster::Caller;
 use ballpark_error::{Error, Result};
-use ballpark_plan::Statement;
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::transaction::Transaction;
 use super::wire::SERVER_VERSION;
 use super::{copy, pg_catalog};
 use crate::earshot::Earshot;
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, check_length};
 use crate::precision::{Precision, unknown_setting};
 use crate::text;
 use crate::whole::Whole;
@@ -62,9 +59,9 @@ pub struct Session {
     /// Ballpark's own settings, without their prefix: those that came with the connection, and those set since.
     options: Settings,
     settings: Settings,
-    pub in_transaction: bool,
-    /// Whether the transaction has changed something, and whether it has since its last savepoint.
-    has_changed: (bool, bool),
+    transaction: Transaction,
+    /// Who ran the last change. A failure must take that back even if the failure is that their token is gone.
+    changer: Option<Caller>,
 }
 
 #[derive(Default)]
@@ -90,8 +87,12 @@ impl Reply {
 
 enum Command {
     Begin,
-    End(&'static str),
-    /// There is nothing to save, or to go back to, and the client is still in a transaction.
+    /// With `AND CHAIN`, the client is then in another transaction.
+    End {
+        commits: bool,
+        chains: bool,
+    },
+    /// Nothing is changed after one, so there is nothing to go back to.
     Savepoint(&'static str),
     /// With no value, back to the default.
     Set(String, Option<String>),
@@ -113,14 +114,13 @@ impl Command {
         let tokens: Vec<_> = tokens.collect();
         match &tokens.iter().map(String::as_str).collect::<Vec<_>>()[..] {
             ["begin", ..] | ["start", "transaction", ..] => Self::Begin,
-            ["commit" | "end", .., "and", "chain"] => Self::Savepoint("COMMIT"),
-            ["commit" | "end", ..] => Self::End("COMMIT"),
             ["savepoint", _] => Self::Savepoint("SAVEPOINT"),
             ["release", ..] => Self::Savepoint("RELEASE"),
-            ["rollback", "to", ..]
-            | ["rollback", _, "to", ..]
-            | ["rollback" | "abort", .., "and", "chain"] => Self::Savepoint("ROLLBACK"),
-            ["rollback" | "abort", ..] => Self::End("ROLLBACK"),
+            ["rollback", "to", ..] | ["rollback", _, "to", ..] => Self::Savepoint("ROLLBACK"),
+            [verb @ ("commit" | "end" | "rollback" | "abort"), rest @ ..] => Self::End {
+                commits: ["commit", "end"].contains(verb),
+                chains: rest.ends_with(&["and", "chain"]),
+            },
             ["set", "session", rest @ ..] | ["set", rest @ ..] => {
                 match rest.iter().position(|word| matches!(*word, "=" | "to")) {
                     Some(at) => Self::Set(rest[..at].concat(), Some(rest[at + 1..].concat())),
@@ -142,13 +142,8 @@ impl Command {
     }
 }
 
-/// Drivers begin transactions unasked, so tables may be made and dropped in one. But no ROLLBACK may seem to undo that.
-fn unless_undoing(tag: &str, has_changed: bool) -> Result<Reply> {
-    if tag == "ROLLBACK" && has_changed {
-        let why = "nothing was rolled back: what this transaction changed took effect at once, and stays";
-        return Err(Error::user("unsupported", why));
-    }
-    Ok(Reply::tag(tag))
+pub fn commits(sql: &str) -> bool {
+    matches!(Command::of(sql), Command::End { commits: true, .. })
 }
 
 impl Session {
@@ -159,9 +154,34 @@ impl Session {
             token,
             options,
             settings: Settings::new(),
-            in_transaction: false,
-            has_changed: (false, false),
+            transaction: Transaction::default(),
+            changer: None,
         }
+    }
+
+    pub fn in_transaction(&self) -> bool {
+        self.transaction.is_begun
+    }
+
+    /// At the end of a message of statements, or at a Sync.
+    pub fn end_batch(&mut self) {
+        if !self.in_transaction() {
+            self.transaction = Transaction::default();
+        }
+    }
+
+    /// When a statement has failed, or the client has gone. Fails if anything stays.
+    pub async fn abandon_batch(&mut self) -> Result<()> {
+        if self.in_transaction() { Ok(()) } else { self.roll_back().await }
+    }
+
+    /// It is a task of its own, so that neither a cancel nor a lost connection leaves it half done.
+    async fn roll_back(&mut self) -> Result<()> {
+        let (transaction, gateway) = (std::mem::take(&mut self.transaction), self.gateway.clone());
+        let Some(caller) = self.changer.take() else { return Ok(()) };
+        tokio::spawn(async move { transaction.take_back(&gateway, &caller).await })
+            .await
+            .map_err(Error::bug)?
     }
 
     fn precision(&self, caller: &Caller) -> Result<Precision> {
@@ -189,24 +209,24 @@ impl Session {
         Ok(Some(schema).filter(|schema| !schema.fields().is_empty()))
     }
 
-    pub async fn run(&mut self, sql: &str) -> Result<Reply> {
+    /// `ends_batch` says that no statement comes between it and the end of its batch.
+    pub async fn run(&mut self, sql: &str, ends_batch: bool) -> Result<Reply> {
         let caller = self.gateway.authenticate(&self.token)?;
         Ok(match Command::of(sql) {
             Command::Begin => {
-                self.in_transaction = true;
+                self.transaction.is_begun = true;
                 Reply::tag("BEGIN")
             }
-            Command::End(tag) => {
-                self.in_transaction = false;
-                unless_undoing(tag, std::mem::take(&mut self.has_changed).0)?
+            Command::End { commits, chains } => {
+                let is_begun = chains && self.in_transaction();
+                let outcome = if commits { Ok(()) } else { self.roll_back().await };
+                self.transaction = Transaction::default();
+                self.transaction.is_begun = is_begun;
+                outcome.map(|()| Reply::tag(if commits { "COMMIT" } else { "ROLLBACK" }))?
             }
             Command::Savepoint(tag) => {
-                match tag {
-                    "COMMIT" => self.has_changed = (false, false),
-                    "SAVEPOINT" => self.has_changed.1 = false,
-                    _ => {}
-                }
-                unless_undoing(tag, self.has_changed.1)?
+                self.transaction.has_savepoint = true;
+                Reply::tag(tag)
             }
             Command::Set(name, value) => {
                 Reply { notice: self.set(&name, value.as_deref())?, ..Reply::tag("SET") }
@@ -222,7 +242,7 @@ impl Session {
                 if !text::only_reads(query) {
                     return Err(Error::user("unsupported", "COPY takes a query"));
                 }
-                let reply = Box::pin(self.run(query)).await?;
+                let reply = Box::pin(self.run(query, ends_batch)).await?;
                 Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }
             }
             Command::Catalog => {
@@ -230,16 +250,15 @@ impl Session {
                 audit.entry.client = self.earshot.address();
                 Reply::rows(audit.of(self.ask_catalog(sql, &caller)).await?)
             }
-            Command::Planned if self.in_transaction && self.changes_rows(sql, &caller).await? => {
-                let why = "rows change at once, and ROLLBACK could not undo that; run this outside a transaction, in autocommit";
-                return Err(Error::user("unsupported", why));
-            }
             Command::Planned => {
-                let whole =
-                    self.gateway.whole(sql, self.precision(&caller)?, &caller, self.earshot.clone()).await?;
-                if self.in_transaction && text::changes_tables(sql) {
-                    self.has_changed = (true, true);
-                }
+                let whole = match text::changes_tables(sql) {
+                    true => self.change(sql, ends_batch, caller).await?,
+                    false => {
+                        self.gateway
+                            .whole(sql, self.precision(&caller)?, &caller, self.earshot.clone())
+                            .await?
+                    }
+                };
                 match whole {
                     Whole { rows, notice, .. } if rows.num_columns() > 0 => {
                         Reply { notice, ..Reply::rows(rows) }
@@ -249,27 +268,28 @@ impl Session {
                         "CREATE" => format!("SELECT {rows}"),
                         verb => format!("{verb} {rows}"),
                     }),
-                    Whole { notice, .. } => Reply {
-                        notice: notice.or(self
-                            .in_transaction
-                            .then(|| "this took effect at once: ROLLBACK cannot undo it".into())),
-                        ..Reply::tag(&tag(sql))
-                    },
+                    Whole { notice, .. } => Reply { notice, ..Reply::tag(&tag(sql)) },
                 }
             }
         })
     }
 
-    /// Drivers make and drop their own empty tables in the transactions that they open unasked, and that loses nothing.
-    async fn changes_rows(&self, sql: &str, caller: &Caller) -> Result<bool> {
-        let coordinator = &self.gateway.coordinator;
-        Ok(match tag(sql).as_str() {
-            "INSERT" | "UPDATE" | "DELETE" | "ALTER TABLE" => true,
-            "DROP TABLE" if let Statement::DropTable { name, .. } = coordinator.plan(sql, caller).await? => {
-                coordinator.catalog.latest().await?.tables.get(&name).is_some_and(|table| table.rows() > 0)
-            }
-            _ => false,
-        })
+    async fn change(&mut self, sql: &str, ends_batch: bool, caller: Caller) -> Result<Whole> {
+        let Self { gateway, transaction, earshot, changer, .. } = self;
+        let load_id = format!("{:032x}", rand::random::<u128>());
+        let running = gateway.change(sql, &load_id, &caller, earshot.clone());
+        let judging = async {
+            check_length(sql)?;
+            let effect = transaction.effect(&gateway.coordinator.plan(sql, &caller).await?, gateway);
+            transaction.require_allowed(&effect, ends_batch).map(|()| effect)
+        };
+        let effect = judging.await.inspect_err(|error| {
+            let mut audit = gateway.audit(&caller, "query", sql);
+            audit.entry.client = earshot.address();
+            audit.refused(error);
+        })?;
+        *changer = Some(caller.clone());
+        transaction.record((effect, &load_id), gateway, running).await
     }
 
     async fn ask_catalog(&self, sql: &str, caller: &Caller) -> Result<RecordBatch> {

@@ -3,7 +3,7 @@
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    DataType, Date32Type, Field, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
+    DataType, Date32Type, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::{date32_to_datetime, timestamp_us_to_datetime};
 use arrow::util::display::FormatOptions;
@@ -12,6 +12,7 @@ use bytes::{Buf, BufMut, BytesMut};
 use pgwire::api::Type;
 use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
 
+use super::wire::ZERO_BYTE;
 use crate::{cells, text};
 
 /// PostgreSQL counts time from the year 2000.
@@ -66,16 +67,24 @@ pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
     RowDescription::new(fields.collect())
 }
 
-/// Whether a client that was told of some columns would read these rightly.
-pub fn reads_as(told: &Schema, actual: &Schema, has_parameters: bool) -> bool {
-    // A column with no name of its own is called by its text, which has the value of each parameter in parentheses.
-    let is_same = |told: &Field, actual: &Field| {
-        pg_type(told.data_type()).0 == pg_type(actual.data_type()).0
-            && (told.name() == actual.name()
-                || has_parameters && told.name().contains('(') && actual.name().contains('('))
-    };
-    told.fields().len() == actual.fields().len()
-        && told.fields().iter().zip(actual.fields()).all(|(told, actual)| is_same(told, actual))
+/// PostgreSQL has no such texts, so psql, psycopg2 and most else that is built on libpq take a zero byte for the end.
+pub fn require_no_zero_bytes(batch: &RecordBatch, formats: &[i16]) -> Result<()> {
+    for (at, array) in batch.columns().iter().enumerate() {
+        if is_binary(formats, at) || pg_type(array.data_type()).0 != Type::TEXT {
+            continue;
+        }
+        let text = cells::texts(array, &FormatOptions::new())?;
+        if (0..array.len()).any(|row| array.is_valid(row) && text(row).is_ok_and(|text| text.contains('\0')))
+        {
+            let name = batch.schema_ref().field(at).name();
+            let advice = "select replace(..., chr(0), ''), or use binary results, COPY or another protocol";
+            let message = format!(
+                "{name} has a text with a zero byte, at which most clients would cut it off; {advice}"
+            );
+            return Err(Error::user(ZERO_BYTE, message));
+        }
+    }
+    Ok(())
 }
 
 pub fn rows(batch: &RecordBatch, formats: &[i16]) -> Result<Vec<DataRow>> {

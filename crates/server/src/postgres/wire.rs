@@ -102,6 +102,22 @@ impl Wire {
         }
     }
 
+    /// Whether the client has nothing more to run before its Sync. One that asks for a Flush may be waiting for the reply.
+    pub async fn ends_batch(&mut self) -> io::Result<bool> {
+        for at in 0..READ_AHEAD {
+            if at == self.early.len() {
+                let message = self.read().await.ok_or(io::ErrorKind::UnexpectedEof)?;
+                self.early.push_back(message);
+            }
+            match self.early[at] {
+                In::Sync(_) | In::Flush(_) => return Ok(true),
+                In::Close(_) => {}
+                _ => break,
+            }
+        }
+        Ok(false)
+    }
+
     /// Waits for the client to go, keeping what it sends meanwhile. The heartbeat is the one message that the
     /// protocol allows at any time and no client shows: the value of a setting.
     pub async fn closed(&mut self) {
@@ -171,6 +187,8 @@ impl Encoder<Out> for Bounded {
 /// The code of the error for a prepared statement whose columns are no longer those that its client was told of.
 pub const STALE_STATEMENT: &str = "stale_statement";
 
+pub const ZERO_BYTE: &str = "zero_byte";
+
 pub fn error(severity: &str, error: &Error) -> Out {
     let sql_state = match (error.kind, error.code.as_str()) {
         (_, "unauthenticated") => "28P01",
@@ -188,6 +206,8 @@ pub fn error(severity: &str, error: &Error) -> Out {
         (_, "division_by_zero") => "22012",
         (_, "unsupported" | STALE_STATEMENT) => "0A000",
         (_, "too_large") => "54000",
+        (_, "not_rolled_back") => "40003",
+        (_, ZERO_BYTE) => "22021",
         (Kind::User, _) => "22000",
         (Kind::Transient, _) => "53000",
         (Kind::Bug, _) => "XX000",

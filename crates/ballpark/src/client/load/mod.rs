@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
+use arrow_schema::SchemaRef;
 use ballpark_cluster::Replacing;
 use ballpark_error::{Error, Result};
 use ballpark_lake::{Depth, File, Listing, Survey, UNFORESEEN, is_remote};
@@ -174,9 +175,29 @@ impl Job<'_> {
 
     /// Settles the columns, and says what was chosen.
     async fn survey(&self, depth: Depth) -> Result<Survey> {
-        let table = self.client.schema(&self.target.table).await?;
-        let (listing, files, options) =
-            (self.listing.clone(), self.files.clone(), self.target.reading.clone());
+        let options = self.target.reading.clone();
+        // A job that is run again is compared by the columns that it had, even those that it is now told to skip.
+        if let Some(id) = &self.load_id
+            && let Some(then) = self.client.sources(&self.target.table, Some(id)).await?.columns_then
+        {
+            let mut options = options.clone();
+            options.skip.retain(|name| then.column_with_name(name).is_none());
+            if let Ok(survey) = self.survey_for(Some(then), options, depth).await
+                && survey.new_columns.is_empty()
+            {
+                return Ok(survey);
+            }
+        }
+        self.survey_for(self.client.schema(&self.target.table).await?, options, depth).await
+    }
+
+    async fn survey_for(
+        &self,
+        table: Option<SchemaRef>,
+        options: ballpark_lake::Options,
+        depth: Depth,
+    ) -> Result<Survey> {
+        let (listing, files) = (self.listing.clone(), self.files.clone());
         let survey = move || ballpark_lake::survey(&listing, &files, &options, table.as_ref(), depth);
         let survey = spawn_blocking(survey).await.map_err(Error::bug)??;
         let width = survey

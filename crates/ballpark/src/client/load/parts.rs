@@ -82,6 +82,7 @@ impl Job<'_> {
             load_id: Some(id.into()),
             new_files_only: self.new_files_only,
             staging: None,
+            part_of: None,
         };
         // A repeat stores nothing, so it has nothing to resume.
         let is_whole = self.replacing.is_none()
@@ -125,6 +126,7 @@ impl Courier<'_> {
         }
         let part = Load {
             staging: Some(key.clone()),
+            part_of: load.load_id.clone(),
             load_id: None,
             id_is_random: false,
             new_files_only: true,

@@ -4,7 +4,6 @@
 //! refuses a file that is on the list. So this command keeps no state, and may crash, or run twice at once.
 
 use std::collections::HashSet;
-use std::path::Path;
 use std::time::Duration;
 
 use ballpark_cluster::Replacing;
@@ -78,7 +77,7 @@ async fn catch_up(
     let absent = stale.iter().map(|(name, _)| *name).filter(|name| !present.contains_key(*name));
     // They cannot just be passed over, since this may be the same folder under another name.
     if let Some(name) = from_elsewhere(absent, target, &listing) {
-        let advice = "name its source too, or replace the table's rows with `ballpark load --replace`";
+        let advice = "name its source too (a pattern in quotes, so that the shell leaves it whole), or replace the table's rows with `ballpark load --replace`";
         let message = format!(
             "{} has {name}, which is not of this source, so nothing was loaded or deleted; {advice}",
             target.table
@@ -131,12 +130,7 @@ fn from_elsewhere<'a>(
     listing: &Listing,
 ) -> Option<&'a String> {
     if !listing.is_table() {
-        // A pattern that the shell has expanded no longer names a file that is gone.
-        let named = target.sources.iter().filter_map(|source| std::path::absolute(source).ok());
-        let folders: HashSet<_> =
-            named.filter(|it| it.is_file()).filter_map(|it| it.parent().map(Path::to_owned)).collect();
-        let is_gone = |file: &Path| file.parent().is_some_and(|it| folders.contains(it)) && !file.exists();
-        return absent.find(|name| !listing.would_have(name) && !is_gone(Path::new(name)));
+        return absent.find(|name| !listing.would_have(name));
     }
     let place = |source: &String| match is_remote(source) {
         true => Some(source.clone()),

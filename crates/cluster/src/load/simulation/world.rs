@@ -181,6 +181,7 @@ impl World {
         self.machine(name).custody.promise(id);
         self.machine(name).write(id)?;
         Ok(Built {
+            apart: Vec::new(),
             segments: vec![SegmentInfo { id, partition, rows, bytes: rows, columns: Default::default() }],
             holder,
         })

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use arrow::datatypes::SchemaRef;
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Path, Query, State};
@@ -51,6 +52,7 @@ struct Options {
     time_column: Option<String>,
     load_id: Option<String>,
     staging: Option<String>,
+    part_of: Option<String>,
     #[serde(default)]
     new_files_only: bool,
 }
@@ -66,6 +68,7 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         time_column,
         load_id,
         staging,
+        part_of,
         new_files_only,
     }) = options.map_err(|error| Error::user("bad_request", error.body_text()))?;
     Ok(LoadRequest {
@@ -77,6 +80,7 @@ fn request(table: String, options: Given) -> Result<LoadRequest> {
         time_column,
         load_id,
         staging,
+        part_of,
         new_files_only,
         ..LoadRequest::default()
     })
@@ -178,6 +182,8 @@ pub struct Sources {
     pub provenance: Arc<Provenance>,
     /// Whether it has had the load with the id that was asked about.
     pub has_load: bool,
+    /// The columns that it had then, if it has others now.
+    pub columns_then: Option<SchemaRef>,
     /// From where workers may read.
     pub allowed: Places,
     pub workers: usize,
@@ -199,6 +205,10 @@ async fn sources(
         snapshot: snapshot.version,
         provenance: snapshot.tables.get(&table).map(|table| table.provenance.clone()).unwrap_or_default(),
         has_load: options.get("load_id").is_some_and(|id| coordinator.catalog.receipt(&table, id).is_some()),
+        columns_then: options
+            .get("load_id")
+            .and_then(|id| coordinator.catalog.referenced().as_loaded(&table, id))
+            .map(|it| it.schema),
         allowed: coordinator.allowed_sources().clone(),
         workers: snapshot.workers.len(),
     }))

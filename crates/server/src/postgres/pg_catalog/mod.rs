@@ -15,6 +15,7 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Int64Type};
 use ballpark_cluster::{Caller, Coordinator, execute_here};
 use ballpark_error::{Error, Result};
+use datafusion::execution::FunctionRegistry;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
@@ -113,7 +114,10 @@ async fn ask(sql: String, relations: Arc<[Relation]>) -> Result<RecordBatch> {
     if may_multiply(&plain) {
         return Err(too_large());
     }
-    let (session, plan) = context(&relations).await?.sql(&plain).await?.into_parts();
+    let mut session = context(&relations).await?.state();
+    // Its numbers are those of any other query: none wraps round or is cut short.
+    session.register_expr_planner(Arc::new(ballpark_plan::Dialect))?;
+    let plan = ballpark_plan::adapt(session.create_logical_plan(&plain).await?)?;
     let mut rows = execute_here(&session, session.optimize(&plan)?).await?;
     let (mut batches, mut bytes) = (Vec::new(), 0);
     while let Some(batch) = rows.try_next().await? {

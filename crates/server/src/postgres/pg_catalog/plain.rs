@@ -33,37 +33,11 @@ pub fn constant(function: &str) -> Option<Value> {
     })
 }
 
-/// DataFusion's arithmetic is not Ballpark's. A query that names no catalog came here only for a function such as
-/// `version()`, and whatever else it computes must not get another answer for that. In the others, no number may wrap
-/// round or be cut short.
+/// Few functions are known here. A query that names no catalog came only for one such as `version()`, and whatever else
+/// it computes must not get another answer for that.
 pub fn require_no_computing(query: &Query) -> Result<()> {
     use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
     let found = |is_found| if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    let has = |expr: &Expr, test: &dyn Fn(&Expr) -> bool| {
-        ast::visit_expressions(expr, |it| found(test(it))).is_break()
-    };
-    let number = |expr: &Expr| match expr {
-        Expr::Value(ast::ValueWithSpan { value: Value::Number(digits, _), .. }) => Some(digits.clone()),
-        _ => None,
-    };
-    let is_large = |expr: &Expr| {
-        number(expr).and_then(|it| it.parse::<u64>().ok()).is_some_and(|it| it > i32::MAX as u64)
-    };
-    let is_product = |expr: &Expr| matches!(expr, Expr::BinaryOp { op: Multiply, .. });
-    let is_fraction = |expr: &Expr| {
-        matches!(expr, Expr::BinaryOp { op: Divide, .. })
-            || number(expr).is_some_and(|it| it.parse::<u64>().is_err())
-    };
-    let may_differ = |expr: &Expr| match expr {
-        Expr::BinaryOp { left, op: op @ (Plus | Minus | Multiply), right } => {
-            let is_product = |it: &Expr| *op == Multiply && is_product(it);
-            [left, right].iter().any(|side| has(side, &|it| is_large(it) || is_product(it)))
-        }
-        Expr::Cast { expr, data_type, .. } => {
-            data_type.to_string().contains("INT") && has(expr, &is_fraction)
-        }
-        _ => false,
-    };
     let computes = |expr: &Expr| match expr {
         Expr::BinaryOp { op, .. } => matches!(op, Plus | Minus | Multiply | Divide | Modulo),
         Expr::Cast { expr, .. } => matches!(**expr, Expr::Value(_)) && string(expr).is_none(),
@@ -76,8 +50,7 @@ pub fn require_no_computing(query: &Query) -> Result<()> {
         _ => false,
     };
     let is_alone = ast::visit_relations(query, |_| found(true)).is_continue();
-    if ast::visit_expressions(query, |expr| found(may_differ(expr) || is_alone && computes(expr))).is_break()
-    {
+    if ast::visit_expressions(query, |expr| found(is_alone && computes(expr))).is_break() {
         let advice = "select it in a query of its own";
         return Err(Error::user(
             "unsupported",
@@ -125,6 +98,28 @@ fn has_values(argument: &Expr) -> bool {
     } else {
         ast::visit_expressions(argument, own).is_break()
     }
+}
+
+/// Ballpark does not tell the sizes that `pg_table_size` and its like would.
+fn is_unknown_size(argument: &Expr) -> bool {
+    let size = |expr: &Expr| match expr {
+        Expr::Function(call) if plain_name(&call.name).ends_with("_size") => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    is_null(argument) || ast::visit_expressions(argument, size).is_break()
+}
+
+/// For a type that is named as `pg_catalog.text` is. A cast to any other, such as an object id, changes no value.
+fn plain_type(name: &str) -> Option<ast::DataType> {
+    Some(match name {
+        "text" | "varchar" | "name" => ast::DataType::Text,
+        "int2" => ast::DataType::SmallInt(None),
+        "int4" => ast::DataType::Int(None),
+        "int8" => ast::DataType::BigInt(None),
+        "float8" => ast::DataType::DoublePrecision,
+        "bool" => ast::DataType::Boolean,
+        _ => return None,
+    })
 }
 
 fn text(text: &str) -> Value {
@@ -242,6 +237,13 @@ impl<'a> MakePlain<'a> {
             Expr::Cast { expr: inner, data_type: ast::DataType::Regclass, .. } => {
                 Some(string(inner).map_or_else(|| (**inner).clone(), |name| Expr::value(self.oid(&name))))
             }
+            Expr::Cast { data_type, .. }
+                if let ast::DataType::Custom(name, _) = &*data_type
+                    && let Some(plain) = plain_type(&plain_name(name)) =>
+            {
+                *data_type = plain;
+                None
+            }
             Expr::Collate { expr: inner, .. }
             | Expr::Cast { expr: inner, data_type: ast::DataType::Custom(..), .. } => Some((**inner).clone()),
             Expr::BinaryOp { op, .. } if op.to_string() == "OPERATOR(pg_catalog.~)" => {
@@ -297,7 +299,8 @@ impl<'a> MakePlain<'a> {
                 let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(first))) = first else {
                     return constant(&name).map(Expr::value);
                 };
-                if ["array_to_string", "pg_size_pretty"].contains(&name.as_str()) && has_values(first) {
+                let is_known_size = name == "pg_size_pretty" && !is_unknown_size(first);
+                if is_known_size || name == "array_to_string" && has_values(first) {
                     return None;
                 }
                 // NULL would say that it is not set. `SHOW` gives it.

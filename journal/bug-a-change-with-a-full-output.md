@@ -1,0 +1,13 @@
+# A change failed after it had happened, if its output was on a full disk
+
+**How it showed.** `ballpark query 'DROP TABLE t' > /dev/full` dropped the table and failed.
+
+**Cause.** [Only a broken pipe](bug-a-load-with-no-reader.md) was passed over.
+
+**Fix.** No failure to write fails a change, and a warning that cannot be written is no panic.
+
+**Test.** `test_L43_a_change_whose_output_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

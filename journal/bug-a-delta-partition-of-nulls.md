@@ -1,0 +1,13 @@
+# A Delta partition of NULLs took its value from a file
+
+**How it showed.** The log said NULL, the file had a column of that name with 9 in it, and 9 was loaded.
+
+**Cause.** A NULL partition value was left out, so it was never compared with the file's.
+
+**Fix.** It is compared like any other, and a file that differs is refused.
+
+**Test.** `test_a_delta_partition_of_nulls_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# An undo whose reply was lost seemed to have failed
+
+**How it showed.** Its coordinator was paused, and the command said only that it did not answer. A sibling of D26.
+
+**Cause.** Only statements were given the warning.
+
+**Fix.** `undo` says too that it may have taken effect.
+
+**Test.** `test_an_undo_whose_reply_is_lost_` in tests/defects/test_writes.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

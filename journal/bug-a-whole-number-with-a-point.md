@@ -1,0 +1,13 @@
+# 16777217.0 went into a FLOAT as 16777216
+
+**How it showed.** pandas writes whole numbers so when their column has a NULL.
+
+**Cause.** [The guard](bug-narrow-columns-changed-values.md) knew whole numbers only without a point.
+
+**Fix.** Zeros after the point are passed over.
+
+**Test.** `test_L11_nor_does_a_column_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

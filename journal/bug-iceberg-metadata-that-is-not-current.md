@@ -1,0 +1,13 @@
+# An Iceberg table was loaded as it once was
+
+**How it showed.** It was if its newest metadata ended in `.metadata.json.gz`, or if a copy such as `v99.backup.metadata.json` or `old/v99.metadata.json` lay beside it.
+
+**Cause.** [A name](bug-l08-which-iceberg-metadata.md) was read only up to its first dot, in any folder, and that ending was unknown.
+
+**Fix.** The whole name must be one that a commit gives, in the `metadata` folder itself. Both compressed forms are read.
+
+**Test.** `test_L08_a_copy_of_iceberg_metadata_` in tests/defects/test_lake.py.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

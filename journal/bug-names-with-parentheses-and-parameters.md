@@ -1,0 +1,13 @@
+# With parameters, swapped columns were still read by their old description
+
+**How it showed.** Under `SELECT *, upper($1)`, `price (usd)` and `price (eur)` changed places unnoticed.
+
+**Cause.** [Any name with a parenthesis](bug-names-with-parentheses.md) could change in a statement that had parameters.
+
+**Fix.** Names may differ only if the statement, with the values that it had when it was described, still gives the names that the client was told.
+
+**Test.** `test_L40_columns_with_parentheses_` in tests/defects/test_lake.py.
+
+**Cost.** Such a statement is planned once more when its names differ. If its values were over 16 KiB, it must be prepared again.
+
+**Who tried to break it.** Nobody yet.
