@@ -49,6 +49,8 @@ def cluster(tmp_path_factory, provider):
     (folder / "secret").write_text("a secret\n")
     flags = [
         *[f"--oidc-issuer={provider}", "--oidc-client-id=ballpark", f"--oidc-secret-file={folder}/secret"],
+        # Like a company's own directory, this provider says nothing of its people's addresses.
+        "--oidc-trust-email",
         "--oidc-role=pricing=reader,ada@example.com=loader",
     ]
     cluster = Cluster(folder / "cluster")

@@ -2,20 +2,25 @@
 
 import base64
 import contextlib
+import http.server
 import json
 import re
+import resource
 import socket
 import struct
 import subprocess
+import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
 import pyarrow as pa
 import pytest
 from harness import Refused, assert_same, eventually
-from test_security import ONE, SMALL, ask, connections, peak_mib, postgres, revoke, role, send, signing_in, with_payroll
+from test_security import ONE, SMALL, ask, connections, peak_mib, postgres, require_alive, revoke, role, send
+from test_security import killed_afterwards, signing_in, stream_of, with_payroll
 
 HIDING_17 = [
     "SELECT id, who, pay, dept FROM payroll WHERE dept LIKE 'sal%'",
@@ -354,28 +359,51 @@ def test_S39_strangers_with_endless_tls_handshakes_cannot_take_a_coordinators_me
     assert peak_mib(cluster) < 256
 
 
-@pytest.mark.xfail
 def test_an_address_that_the_provider_does_not_vouch_for_is_refused(up):
-    """With no `email_verified` at all, whoever chooses an admin's address is that admin."""
+    """With no `email_verified` at all, whoever chose an admin's address would be that admin."""
     with signing_in(up, eve={"email": "ada@example.com"}) as (_, _, session):
         assert session("eve") is None
 
 
-@pytest.mark.xfail
+def test_S18_a_provider_that_is_trusted_is_still_believed_when_it_says_no(up):
+    people = {"silent": {"email": "ada@example.com"}, "eve": {"email": "ada@example.com", "email_verified": False}}
+    with signing_in(lambda flags: up(f"{flags} --coordinator-flag=--oidc-trust-email"), **people) as (cluster, _, session):
+        assert (role(cluster, session("silent")), session("eve")) == ("admin", None)
+
+
+def by_subject(up):
+    return lambda flags: up(flags.replace("ada@example.com=", "user:ada=") + " --coordinator-flag=--oidc-name-claim=sub")
+
+
 def test_a_user_who_chooses_a_groups_name_does_not_get_its_grants(up):
-    """A bare word in a GRANT is both a user's name and a group's, which matters once names are not addresses."""
-
-    def by_subject(flags):
-        return up(flags.replace("ada@example.com=", "user:ada=") + " --coordinator-flag=--oidc-name-claim=sub")
-
-    with signing_in(by_subject, hr={"groups": ["pricing"]}, bo={"groups": ["pricing", "hr"]}) as (cluster, _, session):
+    with signing_in(by_subject(up), hr={"groups": ["pricing"]}, bo={"groups": ["pricing", "hr"]}) as (cluster, _, session):
         for statement in ["CREATE TABLE t AS SELECT 1 AS x", "REVOKE SELECT ON t FROM PUBLIC", "GRANT SELECT ON t TO hr"]:
             cluster.sql(statement)
-        readers = [person for person in ["hr", "bo"] if ask(cluster, "SELECT * FROM t", session(person)) == [[1]]]
-        assert len(readers) < 2
+        assert [person for person in ["hr", "bo"] if ask(cluster, "SELECT * FROM t", session(person)) == [[1]]] == ["bo"]
+        namesake = session("hr")
+        advice = json.loads(ask(cluster, "SELECT * FROM t", namesake))["error"]["message"]
+        cluster.sql(re.search("GRANT.*hr\"", advice)[0])
+        assert ask(cluster, "SELECT * FROM t", namesake) == [[1]]
 
 
-@pytest.mark.xfail
+def test_S19_a_namesake_gains_nothing_else_and_can_still_be_shut_out(up):
+    people = {name: {"groups": ["pricing"]} for name in ["hr", "loader", "bo"]}
+    with signing_in(by_subject(up), **people) as (cluster, _, session):
+        assert session("loader") is None
+        tokens = [session("hr"), session("bo"), cluster.issue("sales"), cluster.issue("pricing")]
+        member = cluster.run("token", "cy", "--role=reader", "--group=sales", "--file", cluster.dir / "credentials/tokens")
+        for statement in ["CREATE TABLE t AS SELECT 1 AS x", "REVOKE SELECT ON t FROM PUBLIC", "GRANT SELECT ON t TO sales, pricing"]:
+            cluster.sql(statement)
+        assert ask(cluster, "SELECT * FROM t", member.stdout.strip()) == [[1]]
+        assert ["forbidden" in ask(cluster, "SELECT * FROM t", token) for token in tokens[2:]] == [True, True]
+        cluster.sql("ALTER USER bo SET max_queries = 0")
+        assert "too_many_queries" in ask(cluster, "SELECT 1", tokens[1])
+        for statement in ['"user:ada" SET max_queries = off', "hr SET max_queries = off", "ALL SET max_queries = 0"]:
+            cluster.sql("ALTER USER admin SET max_queries = off")
+            cluster.sql(f"ALTER USER {statement}")
+        assert "too_many_queries" in ask(cluster, "SELECT 1", tokens[0])
+
+
 def test_a_loader_cannot_widen_a_view_by_loading_into_the_open_table_that_it_filters_by(up):
     cluster = with_payroll(up)
     loader = cluster.tokens["loader"]
@@ -385,19 +413,353 @@ def test_a_loader_cannot_widen_a_view_by_loading_into_the_open_table_that_it_fil
     assert ask(cluster, "SELECT MAX(pay) FROM v", loader) == [[1096]]
 
 
-@pytest.mark.xfail
+def test_a_loader_has_no_other_way_to_change_what_a_view_filters_by_until_an_admin_trusts_them(up):
+    cluster = with_payroll(up)
+    loader, rows = cluster.tokens["loader"], stream_of(pa.record_batch({"dept": ["board"]}))
+    file = cluster.load("other", "SELECT 'board' AS dept")
+    cluster.sql("CREATE TABLE shared AS SELECT 'sales' AS dept")
+    cluster.http("POST", "/v1/tables/shared/load?staging=early&load_id=early", rows, loader)
+    cluster.sql("CREATE VIEW depts AS SELECT * FROM shared")
+    cluster.sql("CREATE VIEW v AS SELECT * FROM payroll WHERE dept IN (SELECT dept FROM depts)")
+    cluster.sql("CREATE VIEW above AS SELECT * FROM v")
+
+    def is_refused():
+        return "may not change shared" in cluster.run("load", "shared", file, token=loader, check=False).stderr
+
+    assert is_refused() and "forbidden" in ask(cluster, "ALTER TABLE shared ADD COLUMN pay BIGINT", loader)
+    for path, body in [("load", rows), ("publish", {"staging": "early", "load_id": "early"})]:
+        with pytest.raises(Refused, match="may not change shared"):
+            cluster.http("POST", f"/v1/tables/shared/{path}", body, loader)
+    cluster.sql("DROP TABLE shared")
+    assert is_refused() and "forbidden" in ask(cluster, "CREATE TABLE shared AS SELECT 'board' AS dept", loader)
+
+    # A view that lends nothing stands in nobody's way.
+    cluster.sql("CREATE VIEW mine AS WITH payroll AS (SELECT 1 AS x) SELECT * FROM payroll, other", token=loader)
+    cluster.run("load", "other", file, token=loader)
+    for statement in ["REVOKE SELECT ON shared FROM PUBLIC", "GRANT SELECT ON shared TO loader", "REVOKE SELECT ON v FROM PUBLIC"]:
+        cluster.sql(statement)
+        assert statement.startswith("REVOKE SELECT ON shared") or is_refused()
+    cluster.sql("REVOKE SELECT ON above FROM PUBLIC")
+    cluster.run("load", "shared", file, token=loader)
+
+
 def test_a_view_of_whole_columns_does_not_tell_its_closed_tables_name(up):
     cluster = with_payroll(up)
-    cluster.sql("CREATE VIEW ids AS SELECT id FROM payroll")
-    assert "payroll" not in str(ask(cluster, "EXPLAIN SELECT SUM(id) FROM ids", cluster.tokens["reader"]))
+    cluster.both("CREATE VIEW ids AS SELECT id FROM payroll")
+    cluster.both("CREATE VIEW secret AS SELECT dept AS d, id, id AS again FROM payroll p")
+    cluster.both("CREATE VIEW renamed (n, team) AS WITH payroll2 AS (SELECT * FROM secret) SELECT again, d FROM payroll2")
+    cluster.sql("REVOKE SELECT ON secret FROM PUBLIC")
+    for sql in [
+        "SELECT SUM(id) FROM ids",
+        "SELECT team, n FROM renamed x WHERE n < 20",
+        "SELECT team, COUNT(*), MEDIAN(id) FROM ids a JOIN renamed ON id = n WHERE id % 3 = 0 GROUP BY 1",
+        "SELECT team, SUM(n) / SUM(SUM(n)) OVER () FROM renamed GROUP BY 1",
+        "SELECT COUNT(*) FROM ids a JOIN ids b ON a.id + 1 = b.id WHERE a.id > (SELECT AVG(n) FROM renamed)",
+    ]:
+        cluster.check(sql, token=cluster.tokens["reader"])
+        for prefix in ["", "EXPLAIN ", "EXPLAIN ANALYZE "]:
+            updates = [{**update, "resume": None} for update in cluster.updates(prefix + sql, token=cluster.tokens["reader"])]
+            assert not re.search("payroll|secret", json.dumps(updates)), prefix + sql
 
 
-@pytest.mark.xfail(raises=AssertionError)
 def test_a_reader_is_not_told_that_they_may_read_a_closed_table(up):
     cluster = with_payroll(up)
     with postgres(cluster, cluster.tokens["reader"]) as connection:
         asked = "SELECT has_table_privilege('payroll', 'SELECT') FROM pg_catalog.pg_namespace LIMIT 1"
         assert connection.execute(asked).fetchall() == [(False,)]
+
+
+def test_each_role_is_told_its_own_privileges(up):
+    cluster = up(ONE)
+    cluster.sql('CREATE TABLE "Open" AS SELECT 1 AS x')
+    asked = [
+        """has_table_privilege('public."Open"', 'select')""",
+        "has_table_privilege(current_user, oid, 'INSERT, TRUNCATE')",
+        """has_table_privilege('"' || relname || '"', 'DELETE')""",
+        "has_schema_privilege('public', 'CREATE')",
+        "has_schema_privilege('public', 'USAGE')",
+    ]
+    for user, wanted in {"reader": (1, 0, 0, 0, 1), "loader": (1, 1, 0, 1, 1), "admin": (1, 1, 1, 1, 1)}.items():
+        with postgres(cluster, cluster.tokens.get(user, cluster.token)) as db:
+            assert db.execute(f"SELECT {', '.join(asked)} FROM pg_class WHERE relname = 'Open'").fetchall() == [wanted]
+            assert db.execute("SELECT has_table_privilege('absent', 'SELECT')").fetchall() == [(False,)]
+            with pytest.raises(psycopg.Error, match="your own"):
+                db.execute("SELECT has_table_privilege('somebody', 'absent', 'SELECT')")
+
+
+@pytest.mark.parametrize("backup", ["today's", "older"])
+def test_S07_a_restored_view_does_not_come_to_lend_more_unless_it_was_an_admins(up, backup):
+    cluster = up(ONE)
+    cluster.sql("CREATE TABLE pay AS SELECT 1 AS x")
+    cluster.sql("CREATE VIEW spy AS SELECT x FROM pay", token=cluster.tokens["loader"])
+    cluster.sql("CREATE VIEW admins AS SELECT x FROM pay")
+    cluster.run("backup", cluster.folder / "backup")
+    if backup == "older":
+        listed = json.loads((file := cluster.folder / "backup/backup.json").read_text())
+        file.write_text(json.dumps({name: value for name, value in listed.items() if name != "admins_views"}))
+    restored = up(ONE)
+    restored.run("restore", cluster.folder / "backup")
+    restored.sql("REVOKE SELECT ON pay FROM PUBLIC")
+    assert ask(restored, "SELECT * FROM spy, admins", restored.tokens["loader"]) == [[1, 1]]
+    for statement in ["DROP TABLE pay", "CREATE TABLE pay AS SELECT 7654321 AS x"]:
+        restored.sql(statement)
+    assert "forbidden" in ask(restored, "SELECT * FROM spy", restored.tokens["loader"])
+    assert (ask(restored, "SELECT * FROM admins", restored.tokens["loader"]) == [[7654321]]) == (backup != "older")
+
+
+@pytest.mark.xfail(raises=AssertionError)
+def test_a_view_that_a_loader_had_planted_in_an_earlier_release_stops_lending(up):
+    """Its backup is just what that release wrote of an admin's view, which must go on lending."""
+    cluster = up(ONE)
+    for statement in ["CREATE TABLE pay AS SELECT 7654321 AS x", "REVOKE SELECT ON pay FROM PUBLIC"]:
+        cluster.sql(statement)
+    cluster.run("backup", cluster.folder / "backup")
+    listed = json.loads((file := cluster.folder / "backup/backup.json").read_text())
+    listed.pop("admins_views", None)
+    file.write_text(json.dumps({**listed, "views": {"spy": "SELECT x FROM pay"}}))
+    restored = up(ONE)
+    restored.run("restore", cluster.folder / "backup")
+    assert "forbidden" in ask(restored, "SELECT * FROM spy", restored.tokens["loader"])
+
+
+def test_a_revoke_of_another_spelling_does_not_pretend_to_close_a_table(up):
+    cluster = up(ONE)
+    cluster.sql('GRANT SELECT ON t TO ada, "user:bo", "group:hr", "Cy@example.com"')
+    for table in ["t", "ALL TABLES"]:
+        for grantee in ['"PUBLIC"', 'ALL -- "all"', '"user:ada"', "bo", "hr", '"cy@example.com"']:
+            assert "error" in ask(cluster, f"REVOKE SELECT ON {table} FROM {grantee}"), grantee
+    for grantees in ['"user:hr"', "nobody", 'bo, "user:bo"', "PUBLIC", "PUBLIC"]:
+        cluster.sql(f"REVOKE SELECT ON t FROM {grantees}")
+
+
+def test_S24_the_history_has_a_refused_copy_schema_or_long_statement(up):
+    cluster = up(ONE)
+    reader, long = cluster.tokens["reader"], "x" * (1 << 20)
+    send(cluster, "GET", "/v1/tables/query_history/schema", None, reader)
+    send(cluster, "POST", "/v1/export", {"sql": f"SELECT 1 AS {long}"}, reader)
+    with postgres(cluster, reader) as db:
+        for sql in ["COPY query_history TO STDOUT", f"SELECT 2 AS {long}"]:
+            db.pgconn.exec_(sql.encode())
+    sql = "SELECT action, left(statement, 8) FROM query_history WHERE user_name = 'reader' ORDER BY 1, 2"
+    wanted = [["describe", "query_hi"], ["export", "SELECT 1"], ["query", "COPY que"], ["query", "SELECT 2"]]
+    eventually(lambda: ask(cluster, sql) == wanted, seconds=20)
+
+
+def test_D23_no_load_makes_a_history_of_other_columns(up):
+    cluster = up(ONE)
+    with pytest.raises(Refused, match="must keep"):
+        cluster.http("POST", "/v1/tables/query_history/load", stream_of(pa.record_batch({"x": [1]})))
+
+
+def test_a_reader_of_the_history_finds_its_latest_rows_or_is_told(up):
+    cluster = up(f"{ONE} --coordinators 2")
+    cluster.sql("SELECT 1")
+    eventually(lambda: isinstance(ask(cluster, "CREATE VIEW asked AS SELECT statement FROM query_history"), list))
+    cluster.sql("SELECT 2", url=cluster.urls[1])
+    sql = "SELECT COUNT(*) FROM asked WHERE statement = 'SELECT 2'"
+    eventually(lambda: ask(cluster, sql, cluster.tokens["reader"]) == [[1]], seconds=20)
+    cluster.kill("coordinator-1")
+    assert "latest rows" in cluster.last(sql)["notice"]
+    with postgres(cluster, cluster.token) as db:
+        notices = []
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        db.execute(sql)
+    assert "latest rows" in notices[0]
+
+
+def test_a_load_takes_nothing_from_where_a_store_redirects_it(up):
+    class Store(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            is_sent_on = self.command == "GET" and "bounce" in self.path
+            body = b"note\nprivate\n" if "private" in self.path else b"note\nopen 77\n"
+            self.send_response(307 if is_sent_on else 200)
+            headers = {"Location": "/lake/private.csv", "Content-Length": len(body), "ETag": '"1"'}
+            headers["Last-Modified"] = "Tue, 01 Dec 2026 00:00:00 GMT"
+            if "Range" in self.headers and not is_sent_on:
+                self._headers_buffer.clear()
+                self.send_response(206)
+                headers["Content-Range"] = f"bytes 0-{len(body) - 1}/{len(body)}"
+            for name, value in headers.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(body if self.command == "GET" else b"")
+
+        do_HEAD = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Store) as store:
+        threading.Thread(target=store.serve_forever, daemon=True).start()
+        variables = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{store.server_port}", "AWS_SKIP_SIGNATURE": "true"}
+        cluster = up(ONE)
+        cluster.run("load", "t", "s3://lake/open.csv", env=variables)
+        refusal = cluster.run("load", "t", "s3://lake/bounce.csv", env=variables, check=False).stderr
+        store.shutdown()
+    assert "redirect" in refusal and cluster.sql("SELECT * FROM t") == [["open 77"]]
+
+
+def test_what_is_written_once_and_copied_for_each_use_cannot_take_a_coordinators_memory(up):
+    cluster = up(SMALL)
+    resource.prlimit(cluster.nodes["coordinator-0"]["pid"], resource.RLIMIT_DATA, (4 << 30, 4 << 30))
+    cluster.load("t", "SELECT 1 AS x")
+    item = f"x IN ({','.join(map(str, range(50_000)))}) AS a"
+    places, aliases, keys = ",".join(["1"] * 2000), ",".join(["a"] * 2000), ",".join(map(str, range(2400)))
+    with killed_afterwards(cluster), postgres(cluster, cluster.tokens["reader"]) as db:
+        for sql in [
+            "SELECT CAST(NULL AS BIGINT[400000000]) FROM pg_catalog.pg_type",
+            f"SELECT {item} FROM t GROUP BY {places}",
+            f"SELECT *, {item} FROM t ORDER BY {places.replace('1', '2')}",
+            f"SELECT {item} FROM t GROUP BY x HAVING greatest({aliases})",
+            f"SELECT {item} FROM t GROUP BY GROUPING SETS ({','.join(['(a)'] * 1000)}) UNION ALL SELECT true",
+            f"SELECT {','.join(f'SUM({at}) OVER w' for at in range(700))} FROM t WINDOW w AS (ORDER BY {keys})",
+        ]:
+            with pytest.raises(psycopg.errors.ProgramLimitExceeded):
+                db.execute(sql)
+        assert peak_mib(cluster) < 512
+        cluster.check(f"SELECT x IN ({keys}) AS a, COUNT(*) OVER w FROM t GROUP BY 1 HAVING a WINDOW w AS () ORDER BY a")
+
+
+def field(number, data):
+    """Of a protocol buffer."""
+
+    def varint(n):
+        return bytes([n]) if n < 128 else bytes([n & 127 | 128]) + varint(n >> 7)
+
+    return varint(number << 3 | 2) + varint(len(data)) + data
+
+
+def command(name, text):
+    return field(1, f"type.googleapis.com/arrow.flight.protocol.sql.{name}".encode()) + field(2, field(1, text.encode()))
+
+
+def call_flight(cluster, method, messages):
+    body = b"".join(struct.pack(">BI", 0, len(message)) + message for message in messages)
+    headers = {"Authorization": f"Bearer {cluster.tokens['reader']}", "Content-Type": "application/grpc"}
+    request = urllib.request.Request(f"{cluster.urls[0]}/arrow.flight.protocol.FlightService/{method}", body, headers)
+    with contextlib.suppress(OSError):
+        urllib.request.urlopen(request, timeout=60).read()
+
+
+def messages_of(batches, **options):
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, batches[0].schema, options=pa.ipc.IpcWriteOptions(**options)) as writer:
+        for batch in batches:
+            writer.write(batch)
+    return [(it.metadata.to_pybytes(), bytes(it.body or b"")) for it in pa.ipc.MessageReader.open_stream(sink.getvalue())]
+
+
+def coded(values, code=0):
+    return pa.record_batch({"p": pa.DictionaryArray.from_arrays(pa.array([code], pa.int32()), values)})
+
+
+def one_name_for_all_columns():
+    names = ["n" * 40_000] + ["a"] * 30_000
+    schema = bytearray(pa.ipc.read_message(pa.schema([(name, pa.int8()) for name in names]).serialize()).metadata.to_pybytes())
+    at = schema.index(struct.pack("<I", len(names))) + 4
+    (first,) = struct.unpack_from("<I", schema, at)
+    struct.pack_into(f"<{len(names)}I", schema, at, *(first - 4 * column for column in range(len(names))))
+    return [(bytes(schema), b"")]
+
+
+def endless_dictionary_with_a_sequel():
+    batches = [coded(pa.array([{}] * 12345 + more, pa.struct([]))) for more in [[], [None]]]
+    schema, dictionary, _, sequel, batch = messages_of(batches, emit_dictionary_deltas=True)
+    return [schema, (dictionary[0].replace(struct.pack("<q", 12345), struct.pack("<q", 1 << 50)), dictionary[1]), sequel, batch]
+
+
+def null_of_a_huge_type():
+    return messages_of([coded(pa.array([], pa.binary(2_000_000_000)), None)])
+
+
+@pytest.mark.parametrize("upload", [one_name_for_all_columns, endless_dictionary_with_a_sequel, null_of_a_huge_type])
+def test_S29_no_other_small_parameter_takes_a_coordinators_memory(up, upload):
+    cluster = up(SMALL)
+    prepared = command("CommandPreparedStatementQuery", json.dumps({"sql": "SELECT $1", "literals": []}))
+    first, *rest = [field(2, head) + field(1000, body) for head, body in upload()]
+    call_flight(cluster, "DoPut", [field(1, b"\x08\x02" + field(2, prepared)) + first, *rest])
+    require_alive(cluster)
+    assert peak_mib(cluster) < 512
+
+
+@pytest.mark.apart
+@pytest.mark.parametrize("size", [1_000_000, 2_000_000, 4_000_000])
+def test_S33_no_way_in_cuts_long_statements_into_more_tokens_than_there_is_room_for(up, size):
+    cluster = up(SMALL)
+    sql, reader = "SELECT 1" + "," * size, cluster.tokens["reader"]
+
+    def over_postgres():
+        with contextlib.suppress(psycopg.Error), postgres(cluster, reader) as db:
+            db.execute(sql)
+
+    for way in [
+        lambda: call_flight(cluster, "GetFlightInfo", [b"\x08\x02" + field(2, command("CommandStatementQuery", sql))]),
+        lambda: call_flight(cluster, "DoGet", [field(1, command("TicketStatementQuery", sql))]),
+        lambda: ask(cluster, sql, reader),
+        lambda: ask(cluster, sql, reader, parameters=[]),
+        over_postgres,
+    ]:
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(lambda run: run(), [way] * 3))
+    assert peak_mib(cluster) < 512
+    eventually(lambda: ask(cluster, f"SELECT 7 IN ({', '.join(map(str, range(20_000)))})", reader) == [[True]])
+
+
+@pytest.mark.apart
+@pytest.mark.parametrize("way", ["/v1/export", "/v1/query", "unfinished message", "prepared statements"])
+def test_one_readers_unfinished_requests_cannot_take_a_coordinators_memory(up, way):
+    def message(kind, body, missing=0):
+        return kind + struct.pack(">I", len(body) + missing + 4) + body
+
+    cluster = up(SMALL)
+    reader, text = cluster.tokens["reader"], b"x" * 1_000_000
+    head = f"POST {way} HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {reader}\r\nContent-Length: 60000000\r\n\r\n".encode()
+    greeting = message(b"", b"\0\3\0\0user\0any\0\0") + message(b"p", reader.encode() + b"\0")
+    count, request = {
+        "/v1/export": (16, head + text * 59),
+        "/v1/query": (400, head + text * 2),
+        "unfinished message": (400, greeting + message(b"Q", text * 2, missing=1)),
+        "prepared statements": (100, greeting + b"".join(message(b"P", b"%d\0SELECT %s\0\0\0" % (at, text)) for at in range(7))),
+    }[way]
+    with contextlib.ExitStack() as held:
+        for client in connections(cluster, held, count):
+            with contextlib.suppress(OSError):
+                client.sendall(request)
+        time.sleep(3)
+        assert ask(cluster, "SELECT 1", reader) == [[1]]
+        assert ask(cluster, f"SELECT 1 -- {'x' * 500_000}") == [[1]]
+    assert peak_mib(cluster) < 512
+    eventually(lambda: ask(cluster, f"SELECT 1 -- {'x' * 500_000}", reader) == [[1]])
+
+
+@pytest.mark.apart
+def test_S39_strangers_with_hundreds_of_short_headers_cannot_take_a_coordinators_memory(up):
+    def frame(kind, flags, stream, body):
+        return struct.pack(">I", len(body))[1:] + struct.pack(">BBI", kind, flags, stream) + body
+
+    # Each byte stands for a header in HTTP/2's own table.
+    headers = b"\x82\x86\x84\x01\x01x" + bytes(0x80 | at for at in range(15, 61) if at not in (28, 57)) * 7
+    requests = b"".join(frame(1, 4, stream, headers) for stream in range(1, 12, 2))
+    cluster = up(SMALL)
+    with contextlib.ExitStack() as held:
+        for client in connections(cluster, held, 4000):
+            with contextlib.suppress(OSError):
+                client.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(4, 0, 0, struct.pack(">HI", 4, 0)) + requests)
+        time.sleep(3)
+    assert peak_mib(cluster) < 512
+
+
+@pytest.mark.apart
+def test_S37_a_revoked_token_does_not_keep_its_places_by_never_being_idle(up):
+    cluster = up(ONE)
+    token, bo = cluster.issue("ada").encode(), cluster.issue("bo")
+    messages = [(b"", b"\0\3\0\0user\0any\0\0"), (b"p", token + b"\0"), (b"P", b"\0SELECT 1\0\0\0")]
+    with contextlib.ExitStack() as held:
+        with contextlib.suppress(OSError):
+            for client in connections(cluster, held, 9_100):
+                client.sendall(b"".join(kind + struct.pack(">I", len(body) + 4) + body for kind, body in messages))
+                client.recv(4096)
+        revoke(cluster, "ada")
+        time.sleep(35)
+        for _ in range(20):
+            held.enter_context(postgres(cluster, bo))
 
 
 @pytest.mark.xfail

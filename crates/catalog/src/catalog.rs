@@ -292,7 +292,10 @@ impl Catalog {
             rule(&history)?;
             rules::check(&history, &entry.change)?;
             let version = history.latest().version + 1;
-            if self.contend(version, entry.nonce, &record).await? {
+            if let Some(pin) = history.latest().pin_before(&entry.change) {
+                let pin = history.next_entry(pin);
+                self.contend(version, pin.nonce, &encode(&pin)?).await?;
+            } else if self.contend(version, entry.nonce, &record).await? {
                 return self.at(version).await;
             }
         }

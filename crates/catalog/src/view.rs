@@ -2,48 +2,91 @@
 //!
 //! Its readers need no grant on what it names, but names can come to mean other things. An admin's view lends whatever
 //! bears them. Anybody else's lends only the very tables and views that its author could read when it was made.
+//!
+//! Earlier releases did not store who made a view. Such a one goes on lending what it did, and never comes to lend more:
+//! before any name gets a new meaning, the view is *pinned* to what its names stand for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use ballpark_error::{Error, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Snapshot;
+use crate::{Change, Snapshot};
 
-/// It is stored as one text, in which a comment before the SELECT has the author. So a view that was stored without one
-/// is an admin's.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+const BY_AN_ADMIN: &str = "-- admin\n";
+
+/// It is stored as one text, in which a comment before the SELECT has the author.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
 pub struct View {
     pub sql: String,
-    /// `None` for an admin.
-    author: Option<Author>,
+    author: Author,
+    names: OnceLock<BTreeSet<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Author {
+    Admin,
+    Pinned(Pins),
+    /// No name has had a new meaning since an earlier release stored it.
+    Unrecorded,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Author {
+struct Pins {
+    /// Empty if the author is not known.
     name: String,
     /// What each name stood for.
     read: BTreeMap<String, u64>,
 }
 
 impl View {
+    /// A restore begins its CREATE VIEW with this, so that the view does not become the admin's who restores it.
+    pub const OF_ANOTHER_AUTHOR: &str = "-- restored for another author\n";
+
     /// By whoever is viewing the snapshot. `names` are those of the tables and views that the SQL may read.
     pub fn new(sql: String, names: impl IntoIterator<Item = String>, snapshot: &Snapshot) -> Self {
-        let read = names.into_iter().filter(|name| snapshot.may_read(name));
-        let read = read.filter_map(|name| identity(&name, snapshot).map(|it| (name, it))).collect();
-        Self { sql, author: snapshot.limited_viewer().map(|name| Author { name: name.into(), read }) }
+        let author = match snapshot.limited_viewer() {
+            Some(name) => Author::pinned(name, names, snapshot),
+            None => Author::Admin,
+        };
+        Self { sql, author, names: OnceLock::new() }
     }
 
+    /// Unless it is a loader's, it becomes nobody's, and lends only what its names now stand for.
+    pub fn disowned(self, snapshot: &Snapshot) -> Self {
+        if self.author().is_some() {
+            return self;
+        }
+        // No SQL is parsed here. A name too many does no harm, since it is never asked about.
+        let plain = |text: &str| text.replace(['"', '\'', '`'], "").to_lowercase();
+        let (sql, names) = (plain(&self.sql), snapshot.tables.keys().chain(snapshot.views.keys()));
+        let names = names.filter(|name| sql.contains(&plain(name))).cloned();
+        Self { author: Author::pinned("", names, snapshot), ..self }
+    }
+
+    /// `None` unless a loader is known to have made it.
     pub fn author(&self) -> Option<&str> {
-        self.author.as_ref().map(|author| author.name.as_str())
+        let Author::Pinned(Pins { name, .. }) = &self.author else { return None };
+        Some(name.as_str()).filter(|name| !name.is_empty())
+    }
+
+    pub fn is_an_admins(&self) -> bool {
+        self.author == Author::Admin
+    }
+
+    /// What its SQL names. Every load asks, so the answer of `find` is kept if it has one.
+    pub fn names(&self, find: impl FnOnce(&str) -> Option<BTreeSet<String>>) -> Option<&BTreeSet<String>> {
+        self.names.get().or_else(|| find(&self.sql).map(|names| self.names.get_or_init(|| names)))
     }
 
     /// Whether its readers may read, through it, what now bears this name.
     pub fn lends(&self, name: &str, snapshot: &Snapshot) -> bool {
-        let Some(Author { read, .. }) = &self.author else { return true };
-        let is_authors_own = snapshot.views.get(name).is_some_and(|view| view.author() == self.author());
+        let Author::Pinned(Pins { read, .. }) = &self.author else { return true };
+        let author_of_that = snapshot.views.get(name).and_then(Self::author);
+        let is_authors_own = author_of_that.is_some() && author_of_that == self.author();
         read.get(name).is_some_and(|then| is_authors_own || identity(name, snapshot) == Some(*then))
     }
 
@@ -57,29 +100,69 @@ impl View {
             _ => Ok(()),
         }
     }
+
+    /// Pinning a view does not make it another.
+    fn identity(&self) -> u64 {
+        match self.author() {
+            Some(_) => xxh3_64(String::from(self.clone()).as_bytes()),
+            None => xxh3_64(self.sql.as_bytes()),
+        }
+    }
+}
+
+impl PartialEq for View {
+    fn eq(&self, other: &Self) -> bool {
+        self.sql == other.sql && (self.author == other.author || self.author().or(other.author()).is_none())
+    }
+}
+
+impl Author {
+    fn pinned(name: &str, names: impl IntoIterator<Item = String>, snapshot: &Snapshot) -> Self {
+        let read = names.into_iter().filter(|name| snapshot.may_read(name));
+        let read = read.filter_map(|name| identity(&name, snapshot).map(|it| (name, it))).collect();
+        Self::Pinned(Pins { name: name.into(), read })
+    }
+}
+
+impl Snapshot {
+    /// The next view that must be pinned before this change may land.
+    pub(crate) fn pin_before(&self, change: &Change) -> Option<Change> {
+        let gives_a_name = match change {
+            Change::CreateTable(_) | Change::CreateView { .. } => true,
+            Change::Load { table, .. } => !self.tables.contains_key(&table.name),
+            Change::Publish(publication) => !self.tables.contains_key(&publication.table.name),
+            Change::Correct { correction, .. } => !self.tables.contains_key(&correction.table.name),
+            _ => false,
+        };
+        let mut views = gives_a_name.then(|| self.views.iter())?;
+        let (name, view) = views.find(|(_, view)| view.author == Author::Unrecorded)?;
+        Some(Change::CreateView { name: name.clone(), view: view.clone().disowned(self), or_replace: true })
+    }
 }
 
 fn identity(name: &str, snapshot: &Snapshot) -> Option<u64> {
-    let of_view = |view: &View| xxh3_64(String::from(view.clone()).as_bytes());
-    snapshot.views.get(name).map(of_view).or_else(|| snapshot.tables.get(name).map(|table| table.id))
+    snapshot.views.get(name).map(View::identity).or_else(|| snapshot.tables.get(name).map(|table| table.id))
 }
 
 impl From<View> for String {
-    fn from(View { sql, author }: View) -> Self {
+    fn from(View { sql, author, .. }: View) -> Self {
         match author {
-            Some(author) => format!("-- {}\n{sql}", serde_json::json!(author)),
-            None => sql,
+            Author::Admin => format!("{BY_AN_ADMIN}{sql}"),
+            Author::Pinned(pins) => format!("-- {}\n{sql}", serde_json::json!(pins)),
+            Author::Unrecorded => sql,
         }
     }
 }
 
 impl From<String> for View {
     fn from(text: String) -> Self {
-        let parts = text.strip_prefix("-- ").and_then(|rest| rest.split_once('\n'));
-        match parts.and_then(|(author, sql)| Some((serde_json::from_str(author).ok()?, sql))) {
-            Some((author, sql)) => Self { sql: sql.into(), author: Some(author) },
-            None => Self { sql: text, author: None },
-        }
+        let pinned = || {
+            let (pins, sql) = text.strip_prefix("-- ")?.split_once('\n')?;
+            Some((Author::Pinned(serde_json::from_str(pins).ok()?), sql))
+        };
+        let recorded = text.strip_prefix(BY_AN_ADMIN).map(|sql| (Author::Admin, sql)).or_else(pinned);
+        let (author, sql) = recorded.unwrap_or((Author::Unrecorded, &text));
+        Self { sql: sql.into(), author, names: OnceLock::new() }
     }
 }
 
@@ -90,11 +173,14 @@ mod tests {
     #[test]
     fn a_view_is_stored_as_text_with_or_without_its_author() {
         let stored = postcard::to_stdvec("SELECT 1").unwrap();
-        let admins: View = postcard::from_bytes(&stored).unwrap();
-        assert_eq!((admins.sql.as_str(), admins.author()), ("SELECT 1", None));
+        let older: View = postcard::from_bytes(&stored).unwrap();
+        assert_eq!((older.sql.as_str(), &older.author), ("SELECT 1", &Author::Unrecorded));
 
-        let author = Author { name: "a\nb".into(), read: [("t".into(), u64::MAX)].into() };
-        let loaders = View { sql: "SELECT '\n' FROM t".into(), author: Some(author) };
-        assert_eq!(postcard::from_bytes::<View>(&postcard::to_stdvec(&loaders).unwrap()).unwrap(), loaders);
+        let pins = Pins { name: "a\nb".into(), read: [("t".into(), u64::MAX)].into() };
+        for author in [Author::Admin, Author::Pinned(pins), Author::Unrecorded] {
+            let view = View { sql: "SELECT '\n' FROM t".into(), author, names: OnceLock::new() };
+            let again: View = postcard::from_bytes(&postcard::to_stdvec(&view).unwrap()).unwrap();
+            assert_eq!((again.sql, again.author), (view.sql, view.author));
+        }
     }
 }

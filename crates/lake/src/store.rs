@@ -8,17 +8,23 @@ use std::io::Read;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use ballpark_error::{Error, Result};
 use itertools::Itertools;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::buffered::BufWriter;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+};
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::path::Path;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
+use tower_http::follow_redirect::RequestUri;
+use url::Url;
 
 const S3: [&str; 2] = ["s3", "s3a"];
 const AZURE: [&str; 4] = ["az", "azure", "abfs", "abfss"];
@@ -89,10 +95,52 @@ pub(crate) fn store_of(place: &str) -> Result<(Arc<dyn ObjectStore>, Path)> {
 fn connect(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
     let retry = RetryConfig { retry_timeout: PATIENCE, max_retries: 8, ..RetryConfig::default() };
     Ok(match bucket.split_once("://").map_or("", |(scheme, _)| scheme) {
-        "gs" => Arc::new(GoogleCloudStorageBuilder::from_env().with_url(bucket).with_retry(retry).build()?),
-        scheme if S3.contains(&scheme) => Arc::new(s3().with_url(bucket).with_retry(retry).build()?),
-        _ => Arc::new(MicrosoftAzureBuilder::from_env().with_url(bucket).with_retry(retry).build()?),
+        "gs" => Arc::new(
+            GoogleCloudStorageBuilder::from_env()
+                .with_url(bucket)
+                .with_retry(retry)
+                .with_http_connector(NoRedirects)
+                .build()?,
+        ),
+        scheme if S3.contains(&scheme) => {
+            Arc::new(s3().with_url(bucket).with_retry(retry).with_http_connector(NoRedirects).build()?)
+        }
+        _ => Arc::new(
+            MicrosoftAzureBuilder::from_env()
+                .with_url(bucket)
+                .with_retry(retry)
+                .with_http_connector(NoRedirects)
+                .build()?,
+        ),
     })
+}
+
+/// A redirect can lead to any place, allowed or not. The stores' client cannot be told to follow none, so what it brings
+/// back from elsewhere is dropped unread.
+#[derive(Debug)]
+struct NoRedirects;
+
+#[derive(Debug)]
+struct Direct(HttpClient);
+
+impl HttpConnector for NoRedirects {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Direct(ReqwestConnector::default().connect(options)?)))
+    }
+}
+
+#[async_trait]
+impl HttpService for Direct {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let asked = Url::parse(&request.uri().to_string());
+        let reply = self.0.execute(request).await?;
+        if reply.extensions().get().is_none_or(|RequestUri(from)| Url::parse(&from.to_string()) == asked) {
+            return Ok(reply);
+        }
+        let mut refusal = HttpResponse::new(String::from("it sent a redirect, which is not followed").into());
+        *refusal.status_mut() = reqwest::StatusCode::FORBIDDEN;
+        Ok(refusal)
+    }
 }
 
 /// As with AWS's own tools: the environment first, then the profile's files, and then the machine's role.

@@ -6,7 +6,7 @@
 //! Only a few strangers may be *heavy*, having sent enough to take much memory, and those displace each other too.
 //!
 //! When there are too many guests, the next is told so. The last tenth of the places is kept for users who have few, and a
-//! guest whose token is no longer good is asked to leave.
+//! guest whose token is no longer good is asked to leave. What one user's unfinished requests hold is bounded too.
 //!
 //! A coordinator that is stopping takes no more guests, and waits for those that it has. It goes on answering
 //! strangers, since that is how a PostgreSQL client cancels, and how a loader sees that it is alive.
@@ -31,6 +31,8 @@ const MAX_STRANGERS: usize = 4096;
 const MAX_HEAVY: usize = 128;
 /// A stranger is heavy once it has sent more than this, which is enough for a handshake and any token.
 const LIGHT_BYTES: usize = 16 << 10;
+/// What a request holds is counted in these, so a short one is never refused for its user's long ones.
+const HELD_UNIT: usize = 16 << 10;
 /// Long enough for a guest that has only just come to send the query that it came with.
 const NOTICE: Duration = Duration::from_secs(1);
 /// A Flight client that has its rows connects once more, to close its statement, and fails if it cannot.
@@ -43,6 +45,8 @@ pub struct Door {
     places: Arc<Semaphore>,
     /// How many of those each user holds.
     by_user: Mutex<HashMap<String, usize>>,
+    /// The bytes that each user's requests hold.
+    held: Mutex<HashMap<String, usize>>,
     /// With so many guests, the places are nearly gone.
     crowd: usize,
     closing: CancellationToken,
@@ -78,6 +82,42 @@ struct Guest {
     _place: OwnedSemaphorePermit,
 }
 
+/// A part of what one user has made us hold: a request that is still arriving, or SQL that is kept for later.
+pub struct Held {
+    door: Arc<Door>,
+    user: String,
+    bytes: usize,
+}
+
+impl Held {
+    /// Shrinking never fails.
+    pub fn resize(&mut self, bytes: usize) -> Result<()> {
+        let bytes = bytes - bytes % HELD_UNIT;
+        if bytes == self.bytes {
+            return Ok(());
+        }
+        let (mut held, most) = (self.door.held.lock(), ballpark_memory::total() / 16);
+        let all = held.get(&self.user).unwrap_or(&0) - self.bytes + bytes;
+        if all > most {
+            let what =
+                format!("{}'s requests and prepared statements hold {} MiB here", self.user, most >> 20);
+            return Err(Error::transient("overloaded", format!("{what}; send fewer at once, or close some")));
+        }
+        match all {
+            0 => held.remove(&self.user),
+            _ => held.insert(self.user.clone(), all),
+        };
+        self.bytes = bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        _ = self.resize(0);
+    }
+}
+
 impl Door {
     pub fn new(closing: CancellationToken) -> Arc<Self> {
         // Each connection takes two file descriptors, which may run out first.
@@ -87,6 +127,7 @@ impl Door {
             heavy_places: Arc::new(Semaphore::new(2 * MAX_HEAVY)),
             places: Arc::new(Semaphore::new(MAX_GUESTS as usize)),
             by_user: Mutex::default(),
+            held: Mutex::default(),
             crowd: (files / 2).min(MAX_GUESTS.into()) as usize * 9 / 10,
             closing,
             last_orders: CancellationToken::new(),
@@ -170,6 +211,19 @@ impl Visitor {
                 Some(_) => self.door.strangers.lock().add_heavy(self.address, self.arrival),
                 None => self.evicted.cancel(),
             }
+        }
+    }
+
+    /// Of nothing, so far.
+    pub fn hold(&self) -> Held {
+        let user = self.guest.get().map(|guest| guest.user.clone()).unwrap_or_default();
+        Held { door: self.door.clone(), user, bytes: 0 }
+    }
+
+    /// For a guest that is no longer welcome, and might never finish what it has begun.
+    pub fn evict_if_crowded(&self) {
+        if MAX_GUESTS as usize - self.door.places.available_permits() >= self.door.crowd / 2 {
+            self.evicted.cancel();
         }
     }
 

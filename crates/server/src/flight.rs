@@ -35,7 +35,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Code, Request, Response, Status};
 
 use crate::earshot::Earshot;
-use crate::gateway::{Gateway, MAX_SQL_BYTES, check_length};
+use crate::gateway::{Gateway, MAX_SQL_BYTES, check_length, check_sql};
 use crate::precision::{Precision, SETTINGS};
 use crate::whole::{Whole, pieces, widely_known, widely_known_columns};
 use crate::{ipc, text};
@@ -60,7 +60,9 @@ struct Prepared {
 
 impl Prepared {
     fn read(handle: &[u8]) -> Result<Self, Status> {
-        serde_json::from_slice(handle).map_err(|_| Status::invalid_argument("this is no prepared statement"))
+        let prepared: Self = serde_json::from_slice(handle)
+            .map_err(|_| Status::invalid_argument("this is no prepared statement"))?;
+        check_sql(&prepared.sql).map(|()| prepared).map_err(status)
     }
 
     fn handle(&self) -> Bytes {
@@ -87,12 +89,19 @@ impl Flight {
         self.0.authenticate(crate::http::bearer(headers.as_ref())).map_err(status)
     }
 
+    /// Before anything looks at its words.
+    fn check(&self, sql: &str, headers: &MetadataMap) -> Result<(), Status> {
+        let caller = self.caller(headers)?;
+        check_sql(sql).inspect_err(|error| self.0.audit(&caller, "query", sql).refused(error)).map_err(status)
+    }
+
     async fn describe(&self, sql: &str, headers: &MetadataMap) -> Result<SchemaRef, Status> {
         let caller = self.caller(headers)?;
         self.0.describe(sql, precision(self.0.precision(&caller), headers)?, &caller).await.map_err(status)
     }
 
     async fn plan(&self, sql: String, request: Asked) -> Info {
+        self.check(&sql, request.metadata())?;
         if text::changes_tables(&sql) {
             let (headers, extensions, descriptor) = request.into_parts();
             self.run(&sql, Request::from_parts(headers, extensions, ())).await?;
@@ -135,6 +144,7 @@ impl FlightSqlService for Flight {
 
     async fn do_get_statement(&self, ticket: sql::TicketStatementQuery, request: Request<Ticket>) -> Rows {
         let sql = String::from_utf8_lossy(&ticket.statement_handle);
+        self.check(&sql, request.metadata())?;
         if text::changes_tables(&sql) {
             return Err(Status::invalid_argument("a ticket is for a query, and cannot change anything"));
         }
@@ -155,6 +165,7 @@ impl FlightSqlService for Flight {
         action: sql::ActionCreatePreparedStatementRequest,
         request: Request<Action>,
     ) -> Result<sql::ActionCreatePreparedStatementResult, Status> {
+        self.check(&action.query, request.metadata())?;
         // With parameters, the columns are known only once their values are.
         let mut dataset_schema = Bytes::new();
         if text::parameter_count(&action.query) == 0 {
@@ -305,7 +316,13 @@ async fn parameters(upload: &mut PeekableFlightDataStream) -> Result<Vec<String>
 
 fn literal(value: &dyn Array) -> Result<String, Error> {
     let sql_type = match value.data_type() {
-        DataType::Dictionary(_, plain) if !plain.is_nested() => return literal(&cast(value, plain)?),
+        DataType::Dictionary(_, plain)
+            if plain.is_primitive()
+                || plain.is_string()
+                || [DataType::Boolean, DataType::Null].contains(plain) =>
+        {
+            return literal(&cast(value, plain)?);
+        }
         // Times are kept in UTC, which is what is left once the zone is taken away.
         DataType::Timestamp(unit, Some(_)) => {
             return literal(&cast(value, &DataType::Timestamp(*unit, None))?);

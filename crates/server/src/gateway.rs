@@ -20,6 +20,8 @@ use crate::tokens::Tokens;
 pub const MAX_SQL_BYTES: usize = 1 << 20;
 /// What every way in can carry. HTTP/2 has 16 KiB for all of a request's headers.
 pub const MAX_TOKEN_BYTES: usize = 12 << 10;
+pub const HISTORY_IS_BEHIND: &str =
+    "a coordinator has yet to add its latest rows to query_history; ask again for those";
 const CHECK_TOKENS_EVERY: Duration = Duration::from_secs(20);
 
 pub struct Gateway {
@@ -53,6 +55,7 @@ impl Gateway {
                 && !error.is_transient()
             {
                 visitor.ask_to_leave(error);
+                visitor.evict_if_crowded();
             }
         }
     }
@@ -71,15 +74,17 @@ impl Gateway {
     }
 
     fn caller(&self, token: &str) -> Result<Caller> {
-        let session = self.oidc.as_ref().and_then(|oidc| oidc.session(token));
-        session.map_or_else(|| self.tokens.authenticate(token), Ok)
+        let Some(oidc) = &self.oidc else { return self.tokens.authenticate(token) };
+        let mut caller = oidc.session(token).map_or_else(|| self.tokens.authenticate(token), Ok)?;
+        caller.needs_prefix |= oidc.has_group(&caller.name) && !caller.name.contains('@');
+        Ok(caller)
     }
 
     pub async fn require_loader(&self, caller: &Caller, table: &str) -> Result<()> {
         caller.require(Role::Loader, "load")?;
-        let access = &self.coordinator.catalog.latest().await?.access;
-        caller.require_not_shut_out(access)?;
-        caller.require_write(access, table)
+        let latest = self.coordinator.catalog.latest().await?;
+        caller.require_not_shut_out(&latest.access)?;
+        ballpark_plan::require_writable(table, &caller.sight_of(&latest, &latest))
     }
 
     /// What holds for the caller until a connection or a request says otherwise.
@@ -89,13 +94,20 @@ impl Gateway {
         Precision { until: caller.setting(access, Setting::Until), confidence, ..usual }
     }
 
-    /// Call this before planning, so that whoever reads the history finds the latest of it.
-    pub async fn gather_history_for(&self, sql: &str, caller: &Caller) {
-        if caller.may_read(&self.coordinator.catalog.known().access, QUERY_HISTORY)
-            && sql.to_lowercase().contains(QUERY_HISTORY)
-        {
-            self.coordinator.gather_history().await;
+    /// Call this before planning, so that whoever reads the history finds the latest of it. Says whether they will.
+    pub async fn gather_history_for(&self, sql: &str, caller: &Caller) -> bool {
+        let known = self.coordinator.catalog.known();
+        // It may be read through views. A word that only looks like one of these names costs a needless load.
+        let (mut names, mut views) = (vec![QUERY_HISTORY], Vec::from_iter(known.views.iter()));
+        for at in 0.. {
+            let Some(&name) = names.get(at) else { break };
+            let above = views.extract_if(.., |(_, view)| ballpark_plan::may_name(view, name));
+            names.extend(above.map(|(name, _)| name.as_str()));
         }
+        names.retain(|name| caller.may_read(&known.access, name));
+        let sql = if names.is_empty() { String::new() } else { sql.to_lowercase() };
+        !names.iter().any(|name| sql.contains(&name.to_lowercase()))
+            || self.coordinator.gather_history().await
     }
 
     /// Dropping the stream cancels the query.
@@ -110,15 +122,20 @@ impl Gateway {
         audit.entry.client = earshot.address();
         let starting = async {
             check_length(&request.sql)?;
-            if request.resume.is_none() {
-                self.gather_history_for(&request.sql, caller).await;
-            }
-            self.coordinator.query(request, caller, move || earshot.has_client()).await
+            let is_whole = request.resume.is_some() || self.gather_history_for(&request.sql, caller).await;
+            Ok((self.coordinator.query(request, caller, move || earshot.has_client()).await?, is_whole))
         };
-        let updates = starting.await.inspect_err(|error| {
+        let (updates, is_whole) = starting.await.inspect_err(|error| {
             self.metrics.refused(error);
             audit.refused(error);
         })?;
+        let updates = updates.map(move |mut update| {
+            if !is_whole {
+                let earlier = update.notice.take().into_iter();
+                update.notice = Some(Vec::from_iter(earlier.chain([HISTORY_IS_BEHIND.into()])).join("; "));
+            }
+            update
+        });
         Ok(updates.inspect(move |update| audit.note(update)).boxed())
     }
 
@@ -145,6 +162,12 @@ impl Gateway {
         }
         outcome
     }
+}
+
+/// Before a client's SQL is cut into tokens.
+pub fn check_sql(sql: &str) -> Result<()> {
+    check_length(sql)?;
+    ballpark_plan::afford_tokens(sql)
 }
 
 pub fn check_length(sql: &str) -> Result<()> {

@@ -9,12 +9,19 @@ use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 use arrow::ipc::convert::fb_to_schema;
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
-use arrow::ipc::root_as_message;
+use arrow::ipc::{Message, root_as_message_with_opts};
 use ballpark_error::{Error, Result};
+use flatbuffers::VerifierOptions;
+
+/// The parts of a message may point at one another. So all its columns could share one long name, and each get a copy.
+pub fn message(metadata: &[u8]) -> Result<Message<'_>> {
+    let options = VerifierOptions { max_apparent_size: 2 * metadata.len() + (4 << 20), ..Default::default() };
+    root_as_message_with_opts(&options, metadata).map_err(malformed)
+}
 
 /// Of a stream's first message.
 pub fn schema(metadata: &[u8]) -> Result<SchemaRef> {
-    let schema = root_as_message(metadata).map_err(malformed)?.header_as_schema();
+    let schema = message(metadata)?.header_as_schema();
     let schema = schema.ok_or_else(|| malformed("it does not begin with a schema"))?;
     decode(|| Ok(fb_to_schema(schema).into()))
 }
@@ -33,7 +40,7 @@ impl Decoder {
         metadata: &[u8],
         body: &Buffer,
     ) -> Result<Option<RecordBatch>> {
-        let message = root_as_message(metadata).map_err(malformed)?;
+        let message = message(metadata)?;
         let (version, dictionaries) = (message.version(), &mut self.dictionaries);
         if let Some(batch) = message.header_as_record_batch() {
             require_bounded(Some(batch), body)?;
@@ -43,6 +50,11 @@ impl Decoder {
         let dictionary = message.header_as_dictionary_batch();
         let dictionary = dictionary.ok_or_else(|| malformed("a message is of an unexpected kind"))?;
         require_bounded(dictionary.data(), body)?;
+        // Values of some types take no bytes, until a dictionary is joined to its sequel.
+        let mut columns = dictionary.data().and_then(|data| data.nodes()).into_iter().flatten();
+        if columns.any(|column| column.length() as u64 > 8 * body.len() as u64 + 1) {
+            return Err(malformed("a dictionary has more values than its body can hold"));
+        }
         decode(|| read_dictionary(body, dictionary, schema, dictionaries, &version)).map(|()| None)
     }
 }

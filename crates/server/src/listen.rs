@@ -12,6 +12,7 @@ use std::time::Duration;
 use axum::{Extension, Router};
 use ballpark_cluster::Coordinator;
 use ballpark_error::{Error, Result};
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
@@ -33,7 +34,7 @@ use crate::http;
 use crate::oidc::{Oidc, OidcOptions};
 use crate::postgres::Postgres;
 use crate::tokens::Tokens;
-use crate::weight::{Streams, Weighed};
+use crate::weight::{Streams, Weighed, weigh_headers};
 
 pub const GREETING: Duration = Duration::from_secs(30);
 /// A client that acknowledges nothing, or reads nothing, for this long has disconnected.
@@ -179,7 +180,8 @@ async fn serve_http(
         .adaptive_window(true)
         .keep_alive_interval(HEARTBEAT)
         .keep_alive_timeout(DEAF);
-    let service = TowerToHyperService::new(routes);
+    let (routes, sender) = (TowerToHyperService::new(routes), visitor.clone());
+    let service = service_fn(move |request| routes.call(weigh_headers(request, &sender)));
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
     tokio::select! {
         ended = connection.as_mut() => return ended.map_err(std::io::Error::other),

@@ -33,6 +33,8 @@ pub struct OidcOptions {
     pub scopes: String,
     pub name_claim: String,
     pub groups_claim: String,
+    /// Whether an address counts as verified if the provider does not say.
+    pub trusts_email: bool,
     /// A user has the highest role that is given to their name or to one of their groups.
     pub roles: Vec<(String, Role)>,
     pub session: Duration,
@@ -83,8 +85,10 @@ impl Oidc {
         if let Some(pem) = &options.authority {
             http = http.add_root_certificate(reqwest::Certificate::from_pem(pem).map_err(unusable)?);
         }
-        // So changing the provider, or who has which role, ends every session.
-        let terms = format!("sign-in {} {} {:?}", options.issuer, options.client_id, options.roles);
+        // So changing the provider, how far it is believed, or who has which role, ends every session.
+        let OidcOptions { issuer, client_id, roles, name_claim, groups_claim, trusts_email, .. } = &options;
+        let terms =
+            format!("sign-in {issuer} {client_id} {roles:?} {name_claim} {groups_claim} {trusts_email}");
         let key = Sha256::new().chain_update(terms).chain_update(&options.secret).finalize().into();
         Ok(Self { options, http: http.build().map_err(unusable)?, key })
     }
@@ -127,14 +131,17 @@ impl Oidc {
     /// Who that is here, and their session.
     pub fn admit(&self, claims: &Value, access: &Access, tokens: &Tokens) -> Result<(Caller, String)> {
         let mut caller = self.options.caller(claims)?;
+        // Views, saved queries and running ones belong to a name, so a namesake would have those of a token's user.
+        let name = &caller.name;
+        let is_named = self.options.roles.iter().any(|(to, _)| to.strip_prefix("user:") == Some(name));
+        if caller.needs_prefix && !is_named && tokens.user(name)?.is_some() {
+            let advice = format!("if that is you, ask for user:{name} to be named in --oidc-role");
+            return Err(Error::user("forbidden", format!("{name} is the name of a token's user; {advice}")));
+        }
         // A group that somebody has named after a token's user must not have that user's grants.
-        let has_role = |group: &str| {
-            self.options
-                .roles
-                .iter()
-                .any(|(grantee, _)| grantee.strip_prefix("group:").unwrap_or(grantee) == group)
-        };
-        caller.groups.retain(|group| has_role(group) || !tokens.is_only_a_user(group));
+        let is_only_a_user =
+            |name: &str| tokens.user(name).map_or(true, |it| it.is_some_and(|it| !it.needs_prefix));
+        caller.groups.retain(|group| self.has_group(group) || !is_only_a_user(group));
         caller.require_not_shut_out(access)?;
         let sign = |caller: &Caller| self.sign("session", self.options.session, caller);
         if sign(&caller)?.len() > MAX_TOKEN_BYTES {
@@ -148,7 +155,14 @@ impl Oidc {
     }
 
     pub fn session(&self, token: &str) -> Option<Caller> {
-        self.open("session", token)
+        self.open("session", token).map(from_provider)
+    }
+
+    /// Whether a role is given to a group of this name.
+    pub fn has_group(&self, name: &str) -> bool {
+        let is_it =
+            |to: &str| to.strip_prefix("group:").map_or(to == name && !to.contains('@'), |to| to == name);
+        self.options.roles.iter().any(|(to, _)| is_it(to))
     }
 
     /// The claims of the ID token that the code is good for.
@@ -222,11 +236,21 @@ impl OidcOptions {
         let name =
             name.ok_or_else(|| refused(&format!("the provider gave no {claim}; see --oidc-name-claim")))?;
         // Some providers write it as text. Those that keep a company's own directory leave it out.
-        let is_verified = claims.get("email_verified").is_none_or(|said| {
-            *said == true || said.as_str().is_some_and(|text| text.eq_ignore_ascii_case("true"))
-        });
+        let is_verified = claims
+            .get("email_verified")
+            .map(|said| *said == true || said.as_str().is_some_and(|text| text.eq_ignore_ascii_case("true")));
         match claim.as_str() {
-            "email" if !is_verified => Err(refused(&format!("the provider has not verified {name}"))),
+            "email" if is_verified == Some(false) => {
+                Err(refused(&format!("the provider has not verified {name}")))
+            }
+            "email" if is_verified.is_none() && !self.trusts_email => {
+                let advice =
+                    "if its users cannot choose their addresses, the coordinators need --oidc-trust-email";
+                Err(Error::user(
+                    "unauthenticated",
+                    format!("the provider does not say that it has verified {name}; {advice}"),
+                ))
+            }
             // It could be a group's name, or a token's.
             "email" if !name.contains('@') => Err(refused(&format!("{name} is not an address"))),
             _ => Ok(name),
@@ -237,16 +261,19 @@ impl OidcOptions {
         let name = self.name(claims)?;
         let groups = claims[&self.groups_claim].as_array().into_iter().flatten();
         let groups = groups.filter_map(|group| Some(group.as_str()?.into())).collect();
-        let caller = Caller { groups, ..Caller::new(name, Role::Reader) };
-        // A role is never left to a name that could be either a user's or a group's. A bare word is a group's.
-        let is_given = |grantee: &str| caller.is(grantee) && (grantee != name || name.contains('@'));
-        let role = self.roles.iter().filter(|(grantee, _)| is_given(grantee)).map(|(_, role)| *role).max();
+        let caller = from_provider(Caller { groups, ..Caller::new(name, Role::Reader) });
+        let role = self.roles.iter().filter(|(grantee, _)| caller.is(grantee)).map(|(_, role)| *role).max();
         let role = role.ok_or_else(|| {
             let advice = "ask whoever runs the cluster to name one of your groups in --oidc-role";
             Error::user("forbidden", format!("{name} has no role here; {advice}"))
         })?;
         Ok(Caller { role, ..caller })
     }
+}
+
+/// Nobody here knows all the provider's groups, so any name but an address could be one.
+fn from_provider(caller: Caller) -> Caller {
+    Caller { needs_prefix: !caller.name.contains('@'), ..caller }
 }
 
 async fn ask<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {

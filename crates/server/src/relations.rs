@@ -2,7 +2,7 @@
 
 use arrow::datatypes::SchemaRef;
 use ballpark_catalog::{Snapshot, is_staging};
-use ballpark_cluster::Caller;
+use ballpark_cluster::{Caller, Role};
 use ballpark_error::Result;
 use sha2::{Digest, Sha256};
 
@@ -14,6 +14,8 @@ pub struct Relation {
     pub name: String,
     pub is_view: bool,
     pub rows: u64,
+    /// Whether the caller may add some.
+    pub takes_rows: bool,
     /// Empty for a view that no longer fits its tables.
     pub schema: SchemaRef,
 }
@@ -23,12 +25,13 @@ impl Gateway {
         let snapshot = self.coordinator.catalog.latest().await?;
         caller.require_not_shut_out(&snapshot.access)?;
         let (visible, all) = (caller.visible(&snapshot), caller.sight_of(&snapshot, &snapshot));
-        self.coordinator.plan_aside(caller, move || Ok(list(&visible, &all.emptied()))).await
+        let role = caller.role;
+        self.coordinator.plan_aside(caller, move || Ok(list(&visible, &all.emptied(), role))).await
     }
 }
 
 /// A view's columns are found by planning it, on `all` the tables.
-fn list(visible: &Snapshot, all: &Snapshot) -> Vec<Relation> {
+fn list(visible: &Snapshot, all: &Snapshot, role: Role) -> Vec<Relation> {
     // A name is all that a view has. Tables have 2^30 ids below these.
     let id_of = |name: &str| {
         1 << 30 | Sha256::digest(name)[..4].iter().fold(0, |id, byte| id << 8 | u32::from(*byte)) >> 3
@@ -38,13 +41,14 @@ fn list(visible: &Snapshot, all: &Snapshot) -> Vec<Relation> {
         name: table.name.clone(),
         is_view: false,
         rows: table.rows(),
+        takes_rows: role >= Role::Loader && ballpark_plan::require_writable(&table.name, all).is_ok(),
         schema: table.schema.clone(),
     });
     let views = visible.views.keys().map(|name| {
         let sql = format!("SELECT * FROM {}", ballpark_plan::quoted(name));
         let schema = ballpark_plan::plan_exactly(&sql, all, "").map(|plan| plan.schema);
         let schema = schema.unwrap_or_else(|_| arrow::datatypes::Schema::empty().into());
-        Relation { id: id_of(name), name: name.clone(), is_view: true, rows: 0, schema }
+        Relation { id: id_of(name), name: name.clone(), is_view: true, rows: 0, takes_rows: false, schema }
     });
     tables.chain(views).collect()
 }

@@ -7,7 +7,7 @@
 //! Only hashes are stored and compared, so neither the file nor the time that a lookup takes gives a secret
 //! away. The file is read again whenever it changes: issuing a token, or deleting its line, needs no restart.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -58,14 +58,11 @@ impl Tokens {
         Ok(secret)
     }
 
-    /// Whether this is the name of a token's user, and of no token's group.
-    pub(crate) fn is_only_a_user(&self, name: &str) -> bool {
+    /// The holder of some token who has this name.
+    pub(crate) fn user(&self, name: &str) -> Result<Option<Caller>> {
         let mut known = self.known.lock();
-        let callers = self.refresh(&mut known).map(|()| known.callers.values());
-        callers.is_ok_and(|mut callers| {
-            callers.clone().any(|it| it.name == name)
-                && !callers.any(|it| it.groups.iter().any(|it| it == name))
-        })
+        self.refresh(&mut known)?;
+        Ok(known.callers.values().find(|it| it.name == name).cloned())
     }
 
     pub(crate) fn authenticate(&self, secret: &str) -> Result<Caller> {
@@ -114,13 +111,17 @@ fn read(path: &Path) -> Result<Known> {
             [name, role, hash, ref groups @ ..] => {
                 let role = parse_role(role).map_err(|error| error.during(place()))?;
                 let groups = groups.iter().map(|group| group.to_string()).collect();
-                callers.insert(hash.to_owned(), Caller { name: name.into(), role, groups });
+                callers.insert(hash.to_owned(), Caller { groups, ..Caller::new(name, role) });
             }
             _ => {
                 return Err(Error::user("bad_request", "expected NAME ROLE HASH, and then any groups")
                     .during(place()));
             }
         }
+    }
+    let groups: HashSet<_> = callers.values().flat_map(|it| it.groups.clone()).collect();
+    for caller in callers.values_mut() {
+        caller.needs_prefix = groups.contains(&caller.name) && !caller.name.contains('@');
     }
     Ok(Known { edition, callers })
 }

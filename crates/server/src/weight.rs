@@ -6,6 +6,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use axum::http::Request;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -14,6 +15,16 @@ use crate::earshot::Earshot;
 
 /// Fifteen bytes can open an HTTP/2 stream, which takes about this many until its reply has been read.
 const STREAM_BYTES: usize = 2 << 10;
+
+/// One byte can stand for a header, which then takes about this many.
+const HEADER_BYTES: usize = 128;
+/// Those of a browser are part of what any stream takes.
+const USUAL_HEADERS: usize = 24;
+
+pub fn weigh_headers<B>(request: Request<B>, visitor: &Visitor) -> Request<B> {
+    visitor.weigh(request.headers().len().saturating_sub(USUAL_HEADERS) * HEADER_BYTES);
+    request
+}
 
 /// Runs each HTTP/2 stream of a connection as a task.
 #[derive(Clone)]

@@ -18,7 +18,7 @@ use ballpark_plan::{ExactPlan, Statement};
 use futures::StreamExt;
 
 use crate::earshot::Earshot;
-use crate::gateway::{Gateway, check_length};
+use crate::gateway::{Gateway, HISTORY_IS_BEHIND, check_length};
 use crate::precision::Precision;
 use crate::text::changes_tables;
 use crate::wrapper::{self, Wrapper};
@@ -81,8 +81,10 @@ impl Gateway {
         caller: &Caller,
         earshot: Earshot,
     ) -> Result<Whole> {
-        check_length(sql)?;
-        let Some((Wrapper { subquery, .. }, plan)) = self.wrapper(sql, caller).await? else {
+        let refused = |error: &Error| self.audit(caller, "query", sql).refused(error);
+        check_length(sql).inspect_err(refused)?;
+        let Some((Wrapper { subquery, .. }, plan)) = self.wrapper(sql, caller).await.inspect_err(refused)?
+        else {
             let last = self.last_update(sql, precision, caller, earshot).await?;
             let estimated = if precision.until.is_some() { &last.estimated[..] } else { &[] };
             if changes_tables(sql) {
@@ -265,7 +267,9 @@ fn of_a_change(last: &Update) -> Whole {
 }
 
 fn notice(last: &Update, precision: Precision) -> Option<String> {
-    precision.until?;
+    if precision.until.is_none() {
+        return last.notice.as_ref()?.contains(HISTORY_IS_BEHIND).then(|| HISTORY_IS_BEHIND.into());
+    }
     if last.state == State::Exact {
         let mut columns = last.answer.rows.columns().iter().zip(&last.estimated);
         return if columns.any(|(column, is_estimated)| *is_estimated && is_rounded(column) != Ok(false)) {

@@ -8,8 +8,7 @@
 //! Restoring is loading: each table's rows are read from the folder and sent as one load. So a backup fits a
 //! cluster of any shape. The ids of the original loads come with the rows, so that each still counts once.
 
-use std::collections::BTreeMap;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::path::Path;
@@ -17,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use ballpark_catalog::{NO_TABLE, QUERY_HISTORY};
+use ballpark_catalog::{NO_TABLE, QUERY_HISTORY, View};
 use ballpark_cluster::{BackedUpTable, Backup};
 use ballpark_error::{Error, Result};
 use ballpark_plan::quoted;
@@ -148,7 +147,7 @@ async fn copy(client: &Client, snapshot: u64, id: SegmentId, store: Arc<Store>) 
 /// tables may exist.
 pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()> {
     let _unchanging = lock_to_read(dir)?;
-    let Backup { mut tables, views, projections, mut closed, access, .. } = read_list(dir)?;
+    let Backup { mut tables, views, admins_views, projections, mut closed, access, .. } = read_list(dir)?;
     if let Some(name) = names.iter().find(|name| tables.iter().all(|table| table.definition.name != **name)) {
         return Err(Error::user("unknown_table", format!("the backup has no table {name}")));
     }
@@ -250,7 +249,7 @@ pub async fn restore(client: &Client, dir: &Path, names: &[String]) -> Result<()
             made => made?,
         }
     }
-    restore_views(client, views).await
+    restore_views(client, views, &admins_views).await
 }
 
 /// Each batch would otherwise be sent with the whole dictionary of each of its columns.
@@ -259,12 +258,17 @@ fn compacted(batch: &RecordBatch) -> Result<RecordBatch> {
 }
 
 /// A view can be made only after those that it reads, so each round makes the ones that can be made.
-async fn restore_views(client: &Client, views: BTreeMap<String, String>) -> Result<()> {
+async fn restore_views(
+    client: &Client,
+    views: BTreeMap<String, String>,
+    admins: &BTreeSet<String>,
+) -> Result<()> {
     let mut waiting = Vec::from_iter(views);
     loop {
         let mut refused = Vec::new();
         for (name, sql) in &waiting {
-            match client.execute(format!("CREATE VIEW {} AS {sql}", quoted(name))).await {
+            let author = if admins.contains(name) { "" } else { View::OF_ANOTHER_AUTHOR };
+            match client.execute(format!("{author}CREATE VIEW {} AS {sql}", quoted(name))).await {
                 Err(error) if !error.is_transient() => refused.push(((name.clone(), sql.clone()), error)),
                 made => made?,
             }

@@ -28,6 +28,9 @@ pub struct OidcFlags {
     /// The claim that names a user. It must be one that users cannot choose
     #[arg(long, env = "BALLPARK_OIDC_NAME_CLAIM", default_value = "email")]
     oidc_name_claim: String,
+    /// Believe an address though the provider sends no email_verified. Only if its users cannot choose their addresses
+    #[arg(long, env = "BALLPARK_OIDC_TRUST_EMAIL")]
+    oidc_trust_email: bool,
     #[arg(long, env = "BALLPARK_OIDC_GROUPS_CLAIM", default_value = "groups")]
     oidc_groups_claim: String,
     /// For how long a sign-in lasts
@@ -58,6 +61,7 @@ impl OidcFlags {
             scopes: self.oidc_scopes.clone(),
             name_claim: self.oidc_name_claim.clone(),
             groups_claim: self.oidc_groups_claim.clone(),
+            trusts_email: self.oidc_trust_email,
             roles: self.oidc_role.clone(),
             session: Duration::from_secs(self.oidc_session_seconds.into()),
             authority: self.oidc_ca.as_ref().map(read).transpose()?.map(String::into_bytes),

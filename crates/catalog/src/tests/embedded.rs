@@ -64,8 +64,7 @@ async fn a_record_that_is_torn_or_missing_is_never_taken_for_the_end_of_the_log(
 
 /// The release that wrote `format-13` did the same to two tables: a load, a DELETE, a replacement, a load that it undid, an
 /// ADD COLUMN, a view, a grant and a projection. What it did to `early` is in the checkpoint, and to `late` in the entries.
-#[tokio::test]
-async fn a_catalog_of_format_13_is_read_and_can_be_added_to() {
+fn of_format_13() -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     for folder in ["checkpoints", "entries"] {
         let copy = dir.path().join("log").join(folder);
@@ -76,6 +75,25 @@ async fn a_catalog_of_format_13_is_read_and_can_be_added_to() {
             fs::copy(record.path(), copy.join(record.file_name())).unwrap();
         }
     }
+    dir
+}
+
+#[tokio::test]
+async fn a_view_with_no_author_lends_what_it_did_and_never_more() {
+    let dir = of_format_13();
+    let catalog = open(&dir).await.unwrap();
+    let before = catalog.latest().await.unwrap();
+    assert!(before.views["early_view"].lends("early", &before));
+    catalog.commit(Change::DropTable { name: "early".into() }).await.unwrap();
+    catalog.commit(Change::CreateTable(before.tables["early"].definition())).await.unwrap();
+    let now = open(&dir).await.unwrap().latest().await.unwrap();
+    assert!(!now.views["early_view"].lends("early", &now) && now.views["late_view"].lends("late", &now));
+    assert_eq!(now.views, before.views);
+}
+
+#[tokio::test]
+async fn a_catalog_of_format_13_is_read_and_can_be_added_to() {
+    let dir = of_format_13();
     // As it was written, then with an entry of today's format, and then as a checkpoint of that.
     for round in 0..3 {
         let catalog = open(&dir).await.unwrap();

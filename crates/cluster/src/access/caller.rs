@@ -11,7 +11,7 @@ const USER: &str = "user:";
 const GROUP: &str = "group:";
 
 /// Each role may do all that the ones before it may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     /// Runs queries, and sees and cancels its own.
@@ -27,11 +27,15 @@ pub struct Caller {
     pub name: String,
     pub role: Role,
     pub groups: Vec<String>,
+    /// Whether the name by itself could be a group's, so that only `user:NAME` is this user. It is settled anew each time
+    /// that a token is shown.
+    #[serde(skip)]
+    pub needs_prefix: bool,
 }
 
 impl Caller {
     pub fn new(name: &str, role: Role) -> Self {
-        Self { name: name.into(), role, groups: Vec::new() }
+        Self { name: name.into(), role, groups: Vec::new(), needs_prefix: false }
     }
 
     /// Whether what is given to `grantee` is given to this caller.
@@ -40,7 +44,13 @@ impl Caller {
     }
 
     fn is_user(&self, grantee: &str) -> bool {
-        !grantee.starts_with(GROUP) && grantee.strip_prefix(USER).unwrap_or(grantee) == self.name
+        let may_be_one = !grantee.starts_with(GROUP) && !self.needs_prefix;
+        grantee.strip_prefix(USER).or(may_be_one.then_some(grantee)) == Some(&self.name)
+    }
+
+    /// What a grant or a setting must call this user.
+    pub fn grantee(&self) -> String {
+        format!("{}{}", if self.needs_prefix { USER } else { "" }, self.name)
     }
 
     /// At many providers anybody may make a group, and call it by somebody's address.
@@ -61,7 +71,7 @@ impl Caller {
             return Ok(());
         }
         let name = &self.name;
-        let advice = format!("ask an admin for ALTER USER \"{name}\" SET max_queries");
+        let advice = format!("ask an admin for ALTER USER \"{}\" SET max_queries", self.grantee());
         Err(Error::user("too_many_queries", format!("{name} is shut out, by a max_queries of 0; {advice}")))
     }
 
@@ -74,7 +84,8 @@ impl Caller {
             return Ok(());
         }
         let name = &self.name;
-        let advice = format!("an admin can allow it: GRANT SELECT ON \"{relation}\" TO \"{name}\"");
+        let advice =
+            format!("an admin can allow it: GRANT SELECT ON \"{relation}\" TO \"{}\"", self.grantee());
         Err(Error::user("forbidden", format!("{name} may not read {relation}; {advice}")))
     }
 
@@ -102,7 +113,13 @@ impl Caller {
             given.map(|(_, value)| *value).reduce(f64::max)
         };
         let own = of(&|to| self.is_user(to)).or_else(|| of(&|to| self.is_in_group(to)));
-        own.or_else(|| of(&|to| to == PUBLIC)).filter(|value| value.is_finite())
+        let value = own.or_else(|| of(&|to| to == PUBLIC));
+        // A limit under the bare name may be meant for this user, and may be all that shuts them out. So it holds, but
+        // lifts no other.
+        let is_limit = matches!(setting, Setting::MaxQueries | Setting::StatementTimeout);
+        let is_in_doubt = is_limit && of(&|to| self.is_user(to)).is_none();
+        let doubtful = of(&|to| is_in_doubt && to == self.name && to != PUBLIC && !self.is_in_group(to));
+        value.into_iter().chain(doubtful).reduce(f64::min).filter(|value| value.is_finite())
     }
 
     /// Refuses, with the code `forbidden`, a caller below `role`. `action` completes "may not ...".
@@ -118,6 +135,14 @@ impl Caller {
     pub fn oversees(&self, owner: &str) -> bool {
         self.role == Role::Admin || self.name == owner
     }
+}
+
+/// Whether whoever writes one of these grantees may mean the other.
+pub(super) fn may_be_the_same(one: &str, other: &str) -> bool {
+    let bare =
+        |name: &str| name.strip_prefix(USER).or(name.strip_prefix(GROUP)).unwrap_or(name).to_lowercase();
+    let has = |prefix| one.starts_with(prefix) || other.starts_with(prefix);
+    bare(one) == bare(other) && !(has(USER) && has(GROUP))
 }
 
 impl Viewer for Caller {

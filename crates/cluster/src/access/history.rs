@@ -176,12 +176,14 @@ impl Coordinator {
         self.history_log.news.notify_one();
     }
 
-    /// Brings the table up to date, from the coordinators that can do so in time.
-    pub async fn gather_history(self: &Arc<Self>) {
+    /// Brings the table up to date, from the coordinators that can do so in time. Says whether all did.
+    pub async fn gather_history(self: &Arc<Self>) -> bool {
         let others = self.others();
         let others = join_all(others.iter().map(|other| self.peers.call(other, &LoadHistory)));
-        let _ =
-            timeout(READER_WAITS, async { tokio::join!(others, self.clone().load_history_aside()) }).await;
+        let all = async { tokio::join!(others, self.clone().load_history_aside()) };
+        timeout(READER_WAITS, all)
+            .await
+            .is_ok_and(|(others, own)| own.is_ok() && others.iter().all(Result::is_ok))
     }
 
     /// Runs for as long as the coordinator does.
@@ -261,6 +263,11 @@ pub(super) fn require_intact(statement: &Statement) -> Result<()> {
         },
         _ => return Ok(()),
     };
+    require_history_columns(name, columns)
+}
+
+/// Of whatever is to bear this name. A view has no `columns`.
+pub(crate) fn require_history_columns(name: &str, columns: Option<&SchemaRef>) -> Result<()> {
     if name != QUERY_HISTORY {
         return Ok(());
     }

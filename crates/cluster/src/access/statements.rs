@@ -8,7 +8,9 @@ use ballpark_error::{Error, Result};
 use ballpark_plan::Statement;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use itertools::Itertools;
 
+use super::caller::may_be_the_same;
 use super::{Caller, Role};
 
 const FORMS: &str = "GRANT SELECT ON table, ... TO name, ...; REVOKE SELECT ON table, ... FROM name, ...; \
@@ -37,14 +39,19 @@ pub fn plan(caller: &Caller, access: &Access, sql: &str) -> Result<Option<Statem
     let change = change.ok_or_else(|| Error::user("bad_sql", format!("the forms are: {FORMS}")))?;
     match &change {
         // ALL is everybody in ALTER USER. Here it would be a user of that name, and a REVOKE would close nothing.
-        AccessChange::Grant { grantees, .. }
-            if grantees.iter().any(|it| it == "all") && !sql.contains("\"all\"") =>
-        {
+        AccessChange::Grant { grantees, .. } if grantees.iter().any(|it| it == "all") && !quotes_all(sql) => {
             let advice = "write PUBLIC for everybody, and name those who have grants of their own";
             Err(Error::user("bad_sql", format!("a grant is not to or from ALL; {advice}")))
         }
+        AccessChange::Grant { relations, grantees, may_read: false }
+            if let Some((named, granted)) = misspelt(relations, grantees, access) =>
+        {
+            let message =
+                format!("that would take nothing from \"{named}\", and leave the grant to \"{granted}\"");
+            Err(Error::user("bad_request", format!("{message}; name that one, as SHOW GRANTS has it")))
+        }
         AccessChange::Set { .. } if caller.require_not_shut_out(&access.after(&change)).is_err() => {
-            let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.name);
+            let advice = format!("first ALTER USER \"{}\" SET max_queries = off", caller.grantee());
             Err(Error::user(
                 "bad_request",
                 format!("that would shut you out, with no way to undo it; {advice}"),
@@ -54,8 +61,27 @@ pub fn plan(caller: &Caller, access: &Access, sql: &str) -> Result<Option<Statem
     }
 }
 
+/// One of those whom a REVOKE names who has no such grant, with another spelling of them that has one.
+fn misspelt<'a>(
+    relations: &[String],
+    grantees: &'a [String],
+    access: &'a Access,
+) -> Option<(&'a str, &'a str)> {
+    let of_all = access.readers.values().chain([&access.default_readers]).filter(|_| relations.is_empty());
+    relations.iter().map(|name| access.readers_of(name)).chain(of_all).find_map(|readers| {
+        let pairs = grantees.iter().filter(|it| !readers.contains(*it)).cartesian_product(readers);
+        let mut left = pairs.filter(|(_, granted)| !grantees.contains(granted));
+        left.find(|(named, granted)| may_be_the_same(named, granted)).map(|(a, b)| (a.as_str(), b.as_str()))
+    })
+}
+
 pub fn lists_projections(sql: &str) -> bool {
     sql.len() < 100 && words(sql) == ["show", "projections"]
+}
+
+fn quotes_all(sql: &str) -> bool {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().unwrap_or_default();
+    tokens.contains(&Token::make_word("all", Some('"')))
 }
 
 /// Unquoted words are in lower case.

@@ -9,6 +9,7 @@ use ballpark_error::{Error, Result};
 use ballpark_storage::{conform, find_column, stored_schema};
 
 use super::digest::FORMER_NAME;
+use crate::access::history::require_history_columns;
 
 #[derive(Clone)]
 pub struct LoadRequest {
@@ -73,6 +74,7 @@ impl LoadRequest {
     fn defining(&self) -> Result<Definition> {
         require_table_name(&self.table)?;
         let schema = stored_schema(&self.schema)?;
+        require_history_columns(&self.table, Some(&schema))?;
         let shard_key = column(&schema, "shard key", &self.shard_key)?;
         let time_column = column(&schema, "time column", &self.time_column)?;
         if let Some(field) = time_column.map(|column| schema.field(column))

@@ -21,6 +21,9 @@ pub struct Backup {
     pub snapshot: u64,
     pub tables: Vec<BackedUpTable>,
     pub views: BTreeMap<String, String>,
+    /// Those of them that an admin is known to have made. Older backups do not say.
+    #[serde(default)]
+    pub admins_views: BTreeSet<String>,
     /// Those that an admin created, each as what follows its name in CREATE PROJECTION. They are built again.
     pub projections: BTreeMap<String, String>,
     /// The readers of each table and view that not everybody may read.
@@ -65,7 +68,7 @@ impl BackedUpTable {
     }
 }
 
-/// The views that come to name something closed which they do not lend. A restored view is an admin's, and would.
+/// The views that come to name something closed which they do not lend. A restored view is made of that, and would.
 fn unsound_views(snapshot: &Snapshot) -> BTreeSet<&String> {
     let views = snapshot.views.iter().map(|(name, view)| (name, view, ballpark_plan::names_in(&view.sql)));
     let (views, mut unsound) = (Vec::from_iter(views), BTreeSet::new());
@@ -101,7 +104,9 @@ impl Coordinator {
             false => (name.clone(), snapshot.access.readers_of(name).clone()),
         });
         let created = snapshot.projections.values().filter(|it| it.reason.is_none());
+        let admins_views = snapshot.views.iter().filter(|(_, view)| view.is_an_admins());
         Ok(Backup {
+            admins_views: admins_views.map(|(name, _)| name.clone()).collect(),
             projections: created
                 .map(|it| (it.name.clone(), ballpark_plan::spelled(&it.definition)))
                 .collect(),

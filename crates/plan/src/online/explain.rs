@@ -15,7 +15,7 @@ pub fn explain(chain: &Chain, recipe: &Recipe, scope: &Scope) -> Vec<String> {
 
 fn describe(chain: &Chain, verb: &str, recipe: &Recipe, scope: &Scope) -> Vec<String> {
     let facts = scope.facts(chain.driver);
-    let name = match &facts.table.name {
+    let name = match &facts.name {
         name if *name == facts.alias => name.clone(),
         name => format!("{name} {}", facts.alias),
     };
@@ -103,9 +103,10 @@ fn advice(chain: &Chain, link: &Link, scope: &Scope) -> Option<String> {
         .iter()
         .filter_map(|(left, right)| Some([stored(left, chain.driver)?, stored(right, link.right.driver)?]));
     let best = pairs.max_by_key(|[_, (input, at)]| scope.facts(*input).distinct(*at) as u64)?;
-    let changes = best.into_iter().map(|(input, at)| (&scope.facts(input).table, at));
-    let changes = changes.filter(|(table, at)| table.shard_key != Some(*at));
-    let changes = changes.map(|(table, at)| format!("{} by {}", table.name, table.schema.field(at).name()));
+    let changes = best.into_iter().map(|(input, at)| (scope.facts(input), at));
+    let changes = changes.filter(|(facts, at)| facts.table.shard_key != Some(*at));
+    let changes =
+        changes.map(|(facts, at)| format!("{} by {}", facts.name, facts.table.schema.field(at).name()));
     let changes = changes.unique().join(" and ");
     (!changes.is_empty()).then(|| format!("hint: sharding {changes} would align this join"))
 }

@@ -28,6 +28,8 @@ pub fn intersect(a: Range, b: Range) -> Range {
 #[derive(Clone, Debug)]
 pub struct Facts {
     pub alias: String,
+    /// What the reader is told that the table is called. One that is closed to them goes by the name of its view.
+    pub name: String,
     pub table: Arc<Table>,
     pub columns: Vec<Expr>,
     /// On the side of a left join that is filled with NULLs.
@@ -92,6 +94,7 @@ impl Facts {
     pub fn new(alias: &str, table: Arc<Table>, columns: Vec<Expr>) -> Self {
         Self {
             alias: alias.into(),
+            name: table.name.clone(),
             segments: OnceCell::new(),
             summaries: columns.iter().map(|_| OnceCell::new()).collect(),
             table,

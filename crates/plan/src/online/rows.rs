@@ -37,6 +37,7 @@ impl Flattener<'_> {
                 let first_use = Reference::of(scan).filter(|it| !self.scope.inputs.contains_key(&it.input));
                 let Some(Reference { input, table }) = first_use else { return obstacle(SUBQUERY) };
                 let columns = self.scope.add_input(*input, &self.inputs[*input].alias, table);
+                self.scope.facts_mut(*input).name = scan.table_name.table().into();
                 Ok((Block { tables: vec![*input], ..Block::default() }, columns))
             }
             LogicalPlan::SubqueryAlias(alias) => self.rows_of(&alias.input, as_set),

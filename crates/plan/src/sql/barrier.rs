@@ -15,7 +15,7 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result, TableReference};
 use datafusion::logical_expr::{
-    Expr, Extension, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, TableSource,
+    Expr, Extension, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr, TableScan, TableSource,
     UserDefinedLogicalNodeCore, ident,
 };
 use itertools::Itertools;
@@ -45,8 +45,16 @@ impl Barrier {
 
 /// The plan of a view whose reader may not read all that it names.
 pub fn around(view: &str, plan: LogicalPlan) -> Result<LogicalPlan> {
-    if is_whole_columns(&plan) {
-        return Ok(plan);
+    // It keeps its estimates. Only the names of what it reads are hidden, behind its own.
+    if let Some((scan, shown)) = whole_columns(&plan) {
+        let table = LogicalPlanBuilder::scan(TableReference::bare(view), scan.source.clone(), None)?;
+        let stored = table.schema().columns();
+        let items =
+            shown.into_iter().zip(plan.schema().fields()).map(|(at, field)| match stored[at].clone() {
+                column if column.name == *field.name() => Expr::Column(column),
+                column => Expr::Column(column).alias(field.name()),
+            });
+        return table.project(items)?.build();
     }
     let behind = |plan| -> Result<_> {
         Ok(Barrier::over(view, LogicalPlanBuilder::from(plan).alias(TableReference::bare(view))?.build()?))
@@ -58,15 +66,19 @@ pub fn around(view: &str, plan: LogicalPlan) -> Result<LogicalPlan> {
     LogicalPlanBuilder::from(barrier).sort(order)?.project(shown)?.build()
 }
 
-/// Such a view hides no row, and what is known of its columns is the reader's to know.
-fn is_whole_columns(plan: &LogicalPlan) -> bool {
+/// The table and the places of its columns, if the plan only picks some. Such a view hides no row, and what is known of
+/// its columns is the reader's to know.
+fn whole_columns(plan: &LogicalPlan) -> Option<(&TableScan, Vec<usize>)> {
     match plan {
         LogicalPlan::Projection(it) => {
-            it.expr.iter().all(|item| item.clone().unalias().try_as_col().is_some())
-                && is_whole_columns(&it.input)
+            let (scan, below) = whole_columns(&it.input)?;
+            let place =
+                |item: &Expr| it.input.schema().maybe_index_of_column(item.clone().unalias().try_as_col()?);
+            Some((scan, it.expr.iter().map(|item| Some(below[place(item)?])).collect::<Option<_>>()?))
         }
-        LogicalPlan::SubqueryAlias(it) => is_whole_columns(&it.input),
-        other => matches!(other, LogicalPlan::TableScan(_)),
+        LogicalPlan::SubqueryAlias(it) => whole_columns(&it.input),
+        LogicalPlan::TableScan(scan) => Some((scan, (0..plan.schema().fields().len()).collect())),
+        _ => None,
     }
 }
 

@@ -17,7 +17,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::library::column_types;
 use super::shorthand::text_of;
-use super::views::names_in;
+use super::views::{names_in, require_writable};
 use crate::Statement;
 
 pub fn table_name(name: &ObjectName) -> Result<String> {
@@ -31,7 +31,7 @@ pub fn table_name(name: &ObjectName) -> Result<String> {
 /// The table or view that a statement creates, changes or drops, if the snapshot's viewer may.
 pub fn target(name: &ObjectName, snapshot: &Snapshot) -> Result<String> {
     let name = table_name(name)?;
-    snapshot.require_write(&name).map(|()| name)
+    require_writable(&name, snapshot).map(|()| name)
 }
 
 pub fn normalize(ident: &Ident) -> String {

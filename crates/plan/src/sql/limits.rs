@@ -2,12 +2,14 @@
 //! overflows ends the process. So the text is measured before it is cut into tokens, the tokens before they are parsed, and the
 //! tree before anything else is given it. What a plan may grow to from there is bounded in `bulk`.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use ballpark_error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, NamedWindowExpr, OrderByKind, Query,
-    Select, SetExpr, Statement, TableFactor, Visit, Visitor, WindowSpec, WindowType,
+    Expr, FunctionArgumentClause, FunctionArguments, GroupByExpr, NamedWindowExpr, OrderBy, OrderByKind,
+    Query, Select, SelectItem, SetExpr, Statement, TableFactor, Value, Visit, Visitor, WindowSpec,
+    WindowType, visit_expressions,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
@@ -19,7 +21,7 @@ use itertools::Itertools;
 pub const STACK_BYTES: usize = 32 << 20;
 
 /// A client may send half of it. A statement that changes rows grows as it is put as a query.
-const MOST_BYTES: usize = 2 << 20;
+pub const MOST_BYTES: usize = 2 << 20;
 /// Words and operators. Values and commas are not counted, so IN lists may be long.
 const MOST_TOKENS: usize = 5_000;
 const MOST_VALUES: usize = 200_000;
@@ -38,6 +40,25 @@ const MOST_AGGREGATE_KEYS: usize = 256;
 
 pub fn check_text(sql: &str) -> Result<()> {
     within(sql.len(), MOST_BYTES, "bytes").break_value().map_or(Ok(()), Err)
+}
+
+/// Tokens take a hundred times the room of their text, and are made before any limit on them can be checked.
+pub fn afford_tokens(sql: &str) -> Result<()> {
+    // Words and numbers are set apart by the other characters, each of which may be a token.
+    let pairs = sql.bytes().tuple_windows();
+    let tokens = pairs
+        .filter(|(a, b): &(u8, u8)| {
+            a.is_ascii() && !a.is_ascii_alphanumeric() || b.is_ascii() && !b.is_ascii_alphanumeric()
+        })
+        .count();
+    if tokens < MOST_TOKENS {
+        return Ok(());
+    }
+    ballpark_memory::Watch::default().check(tokens * size_of::<TokenWithSpan>()).map_err(|error| {
+        let message =
+            "this coordinator has too little memory left for so long a statement; shorten it, or try again";
+        Error { message: message.into(), ..error }
+    })
 }
 
 pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<(), ParserError> {
@@ -222,6 +243,67 @@ impl Visitor for Measure {
         self.nested_queries -= 1;
         ControlFlow::Continue(())
     }
+}
+
+/// About how many bytes of SQL DataFusion will copy. It writes a selected expression out wherever GROUP BY, HAVING, QUALIFY or
+/// ORDER BY names it by its place or its alias, and a named window wherever it is used.
+pub fn copied_bytes(select: &Select, order: Option<&OrderBy>) -> usize {
+    let groups = if let GroupByExpr::Expressions(keys, _) = &select.group_by { &keys[..] } else { &[] };
+    if groups.is_empty()
+        && order.is_none()
+        && select.having.is_none()
+        && select.qualify.is_none()
+        && select.named_window.is_empty()
+    {
+        return 0;
+    }
+    let mut sizes = HashMap::new();
+    for (place, item) in (1..).zip(&select.projection) {
+        let (expr, alias) = match item {
+            SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias.value.to_lowercase())),
+            SelectItem::UnnamedExpr(expr) => (expr, None),
+            _ => continue,
+        };
+        let size = expr.to_string().len();
+        for name in alias.into_iter().chain([format!("#{place}")]) {
+            let largest: &mut usize = sizes.entry(name).or_default();
+            *largest = size.max(*largest);
+        }
+    }
+    // After a `*`, no item is at the place where it is written.
+    let is_star =
+        |item: &SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
+    let after_star =
+        select.projection.iter().any(is_star).then(|| sizes.values().copied().max().unwrap_or(0));
+    let of_place = |key: &Expr| match key {
+        Expr::Value(it) if let Value::Number(digits, _) = &it.value => {
+            after_star.or_else(|| sizes.get(&format!("#{}", digits.parse::<usize>().ok()?)).copied())
+        }
+        _ => None,
+    };
+    let sorted =
+        if let Some(OrderByKind::Expressions(keys)) = order.map(|by| &by.kind) { &keys[..] } else { &[] };
+    let keys = || groups.iter().chain(sorted.iter().map(|key| &key.expr));
+    let mut bytes: usize = keys().filter_map(of_place).sum();
+    for clause in keys().chain(&select.having).chain(&select.qualify) {
+        _ = visit_expressions(clause, |expr| {
+            bytes += match expr {
+                Expr::Identifier(name) => sizes.get(&name.value.to_lowercase()).copied().unwrap_or(0),
+                Expr::GroupingSets(sets) => sets.iter().flatten().filter_map(of_place).sum(),
+                _ => 0,
+            };
+            ControlFlow::<()>::Continue(())
+        });
+    }
+    // Each use makes several copies.
+    let window = 8 * select.named_window.iter().map(|it| it.to_string().len()).max().unwrap_or(0);
+    let mut count_use = |expr: &Expr| {
+        bytes += if matches!(expr, Expr::Function(call) if call.over.is_some()) { window } else { 0 };
+        ControlFlow::<()>::Continue(())
+    };
+    _ = visit_expressions(select, &mut count_use);
+    sorted.iter().for_each(|key| _ = visit_expressions(key, &mut count_use));
+    bytes
 }
 
 fn keys_of(window: &WindowSpec) -> ControlFlow<Error> {

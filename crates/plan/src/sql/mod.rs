@@ -40,11 +40,11 @@ use datafusion::sql::sqlparser::ast::{self, ObjectType};
 use crate::{ExactPlan, Source, Statement};
 pub use barrier::Barrier;
 pub use definitions::type_name;
-pub use limits::STACK_BYTES;
+pub use limits::{STACK_BYTES, afford_tokens};
 pub use parse::as_written;
 pub use projection::{spelled, wishes};
 pub(crate) use query::{Reference, Typed};
-pub use views::names_in;
+pub use views::{may_name, names_in, require_writable};
 pub use write::{condition, quoted, stored_type_named};
 
 /// Refuses text that is too long, deep or tangled to be parsed and planned in bounded time and memory.

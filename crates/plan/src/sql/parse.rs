@@ -109,6 +109,7 @@ struct Prepare {
     nested_queries: usize,
     selects: usize,
     tuple_fields: usize,
+    copied_bytes: usize,
 }
 
 impl VisitorMut for Prepare {
@@ -221,9 +222,21 @@ impl VisitorMut for Prepare {
         flow(unsupported::in_select(select))
     }
 
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         self.nested_queries -= 1;
-        ControlFlow::Continue(())
+        let mut bodies = vec![(&*query.body, query.order_by.as_ref())];
+        while let Some((body, order)) = bodies.pop() {
+            match body {
+                SetExpr::SetOperation { left, right, .. } => bodies.extend([(&**left, None), (right, None)]),
+                SetExpr::Select(select) => self.copied_bytes += limits::copied_bytes(select, order),
+                _ => {}
+            }
+        }
+        within(
+            self.copied_bytes,
+            limits::MOST_BYTES,
+            "bytes once its aliases and named windows are written out",
+        )
     }
 }
 

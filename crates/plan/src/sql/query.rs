@@ -191,7 +191,7 @@ fn number_inputs(plan: LogicalPlan) -> Planned<(LogicalPlan, Vec<Input>)> {
                 let Some(table) = Reference::of(&scan).map(|it| it.table.clone()) else {
                     return Ok(Transformed::no(LogicalPlan::TableScan(scan)));
                 };
-                let wanted = above.unwrap_or_else(|| table.name.clone());
+                let wanted = above.unwrap_or_else(|| scan.table_name.table().into());
                 let mut candidates =
                     (1..).map(|n| if n == 1 { wanted.clone() } else { format!("{wanted}_{n}") });
                 let alias = candidates.find(|name| inputs.iter().all(|input| input.alias != *name));

@@ -3,18 +3,19 @@
 
 use std::any::Any;
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use ballpark_catalog::{Snapshot, View};
+use ballpark_catalog::{PUBLIC, Snapshot, View};
 use ballpark_error::{Error, Result};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result as Planned;
 use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, TableSource};
 use datafusion::sql::sqlparser::ast;
+use itertools::Itertools;
 
 use super::definitions::normalize;
 use super::library::Names;
@@ -106,7 +107,15 @@ impl Expansions {
 
 /// All the tables and views that a query may name, and its WITH tables too.
 pub fn names_in(sql: &str) -> BTreeSet<String> {
-    let (Ok(statement), mut names) = (parse::parse(sql), BTreeSet::new()) else { return BTreeSet::new() };
+    find_names(sql).unwrap_or_default()
+}
+
+pub fn may_name(view: &View, name: &str) -> bool {
+    view.names(find_names).is_some_and(|names| names.contains(name))
+}
+
+fn find_names(sql: &str) -> Option<BTreeSet<String>> {
+    let (statement, mut names) = (parse::query_as_written(sql).ok()?, BTreeSet::new());
     _ = ast::visit_relations(&statement, |name| {
         let last = name.0.last().and_then(|part| part.as_ident());
         names.extend(last.map(normalize));
@@ -114,27 +123,63 @@ pub fn names_in(sql: &str) -> BTreeSet<String> {
         names.extend(last.filter(|it| it.quote_style.is_none()).map(|it| it.value.to_ascii_lowercase()));
         ControlFlow::<()>::Continue(())
     });
-    names
+    Some(names)
 }
 
-/// Before a view of this name is made, replaced or dropped. Whoever decides what a view's filter reads decides which rows
-/// it shares, so that must not be somebody from whom it keeps some.
+/// Before a view of this name is made, replaced or dropped.
 pub fn require_changeable(name: &str, snapshot: &Snapshot) -> Result<()> {
     let Some(who) = snapshot.limited_viewer() else { return Ok(()) };
     snapshot.views.get(name).map_or(Ok(()), |view| view.require_changeable(name, Some(who)))?;
-    let mut others: BTreeMap<_, _> =
-        snapshot.views.iter().filter(|it| it.0 != name).map(|(it, view)| (it, names_in(&view.sql))).collect();
-    let mut affected = vec![name];
-    while let Some(below) = affected.pop() {
-        for (above, names) in others.extract_if(.., |_, names| names.contains(below)) {
-            if !names.iter().all(|name| snapshot.may_read(name)) {
-                let why = "a view of something that is closed to them reads it, so that takes the admin role";
-                return Err(Error::user("forbidden", format!("{who} may not decide what {name} is: {why}")));
-            }
-            affected.push(above);
-        }
+    if !sharing_by(name, snapshot).is_empty() {
+        let why = "a view of something that is closed to them reads it, so that takes the admin role";
+        return Err(Error::user("forbidden", format!("{who} may not decide what {name} is: {why}")));
     }
     Ok(())
+}
+
+/// Before a table of this name is made or altered, or gets rows, by any way in.
+///
+/// Whoever decides what a view's filter reads decides which rows it shares, so that must not be somebody from whom it keeps
+/// some. An admin can still trust a loader with such a table, by giving it to them and keeping the view from them.
+pub fn require_writable(name: &str, snapshot: &Snapshot) -> Result<()> {
+    snapshot.require_write(name)?;
+    let Some(who) = snapshot.limited_viewer() else { return Ok(()) };
+    let views = sharing_by(name, snapshot);
+    let is_open = snapshot.latest_access().readers_of(name).contains(PUBLIC);
+    let view = match views.iter().find(|view| snapshot.may_read(view)) {
+        Some(view) => format!("the view {view}"),
+        None if is_open && !views.is_empty() => "a view".into(),
+        None => return Ok(()),
+    };
+    let why = format!(
+        "{view} reads it together with something that is closed to them, and might share more of that"
+    );
+    let advice = format!(
+        "an admin can grant them that, or else close {name} to PUBLIC, grant it to them, and close the view to them"
+    );
+    Err(Error::user("forbidden", format!("{who} may not change {name}: {why}; {advice}")))
+}
+
+/// The views that read this name, however indirectly, and lend something that is closed to the viewer. With them come
+/// the views of those.
+fn sharing_by<'a>(name: &str, snapshot: &'a Snapshot) -> Vec<&'a str> {
+    let others = snapshot.views.iter().filter(|(it, _)| *it != name);
+    let others =
+        others.filter_map(|(it, view)| Some((it.as_str(), view, view.names(find_names)?))).collect_vec();
+    let with_those_above = |mut names: Vec<&'a str>| {
+        let mut rest = others.iter().filter(|it| !names.contains(&it.0)).collect_vec();
+        for at in 0.. {
+            let Some(&below) = names.get(at) else { break };
+            names.extend(rest.extract_if(.., |it| it.2.contains(below)).map(|it| it.0));
+        }
+        names
+    };
+    let affected = with_those_above(others.iter().filter(|it| it.2.contains(name)).map(|it| it.0).collect());
+    let lending = others.iter().filter(|(it, view, names)| {
+        affected.contains(it)
+            && names.iter().any(|name| !snapshot.may_read(name) && view.lends(name, snapshot))
+    });
+    with_those_above(lending.map(|it| it.0).collect())
 }
 
 struct Expanded(LogicalPlan);

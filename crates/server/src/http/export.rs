@@ -26,10 +26,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 
-use super::load::json_body;
-use super::{Authenticated, Refusal};
+use super::load::from_json;
+use super::{Authenticated, Refusal, sql_body};
 use crate::earshot::Earshot;
-use crate::gateway::{Gateway, check_length};
+use crate::gateway::{Gateway, check_sql};
 use crate::precision::Precision;
 use crate::text::changes_tables;
 use crate::whole::{pieces, widely_known_columns};
@@ -71,9 +71,9 @@ pub async fn export(
     Extension(earshot): Extension<Earshot>,
     body: Body,
 ) -> Result<Response, Refusal> {
-    let export = json_body(body).await?;
+    let export = from_json(&sql_body(body).await?)?;
     if let Export::Sql(sql) = &export {
-        check_length(sql)?;
+        check_sql(sql).inspect_err(|error| gateway.audit(&caller, "export", sql).refused(error))?;
     }
     let sql = match export {
         Export::Table(view) if gateway.coordinator.catalog.latest().await?.views.contains_key(&view) => {

@@ -38,6 +38,8 @@ use crate::status::Status;
 
 /// How long a client may pause in the middle of a request's body.
 const STALL: Duration = Duration::from_secs(120);
+/// The routes that read a body for anybody with a token.
+const OPEN_TO_READERS: [&str; 4] = ["/v1/query", "/v1/export", "/v1/saved", "/arrow.flight"];
 
 pub fn routes(gateway: &Arc<Gateway>) -> Router {
     Router::new()
@@ -82,8 +84,30 @@ async fn greet(
             gateway.metrics.refused(&error);
             Refusal(error).into_response()
         }
+        _ if OPEN_TO_READERS.iter().any(|path| request.uri().path().starts_with(path)) => {
+            next.run(request.map(|body| counted(body, &visitor))).await
+        }
         _ => next.run(request).await,
     }
+}
+
+/// It breaks off if its user has too much on the way.
+fn counted(body: Body, visitor: &Visitor) -> Body {
+    let (mut held, mut bytes) = (visitor.hold(), 0);
+    Body::from_stream(body.into_data_stream().map(move |chunk| {
+        bytes += chunk.as_ref().map_or(0, Bytes::len);
+        held.resize(bytes).map_err(axum::Error::new).and(chunk)
+    }))
+}
+
+/// The body of a request that has SQL in it.
+async fn sql_body(body: Body) -> Result<Bytes, Error> {
+    let too_long = || Error::user("too_large", "the request's body is too long, or did not arrive");
+    let body = timeout(STALL, axum::body::to_bytes(body, 2 * MAX_SQL_BYTES)).await.map_err(|_| too_long())?;
+    body.map_err(|error| {
+        let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+        causes.find_map(|it| it.downcast_ref().cloned()).unwrap_or_else(too_long)
+    })
 }
 
 #[derive(serde::Deserialize)]
@@ -100,10 +124,7 @@ async fn query(
     body: Body,
 ) -> Result<Response, Refusal> {
     let caller = gateway.authenticate(bearer(&asked))?;
-    let body = timeout(STALL, axum::body::to_bytes(body, 2 * MAX_SQL_BYTES)).await;
-    let Ok(Ok(body)) = body else {
-        return Err(Error::user("too_large", "the request's body is too long, or did not arrive").into());
-    };
+    let body = sql_body(body).await?;
     let QueryBody { mut request, parameters } = serde_json::from_slice(&body)
         .map_err(|error| Error::user("bad_request", format!("the body is not a query in JSON: {error}")))?;
     if let Some(values) = parameters {
@@ -247,7 +268,9 @@ async fn table(
     Path(name): Path<String>,
 ) -> Result<Json<SchemaRef>, Refusal> {
     let snapshot = gateway.coordinator.catalog.latest().await?;
-    caller.require_read(&snapshot.access, &name)?;
+    caller
+        .require_read(&snapshot.access, &name)
+        .inspect_err(|error| gateway.audit(&caller, "describe", &name).refused(error))?;
     Ok(Json(snapshot.table(&name)?.schema.clone()))
 }
 

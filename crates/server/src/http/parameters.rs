@@ -4,12 +4,14 @@ use ballpark_error::{Error, Result};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::gateway::check_sql;
 use crate::text::{self, literal};
 
 const TYPES: [&str; 6] = ["BIGINT", "BOOLEAN", "DATE", "DOUBLE", "TIMESTAMP", "VARCHAR"];
 
 /// The values are as they were written, since reading a number as JSON would keep only the digits of a double.
 pub fn bind(sql: &str, values: &[Box<RawValue>]) -> Result<String> {
+    check_sql(sql)?;
     let wanted = text::parameter_count(sql);
     if wanted != values.len() {
         let message =

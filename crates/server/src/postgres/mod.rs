@@ -21,6 +21,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use ballpark_error::{Error, Result};
+use ballpark_plan::afford_tokens;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use pgwire::api::{ConnectionHandle, ConnectionManager};
@@ -35,7 +36,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::door::Visitor;
+use crate::door::{Held, Visitor};
 use crate::earshot::Earshot;
 use crate::gateway::Gateway;
 use crate::listen::GREETING;
@@ -87,6 +88,7 @@ impl Postgres {
             cancels,
             statements: HashMap::new(),
             portals: HashMap::new(),
+            held: visitor.hold(),
         };
         let ended = conversation.hold(visitor).await;
         _ = conversation.session.abandon_batch().await;
@@ -100,6 +102,8 @@ struct Conversation {
     cancels: Arc<ConnectionHandle>,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
+    /// For the SQL of those.
+    held: Held,
 }
 
 struct Prepared {
@@ -209,6 +213,13 @@ impl Conversation {
         unsent.any(|rows| rows.num_rows() > 0)
     }
 
+    /// For what the connection keeps, and so many `more` bytes.
+    fn make_room(&mut self, more: usize) -> Result<()> {
+        let statements =
+            self.statements.values().map(|it| it.sql.len() + size_of_val(&it.parameter_types[..]));
+        self.held.resize(statements.chain(self.portals.values().map(|it| it.sql.len())).sum::<usize>() + more)
+    }
+
     async fn ready(&mut self) -> io::Result<()> {
         let status = if self.session.in_transaction() {
             TransactionStatus::Transaction
@@ -216,11 +227,13 @@ impl Conversation {
             self.portals.clear();
             TransactionStatus::Idle
         };
+        _ = self.make_room(0);
         self.wire.send(Out::ReadyForQuery(ReadyForQuery::new(status))).await?;
         self.wire.flush().await
     }
 
     async fn script(&mut self, script: &str) -> Result<()> {
+        afford_tokens(script)?;
         let statements = text::statements(script);
         if statements.is_empty() {
             self.wire.send(Out::EmptyQueryResponse(EmptyQueryResponse::new())).await?;
@@ -240,6 +253,7 @@ impl Conversation {
     }
 
     fn parse(&mut self, Parse { name, query, mut type_oids, .. }: Parse) -> Result<Out> {
+        afford_tokens(&query)?;
         let sql = match text::statements(&query)[..] {
             [] => String::new(),
             [sql] => sql.to_owned(),
@@ -253,6 +267,7 @@ impl Conversation {
                 "this connection's prepared statements are too long; close some",
             ));
         }
+        self.make_room(sql.len() + size_of_val(&type_oids[..]))?;
         let prepared = Prepared { sql, parameter_types: type_oids, described: Described::default() };
         keep(&mut self.statements, name.unwrap_or_default(), prepared, MAX_STATEMENTS)?;
         Ok(Out::ParseComplete(ParseComplete::new()))
@@ -260,6 +275,7 @@ impl Conversation {
 
     fn bind(&mut self, bind: Bind) -> Result<Out> {
         let prepared = find(&mut self.statements, &bind.statement_name.unwrap_or_default())?;
+        afford_tokens(&prepared.sql)?;
         let values = bind.parameters.iter().zip(&prepared.parameter_types).enumerate();
         let literals = values.map(|(at, (value, &oid))| {
             values::literal(value.as_deref(), oid, values::is_binary(&bind.parameter_format_codes, at))
@@ -272,6 +288,7 @@ impl Conversation {
             described: prepared.described.clone(),
             reply: None,
         };
+        self.make_room(portal.sql.len())?;
         keep(&mut self.portals, bind.portal_name.unwrap_or_default(), portal, MAX_PORTALS)?;
         Ok(Out::BindComplete(BindComplete::new()))
     }
@@ -384,6 +401,7 @@ impl Conversation {
                     described: Described::default(),
                     reply: None,
                 };
+                self.make_room(portal.sql.len())?;
                 keep(&mut self.portals, name, portal, MAX_PORTALS)?;
                 Reply::tag("DECLARE CURSOR")
             }

@@ -238,9 +238,10 @@ impl Session {
                 Reply { forgets: Some("all".into()), ..Reply::tag("DISCARD ALL") }
             }
             Command::Copy => {
-                let (query, format) = copy::parse(sql)?;
+                let refused = |error: &Error| self.gateway.audit(&caller, "query", sql).refused(error);
+                let (query, format) = copy::parse(sql).inspect_err(refused)?;
                 if !text::only_reads(query) {
-                    return Err(Error::user("unsupported", "COPY takes a query"));
+                    return Err(Error::user("unsupported", "COPY takes a query")).inspect_err(refused);
                 }
                 let reply = Box::pin(self.run(query, ends_batch)).await?;
                 Reply { tag: reply.tag.replace("SELECT", "COPY"), copy: Some(format), ..reply }

@@ -19,7 +19,7 @@ use tokio_util::codec::{Decoder, Encoder, Framed};
 
 use super::Postgres;
 use super::session::{Settings, startup_settings};
-use crate::door::Visitor;
+use crate::door::{Held, Visitor};
 use crate::earshot::HEARTBEAT;
 use crate::gateway::{MAX_SQL_BYTES, MAX_TOKEN_BYTES};
 
@@ -71,7 +71,7 @@ pub async fn greet(
 
     client.set_state(PgWireConnectionState::AuthenticationInProgress);
     client.send(Out::Authentication(Authentication::CleartextPassword)).await?;
-    let mut client = client.map_codec(|codec| Bounded(codec, MAX_PASSWORD_BYTES));
+    let mut client = client.map_codec(|codec| Bounded::new(codec, MAX_PASSWORD_BYTES, visitor));
     let Some(In::PasswordMessageFamily(password)) = client.next().await.transpose()? else { return Ok(None) };
     let token = password.into_password()?.password;
     let welcome =
@@ -81,7 +81,7 @@ pub async fn greet(
         Err(refusal) => return client.send(error("FATAL", &refusal)).await.map(|()| None),
     };
 
-    let mut client = client.map_codec(|Bounded(codec, _)| codec);
+    let mut client = client.map_codec(|bounded| bounded.codec);
     let (_, secret) = RandomPidSecretKeyGenerator::default().generate(&client);
     let key = CancelRequest::new(rand::random_range(1..i32::MAX), secret.clone());
     client.set_pid_and_secret_key(key.pid, secret);
@@ -89,7 +89,7 @@ pub async fn greet(
     parameters.server_version = format!("{SERVER_VERSION} (Ballpark {})", env!("CARGO_PKG_VERSION"));
     parameters.is_superuser = false;
     finish_authentication(&mut client, &parameters).await?;
-    let framed = client.map_codec(|codec| Bounded(codec, 2 * MAX_SQL_BYTES));
+    let framed = client.map_codec(|codec| Bounded::new(codec, 2 * MAX_SQL_BYTES, visitor));
     Ok(Some(Greeted { wire: Wire { framed, early: VecDeque::new() }, token, key, options }))
 }
 
@@ -98,7 +98,10 @@ impl Wire {
     pub async fn receive(&mut self) -> Option<In> {
         match self.early.pop_front() {
             Some(message) => Some(message),
-            None => self.read().await,
+            None => {
+                self.framed.codec_mut().forget_answered();
+                self.read().await
+            }
         }
     }
 
@@ -149,19 +152,42 @@ impl Wire {
     }
 }
 
-/// Refuses a message of more than so many bytes.
-struct Bounded(PgWireMessageServerCodec<()>, usize);
+/// Refuses a message of more than so many bytes, or one that its user has no room for.
+struct Bounded {
+    codec: PgWireMessageServerCodec<()>,
+    limit: usize,
+    /// The bytes of the messages that have been read and not yet answered.
+    unanswered: usize,
+    held: Held,
+}
+
+impl Bounded {
+    fn new(codec: PgWireMessageServerCodec<()>, limit: usize, visitor: &Visitor) -> Self {
+        Self { codec, limit, unanswered: 0, held: visitor.hold() }
+    }
+
+    fn forget_answered(&mut self) {
+        self.unanswered = 0;
+        _ = self.held.resize(0);
+    }
+}
 
 impl Decoder for Bounded {
     type Item = In;
     type Error = PgWireError;
 
     fn decode(&mut self, received: &mut BytesMut) -> Result<Option<In>, PgWireError> {
-        let Self(codec, limit) = self;
+        let (Self { codec, limit, unanswered, held }, before) = (self, received.len());
+        held.resize(*unanswered + before).map_err(io::Error::other)?;
         let message = match received.first() {
             Some(b'p') => password(received),
             _ => codec.decode(received)?,
         };
+        *unanswered += before - received.len();
+        // The buffer would otherwise stay as large as the longest message.
+        if before - received.len() > MAX_PASSWORD_BYTES {
+            *received = BytesMut::from(&received[..]);
+        }
         match message {
             None if received.len() > *limit => Err(PgWireError::MessageTooLarge(*limit, received.len())),
             message => Ok(message),
@@ -180,7 +206,7 @@ impl Encoder<Out> for Bounded {
     type Error = io::Error;
 
     fn encode(&mut self, message: Out, out: &mut BytesMut) -> io::Result<()> {
-        self.0.encode(message, out)
+        self.codec.encode(message, out)
     }
 }
 

@@ -7,7 +7,6 @@
 use arrow::array::RecordBatch;
 use arrow::buffer::{Buffer, MutableBuffer};
 use arrow::datatypes::SchemaRef;
-use arrow::ipc::root_as_message;
 use axum::body::{Body, BodyDataStream};
 use ballpark_error::{Error, Result};
 use bytes::Bytes;
@@ -63,7 +62,7 @@ impl Reader {
             return Ok(None);
         }
         let metadata = self.take(length as usize).await?;
-        let length = root_as_message(&metadata).map_err(malformed)?.bodyLength();
+        let length = ipc::message(&metadata)?.bodyLength();
         let body = self.take(usize::try_from(length).map_err(malformed)?).await?;
         Ok(Some((metadata, body)))
     }

@@ -233,7 +233,7 @@ pub(super) async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T> {
     from_json(&body.ok().and_then(|body| body.ok()).ok_or_else(too_large)?)
 }
 
-fn from_json<T: DeserializeOwned>(text: &[u8]) -> Result<T> {
+pub(super) fn from_json<T: DeserializeOwned>(text: &[u8]) -> Result<T> {
     serde_json::from_slice(text).map_err(|error| {
         Error::user("bad_request", format!("this is not the JSON that was expected: {error}"))
     })

@@ -5,6 +5,7 @@
 
 mod absent;
 mod plain;
+mod privileges;
 
 use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
@@ -20,7 +21,9 @@ use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
 use datafusion::prelude::{SessionConfig, SessionContext};
-use datafusion::sql::sqlparser::ast::{Expr, ObjectName, Query, Statement, Visit, VisitMut, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    Expr, ObjectName, Query, Statement, TypedString, Visit, VisitMut, Visitor,
+};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use futures::TryStreamExt;
@@ -28,7 +31,7 @@ use pgwire::api::Type;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use self::plain::{MakePlain, constant};
+use self::plain::{MakePlain, is_postgresqls};
 use super::session::FIXED;
 use super::values::pg_type;
 use crate::relations::Relation;
@@ -62,7 +65,7 @@ pub fn is_asked_by(sql: &str) -> bool {
         "pg_catalog" | "information_schema" => true,
         "from" | "join" => has_view(&word(at + 1)),
         "current_schema" => true,
-        name => is_call(at) && constant(name).is_some(),
+        name => is_call(at) && is_postgresqls(name),
     })
 }
 
@@ -86,7 +89,7 @@ pub async fn answer(
     let (relations, begun) = (Arc::<[_]>::from(relations), Notify::new());
     let asking = coordinator.compute_listing(caller, || {
         begun.notify_one();
-        ask(sql.into(), relations.clone())
+        ask(sql.into(), relations.clone(), caller.clone())
     });
     let overdue = async {
         if timeout(2 * MAX_TIME, begun.notified()).await.is_ok() {
@@ -99,7 +102,7 @@ pub async fn answer(
     }
 }
 
-async fn ask(sql: String, relations: Arc<[Relation]>) -> Result<RecordBatch> {
+async fn ask(sql: String, relations: Arc<[Relation]>, caller: Caller) -> Result<RecordBatch> {
     // The planner's limits on size hold at once. What it does not support may yet be rewritten away.
     ballpark_plan::check_limits(&sql)
         .or_else(|error| (error.code == "unsupported").then_some(()).ok_or(error))?;
@@ -114,7 +117,7 @@ async fn ask(sql: String, relations: Arc<[Relation]>) -> Result<RecordBatch> {
     if may_multiply(&plain) {
         return Err(too_large());
     }
-    let mut session = context(&relations).await?.state();
+    let mut session = context(&relations, &caller).await?.state();
     // Its numbers are those of any other query: none wraps round or is cut short.
     session.register_expr_planner(Arc::new(ballpark_plan::Dialect))?;
     let plan = ballpark_plan::adapt(session.create_logical_plan(&plain).await?)?;
@@ -140,15 +143,21 @@ fn may_multiply(sql: &str) -> bool {
     text::tokens(sql).into_iter().flatten().map(doublings).sum::<usize>() > MAX_DOUBLINGS
 }
 
-/// Stops at an expression that is too deep to copy or print.
+/// Stops at an expression that is too deep to copy or print, or that makes an array of whatever size it names.
 struct Depth(usize);
 
 impl Visitor for Depth {
     type Break = ();
 
-    fn pre_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
         self.0 += 1;
-        if self.0 > MAX_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        let is_sized = match expr {
+            Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+                data_type.to_string().split('[').skip(1).any(|rest| !rest.starts_with(']'))
+            }
+            _ => false,
+        };
+        if self.0 > MAX_DEPTH || is_sized { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
     fn post_visit_expr(&mut self, _: &Expr) -> ControlFlow<()> {
@@ -165,7 +174,7 @@ fn parse(sql: &str) -> Result<Query> {
     }
 }
 
-async fn context(tables: &[Relation]) -> Result<SessionContext> {
+async fn context(tables: &[Relation], caller: &Caller) -> Result<SessionContext> {
     let config = SessionConfig::new()
         .with_target_partitions(1)
         .with_batch_size(BATCH_ROWS)
@@ -183,6 +192,7 @@ async fn context(tables: &[Relation]) -> Result<SessionContext> {
     ["array_agg", "string_agg"].into_iter().for_each(|name| context.deregister_udaf(name));
     ["generate_series", "range"].into_iter().for_each(|name| context.deregister_udtf(name));
     context.register_udf(format_type());
+    privileges::functions(tables, caller).into_iter().for_each(|function| context.register_udf(function));
 
     let rows = [
         ("oid", numbers(tables.iter().map(oid))),

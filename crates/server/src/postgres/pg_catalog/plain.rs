@@ -11,16 +11,14 @@ use datafusion::sql::sqlparser::ast::{
     ObjectName, Query, SelectItem, SetExpr, Value, VisitorMut,
 };
 
-use super::{Relation, absent, has_view, oid, parse, plain_name};
+use super::{Relation, absent, has_view, oid, parse, plain_name, privileges};
 use crate::postgres::session::fixed_setting;
 use crate::postgres::wire::SERVER_VERSION;
 
 /// The value of a function that is the same for everything in Ballpark.
 pub fn constant(function: &str) -> Option<Value> {
     Some(match function {
-        "pg_table_is_visible" | "pg_type_is_visible" | "has_table_privilege" | "has_schema_privilege" => {
-            Value::Boolean(true)
-        }
+        "pg_table_is_visible" | "pg_type_is_visible" => Value::Boolean(true),
         "pg_get_userbyid" | "current_database" => text("ballpark"),
         "current_schema" => text("public"),
         "pg_encoding_to_char" => text("UTF8"),
@@ -31,6 +29,20 @@ pub fn constant(function: &str) -> Option<Value> {
         | "current_schemas" | "current_setting" | "pg_get_viewdef" => Value::Null,
         _ => return None,
     })
+}
+
+/// Whether only this catalog knows the function.
+pub fn is_postgresqls(function: &str) -> bool {
+    constant(function).is_some() || privileges::FUNCTIONS.contains(&function)
+}
+
+/// The table that a text such as `public."Orders"` names.
+pub fn table_named(name: &str) -> String {
+    let last = name.strip_prefix("public.").or(name.strip_prefix("\"public\".")).unwrap_or(name);
+    match last.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+        Some(quoted) => quoted.replace("\"\"", "\""),
+        None => last.to_lowercase(),
+    }
 }
 
 /// Few functions are known here. A query that names no catalog came only for one such as `version()`, and whatever else
@@ -44,7 +56,7 @@ pub fn require_no_computing(query: &Query) -> Result<()> {
         Expr::Function(call) => {
             let (name, sound) =
                 (plain_name(&call.name), ["format_type", "coalesce", "nullif", "lower", "upper"]);
-            !sound.contains(&name.as_str()) && constant(&name).is_none()
+            !sound.contains(&name.as_str()) && !is_postgresqls(&name)
         }
         Expr::Array(_) | Expr::Substring { .. } | Expr::Interval(_) => true,
         _ => false,
@@ -210,8 +222,7 @@ impl<'a> MakePlain<'a> {
 
     /// The id of a table that is given by name. Clients also ask this of PostgreSQL's own catalogs, which have none.
     fn oid(&self, name: &str) -> Value {
-        let last = name.strip_prefix("public.").or(name.strip_prefix("\"public\".")).unwrap_or(name);
-        let name = if last.starts_with('"') { last.trim_matches('"').into() } else { last.to_lowercase() };
+        let name = table_named(name);
         let found = self.relations.iter().find(|relation| relation.name == name);
         found.map_or(Value::Null, |relation| Value::Number(oid(relation).to_string(), false))
     }
@@ -292,6 +303,14 @@ impl<'a> MakePlain<'a> {
             Expr::Function(call) => {
                 let name = plain_name(&call.name);
                 call.name = Ident::new(&name).into();
+                if let FunctionArguments::List(list) = &mut call.args
+                    && privileges::FUNCTIONS.contains(&name.as_str())
+                    && let [user, _, _] = &list.args[..]
+                    && ["current_user", "session_user", "current_role", "user"]
+                        .contains(&user.to_string().to_lowercase().as_str())
+                {
+                    list.args.remove(0);
+                }
                 let first = match &call.args {
                     FunctionArguments::List(list) => list.args.first(),
                     _ => None,
