@@ -11,4 +11,4 @@ recorded columns, or make it a view, is refused.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried renames onto it, other types, a retention, a DELETE, and making it anew. [A load](bug-d23-history-made-by-a-load.md) broke it, and is fixed.

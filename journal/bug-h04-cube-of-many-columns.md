@@ -12,4 +12,4 @@ in `test_types.py`.
 
 **Cost.** A query may have 4,096 grouping sets.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried products of CUBEs and ROLLUPs, CUBEs in sets, unions and CTEs, and long keys, on nodes under a hard limit. Each was refused or stayed within it.

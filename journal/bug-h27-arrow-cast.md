@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried other spellings of the call, and casts to arrays of a fixed size. One of those [aborted a coordinator](bug-copies-of-what-is-named.md) by way of `pg_catalog`, and is fixed.

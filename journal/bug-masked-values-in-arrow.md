@@ -13,4 +13,5 @@ Texts were copied as they were sent, but not those inside a tuple or a list.
 **Cost.** One copy of what comes through a barrier. A text inside a tuple or a list is `string` to a client, and was `string_view`.
 Plans have a new step, within the same version of the node protocol as this release's other changes.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, searched the bytes of Arrow replies, Flight streams and exports of eight more views (substrings, failed casts, outer joins,
+LAG, OFFSET, tuples), and found no hidden value.

@@ -14,4 +14,5 @@ dropped since nothing sees its order.
 
 **Cost.** One more walk of a plan that names a view.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent 728 queries for a column that a view leaves out, through windows, HAVING, QUALIFY, USING, unions, CTEs, correlated subqueries
+and the barrier's own sort keys, over all three protocols. All were refused.

@@ -14,4 +14,5 @@ inside another. Nothing counted the columns that a `*` stands for, or those thre
 **Cost.** New limits, in docs/sql.md. A `SELECT *` of 10,000 columns is just within them, and still holds a thread for 18 s, whatever its timeout.
 That is open: `test_the_widest_select_stops_being_planned_at_its_timeout` is expected to fail.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent some thirty more such statements to nodes under a hard limit. Aliases, places and named windows
+[broke it](bug-copies-of-what-is-named.md), and that is fixed.

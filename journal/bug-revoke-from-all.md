@@ -10,4 +10,4 @@
 
 **Cost.** A user or group called `all` is written in quotes.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried seven other ways to name the grantee. [Five closed nothing](bug-revoke-of-another-spelling.md), and are now refused.

@@ -10,4 +10,4 @@
 
 **Cost.** As for S03.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, read such a view under sums, windows, joins and subqueries, with three seeds, and asked for its bounds over PostgreSQL. No estimate came.

@@ -13,4 +13,5 @@ them.
 **Cost.** Format: a loader's view is stored with a comment in front that has its author, so the catalog's encoding is the
 same. Views from before, and restored ones, count as an admin's, so a loader cannot replace those.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried eleven statements on others' views over all three protocols, forged an author by a comment, and raced an admin's
+CREATE 40 times. It held. For tables under a view, see [this](bug-loader-widens-a-view.md).

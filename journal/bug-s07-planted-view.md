@@ -12,6 +12,7 @@ lending, and the views of them.
 **Test.** `test_S07_*` in `tests/defects/test_security.py`, and more of its kind in `test_sharing.py` beside it.
 
 **Cost.** The format of [S06](bug-s06-loader-replaces-any-view.md). A loader's view of a closed table must be replaced after
-that table is dropped and made again. A view planted before this fix counts as an admin's, so look through SHOW VIEWS once.
+that table is dropped and made again. For a view planted before this fix, see [its own bug](bug-s07-views-of-earlier-releases.md).
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, had an admin replace the stand-in by a closed view, and read through a second loader's view by all three protocols and
+an export. That held. [A restored view](bug-s07-views-of-earlier-releases.md) did not, and is fixed.

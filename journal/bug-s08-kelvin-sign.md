@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried 13 spellings (ẞ, É, backticks, quotes, schemas, a staging name) in ten statements over all three protocols. None reached a closed table.

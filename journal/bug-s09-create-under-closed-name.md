@@ -11,4 +11,5 @@
 **Cost.** Where new tables are closed, a loader needs a grant on a name before creating a table or a view of it, as for a
 load.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried CREATE TABLE, CREATE TABLE AS and CREATE VIEW under other spellings of names that were closed in advance, over all three
+protocols. All were refused.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried binary and unbegun cursors, a prepared statement and a Flight ticket, after a revocation and after a shutting out. All were refused.

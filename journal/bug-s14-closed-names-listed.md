@@ -14,4 +14,4 @@ SHOW VIEWS leaves out the SQL of a view that names something closed.
 **Cost.** None.
 
 **Who tried to break it.** A second engineer, who did not write it, looked in `pg_views`, `pg_class`, `pg_get_viewdef`, the status and SHOW. Only EXPLAIN of a
-view that just picks columns names its table: see `bug-what-sharing-still-lets-through.md`.
+view that just picks columns named its table: see `bug-plan-names-the-table-of-a-view.md`.

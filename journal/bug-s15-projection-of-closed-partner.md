@@ -11,4 +11,5 @@ showed.
 
 **Cost.** Such a reader's queries read the table itself, which may be much slower.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, looked for the projection in the plans and updates of three queries, one through a view of the partner, over all three protocols,
+and in the status and the metrics. It was in none.

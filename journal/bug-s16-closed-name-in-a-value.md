@@ -11,4 +11,4 @@ but queries.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, used the closed name as a column, an alias, a CTE and a comment, in INSERTs and a view, over all three protocols. All ran.

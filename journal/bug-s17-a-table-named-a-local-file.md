@@ -11,4 +11,5 @@ folder.
 
 **Cost.** A table whose files lie in another bucket is refused.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, tried ten more spellings of a local file or another bucket in a Delta log, and an Iceberg manifest list. None was read.
+A store's [redirect](bug-load-follows-a-redirect.md) was followed, and that is fixed.

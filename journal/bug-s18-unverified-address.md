@@ -5,12 +5,12 @@ admin.
 
 **Cause.** Only the boolean was refused.
 
-**Fix.** If the claim is there, it must be true, as a boolean or as text. One that is left out is still believed, since some
-companies' directories never send it; the documents say so. A refused address is recorded under the provider's subject, and
+**Fix.** If the claim is there, it must be true, as a boolean or as text. For one that is left out, see
+[its own bug](bug-s18-no-word-on-the-address.md). A refused address is recorded under the provider's subject, and
 not under the address.
 
 **Test.** `test_S18_*` in `tests/defects/test_security.py`, and more of its kind in `test_sharing.py` beside it.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, signed in with a null and a number for the claim, an address in capitals, and a list of addresses. All were refused.

@@ -12,6 +12,6 @@ A provider's group that has the name of a token's user is left out of the sessio
 **Test.** `test_S19_*` in `tests/defects/test_security.py`, and more of its kind in `test_sharing.py` beside it.
 
 **Cost.** A group whose name has an `@` must be written `group:NAME`, and in `--oidc-role` a user whose name has none
-`user:NAME`. Until then they get nothing. In a grant, a bare word still means either.
+`user:NAME`. Until then they get nothing.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, signed in with groups that are named with `user:` and `group:`, and got no role. The [other direction](bug-s19-user-named-as-group.md) was open, and is fixed.

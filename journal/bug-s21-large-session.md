@@ -11,4 +11,4 @@ and if that is too long still, signing in says so.
 
 **Cost.** Such a user must sign in again to gain from a group's first grant.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, used a session of 12,079 bytes, and one of 600 groups with accents, over all three protocols. Both worked.

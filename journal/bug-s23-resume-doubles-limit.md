@@ -11,4 +11,4 @@
 **Cost.** Availability: a query that moves to a coordinator where its user is at their limit is refused as
 `too_many_queries`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent 64 resumes of two queries, 16 at a time, at a limit of two. Two ran, and PostgreSQL and Flight were refused a third.

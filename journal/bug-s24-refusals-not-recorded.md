@@ -11,4 +11,4 @@ requests of a user who is shut out.
 
 **Cost.** The history has a row for each question that a driver asks of `pg_catalog`.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, made 15 refused requests over all three protocols. [Four left no row](bug-s24-more-refusals-not-recorded.md), and now do.

@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, put escapes in the names of tables, columns, views and aliases, and in running SQL, and ran status, queries, a load, an export and a backup,
+all but the first on a terminal. None came through, there or in the logs.

@@ -11,4 +11,4 @@ parameters, and their text, are bounded.
 
 **Cost.** Compressed parameters are refused.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent other small messages that claim much. [Three broke it](bug-s29-other-small-parameters.md), and are fixed.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent the same SQL by the other ways in, which [all broke](bug-s33-long-sql-by-other-ways.md), and left [requests unfinished](bug-unfinished-requests-take-memory.md). Both are fixed.

@@ -10,4 +10,5 @@
 
 **Cost.** The history has only the start of a long error.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, had 240 requests refused for very long names of columns, tables, teams and queries, and resume tokens, over all three protocols.
+No row was over its limits, and the coordinator stayed under 310 MiB.

@@ -11,4 +11,4 @@ connection's token is checked, and if it is no longer good the connection is clo
 
 **Cost.** One user can hold 9,000 connections, and not 10,000.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, kept the connections in the middle of an exchange, which [broke it](bug-s37-never-idle.md). That is fixed.

@@ -14,4 +14,5 @@ displaces the oldest.
 
 **Cost.** During such a flood, a browser may lose its connection while it loads the console.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, held 4,000 connections with unfinished PostgreSQL greetings, passwords and queries, pipelined requests, and finished
+handshakes. Those stayed under 290 MiB. [Short headers](bug-s39-short-headers.md) did not, and are fixed.

@@ -11,4 +11,4 @@ into the history.
 
 **Cost.** A provider that is set up wrongly shows in the console and the metrics, and not in the log.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, sent 1,300 long or damaged requests with no token, to the routes of signing in and by all three protocols. The log did not grow.

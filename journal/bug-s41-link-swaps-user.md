@@ -12,4 +12,4 @@ such a link, and so forgets the last one first.
 
 **Cost.** None.
 
-**Who tried to break it.** Nobody yet.
+**Who tried to break it.** A second engineer, who did not write it, followed links with an empty token, a refusal and SQL, both in an open console and into a fresh page. The user stayed, and no DROP ran.

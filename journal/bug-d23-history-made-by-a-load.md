@@ -1,0 +1,13 @@
+# D23: a load could make a history of other columns
+
+**How it showed.** An admin loaded a file into `query_history` while there was none. All later entries became rows of NULLs.
+
+**Cause.** Only statements were checked.
+
+**Fix.** So is a load that creates the table.
+
+**Test.** `test_D23_no_load_*` in `tests/defects/test_sharing.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.

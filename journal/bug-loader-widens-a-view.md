@@ -1,0 +1,17 @@
+# A loader widened a view by loading into the table that it filters by
+
+**How it showed.** Under `SELECT * FROM payroll WHERE dept IN (SELECT dept FROM shared)`, a loader inserted `'board'` into `shared` and read the board's pay.
+Creating the table anew after it was dropped, or publishing a load that was staged earlier, would do the same.
+
+**Cause.** The rule of [S06](bug-s06-loader-replaces-any-view.md) guarded only views.
+
+**Fix.** `require_writable` guards every statement's target, and every load, import and publication. It refuses a table that is read, however indirectly,
+by a view that lends something closed to the loader. The exception is a table that is closed and granted to a loader who can read no such view.
+Correcting, replacing and renaming already took an admin.
+
+**Test.** `test_a_loader_cannot_widen_a_view_*` and `test_a_loader_has_no_other_way_*` in `tests/defects/test_sharing.py`.
+
+**Cost.** Availability: such loads are refused until an admin changes the grants, as the refusal advises. That is so even where the table could
+not widen the view, as in another branch of a UNION. Rows that were loaded before the view was made, or by a load then under way, count.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# A plan named the closed table under a view that only picks columns
+
+**How it showed.** EXPLAIN, its hints and each update's `inputs` had the table's name, and EXPLAIN those of closed views between.
+
+**Cause.** Such a view has no barrier, so that it keeps its estimates, and only a barrier hid names.
+
+**Fix.** It is planned as one scan that bears the view's name, and plans call a table what its scan is called.
+
+**Test.** `test_a_view_of_whole_columns_*` in `tests/defects/test_sharing.py`.
+
+**Cost.** None. EXPLAIN still has the stored names of the columns that the view shows.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# S37: a revoked token kept its connections by never being idle
+
+**How it showed.** 9,000 connections that had each sent a Parse and no Sync outlived their token, and left everybody else ten places.
+
+**Cause.** A guest was only asked to leave, once it had nothing under way.
+
+**Fix.** While about half of the places are taken, it is also evicted.
+
+**Test.** `test_S37_a_revoked_token_does_not_keep_*` in `tests/defects/test_sharing.py`.
+
+**Cost.** On so crowded a coordinator, a query is cut off when its token is revoked or its session expires.
+
+**Who tried to break it.** Nobody yet.

@@ -1,0 +1,13 @@
+# S39: strangers took memory with hundreds of short headers
+
+**How it showed.** 4,000 HTTP/2 connections with no token, of 2 KB each, took a coordinator of 512 MiB past 600.
+
+**Cause.** One byte can stand for a header, and only bytes and streams were weighed.
+
+**Fix.** Headers are weighed too.
+
+**Test.** `test_S39_strangers_with_hundreds_*` in `tests/defects/test_sharing.py`.
+
+**Cost.** None.
+
+**Who tried to break it.** Nobody yet.
