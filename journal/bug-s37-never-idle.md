@@ -1,6 +1,6 @@
 # S37: a revoked token kept its connections by never being idle
 
-**How it showed.** 9,000 connections that had each sent a Parse and no Sync outlived their token, and left everybody else ten places.
+**How it showed.** 9,000 connections that had each sent a Parse and never a Sync outlived their token, and left everybody else ten places.
 
 **Cause.** A guest was only asked to leave, once it had nothing under way.
 

@@ -751,13 +751,19 @@ def test_S37_a_revoked_token_does_not_keep_its_places_by_never_being_idle(up):
     cluster = up(ONE)
     token, bo = cluster.issue("ada").encode(), cluster.issue("bo")
     messages = [(b"", b"\0\3\0\0user\0any\0\0"), (b"p", token + b"\0"), (b"P", b"\0SELECT 1\0\0\0")]
+    clients = []
     with contextlib.ExitStack() as held:
         with contextlib.suppress(OSError):
             for client in connections(cluster, held, 9_100):
+                clients.append(client)
                 client.sendall(b"".join(kind + struct.pack(">I", len(body) + 4) + body for kind, body in messages))
                 client.recv(4096)
         revoke(cluster, "ada")
-        time.sleep(35)
+        for _ in range(7):
+            for client in clients:
+                with contextlib.suppress(OSError):
+                    client.sendall(b"H\0\0\0\4")
+            time.sleep(5)
         for _ in range(20):
             held.enter_context(postgres(cluster, bo))
 
