@@ -79,7 +79,7 @@ SCENARIOS = {
     "brief": storm.brief,
 }
 FULL = [name for name in SCENARIOS if name != "brief"]
-SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "cancels"]
+SHORT = ["brief", "rush", "every_copy_slow", "strangers", "corrections", "cancels", "cancels_auto"]
 # These use every core, or measure what their cores can do.
 ALONE = [name for name in SCENARIOS if "cancels" in name or "overload" in name]
 # A scenario is ended after so long, and so many times `--hold`.

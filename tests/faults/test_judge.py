@@ -1,7 +1,7 @@
 """A judge that passes everything proves nothing. So each rule is shown a real record with one lie planted in it.
 
 The records are those that `run.py --short` leaves. BALLPARK_RECORDS names another folder of them. Lies about
-the other scenarios are told only if those have been played. No two records are alike,
+the other scenarios are planted in the excerpts that are kept of them. No two records are alike,
 so a lie must pick a place where it is sure to be one, and bring its own runs if the record has too few.
 """
 
@@ -14,6 +14,7 @@ from decimal import Decimal
 from itertools import cycle, islice, pairwise
 from pathlib import Path
 
+import excerpt
 import pytest
 import record
 from judge import RULES, judge
@@ -746,9 +747,9 @@ def a_build_is_over_before_the_cancel(history):
     history.all("cancel_measured")[0]["alone"] = True
 
 
-@caught_by("the_test_was_real", "cancels")
+@caught_by("the_test_was_real", "cancels_auto")
 def no_cancelled_query_reads_a_projection(history):
-    append(history, "projections_read", by=[])
+    history.all("projections_read")[0]["by"] = []
 
 
 @caught_by("partitions_grow")
@@ -790,18 +791,18 @@ def a_lookup_misses_a_row_of_a_new_partition(history):
 
 @functools.cache
 def original(scenario: str) -> tuple[bytes, list]:
+    if scenario not in SHORT:
+        return pickle.dumps(record.read(excerpt.FOLDER / f"{scenario}.jsonl.gz")), []
     events = record.read(RECORDS / scenario / "record.jsonl.gz")
     return pickle.dumps(events), judge(events).violations
 
 
 @pytest.mark.parametrize(("rule", "scenario", "lie"), LIES, ids=[lie.__name__ for _, _, lie in LIES])
 def test_a_planted_violation_is_caught(rule, scenario, lie):
-    if scenario not in SHORT and not (RECORDS / scenario).exists():
-        pytest.skip(f"`run.py {scenario}` has left no record")
     frozen, before = original(scenario)
-    events = pickle.loads(frozen)
+    events, rules = pickle.loads(frozen), [it for it in RULES if it.__name__ == rule]
+    assert scenario in SHORT or not judge(events, rules).violations, "the excerpt breaks the rule with no lie"
     lie(History(events))
-    rules = [it for it in RULES if it.__name__ == rule]
     assert [violation for violation in judge(events, rules).violations if violation not in before]
 
 
