@@ -59,7 +59,10 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Larkspur(larkspur) => larkspur.run()?,
         Command::Cluster(cluster) => on_threads(1, cluster.run())?,
         Command::Credentials(credentials) => credentials.run()?,
-        Command::Worker(worker) => on_threads(worker.network_threads(), worker.run())?,
+        Command::Worker(worker) => {
+            worker.give_way_to_other_nodes();
+            on_threads(worker.network_threads(), worker.run())?
+        }
         Command::Coordinator(coordinator) => on_threads(coordinator.network_threads(), coordinator.run())?,
         Command::Catalog(member) => on_threads(1, member.run())?,
     }

@@ -12,6 +12,10 @@ use super::{
     AddressFlags, MemoryFlags, NodeFlags, announce_ready, cores, occupy, start_logging, until_stopped,
 };
 
+const FEW_CORES: usize = 2;
+/// Any other thread then gets three times the share of a contended core.
+const NICENESS: i32 = 5;
+
 #[derive(clap::Args)]
 pub struct WorkerCommand {
     #[command(flatten)]
@@ -45,6 +49,15 @@ impl WorkerCommand {
     /// Few: computing is done elsewhere, and a thousand workers may share a host.
     pub fn network_threads(&self) -> usize {
         (self.threads / 4).clamp(2, 8)
+    }
+
+    /// A coordinator or a catalog member may share the machine. Where its cores are few, the threads that compute would
+    /// leave those too little to answer a burst of queries in time. Call this before any thread starts, so that all inherit it.
+    pub fn give_way_to_other_nodes(&self) {
+        if cores() <= FEW_CORES {
+            // SAFETY: it takes and returns plain integers.
+            unsafe { nix::libc::nice(NICENESS) };
+        }
     }
 
     pub async fn run(self) -> Result<()> {

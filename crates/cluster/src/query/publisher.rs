@@ -30,8 +30,8 @@ use crate::pool::Priority;
 /// Enough that a client which keeps up sees every round, even when several end in the same instant.
 const BACKLOG: usize = 4;
 
-/// A client is promised a line every second, and gives up after one and a half.
-const HEARTBEAT: Duration = Duration::from_millis(700);
+/// A client is promised a line every second. The other half of that is for a busy machine to be late in.
+const HEARTBEAT: Duration = Duration::from_millis(500);
 
 /// Progress with no new answer is published no more often than this.
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
